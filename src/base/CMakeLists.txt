@@ -1,0 +1,1 @@
+tideline_module(base PACKAGES fmt spdlog liburing libisal openssl)

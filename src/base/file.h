@@ -1,0 +1,94 @@
+// The one way to the file system. Files and folders are private to their owner (0600, 0700).
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace tideline {
+
+using Path = std::filesystem::path;
+
+// Offsets, sizes and addresses of direct I/O are multiples of this.
+inline constexpr std::size_t kDirectAlignment = 4096;
+
+struct OpenMode {
+  bool write = false;
+  bool create = false;
+  bool exclusive = false;  // With `create`: kExists if the file is there.
+  bool direct = false;     // Bypass the kernel's cache where the file system can.
+};
+
+// Thread-safe. A full disk is kDiskFull, a missing file kNotFound.
+class File {
+ public:
+  static Result<File> open(const Path& path, OpenMode mode = {});
+  File() = default;
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  // Gives fewer bytes than asked for only at the end of the file.
+  [[nodiscard]] Result<std::size_t> read_at(std::uint64_t offset, ByteSpan into) const;
+  [[nodiscard]] Result<> write_at(std::uint64_t offset, ByteView bytes) const;
+  // Never retry a failed sync: the kernel may have dropped the data.
+  [[nodiscard]] Result<> sync() const;
+  [[nodiscard]] Result<std::uint64_t> size() const;
+  [[nodiscard]] Result<> allocate(std::uint64_t offset, std::uint64_t length) const;
+  [[nodiscard]] Result<> truncate(std::uint64_t size) const;
+  // Held until the file closes; kConflict when another process has it.
+  [[nodiscard]] Result<> lock() const;
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+  [[nodiscard]] const Path& path() const { return path_; }
+
+ private:
+  int descriptor_ = -1;
+  Path path_;
+};
+
+// One contiguous stretch of a file, scattered over memory.
+struct Transfer {
+  const File* file;
+  std::uint64_t offset;
+  std::span<const iovec> parts;
+};
+
+// Run many transfers at once, through io_uring unless the kernel refuses it or TIDELINE_IO=sync.
+// What lies past the end of a file reads as zeros.
+[[nodiscard]] Result<> read_all(std::span<const Transfer> transfers);
+[[nodiscard]] Result<> write_all(std::span<const Transfer> transfers);
+
+[[nodiscard]] Result<Bytes> read_file(const Path& path);
+// Atomic and durable: a crash leaves the old contents or the new.
+[[nodiscard]] Result<> replace_file(const Path& path, ByteView contents);
+// Durable, parents included.
+[[nodiscard]] Result<> make_directories(const Path& path);
+[[nodiscard]] Result<> sync_directory(const Path& path);
+// Sorted names.
+[[nodiscard]] Result<std::vector<std::string>> list_directory(const Path& path);
+[[nodiscard]] bool path_exists(const Path& path);
+
+// These are durable only after sync_directory(). Removing what is absent succeeds.
+[[nodiscard]] Result<> rename_file(const Path& from, const Path& to);
+[[nodiscard]] Result<> rename_file_if_absent(const Path& from, const Path& to);  // Else kExists.
+[[nodiscard]] Result<> remove_file(const Path& path);
+[[nodiscard]] Result<> remove_tree(const Path& path);
+
+struct DiskSpace {
+  std::uint64_t total_bytes;
+  std::uint64_t free_bytes;
+};
+[[nodiscard]] Result<DiskSpace> disk_space(const Path& path);
+
+// The error for a failed system call on a file.
+[[nodiscard]] Error file_error(int number, std::string_view doing, const Path& path);
+
+}  // namespace tideline

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace tideline {
+
+// Zeroed memory, aligned for direct I/O, that counts against the process only once touched.
+class AlignedBuffer {
+ public:
+  AlignedBuffer() = default;
+  explicit AlignedBuffer(std::size_t size);
+  AlignedBuffer(AlignedBuffer&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  AlignedBuffer& operator=(AlignedBuffer&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~AlignedBuffer();
+
+  [[nodiscard]] char* data() const { return bytes_.data(); }
+  [[nodiscard]] std::size_t size() const { return bytes_.size(); }
+  [[nodiscard]] ByteSpan span() const { return bytes_; }
+
+ private:
+  ByteSpan bytes_;
+};
+
+}  // namespace tideline

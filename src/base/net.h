@@ -1,0 +1,76 @@
+// The one way to the network: blocking TCP streams, with TLS on request.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/result.h"
+
+namespace tideline {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+
+  static Result<Address> parse(std::string_view text);  // "host:port" or "[::1]:port"
+  [[nodiscard]] std::string to_string() const;
+  [[nodiscard]] bool is_loopback() const;
+  bool operator==(const Address&) const = default;
+};
+
+struct TlsFiles {
+  Path authority;
+  Path certificate;
+  Path key;
+};
+
+// Loaded once and shared by all streams, on either side.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> load(const TlsFiles& files);
+  virtual ~TlsContext() = default;
+};
+
+// One thread may read while another writes, under TLS too. A closed or broken connection is
+// kUnavailable, and a passed deadline kTimeout.
+class Stream {
+ public:
+  static Result<std::unique_ptr<Stream>> connect(const Address& to, Instant deadline);
+  virtual ~Stream() = default;
+
+  // The client checks the server's certificate against the authority and `host`.
+  [[nodiscard]] virtual Result<> start_tls_client(const TlsContext& tls, const std::string& host,
+                                                  Instant deadline) = 0;
+  [[nodiscard]] virtual Result<> start_tls_server(const TlsContext& tls, Instant deadline) = 0;
+
+  // At least one byte.
+  [[nodiscard]] virtual Result<std::size_t> read_some(ByteSpan into, Instant deadline = kNever) = 0;
+  [[nodiscard]] Result<> read_exactly(ByteSpan into, Instant deadline = kNever);
+  [[nodiscard]] virtual Result<> write_parts(std::span<const ByteView> parts, Instant deadline = kNever) = 0;
+  [[nodiscard]] Result<> write(ByteView bytes, Instant deadline = kNever) {
+    return write_parts({&bytes, 1}, deadline);
+  }
+
+  // From any thread: fails blocked and later calls.
+  virtual void shutdown() = 0;
+  [[nodiscard]] virtual Address peer() const = 0;
+};
+
+class Listener {
+ public:
+  // Port 0 takes a free one.
+  static Result<std::unique_ptr<Listener>> listen(const Address& on);
+  virtual ~Listener() = default;
+
+  // kStopped after shutdown().
+  [[nodiscard]] virtual Result<std::unique_ptr<Stream>> accept() = 0;
+  virtual void shutdown() = 0;
+  [[nodiscard]] virtual Address address() const = 0;
+};
+
+}  // namespace tideline

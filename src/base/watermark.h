@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace tideline {
+
+// A log position that only rises, and that threads wait for. A rise wakes only the waiters that it
+// satisfies. Thread-safe.
+class Watermark {
+ public:
+  explicit Watermark(Lsn start = {}) : value_(start) {}
+
+  [[nodiscard]] Lsn get() const { return value_.load(); }
+  void raise(Lsn to);
+
+  // True once the mark is at or past `target`; false on the deadline, a stop request or close().
+  [[nodiscard]] bool wait(Lsn target, Instant deadline = kNever, const std::stop_token& stop = {}) const;
+
+  // Fails every wait, now and later, that the mark does not already satisfy.
+  void close();
+  [[nodiscard]] bool closed() const { return closed_.load(); }
+
+ private:
+  struct Waiter;
+  void wake_satisfied() const;
+
+  std::atomic<Lsn> value_;
+  std::atomic<bool> closed_ = false;
+  mutable std::atomic<Lsn> lowest_awaited_ = Lsn::max();
+  mutable std::mutex mutex_;
+  mutable std::vector<Waiter*> waiters_;  // Guarded by mutex_.
+};
+
+}  // namespace tideline

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "log/history.h"
+
+namespace tideline {
+
+enum class Condition : std::uint8_t { kSound, kRewinding, kResyncing, kUnusable };
+
+// All that a node must remember outside its pages and log.
+struct ControlState {
+  std::string shard_id;  // Empty until the node joins a shard.
+  Condition condition = Condition::kSound;
+  std::string unusable_because;
+  History history;
+  Timeline promised;  // The node acknowledges nothing from an older timeline.
+
+  Lsn log_start;          // A record boundary; the node holds no log before it.
+  Lsn redo;               // Every change before it is synced in the page files (I4).
+  Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
+  Lsn consistency_point;  // No copied page is past it; the log may end below it.
+  std::uint64_t page_count = 0;  // The page files were synced at this length.
+};
+
+// A data folder: its lock, and its control file. Thread-safe.
+class Control {
+ public:
+  // Creates the folder and an empty state where there is none. kConflict if another process has the
+  // folder, kCorrupt if the state is damaged, or missing beside pages or log.
+  static Result<std::unique_ptr<Control>> open(const Path& data_dir);
+  // Looks without the lock.
+  static Result<ControlState> peek(const Path& data_dir);
+  virtual ~Control() = default;
+
+  [[nodiscard]] virtual const Path& data_dir() const = 0;
+  [[nodiscard]] virtual ControlState state() const = 0;
+  // Atomic, durable on return, and possible on a full disk.
+  [[nodiscard]] virtual Result<> update(const std::function<void(ControlState&)>& change) = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,57 @@
+// The log is a gapless run of records. A record's checksum also covers its position and its
+// timeline's id, so leftovers of a recycled segment or an abandoned timeline never parse.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/ids.h"
+#include "log/history.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kMaxRecordBytes = 256 * kKiB;
+
+enum class RecordKind : std::uint8_t {
+  kPages = 1,
+  kCommit = 2,         // The note is a CommitNote.
+  kTimelineStart = 3,  // The note is the wall time.
+  kRestorePoint = 4,   // The note is the name.
+};
+
+// Views into the bytes that were parsed.
+struct Record {
+  RecordKind kind;
+  Lsn start;
+  Lsn end;
+  ByteView note;
+  ByteView edits;  // Page edits, in the encoding of pages/edit.h. The log does not look inside.
+};
+
+struct CommitNote {
+  WallTime time;
+  std::uint64_t transaction = 0;
+  ByteView summary;  // What it wrote, for people; txn's encoding.
+
+  void encode(Bytes& out) const;
+  static Result<CommitNote> decode(ByteView note);
+};
+
+// Walks whole records that were verified when they were read or received.
+class RecordCursor {
+ public:
+  RecordCursor(ByteView records, Lsn start) : rest_(records), position_(start) {}
+  [[nodiscard]] std::optional<Record> next();
+  [[nodiscard]] Lsn position() const { return position_; }
+
+ private:
+  ByteView rest_;
+  Lsn position_;
+};
+
+// The length of the longest prefix of `bytes` that is whole, intact records of `history`.
+std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history);
+
+}  // namespace tideline

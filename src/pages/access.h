@@ -1,0 +1,116 @@
+// How the layers above read and change pages.
+//
+// The recipe: pin every page (may read the disk, wait or fail), latch, check, edit, commit. Never
+// pin while holding a latch (I5); try_pin() is the exception. Nothing can fail after the first edit.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "log/record.h"
+#include "pages/frame.h"
+
+namespace tideline {
+
+class PageCache;
+
+// Keeps a page in memory.
+class PagePin {
+ public:
+  PagePin() = default;
+  explicit PagePin(Frame* pinned) : frame_(pinned) {}
+  PagePin(PagePin&& other) noexcept : frame_(std::exchange(other.frame_, nullptr)) {}
+  PagePin& operator=(PagePin&& other) noexcept {
+    std::swap(frame_, other.frame_);
+    return *this;
+  }
+  ~PagePin() {
+    if (frame_ != nullptr) frame_->pins.fetch_sub(1, std::memory_order_release);
+  }
+
+  explicit operator bool() const { return frame_ != nullptr; }
+  [[nodiscard]] PageId id() const { return frame_->id.load(std::memory_order_relaxed); }
+  [[nodiscard]] Frame& frame() const { return *frame_; }
+
+ private:
+  Frame* frame_ = nullptr;
+};
+
+// A latch on a pinned page. The pin must outlive it.
+template <bool kExclusive>
+class PageLatch {
+ public:
+  PageLatch() = default;
+  explicit PageLatch(const PagePin& pin) : frame_(&pin.frame()) {
+    kExclusive ? frame_->latch.lock() : frame_->latch.lock_shared();
+  }
+  PageLatch(PageLatch&& other) noexcept : frame_(std::exchange(other.frame_, nullptr)) {}
+  PageLatch& operator=(PageLatch&& other) noexcept {
+    std::swap(frame_, other.frame_);
+    return *this;
+  }
+  ~PageLatch() { release(); }
+
+  void release() {
+    if (frame_ == nullptr) return;
+    if constexpr (kExclusive) {
+      frame_->latch.unlock();
+    } else {
+      // Only a page under replay can be ahead of what a reader may follow.
+      if (frame_->replayed) newest_position_seen = std::max(newest_position_seen, position());
+      frame_->latch.unlock_shared();
+    }
+    frame_ = nullptr;
+  }
+
+  explicit operator bool() const { return frame_ != nullptr; }
+  [[nodiscard]] PageId id() const { return frame_->id.load(std::memory_order_relaxed); }
+  [[nodiscard]] const char* body() const { return frame_->page + sizeof(PageHeader); }
+  [[nodiscard]] Lsn position() const { return page_position(frame_->page); }
+  [[nodiscard]] Frame& frame() const { return *frame_; }
+
+ private:
+  Frame* frame_ = nullptr;
+};
+
+using ReadLatch = PageLatch<false>;
+using WriteLatch = PageLatch<true>;
+
+// Edits to a few latched pages that become one log record, so they are atomic. Edits show in the
+// pages at once. Commit before releasing any of the latches. One open Change a thread.
+class Change {
+ public:
+  static constexpr std::size_t kMaxPages = 16;
+
+  explicit Change(PageCache& cache);
+  Change(const Change&) = delete;
+  Change& operator=(const Change&) = delete;
+  ~Change();
+
+  // Only bytes that differ are logged, so rewriting a whole row or page costs what changed.
+  // `bytes` may overlap the page.
+  void write(const WriteLatch& page, std::size_t offset, ByteView bytes);
+  template <Plain T>
+  void set(const WriteLatch& page, std::size_t offset, const T& value) {
+    write(page, offset, bytes_of(value));
+  }
+  // Zeroes the body. Replay then has no need to read the page.
+  void clear(const WriteLatch& page);
+  // Writes this record's own position, as an Lsn, at `offset`. Once a Change.
+  void stamp_position(const WriteLatch& page, std::size_t offset);
+
+  // Gives the record's position.
+  Lsn commit(RecordKind kind = RecordKind::kPages, ByteView note = {});
+
+ private:
+  struct Draft;
+  PageCache& cache_;
+  Draft& draft_;
+};
+
+}  // namespace tideline

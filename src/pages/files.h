@@ -1,0 +1,55 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/file.h"
+#include "pages/page.h"
+
+namespace tideline {
+
+struct PageBuffer {
+  PageId id;
+  char* page;  // Direct-I/O aligned.
+};
+
+// The page address space, as numbered files under `pages/`. Only those names are ever opened.
+// Thread-safe. Restore and rewind use it directly, while no cache is open.
+class PageFiles {
+ public:
+  // kCorrupt if the files are shorter than `synced_page_count`.
+  static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count);
+
+  // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
+  // were never written read as zeros. Neither call checks or seals pages.
+  [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
+  [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
+  // Takes disk space for all pages below `page_count`.
+  [[nodiscard]] Result<> grow(std::uint64_t page_count);
+  // Drops all pages from `page_count` on. Nothing else may use the files meanwhile.
+  [[nodiscard]] Result<> shrink(std::uint64_t page_count);
+  // Makes earlier writes and growth durable, and gives the page count that is now safe to record.
+  [[nodiscard]] Result<std::uint64_t> sync();
+
+  [[nodiscard]] std::uint64_t page_count() const { return page_count_.load(); }
+
+ private:
+  struct Segment {
+    File file;
+    std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
+  };
+
+  explicit PageFiles(Path folder);
+  Result<> transfer(std::span<const PageBuffer> pages, bool writing);
+
+  Path folder_;
+  std::mutex grow_mutex_;
+  std::mutex sync_mutex_;
+  std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.
+  std::atomic<std::uint64_t> page_count_ = 0;
+};
+
+}  // namespace tideline

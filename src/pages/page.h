@@ -1,0 +1,33 @@
+// The layout of a page. An all-zero page is valid: it is one that was never written.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kPageBytes = 8192;
+
+struct PageHeader {
+  Lsn position;            // The end of the last record that changed the page.
+  std::uint32_t body_crc;  // Kept current by every edit, and carried by every record.
+  std::uint32_t version;   // This field and the next two are set when a page leaves the cache.
+  std::uint32_t number;    // The low half of the page's id, against misplaced writes.
+  std::uint32_t header_crc;
+};
+static_assert(sizeof(PageHeader) == 24);
+
+// Users of pages see only the body, which is 8-byte aligned; their offsets count from its start.
+inline constexpr std::size_t kPageBodyBytes = kPageBytes - sizeof(PageHeader);
+
+inline Lsn page_position(const char* page) { return load<Lsn>(page); }
+
+// Completes the header of a page that is about to be stored or sent.
+void seal_page(PageId id, char* page);
+// Whether a stored or received page is whole, and is the page `id`.
+[[nodiscard]] bool page_is_intact(PageId id, const char* page);
+
+}  // namespace tideline

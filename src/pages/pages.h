@@ -1,0 +1,70 @@
+// A node's pages: the files, the cache in front of them, and the checkpointer behind.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <stop_token>
+
+#include "base/clock.h"
+#include "log/log.h"
+#include "pages/access.h"
+#include "pages/source.h"
+
+namespace tideline {
+
+struct PageOptions {
+  std::uint64_t cache_bytes = kGiB;
+  // The checkpointer keeps the redo pointer within about this much log, and this much time.
+  std::uint64_t redo_bytes = 2 * kGiB;
+  Duration redo_time = 60s;
+};
+
+struct PageStatistics {
+  std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count;
+};
+
+// Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction
+// writes nothing, like a crash, and needs every pin released.
+class PageCache {
+ public:
+  static Result<std::unique_ptr<PageCache>> open(Control& control, Log& log, const PageOptions& options);
+  ~PageCache();
+
+  // Under replay, pages are at different positions. pin() then first waits until replay has passed
+  // every page that this thread has read. A reader that holds one latch at a time, and pins anew
+  // before each, therefore sees time move only forwards, as it would on a primary.
+  [[nodiscard]] Result<PagePin> pin(PageId id);
+  // For a page whose first edit will be Change::clear(): skips the read. Past the end of the files
+  // it takes disk space first, or fails with kDiskFull.
+  [[nodiscard]] Result<PagePin> pin_new(PageId id);
+  // Empty unless the page is in memory. Never waits, so it is allowed under a latch. Primary only.
+  [[nodiscard]] PagePin try_pin(PageId id);
+  // Reads the absent ones of these pages in one go.
+  void prefetch(std::span<const PageId> pages);
+
+  // Every record up to here shows in the pages: the log's end on a primary, the replayed prefix
+  // elsewhere. This is what a snapshot is.
+  [[nodiscard]] Lsn applied() const;
+  [[nodiscard]] bool writable() const;
+  [[nodiscard]] Log& log() const;
+
+  // Requires that replay has reached the log's end and stopped.
+  void start_writing();
+  // Fails waits for frames and for replay with kStopped, now and later, so that users can be joined.
+  void interrupt();
+
+  // Moves the redo pointer to what is applied and saved now, taking `spread` over the writes.
+  [[nodiscard]] Result<> checkpoint(Duration spread = {}, const std::stop_token& stop = {});
+  // This node's pages for backups, rewinds and comparisons. Use it only past the consistency point.
+  [[nodiscard]] PageSource& source();
+  [[nodiscard]] PageStatistics statistics() const;
+
+  struct Parts;
+  [[nodiscard]] Parts& parts() const { return *parts_; }
+
+ private:
+  explicit PageCache(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tideline

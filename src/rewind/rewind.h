@@ -1,0 +1,62 @@
+// Brings a data folder to where it can follow a primary by replay alone. All of it runs with the
+// node's cache closed and nobody else using the log. After any failure or crash, call it again, with
+// this source or a later primary: the control state says what is left to do.
+#pragma once
+
+#include <atomic>
+#include <stop_token>
+
+#include "log/log.h"
+#include "pages/source.h"
+
+namespace tideline {
+
+struct CopyProgress {
+  std::atomic<std::uint64_t> bytes_total = 0;
+  std::atomic<std::uint64_t> bytes_done = 0;
+  std::atomic<std::uint64_t> bytes_copied = 0;  // A resync copies only what differs.
+};
+
+struct RewindPlan {
+  Lsn fork;
+  std::uint64_t discarded_log_bytes = 0;
+  std::vector<PageId> pages;  // Changed past the fork and possibly on disk; sorted.
+};
+
+// Whether pages on disk may lie past the fork from `target`, or a rewind is unfinished. If not, and
+// the cache holds nothing past the fork either, keep_discarded_log() and Log::adopt() are enough.
+[[nodiscard]] bool needs_rewind(const ControlState& state, const History& target);
+
+// Changes nothing.
+[[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target);
+
+// `source` must follow a recorded timeline. On success the log has adopted the source's history and
+// the condition is sound; the node serves once replay is consistent. kCorrupt: only resync can help.
+[[nodiscard]] Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source,
+                                        CopyProgress& progress, const std::stop_token& stop);
+
+// Makes the pages the source's, copying those that differ, and restarts the log at the source's
+// position or at `log_from`, whichever is earlier. Into an empty folder, this is a clone. It opens
+// the log itself, since that may be what is damaged.
+[[nodiscard]] Result<> resync(Control& control, PageSource& source, Lsn log_from, CopyProgress& progress,
+                              const std::stop_token& stop);
+
+// Sets aside the commits past `fork`, for `tideline discarded`. rewind() does this itself.
+[[nodiscard]] Result<> keep_discarded_log(Control& control, Log& log, Lsn fork);
+
+struct DiscardedCommit {
+  Lsn position;
+  WallTime time;
+  std::uint64_t transaction;
+  Bytes summary;  // CommitNote::summary.
+};
+struct Discarded {
+  Lsn fork;
+  Timeline timeline;
+  std::uint64_t log_bytes = 0;
+  std::vector<DiscardedCommit> commits;
+};
+// kNotFound if the node never discarded anything.
+[[nodiscard]] Result<Discarded> read_discarded(const Path& data_dir);
+
+}  // namespace tideline
