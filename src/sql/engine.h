@@ -1,0 +1,101 @@
+// The SQL engine of one node: the catalog, and the sessions that share it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+#include "base/result.h"
+#include "sql/client.h"
+#include "sql/session.h"
+
+namespace tideline::txn {
+class Database;
+}
+
+namespace tideline::sql {
+
+struct EngineOptions {
+  Path temporary_dir;  // For sorts, joins and groupings that spill. Emptied when the engine opens.
+  std::uint64_t work_memory_bytes = 64 * kMiB;         // One sort, join or grouping, before it spills.
+  std::uint64_t total_work_memory_bytes = 512 * kMiB;  // All of them together.
+
+  // I11, on a primary: returns once a sync standby has confirmed, at some time after `since`, that
+  // this node is still primary. Called before output of a transaction that logged no commit leaves.
+  // Empty: there is nobody to ask.
+  std::function<Result<>(Instant since, const std::stop_token& stop)> confirm_leadership;
+};
+
+struct Role {
+  std::string name;
+  std::string verifier;  // "SCRAM-SHA-256$<iterations>:<salt>$<stored key>:<server key>", or empty.
+  bool can_login = false;
+  bool superuser = false;
+  bool read_only = false;
+};
+
+struct Login {
+  std::string user;  // Already authenticated.
+  std::string database;
+  std::string client_address;
+  // The other startup parameters, with `options` split into its -c settings.
+  std::vector<std::pair<std::string, std::string>> settings;
+};
+
+struct SessionInfo {
+  std::uint32_t id = 0;
+  std::string user;
+  std::string application;
+  std::string client_address;
+  std::string state;      // "active", "idle", "idle in transaction" or "idle in transaction (aborted)".
+  std::string statement;  // The start of the running or last statement.
+  Duration connected_for{};
+  std::optional<Duration> transaction_age;
+  bool waiting_for_lock = false;
+  bool holds_snapshot = false;  // It holds clean-up back.
+};
+
+// One write of a commit, for people.
+struct DescribedWrite {
+  std::string action;  // "insert", "update" or "delete".
+  std::string table;
+  std::string key;  // "(id)=(42)"
+};
+
+// Thread-safe. Works on a standby and on a primary, and follows the database through a promotion.
+// Destroy every session first, then the engine, then the database.
+class Engine {
+ public:
+  static Result<std::unique_ptr<Engine>> open(txn::Database& database, EngineOptions options);
+  virtual ~Engine() = default;
+
+  // On every start as primary, before serving. In an empty database it creates the catalog and this
+  // superuser and waits until they are saved; otherwise it does nothing.
+  [[nodiscard]] virtual Result<> bootstrap(const std::string& superuser, const std::string& verifier) = 0;
+
+  // kUnavailable until the catalog exists on this node.
+  [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;
+
+  // Tells `client`, which outlives the session, every reported parameter.
+  [[nodiscard]] virtual Outcome<std::unique_ptr<Session>> connect(const Login& login, Client& client) = 0;
+
+  [[nodiscard]] virtual std::vector<SessionInfo> sessions() = 0;
+  // Cancels and disconnects. False when there is no such session.
+  virtual bool kill_session(std::uint32_t id) = 0;
+  virtual void kill_all_sessions() = 0;
+
+  // Names the tables and keys of a CommitNote's summary, by the catalog as it is now.
+  [[nodiscard]] virtual std::vector<DescribedWrite> describe_commit(ByteView summary) = 0;
+};
+
+// The verifier of a password, with a fresh salt.
+[[nodiscard]] std::string make_verifier(std::string_view password);
+
+}  // namespace tideline::sql

@@ -1,0 +1,81 @@
+// One client's connection to the SQL engine, in the steps of the PostgreSQL protocol.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "sql/client.h"
+
+namespace tideline::sql {
+
+inline constexpr std::size_t kMaxStatementBytes = 64 * kMiB;
+
+// The values are those of ReadyForQuery.
+enum class TransactionStatus : char { kIdle = 'I', kOpen = 'T', kFailed = 'E' };
+
+struct StatementDescription {
+  std::vector<std::uint32_t> parameter_types;
+  std::optional<std::vector<ColumnDescription>> columns;  // Nothing: NoData.
+};
+
+struct BoundParameter {
+  std::optional<ByteView> bytes;  // Nothing: NULL.
+  WireFormat format = WireFormat::kText;
+};
+
+enum class PortalState : std::uint8_t {
+  kComplete,   // The client was given command_complete() or empty_query().
+  kSuspended,  // The row limit was reached.
+};
+
+// Used by one thread at a time, with a stack of at least 8 MiB; only cancel() may come from
+// another. A failed call has already aborted the transaction. Destruction rolls back.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // The simple protocol. Stops at the first error. No sync() is needed afterwards.
+  [[nodiscard]] virtual Outcome<> query(std::string_view text) = 0;
+
+  // The extended protocol. After an error, the caller skips messages until it calls sync().
+  [[nodiscard]] virtual Outcome<> parse(std::string_view statement, std::string_view text,
+                                        std::span<const std::uint32_t> parameter_types) = 0;
+  [[nodiscard]] virtual Outcome<StatementDescription> describe_statement(std::string_view statement) = 0;
+  // Copies the parameters. `result_formats` has none, one for all columns, or one for each.
+  [[nodiscard]] virtual Outcome<> bind(std::string_view portal, std::string_view statement,
+                                       std::span<const BoundParameter> parameters,
+                                       std::span<const WireFormat> result_formats) = 0;
+  // Null for NoData. Valid until the next call.
+  [[nodiscard]] virtual Outcome<const std::vector<ColumnDescription>*> describe_portal(
+      std::string_view portal) = 0;
+  // A `row_limit` of 0 is no limit.
+  [[nodiscard]] virtual Outcome<PortalState> execute(std::string_view portal, std::uint32_t row_limit) = 0;
+  virtual void close_statement(std::string_view statement) = 0;
+  virtual void close_portal(std::string_view portal) = 0;
+  // Commits an implicit transaction.
+  [[nodiscard]] virtual Outcome<> sync() = 0;
+  // For an error that the caller found itself, such as a malformed message.
+  virtual void abort_transaction() = 0;
+
+  [[nodiscard]] virtual TransactionStatus status() const = 0;
+
+  // I7 and I11: blocks until everything said so far, errors included, may leave the server. Call it
+  // once before each write to the socket; it costs a few loads when nothing is owed. On failure,
+  // which is FATAL, drop the buffered output, send the diagnostic alone and close.
+  [[nodiscard]] virtual Outcome<> release_output() = 0;
+
+  // How long to wait for the next message. Past it, send idle_timeout() and close.
+  [[nodiscard]] virtual Instant idle_deadline() const = 0;
+  [[nodiscard]] virtual Diagnostic idle_timeout() const = 0;
+
+  // Stops the running statement, if there is one.
+  virtual void cancel() = 0;
+  // Unique among the engine's sessions and below 2^31: the process id of BackendKeyData.
+  [[nodiscard]] virtual std::uint32_t id() const = 0;
+};
+
+}  // namespace tideline::sql
