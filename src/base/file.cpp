@@ -1,0 +1,215 @@
+#include "base/file.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <system_error>
+
+#include "base/fault.h"
+#include "base/ids.h"
+
+namespace tideline {
+namespace {
+
+// Runs a system call until no signal interrupts it.
+template <class Call>
+Result<std::size_t> system_call(std::string_view doing, const Path& path, Call call) {
+  while (true) {
+    const auto outcome = call();
+    if (outcome >= 0) return static_cast<std::size_t>(outcome);
+    if (errno != EINTR) return fail(file_error(errno, doing, path));
+  }
+}
+
+Result<> only_status(Result<std::size_t> outcome) {
+  if (!outcome) return fail(std::move(outcome).error());
+  return {};
+}
+
+Path parent_of(const Path& path) { return path.has_parent_path() ? path.parent_path() : Path("."); }
+
+}  // namespace
+
+Error file_error(int number, std::string_view doing, const Path& path) {
+  const ErrorCode code = number == ENOSPC || number == EDQUOT ? ErrorCode::kDiskFull
+                         : number == ENOENT                   ? ErrorCode::kNotFound
+                         : number == EEXIST                   ? ErrorCode::kExists
+                                                              : ErrorCode::kIo;
+  return {code, fmt::format("{} {}: {}", doing, path.string(), std::generic_category().message(number))};
+}
+
+Result<File> File::open(const Path& path, OpenMode mode) {
+  const int flags = O_CLOEXEC | (mode.write || mode.create ? O_RDWR : O_RDONLY) |
+                    (mode.create ? O_CREAT : 0) | (mode.exclusive ? O_EXCL : 0);
+  File file;
+  file.path_ = path;
+  file.descriptor_ =
+      static_cast<int>(TRY(system_call("opening", path, [&] { return ::open(path.c_str(), flags, 0600); })));
+  // A file system without direct I/O refuses this, and the file stays cached.
+  if (mode.direct) (void)fcntl(file.descriptor_, F_SETFL, O_DIRECT);
+  return file;
+}
+
+File::File(File&& other) noexcept
+    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(path_, other.path_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Result<std::size_t> File::read_at(std::uint64_t offset, ByteSpan into) const {
+  std::size_t done = 0;
+  while (done < into.size()) {
+    const std::size_t got = TRY(system_call("reading", path_, [&] {
+      return pread(descriptor_, into.data() + done, into.size() - done, static_cast<off_t>(offset + done));
+    }));
+    done += got;
+    // Direct I/O refuses to go on from an unaligned end of file.
+    if (got == 0 || (done < into.size() && offset + done == TRY(size()))) break;
+  }
+  return done;
+}
+
+Result<> File::write_at(std::uint64_t offset, ByteView bytes) const {
+  for (std::size_t done = 0; done < bytes.size();) {
+    done += TRY(system_call("writing", path_, [&] {
+      return pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+    }));
+  }
+  return {};
+}
+
+Result<> File::sync() const {
+  TRY(fault_point("file.sync"));
+  if (fdatasync(descriptor_) == 0) return {};
+  // Never kDiskFull, which would invite a retry.
+  return fail(Error{ErrorCode::kIo, file_error(errno, "syncing", path_).message});
+}
+
+Result<std::uint64_t> File::size() const {
+  struct stat facts{};
+  TRY(system_call("examining", path_, [&] { return fstat(descriptor_, &facts); }));
+  return static_cast<std::uint64_t>(facts.st_size);
+}
+
+Result<> File::allocate(std::uint64_t offset, std::uint64_t length) const {
+  return only_status(system_call("allocating space for", path_, [&] {
+    errno = posix_fallocate(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(length));
+    return errno == 0 ? 0 : -1;
+  }));
+}
+
+Result<> File::truncate(std::uint64_t size) const {
+  return only_status(
+      system_call("truncating", path_, [&] { return ftruncate(descriptor_, static_cast<off_t>(size)); }));
+}
+
+Result<> File::lock() const {
+  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
+  if (errno == EWOULDBLOCK) return fail(ErrorCode::kConflict, "another process holds {}", path_.string());
+  return fail(file_error(errno, "locking", path_));
+}
+
+Result<Bytes> read_file(const Path& path) {
+  const File file = TRY(File::open(path));
+  Bytes contents;
+  // Pipes aside, size is a hint only: files under /proc report none.
+  for (std::size_t room = TRY(file.size()) + 4 * kKiB;; room *= 2) {
+    const std::size_t had = contents.size();
+    contents.resize(had + room);
+    const std::size_t got = TRY(file.read_at(had, ByteSpan(contents).subspan(had)));
+    contents.resize(had + got);
+    if (got < room) return contents;
+  }
+}
+
+Result<> replace_file(const Path& path, ByteView contents) {
+  const Path temporary = fmt::format("{}.{}.tmp", path.string(), random_hex(4));
+  auto written = [&]() -> Result<> {
+    const File file = TRY(File::open(temporary, {.create = true, .exclusive = true}));
+    TRY(file.write_at(0, contents));
+    TRY(file.sync());
+    return rename_file(temporary, path);
+  }();
+  if (!written) {
+    (void)remove_file(temporary);
+    return written;
+  }
+  return sync_directory(parent_of(path));
+}
+
+Result<> make_directories(const Path& path) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return {};
+  if (parent_of(path) != path) TRY(make_directories(parent_of(path)));
+  if (mkdir(path.c_str(), 0700) != 0) {
+    const int number = errno;
+    if (!std::filesystem::is_directory(path, ignored))
+      return fail(file_error(number, "creating folder", path));
+  }
+  return sync_directory(parent_of(path));
+}
+
+Result<> sync_directory(const Path& path) {
+  const File folder = TRY(File::open(path));
+  if (fsync(folder.descriptor()) == 0) return {};
+  return fail(Error{ErrorCode::kIo, file_error(errno, "syncing", path).message});
+}
+
+Result<std::vector<std::string>> list_directory(const Path& path) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return fail(file_error(error.value(), "listing", path));
+  std::ranges::sort(names);
+  return names;
+}
+
+bool path_exists(const Path& path) { return access(path.c_str(), F_OK) == 0; }
+
+Result<> rename_file(const Path& from, const Path& to) {
+  return only_status(system_call("renaming", from, [&] { return std::rename(from.c_str(), to.c_str()); }));
+}
+
+Result<> rename_file_if_absent(const Path& from, const Path& to) {
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return {};
+  if (errno != EINVAL) return fail(file_error(errno, "creating", to));
+  // Network file systems lack the flag; a link is exclusive there too.
+  TRY(system_call("creating", to, [&] { return link(from.c_str(), to.c_str()); }));
+  return remove_file(from);
+}
+
+Result<> remove_file(const Path& path) {
+  if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+  return fail(file_error(errno, "removing", path));
+}
+
+Result<> remove_tree(const Path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  if (error) return fail(file_error(error.value(), "removing", path));
+  return {};
+}
+
+Result<DiskSpace> disk_space(const Path& path) {
+  struct statvfs facts{};
+  TRY(system_call("measuring the disk of", path, [&] { return statvfs(path.c_str(), &facts); }));
+  return DiskSpace{facts.f_blocks * facts.f_frsize, facts.f_bavail * facts.f_frsize};
+}
+
+}  // namespace tideline

@@ -1,0 +1,23 @@
+#include "base/memory.h"
+
+#include <sys/mman.h>
+
+#include "base/result.h"
+
+namespace tideline {
+
+AlignedBuffer::AlignedBuffer(std::size_t size) {
+  if (size == 0) return;
+  void* memory =
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory == MAP_FAILED) panic(fmt::format("cannot map {} bytes of memory", size));
+  madvise(memory, size, MADV_HUGEPAGE);
+  madvise(memory, size, MADV_DONTDUMP);
+  bytes_ = {static_cast<char*>(memory), size};
+}
+
+AlignedBuffer::~AlignedBuffer() {
+  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+}
+
+}  // namespace tideline

@@ -1,0 +1,114 @@
+// read_all() and write_all() of base/file.h.
+#include <liburing.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+#include <memory>
+#include <mutex>
+
+#include "base/file.h"
+
+namespace tideline {
+namespace {
+
+constexpr unsigned kQueueDepth = 128;
+
+// Does the rest of a transfer of which `done` bytes are through.
+Result<> finish(const Transfer& transfer, std::size_t done, bool writing) {
+  std::uint64_t offset = transfer.offset;
+  for (const iovec& part : transfer.parts) {
+    const std::size_t skipped = std::min(done, part.iov_len);
+    const ByteSpan rest(static_cast<char*>(part.iov_base) + skipped, part.iov_len - skipped);
+    if (writing) {
+      TRY(transfer.file->write_at(offset + skipped, view_of(rest)));
+    } else {
+      std::ranges::fill(rest.subspan(TRY(transfer.file->read_at(offset + skipped, rest))), 0);
+    }
+    done -= skipped;
+    offset += part.iov_len;
+  }
+  return {};
+}
+
+Result<> run_plainly(std::span<const Transfer> transfers, bool writing) {
+  for (const Transfer& transfer : transfers) {
+    const ssize_t done = (writing ? pwritev : preadv)(transfer.file->descriptor(), transfer.parts.data(),
+                                                      static_cast<int>(transfer.parts.size()),
+                                                      static_cast<off_t>(transfer.offset));
+    TRY(finish(transfer, std::max<ssize_t>(done, 0), writing));  // This also names any error.
+  }
+  return {};
+}
+
+class Ring {
+ public:
+  Ring() : usable_(io_uring_queue_init(kQueueDepth, &ring_, 0) == 0) {}
+  Ring(const Ring&) = delete;
+  Ring& operator=(const Ring&) = delete;
+  ~Ring() {
+    if (usable_) io_uring_queue_exit(&ring_);
+  }
+
+  // Returns only once the kernel is done with every buffer, after an error too.
+  Result<> run(std::span<const Transfer> transfers, bool writing) {
+    if (!usable_) return run_plainly(transfers, writing);
+    Result<> outcome;
+    for (std::size_t submitted = 0, completed = 0; completed < transfers.size();) {
+      for (; submitted < transfers.size() && submitted - completed < kQueueDepth; ++submitted) {
+        const Transfer& transfer = transfers[submitted];
+        io_uring_sqe* request = io_uring_get_sqe(&ring_);
+        io_uring_prep_rw(writing ? IORING_OP_WRITEV : IORING_OP_READV, request, transfer.file->descriptor(),
+                         transfer.parts.data(), transfer.parts.size(), transfer.offset);
+        request->user_data = submitted;
+      }
+      const std::size_t wanted = submitted < transfers.size() ? kQueueDepth / 2 : submitted - completed;
+      const int status = io_uring_submit_and_wait(&ring_, wanted);
+      CHECK(status >= 0 || status == -EINTR || status == -EAGAIN || status == -EBUSY);
+      for (io_uring_cqe* reply = nullptr; io_uring_peek_cqe(&ring_, &reply) == 0; ++completed) {
+        if (outcome) outcome = finish(transfers[reply->user_data], std::max(reply->res, 0), writing);
+        io_uring_cqe_seen(&ring_, reply);
+      }
+    }
+    return outcome;
+  }
+
+ private:
+  io_uring ring_{};
+  bool usable_;
+};
+
+bool rings_allowed() {
+#if defined(__SANITIZE_THREAD__)
+  return false;  // The sanitizer cannot see what the kernel does through a ring.
+#else
+  const char* setting = std::getenv("TIDELINE_IO");  // NOLINT(concurrency-mt-unsafe)
+  return setting == nullptr || std::string_view(setting) != "sync";
+#endif
+}
+
+// Rings are lent out, so that thousands of sessions do not hold a descriptor each.
+Result<> run(std::span<const Transfer> transfers, bool writing) {
+  static const bool allowed = rings_allowed();
+  if (transfers.size() <= 1 || !allowed) return run_plainly(transfers, writing);
+
+  static std::mutex mutex;
+  static auto* const idle = new std::vector<std::unique_ptr<Ring>>;
+  std::unique_ptr<Ring> ring;
+  if (const std::lock_guard lock(mutex); !idle->empty()) {
+    ring = std::move(idle->back());
+    idle->pop_back();
+  }
+  if (!ring) ring = std::make_unique<Ring>();
+  auto outcome = ring->run(transfers, writing);
+  const std::lock_guard lock(mutex);
+  idle->push_back(std::move(ring));
+  return outcome;
+}
+
+}  // namespace
+
+Result<> read_all(std::span<const Transfer> transfers) { return run(transfers, false); }
+Result<> write_all(std::span<const Transfer> transfers) { return run(transfers, true); }
+
+}  // namespace tideline
