@@ -1,0 +1,104 @@
+// A node's settings. One table in config.cpp drives parsing, `--set` and docs/configuration.md.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/net.h"
+
+namespace tideline {
+
+// A credential, which settings name by its private file. It has no formatter, so it cannot be logged.
+struct Secret {
+  Path file;
+  std::string value;  // Empty when there is no file.
+};
+
+// A time of day in UTC.
+struct DailyTime {
+  std::chrono::minutes after_midnight{};
+};
+
+struct Config {
+  std::string shard = "main";
+  std::string name;
+  std::string zone;
+  Path data_dir;
+
+  // Where others reach this node. The shard record holds these.
+  Address client_address;
+  Address peer_address;
+  Address admin_address;
+  // What it binds. Each defaults to the address above.
+  Address client_listen;
+  Address peer_listen;
+  Address admin_listen;
+  // By node name: dial this instead of the peer address in the shard record.
+  std::map<std::string, Address> peer_routes;
+
+  // With a certificate, client, peer and admin traffic all use TLS. It is required off loopback.
+  TlsFiles tls;
+  Secret peer_secret;  // Shared by the nodes of one shard.
+  Secret admin_token;
+  std::string superuser = "tideline";
+  Secret superuser_password;  // Gives the superuser's first password, when the catalog is created.
+  std::string database = "tideline";
+
+  std::vector<std::string> etcd_endpoints;  // URLs.
+  std::string etcd_prefix = "/tideline";
+  TlsFiles etcd_tls;
+  std::string etcd_user;
+  Secret etcd_password;
+
+  std::string repo;  // A folder, or s3://BUCKET/PREFIX.
+  Secret repo_key;   // With a key, every object is encrypted.
+  std::string s3_endpoint;
+  std::string s3_region = "us-east-1";
+  std::string s3_access_key;
+  Secret s3_secret_key;
+  Path s3_ca_file;
+
+  Duration archive_interval = 2s;
+  std::optional<DailyTime> backup_at;
+  Duration backup_interval = 24h;
+  std::uint64_t backup_full_every = 7;  // Scheduled backups; those between are incremental.
+  std::uint64_t backup_keep = 7;        // 0 never expires.
+  std::uint64_t backup_max_rate = 0;    // Bytes a second; 0 is no limit.
+
+  std::uint64_t cache_size = kGiB;
+  std::uint64_t log_buffer = 128 * kMiB;
+  std::uint64_t log_limit = 0;  // 0 is what the disk allows.
+  std::uint64_t redo_distance = 2 * kGiB;
+  Duration redo_time = 60s;
+  std::uint64_t replay_threads = 0;  // 0 suits the machine.
+  std::uint64_t max_connections = 2000;
+  Duration failover_timeout = 1s;
+
+  [[nodiscard]] bool uses_tls() const { return !tls.certificate.empty(); }
+
+  // Reads a TOML file, the files that it includes and the secrets that it names, then applies
+  // `overrides` (KEY=VALUE). Relative paths count from the file that holds them. Errors name the line.
+  static Result<Config> load(const Path& file, std::span<const std::string> overrides = {});
+  // The same with no file. Relative paths count from the working folder.
+  static Result<Config> from_overrides(std::span<const std::string> overrides);
+
+  // What a running node needs beyond well-formed values: names, addresses, credentials, and TLS for
+  // all that leaves loopback.
+  [[nodiscard]] Result<> check_for_serving() const;
+};
+
+// "cache_size=8GiB" as a checked line of TOML.
+[[nodiscard]] Result<std::string> setting_as_toml(std::string_view assignment);
+
+// Every setting with its default and meaning, as Markdown tables.
+[[nodiscard]] std::string settings_reference();
+
+// For shards, nodes and zones: up to 63 letters, digits, `-` and `_`.
+[[nodiscard]] Result<> check_name(std::string_view what, std::string_view name);
+
+}  // namespace tideline
