@@ -20,6 +20,7 @@ struct ControlState {
   Timeline promised;  // The node acknowledges nothing from an older timeline.
 
   Lsn log_start;          // A record boundary; the node holds no log before it.
+  Lsn log_reached;        // The log was durable through here. Only the log sets it.
   Lsn redo;               // Every change before it is synced in the page files (I4).
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.

@@ -11,12 +11,39 @@
 #include "base/watermark.h"
 #include "log/control.h"
 #include "log/record.h"
+#include "log/retention.h"
 #include "log/source.h"
 
 namespace tideline {
 
 struct LogOptions {
-  std::uint64_t buffer_bytes = 128 * kMiB;
+  std::uint64_t buffer_bytes = 128 * kMiB;  // Rounded up to a power of two, and to 4 MiB.
+  // Writes are refused while the node keeps more log than this. 0 leaves it to the disk. Keep the
+  // checkpointer's redo distance well under it.
+  std::uint64_t limit_bytes = 0;
+  // Writes are refused while the disk has less free space than this, or than an eighth of its size if
+  // that is less. The rest is for work already admitted, replay and timeline starts.
+  std::uint64_t reserve_bytes = 512 * kMiB;
+  // Segments grow with the rate of writing, within these bounds.
+  std::uint64_t smallest_segment_bytes = 2 * kMiB;
+  std::uint64_t largest_segment_bytes = 64 * kMiB;
+};
+
+struct LogStatistics {
+  std::uint64_t disk_bytes;  // All segments, those prepared ahead included.
+  std::uint64_t room_bytes;  // How much more log until writes are refused.
+  std::uint64_t bytes_per_second;
+  std::uint64_t flushes;
+  Duration flush_time;  // In all.
+};
+
+// Hears of progress on the thread that made it, so that no thread has to be woken just to pass it on.
+// The calls must be quick.
+class LogObserver {
+ public:
+  virtual ~LogObserver() = default;
+  virtual void on_written(Lsn /*written*/) {}
+  virtual void on_flushed(Lsn /*flushed*/) {}
 };
 
 // A record's place in the log. Nothing after it can be flushed until it is filled.
@@ -27,9 +54,15 @@ struct Reservation {
 
 class Log : public LogSource {
  public:
-  // Finds the intact end by reading on from the control state's ceiling or redo pointer, whichever is
-  // later, and syncs what it found. Log that turns out to be missing below there is kCorrupt.
+  // Finds the intact end by reading on from the latest position that the control state vouches for,
+  // and syncs what it found. Log that turns out to be missing below there is kCorrupt.
   static Result<std::unique_ptr<Log>> open(Control& control, const LogOptions& options);
+  // restart_at() for a log that is not open, and may be too damaged to open.
+  [[nodiscard]] static Result<> restart_closed(Control& control, Lsn start, const History& history);
+
+  // Ask before each write, outside any latch; not for commits or work that frees space. kDiskFull,
+  // naming what holds the log, while space is short (I12). Two atomic loads otherwise.
+  [[nodiscard]] virtual Result<> admit() const = 0;
 
   // Takes the next place, and waits only for the local flush, when the ring is full. Callers may
   // hold latches. It cannot fail: writes are admitted beforehand, and a failed sync ends the process.
@@ -42,7 +75,8 @@ class Log : public LogSource {
     return place.end;
   }
 
-  // Verifies and appends whole records that begin at end(). One caller at a time.
+  // Verifies and appends whole records that begin at end(). One caller at a time. On kDiskFull
+  // some may have been taken: retry later from end().
   [[nodiscard]] virtual Result<> receive(Lsn start, ByteView records) = 0;
 
   // These three need that nobody appends or receives meanwhile, and are durable on return.
@@ -54,11 +88,21 @@ class Log : public LogSource {
   // same control update, the redo pointer and the ceiling become `start`.
   [[nodiscard]] virtual Result<> restart_at(Lsn start, const History& history) = 0;
 
+  // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
+  [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;
+
+  // One observer at a time; null removes it, and waits for a call that is under way.
+  virtual void observe(LogObserver* observer) = 0;
+  // The log deletes by this rule in the background.
+  [[nodiscard]] virtual Retention& retention() = 0;
+  [[nodiscard]] virtual LogStatistics statistics() const = 0;
+
   [[nodiscard]] virtual History history() const = 0;
   [[nodiscard]] virtual Lsn start() const = 0;
   // The end of the last reservation.
   [[nodiscard]] virtual Lsn end() const = 0;
-  // Filled without gaps up to here; read() reaches this far.
+  // Filled without gaps up to here; read() reaches this far. It rises a group at a time: at once for
+  // a commit, and within a millisecond or so for page edits alone.
   [[nodiscard]] virtual const Watermark& written() const = 0;
   [[nodiscard]] virtual const Watermark& flushed() const = 0;
   // Durable on a primary and a synchronous standby. Whoever learns that raises it, never past flushed.

@@ -1,0 +1,77 @@
+// Connections between the members of a shard, and from its operator's tools.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+
+#include "base/net.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
+
+// Who this end is. Both ends prove that they know the secret, which is never sent.
+struct PeerIdentity {
+  std::string shard_id;
+  std::string secret;
+  std::string name;                 // The node's name; a tool may leave it empty.
+  std::shared_ptr<TlsContext> tls;  // Null for plain TCP. Both ends must agree.
+};
+
+// What a connection is for. It picks the handler, which defines the message types.
+enum class Purpose : std::uint8_t { kStream = 1, kStreamLane = 2, kPages = 3, kNode = 4 };
+
+// Types 0 and 255 are reserved.
+using MessageType = std::uint8_t;
+
+struct Message {
+  MessageType type;
+  Bytes payload;
+};
+
+// Framed, versioned, checksummed messages. Any thread may send; one at a time may receive. After an
+// error other than one that the peer sent, the connection is of no further use.
+class PeerConnection {
+ public:
+  // kDenied for a wrong secret or another shard; kUnavailable if nothing serves the purpose now.
+  static Result<std::unique_ptr<PeerConnection>> connect(const PeerIdentity& self, const Address& to,
+                                                         Purpose purpose, Instant deadline);
+  explicit PeerConnection(std::unique_ptr<Stream> stream) : stream_(std::move(stream)) {}
+
+  [[nodiscard]] Result<> send(MessageType type, ByteView payload, Instant deadline = kNever) {
+    return send_with_bulk(type, payload, {}, deadline);
+  }
+  // The peer's receive() fails with this error.
+  [[nodiscard]] Result<> send_error(const Error& error, Instant deadline = kNever);
+  [[nodiscard]] Result<Message> receive(Instant deadline = kNever);
+  // Sends a request and gives the payload of its answer, which has the same type.
+  [[nodiscard]] Result<Bytes> call(MessageType type, ByteView payload, Instant deadline);
+
+  // Bulk is log or pages. It follows the payload, is not copied, and is left to its own checksums.
+  [[nodiscard]] Result<> send_with_bulk(MessageType type, ByteView payload, ByteView bulk, Instant deadline);
+  // `bulk` is the room for it, and is narrowed to what came.
+  [[nodiscard]] Result<Message> receive_with_bulk(ByteSpan& bulk, Instant deadline);
+
+  // From any thread: fails blocked and later calls.
+  void shutdown() { stream_->shutdown(); }
+  // The authenticated name of the other end.
+  [[nodiscard]] const std::string& peer_name() const { return peer_name_; }
+
+ private:
+  friend class Handshake;
+  Result<> read(ByteSpan into, Instant deadline);
+
+  static constexpr std::size_t kHandshakeMessageBytes = kKiB;
+
+  std::unique_ptr<Stream> stream_;
+  std::string peer_name_;
+  std::size_t payload_limit_ = kHandshakeMessageBytes;  // Raised once the peer is authenticated.
+  std::mutex send_mutex_;
+  Bytes inbox_ = Bytes(kKiB, '\0');  // Lets one system call fetch a whole small message.
+  ByteView unread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,70 @@
+// The standby's side of log streaming: one connection's worth. To reconnect, make another.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "log/log.h"
+#include "replication/peer.h"
+
+namespace tideline {
+
+// The primary as of the connection.
+struct PrimaryGreeting {
+  History history;  // Its newest timeline is the primary's own.
+  Lsn log_start;    // Older log comes from the archive, if that has it.
+  Lsn log_end;      // A node that has flushed through here is trusted (I10).
+  Lsn saved;
+};
+
+// The primary as of its last heartbeat.
+struct PrimaryProgress {
+  Instant last_heard;
+  Lsn saved;
+  Lsn archived;
+  Lsn retention_floor;
+};
+
+struct StandbyReport {
+  Lsn replayed;
+  Lsn oldest_snapshot;
+  bool serving = false;
+};
+
+// All run on the receiver's threads, must be quick, and must not destroy or fence it.
+struct ReceiverHooks {
+  std::function<StandbyReport()> report;                    // Up to a hundred times a second.
+  std::function<void(const PrimaryProgress&)> on_progress;  // Just before each report. Optional.
+  std::function<void(const Error&)> on_lost;                // At most once, as soon as it is known. Optional.
+};
+
+struct ReceiverOptions {
+  Duration silence_limit = 1s;
+  std::size_t lanes = 4;  // Connections that the log is striped over, 1 to 16.
+};
+
+// Thread-safe. Destruction fences it and waits for its threads; only then may the log be cut.
+class LogReceiver {
+ public:
+  // Acknowledges nothing yet. Check the greeting's timeline against the claimed one, promise it, bring
+  // the log under the greeting's history, then call start(). After a long rewind, connect anew.
+  static Result<std::unique_ptr<LogReceiver>> connect(const PeerIdentity& self, const Address& primary,
+                                                      const ReceiverOptions& options, Instant deadline);
+  virtual ~LogReceiver() = default;
+
+  [[nodiscard]] virtual const PrimaryGreeting& greeting() const = 0;
+  // Streams from the log's end, acknowledges flushes, and raises Log::saved(). Once only. kInvalid
+  // unless the log has the greeting's history.
+  [[nodiscard]] virtual Result<> start(Log& log, ReceiverHooks hooks) = 0;
+
+  // Once this returns, nothing more is acknowledged or confirmed. All that was is in Log::flushed().
+  virtual void fence() = 0;
+
+  [[nodiscard]] virtual PrimaryProgress primary() const = 0;
+  // Why streaming ended. kUnavailable: the connection broke. kTimeout: the primary fell silent.
+  // kNotFound: neither it nor the archive has the log, so resync. kCorrupt: damaged log arrived.
+  [[nodiscard]] virtual std::optional<Error> failure() const = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,65 @@
+// The primary's side of log streaming, and the one place where a primary's saved position rises.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "log/log.h"
+#include "replication/peer_server.h"
+
+namespace tideline {
+
+// What a standby last said. It is kept after the standby disconnects.
+struct StandbyProgress {
+  std::string name;
+  bool connected = false;
+  Instant last_heard;
+  Lsn flushed;  // Under this primary's history. It can fall, if the standby returns on an older disk.
+  Lsn replayed;
+  Lsn oldest_snapshot;
+  bool serving = false;
+};
+
+struct SenderOptions {
+  Duration heartbeat = 100ms;
+  Duration silence_limit = 3s;  // A standby that says nothing for this long is disconnected.
+  // Standbys that no commit waits for get their log in groups this far apart.
+  Duration bystander_interval = 10ms;
+  // Where log comes from that the node no longer has. May be null; must outlive the sender.
+  LogSource* archive = nullptr;
+  // A standby connected or left. Runs on the sender's threads, and must only wake someone.
+  std::function<void()> on_change;
+};
+
+// Thread-safe. Destruction disconnects every standby.
+class LogSender {
+ public:
+  // Serves the log's newest timeline: call Log::start_timeline() first. It counts nobody at first.
+  static std::unique_ptr<LogSender> start(PeerServer& server, Log& log, SenderOptions options);
+  virtual ~LogSender() = default;
+
+  // From now on, saved is the lower of the local flush and the best flush among `members` (I9). Once
+  // this returns, nobody else's flush raises it, or confirms leadership.
+  virtual void count(std::vector<std::string> members) = 0;
+  // For a shard without standbys: the local flush alone saves.
+  virtual void count_only_self() = 0;
+  // Saves and confirms nothing more, and fails waits, now and later. Call it before answering a fence.
+  virtual void close() = 0;
+
+  // Waits until one of `members`, counted or not, is connected and has flushed through `position`.
+  // False on the deadline, a stop request or close().
+  [[nodiscard]] virtual bool wait_for_flush(const std::vector<std::string>& members, Lsn position,
+                                            Instant deadline, const std::stop_token& stop = {}) = 0;
+  // Waits until a counted member confirms, after this call began, that it still follows this node
+  // (I11). Concurrent calls share round trips. kTimeout; kStopped after close(); kCancelled on `stop`.
+  [[nodiscard]] virtual Result<> confirm_leadership(Instant deadline, const std::stop_token& stop = {}) = 0;
+
+  // For the standbys' retention: the archive's end, and the oldest log that anyone in the shard needs.
+  virtual void announce(Lsn archived, Lsn retention_floor) = 0;
+  // Every standby that has streamed from this sender.
+  [[nodiscard]] virtual std::vector<StandbyProgress> standbys() const = 0;
+};
+
+}  // namespace tideline
