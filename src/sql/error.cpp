@@ -1,0 +1,54 @@
+#include "sql/error.h"
+
+namespace tideline::sql {
+namespace {
+
+SqlState state_of(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kInvalid:
+      return sqlstate::kInvalidParameterValue;
+    case ErrorCode::kNotFound:
+      return sqlstate::kUndefinedObject;
+    case ErrorCode::kExists:
+      return sqlstate::kDuplicateObject;
+    case ErrorCode::kIo:
+      return sqlstate::kIoError;
+    case ErrorCode::kDiskFull:
+      return sqlstate::kDiskFull;
+    case ErrorCode::kCorrupt:
+      return sqlstate::kDataCorrupted;
+    case ErrorCode::kUnsupported:
+      return sqlstate::kFeatureNotSupported;
+    case ErrorCode::kUnavailable:
+      return sqlstate::kCannotConnectNow;
+    case ErrorCode::kTimeout:
+    case ErrorCode::kCancelled:
+      return sqlstate::kQueryCanceled;
+    case ErrorCode::kDenied:
+      return sqlstate::kInsufficientPrivilege;
+    case ErrorCode::kStopped:
+      return sqlstate::kAdminShutdown;
+    case ErrorCode::kConflict:
+    case ErrorCode::kSnapshotTooOld:  // As PostgreSQL reports a conflict with recovery: retry.
+      return sqlstate::kSerializationFailure;
+    case ErrorCode::kDeadlock:
+      return sqlstate::kDeadlockDetected;
+    case ErrorCode::kLockTimeout:
+      return sqlstate::kLockNotAvailable;
+    case ErrorCode::kReadOnly:
+      return sqlstate::kReadOnlyTransaction;
+    case ErrorCode::kTooLarge:
+      return sqlstate::kLimitExceeded;
+  }
+  return sqlstate::kInternalError;
+}
+
+}  // namespace
+
+SqlError::SqlError(const Error& error) : state(state_of(error.code)), message(error.message) {}
+
+SqlError unsupported(std::string_view what, int location) {
+  return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what).at(location);
+}
+
+}  // namespace tideline::sql

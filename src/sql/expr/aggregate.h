@@ -1,0 +1,24 @@
+// Accumulators for kAggregate nodes. count(*) has no args.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "sql/expr/expr.h"
+
+namespace tideline::sql {
+
+// One aggregate over one group. The caller evaluates `args` and applies `filter` and `distinct`.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+  // Skips NULLs where SQL does, and copies what it keeps.
+  virtual void add(std::span<const Value> args) = 0;
+  // May point into `arena` or this accumulator.
+  [[nodiscard]] virtual Value result(Arena& arena) const = 0;
+  virtual void reset() = 0;
+};
+
+[[nodiscard]] std::unique_ptr<Accumulator> make_accumulator(const Expr& aggregate);
+
+}  // namespace tideline::sql

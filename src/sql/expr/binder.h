@@ -1,0 +1,85 @@
+// Turns parsed expressions into bound ones, by PostgreSQL's rules for types, casts and overloads.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/expr/context.h"
+#include "sql/expr/expr.h"
+
+// NOLINTBEGIN(bugprone-reserved-identifier): libpg_query's names.
+struct PgQuery__Node;
+struct PgQuery__TypeName;
+struct PgQuery__FuncCall;
+// NOLINTEND(bugprone-reserved-identifier)
+
+namespace tideline::sql {
+
+struct ParameterTypes {
+  std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
+  bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
+};
+
+struct BoundSubquery {
+  std::uint32_t index;
+  std::vector<Type> columns;
+};
+
+// What names mean at one place in a statement. The defaults refuse.
+class Scope {
+ public:
+  virtual ~Scope() = default;
+  // `names` is {column}, {table, column} or {schema, table, column}. See make_column().
+  virtual ExprPtr column(std::span<const std::string_view> names, int location);
+  virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
+  // Told of each kAggregate and kSetCall. Returns if they are allowed here, else throws.
+  virtual void allow_aggregate(int location);
+  virtual void allow_set_call(int location);
+  virtual ExprPtr window_call(const PgQuery__FuncCall& call);
+};
+
+enum class Coercion : std::uint8_t { kImplicit, kAssignment, kExplicit };
+
+// Cheap to make. Everything throws SqlError. Literals are read at once, in the session's time zone.
+class ExprBinder {
+ public:
+  ExprBinder(Scope& scope, ParameterTypes& parameters, Environment& environment)
+      : scope_(scope), parameters_(parameters), environment_(environment) {}
+
+  // A bare literal, NULL or parameter is still kUnknown: pass it to one of the functions below.
+  ExprPtr bind(const PgQuery__Node& node);
+  // For a select list or a sort key: kUnknown becomes text.
+  ExprPtr resolve_unknown(ExprPtr expr);
+  // "argument of `construct` must be type boolean"; bigint for LIMIT.
+  ExprPtr require_type(ExprPtr expr, TypeId type, std::string_view construct);
+  ExprPtr bind_condition(const PgQuery__Node& node, std::string_view construct) {
+    return require_type(bind(node), TypeId::kBool, construct);
+  }
+  // For INSERT, UPDATE and DEFAULT. Applies the modifier too.
+  ExprPtr assign(ExprPtr expr, Type type, std::string_view column);
+  // Null if there is no such cast.
+  ExprPtr try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
+  // Coerces all to their common type, as for VALUES, UNION or CASE, which `construct` names.
+  Type unify(std::span<ExprPtr> exprs, std::string_view construct);
+  // `left` is null for a prefix operator.
+  ExprPtr bind_operator(std::string_view name, ExprPtr left, ExprPtr right, int location = -1);
+  ExprPtr bind_function(std::string_view name, std::vector<ExprPtr> args, int location = -1);
+
+ private:
+  friend class NodeBinder;
+  ExprPtr coerce_unknown(const Expr& expr, Type type, Coercion coercion);
+
+  Scope& scope_;
+  ParameterTypes& parameters_;
+  Environment& environment_;
+  int depth_ = 0;
+};
+
+// 42704 for a type that PostgreSQL lacks too, else 0A000. "serial" is the caller's to handle.
+[[nodiscard]] Type bind_type(const PgQuery__TypeName& name);
+// The heading of a select-list item without AS: a name, or "?column?".
+[[nodiscard]] std::string column_heading(const PgQuery__Node& node);
+
+}  // namespace tideline::sql

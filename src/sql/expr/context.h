@@ -1,0 +1,60 @@
+// What an expression is evaluated against.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/clock.h"
+#include "sql/expr/expr.h"
+#include "sql/types/io.h"
+
+namespace tideline::sql {
+
+class SystemCatalog;  // sql/system: what functions such as pg_get_indexdef() read.
+
+// The session, as functions see it. Each default refuses with 0A000, or does nothing.
+class Environment : public FormatContext {
+ public:
+  // Throws if the statement was cancelled or has timed out. Called within long loops.
+  virtual void check_interrupts() {}
+  virtual void sleep(Duration duration);  // Interruptible likewise.
+
+  // Evaluates a kSubquery. `context` is the row that its columns one level up refer to.
+  virtual Value subquery(const Expr& expr, EvalContext& context);
+
+  virtual std::int64_t next_value(Oid sequence);
+  virtual std::int64_t current_value(Oid sequence);
+  virtual std::int64_t last_value();
+  virtual void set_value(Oid sequence, std::int64_t value, bool called);
+
+  // Also asked for "session_authorization", "database", "search_path" and "server_version".
+  virtual std::optional<std::string> setting(std::string_view name);
+  virtual void set_setting(std::string_view name, std::string_view value, bool local);
+  virtual bool in_recovery();
+  virtual std::int32_t backend_id();
+  virtual const SystemCatalog& system_catalog();
+
+  std::int64_t statement_time = 0;
+};
+
+struct EvalContext {
+  Environment* environment = nullptr;
+  Arena* arena = nullptr;  // For results and intermediates; the caller resets it between rows.
+  const Value* row = nullptr;
+  const Value* parameters = nullptr;
+  const EvalContext* outer = nullptr;  // The enclosing query's, for a correlated subquery.
+};
+
+// The rows of generate_series(), unnest() and the like. One column, of the call's type.
+class ValueSet {
+ public:
+  virtual ~ValueSet() = default;
+  // The value may point into `arena` or this set.
+  virtual std::optional<Value> next(Arena& arena) = 0;
+};
+// Evaluates the args of a kSetCall and keeps its own copy of them.
+[[nodiscard]] std::unique_ptr<ValueSet> open_set(const Expr& call, EvalContext& context);
+
+}  // namespace tideline::sql

@@ -1,0 +1,32 @@
+// One-dimensional arrays, for parameters, `= ANY` and the catalog.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "sql/types/value.h"
+
+namespace tideline::sql {
+
+[[nodiscard]] Value make_array(std::span<const Value> elements, Arena& arena, std::int32_t lower_bound = 1);
+
+// Walks an array that is not NULL. Elements point into it.
+class ArrayReader {
+ public:
+  explicit ArrayReader(Value array)
+      : in_(array.as_bytes()), size_(in_.get<std::uint32_t>()), lower_bound_(in_.get<std::int32_t>()) {}
+
+  [[nodiscard]] std::uint32_t size() const { return size_; }
+  [[nodiscard]] std::int32_t lower_bound() const { return lower_bound_; }
+  [[nodiscard]] bool done() const { return in_.rest().empty(); }
+  Value next() { return unpack_value(in_); }
+
+ private:
+  Decoder in_;
+  std::uint32_t size_;
+  std::int32_t lower_bound_;
+};
+
+[[nodiscard]] std::vector<Value> array_elements(Value array);
+
+}  // namespace tideline::sql

@@ -1,0 +1,45 @@
+// Values as clients send and receive them. Bad input throws a SqlError.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sql/types/time_zone.h"
+#include "sql/types/value.h"
+
+namespace tideline::sql {
+
+// What input and output depend on. DateStyle is always "ISO, MDY", IntervalStyle "postgres" and
+// bytea_output "hex".
+class FormatContext {
+ public:
+  FormatContext() = default;
+  FormatContext(const FormatContext&) = default;
+  FormatContext& operator=(const FormatContext&) = default;
+  virtual ~FormatContext() = default;
+
+  // For regclass. `name` is as a user writes it, perhaps quoted or qualified: see split_name().
+  [[nodiscard]] virtual std::optional<Oid> find_relation(std::string_view /*name*/) const { return {}; }
+  [[nodiscard]] virtual std::optional<std::string> relation_name(Oid /*relation*/) const { return {}; }
+
+  TimeZone time_zone;
+  int extra_float_digits = 1;
+  std::int64_t transaction_time = 0;  // See timestamp_of().
+};
+
+// The result may point into the input as well as into `arena`. Both apply the type's modifier as
+// an assignment does. Text must be valid already: see check_utf8().
+[[nodiscard]] Value parse_text(Type type, std::string_view text, const FormatContext& context, Arena& arena);
+[[nodiscard]] Value parse_binary(Type type, ByteView bytes, const FormatContext& context, Arena& arena);
+
+// These append. The value is not NULL.
+void write_text(TypeId type, Value value, const FormatContext& context, Bytes& out);
+void write_binary(TypeId type, Value value, Bytes& out);
+
+// For messages: NULL is "null".
+[[nodiscard]] std::string to_text(TypeId type, Value value, const FormatContext& context);
+
+// Rounds, pads or refuses. An explicit cast cuts a string that an assignment refuses.
+[[nodiscard]] Value apply_modifier(Type type, Value value, bool explicit_cast, Arena& arena);
+
+}  // namespace tideline::sql

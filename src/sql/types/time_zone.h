@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/clock.h"
+
+namespace tideline::sql {
+
+// Timestamps count microseconds from 2000-01-01, which is this long after 1970-01-01.
+inline constexpr std::int64_t kEpochSeconds = 946'684'800;
+[[nodiscard]] inline std::int64_t timestamp_of(WallTime time) {
+  return time.time_since_epoch().count() - kEpochSeconds * 1'000'000;
+}
+
+// A zone of the system's tz database, or a fixed offset. Cheap to copy; UTC by default.
+class TimeZone {
+ public:
+  TimeZone() = default;
+  // A zone's name in any case, or a POSIX offset such as "UTC+3" or "GMT-05:30" (positive is west).
+  static std::optional<TimeZone> find(std::string_view name);
+  // What SET TimeZone takes: the above, or hours east. Throws 22023.
+  static TimeZone from_setting(std::string_view text);
+  static TimeZone fixed(std::int32_t seconds_east, std::string name = {});
+
+  [[nodiscard]] std::string_view name() const;  // As SHOW gives it.
+  // Seconds east of UTC at an instant, and at a time on the zone's clocks. Both are in seconds
+  // from 2000-01-01. A skipped or repeated clock time resolves as in PostgreSQL.
+  [[nodiscard]] std::int32_t offset_at(std::int64_t utc_seconds) const;
+  [[nodiscard]] std::int32_t offset_for_local(std::int64_t local_seconds) const;
+
+ private:
+  struct Rules;
+  std::shared_ptr<const Rules> rules_;
+};
+
+}  // namespace tideline::sql

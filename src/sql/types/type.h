@@ -1,0 +1,98 @@
+// SQL types, numbered as PostgreSQL numbers them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace tideline::sql {
+
+using Oid = std::uint32_t;
+
+// Array types have no names here: see array_of().
+enum class TypeId : Oid {
+  kBool = 16,
+  kBytea = 17,
+  kChar = 18,  // "char", one byte, for the catalog.
+  kName = 19,
+  kInt8 = 20,
+  kInt2 = 21,
+  kInt4 = 23,
+  kRegproc = 24,
+  kText = 25,
+  kOid = 26,
+  kJson = 114,
+  kFloat4 = 700,
+  kFloat8 = 701,
+  kUnknown = 705,  // A quoted literal, NULL or parameter that has not met a type yet.
+  kBpchar = 1042,
+  kVarchar = 1043,
+  kDate = 1082,
+  kTimestamp = 1114,
+  kTimestampTz = 1184,
+  kInterval = 1186,
+  kNumeric = 1700,
+  kRegclass = 2205,
+  kRegtype = 2206,
+  kVoid = 2278,
+  kUuid = 2950,
+  kJsonb = 3802,
+  kRegnamespace = 4089,
+};
+
+struct Type {
+  constexpr Type() = default;
+  constexpr Type(TypeId type, std::int32_t typmod = -1)  // NOLINT(google-explicit-constructor)
+      : id(type), modifier(typmod) {}
+  bool operator==(const Type&) const = default;
+  [[nodiscard]] constexpr Oid oid() const { return static_cast<Oid>(id); }
+
+  TypeId id = TypeId::kUnknown;
+  std::int32_t modifier = -1;  // PostgreSQL's typmod, as sent in a RowDescription.
+};
+
+// How a Value holds a type. Types of one representation compare, hash and encode as keys alike.
+enum class Representation : std::uint8_t {
+  kInteger,  // Also bool, "char", oids, date (days) and timestamps (microseconds), from 2000-01-01.
+  kFloat,
+  kNumeric,
+  kBytes,        // Text and bytea; json and jsonb as their output text.
+  kPaddedBytes,  // char(n): trailing spaces do not count.
+  kUuid,
+  kInterval,
+  kArray,
+};
+
+struct TypeInfo {
+  TypeId id;
+  std::string_view name;      // As in pg_type: "int4".
+  std::string_view sql_name;  // As in messages: "integer".
+  std::int16_t length;        // As in a RowDescription; -1 when it varies.
+  char category;              // As in pg_type.
+  bool preferred;
+  Representation representation;
+  TypeId element;  // kUnknown unless this is an array.
+  TypeId array;    // kUnknown if there is no array of this.
+};
+
+[[nodiscard]] std::span<const TypeInfo> all_types();
+[[nodiscard]] const TypeInfo& info_of(TypeId type);
+[[nodiscard]] std::optional<TypeId> find_type(Oid oid);
+[[nodiscard]] std::optional<TypeId> find_type(std::string_view name);  // By its name in pg_type.
+
+// "character varying(10)"; without a modifier, the name that messages use.
+[[nodiscard]] std::string type_name(Type type);
+
+[[nodiscard]] inline bool is_array(TypeId type) { return info_of(type).element != TypeId::kUnknown; }
+[[nodiscard]] TypeId array_of(TypeId element);  // Throws if there is none.
+[[nodiscard]] constexpr bool is_integer(TypeId type) {
+  return type == TypeId::kInt2 || type == TypeId::kInt4 || type == TypeId::kInt8;
+}
+// Whether it can be sorted, grouped and indexed: json cannot.
+[[nodiscard]] bool is_comparable(TypeId type);
+// Whether a user's table may have a column of it. The others serve parameters and the catalog.
+[[nodiscard]] bool is_storable(TypeId type);
+
+}  // namespace tideline::sql
