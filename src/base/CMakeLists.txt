@@ -1,1 +1,1 @@
-tideline_module(base PACKAGES fmt spdlog liburing libisal openssl)
+tideline_module(base PACKAGES fmt spdlog liburing libisal openssl libidn)

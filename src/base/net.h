@@ -23,6 +23,7 @@ struct Address {
   bool operator==(const Address&) const = default;
 };
 
+// A client needs only the authority, a server only the other two.
 struct TlsFiles {
   Path authority;
   Path certificate;
@@ -58,6 +59,8 @@ class Stream {
 
   // From any thread: fails blocked and later calls.
   virtual void shutdown() = 0;
+  // The same for reads alone, so that a last message can still be sent.
+  virtual void shutdown_reads() { shutdown(); }
   [[nodiscard]] virtual Address peer() const = 0;
 };
 

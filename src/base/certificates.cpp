@@ -1,0 +1,125 @@
+#include "base/certificates.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "base/openssl.h"
+
+namespace tideline {
+namespace {
+
+using Key = openssl::Owned<EVP_PKEY, EVP_PKEY_free>;
+using Certificate = openssl::Owned<X509, X509_free>;
+using Memory = openssl::Owned<BIO, BIO_free>;
+
+constexpr int kValidDays = 3653;
+
+Result<> require(bool done, std::string_view doing) {
+  if (done) return {};
+  return fail(ErrorCode::kInvalid, "cannot {}: {}", doing, openssl::take_error());
+}
+
+Memory memory_of(const std::string& text) {
+  return Memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+std::string text_of(const Memory& memory) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &data);
+  return {data, static_cast<std::size_t>(size)};
+}
+
+// A new key and its unsigned certificate.
+struct Draft {
+  Key key{EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256")};
+  Certificate certificate{X509_new()};
+
+  Result<> describe(const std::string& name) const {
+    X509* made = certificate.get();
+    TRY(require(key && made != nullptr, "make a key"));
+    X509_set_version(made, X509_VERSION_3);
+    ASN1_INTEGER_set_uint64(X509_get_serialNumber(made), random_id() | 1);
+    // Valid since yesterday, for machines whose clocks are behind.
+    X509_time_adj_ex(X509_getm_notBefore(made), -1, 0, nullptr);
+    X509_time_adj_ex(X509_getm_notAfter(made), kValidDays, 0, nullptr);
+    X509_set_pubkey(made, key.get());
+    return require(
+        X509_NAME_add_entry_by_txt(X509_get_subject_name(made), "CN", MBSTRING_UTF8,
+                                   reinterpret_cast<const unsigned char*>(name.c_str()), -1, -1, 0) == 1,
+        fmt::format("name a certificate \"{}\"", name));
+  }
+
+  Result<> extend(X509* issuer, int kind, const std::string& value) const {
+    X509V3_CTX context{};
+    X509V3_set_ctx(&context, issuer, certificate.get(), nullptr, nullptr, 0);
+    const openssl::Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str()));
+    return require(extension && X509_add_ext(certificate.get(), extension.get(), -1) == 1,
+                   fmt::format("put \"{}\" in a certificate", value));
+  }
+
+  Result<Identity> sign(X509* issuer, EVP_PKEY* issuer_key) const {
+    X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
+    TRY(extend(issuer, NID_subject_key_identifier, "hash"));
+    const Memory certificate_text(BIO_new(BIO_s_mem()));
+    const Memory key_text(BIO_new(BIO_s_mem()));
+    TRY(require(
+        X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0 &&
+            PEM_write_bio_X509(certificate_text.get(), certificate.get()) == 1 &&
+            PEM_write_bio_PrivateKey(key_text.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1,
+        "sign a certificate"));
+    return Identity{text_of(certificate_text), text_of(key_text)};
+  }
+};
+
+Result<std::string> alternative_names(const std::vector<std::string>& hosts) {
+  if (hosts.empty()) return fail(ErrorCode::kInvalid, "a certificate needs a host name or an IP address");
+  std::string names;
+  for (const std::string& host : hosts) {
+    const bool is_ip =
+        openssl::Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free>(a2i_IPADDRESS(host.c_str())) != nullptr;
+    const auto allowed = [&](unsigned char c) {
+      return std::isalnum(c) != 0 || c == '-' || c == '.' || c == '_' || (is_ip && c == ':');
+    };
+    if (host.empty() || !std::ranges::all_of(host, allowed)) {
+      return fail(ErrorCode::kInvalid, "\"{}\" is neither a host name nor an IP address", host);
+    }
+    names += fmt::format("{}{}:{}", names.empty() ? "" : ",", is_ip ? "IP" : "DNS", host);
+  }
+  return names;
+}
+
+}  // namespace
+
+Result<Identity> make_authority(const std::string& name) {
+  const Draft draft;
+  X509* self = draft.certificate.get();
+  TRY(draft.describe(name));
+  TRY(draft.extend(self, NID_basic_constraints, "critical,CA:TRUE,pathlen:0"));
+  TRY(draft.extend(self, NID_key_usage, "critical,keyCertSign,cRLSign"));
+  return draft.sign(self, draft.key.get());
+}
+
+Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
+                                   const std::vector<std::string>& hosts) {
+  const Certificate issuer(
+      PEM_read_bio_X509(memory_of(authority.certificate).get(), nullptr, nullptr, nullptr));
+  const Key issuer_key(PEM_read_bio_PrivateKey(memory_of(authority.key).get(), nullptr, nullptr, nullptr));
+  TRY(require(issuer && issuer_key && X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
+              "use the authority's certificate and key"));
+
+  const Draft draft;
+  TRY(draft.describe(name));
+  TRY(draft.extend(issuer.get(), NID_basic_constraints, "critical,CA:FALSE"));
+  TRY(draft.extend(issuer.get(), NID_key_usage, "critical,digitalSignature"));
+  TRY(draft.extend(issuer.get(), NID_ext_key_usage, "serverAuth,clientAuth"));
+  TRY(draft.extend(issuer.get(), NID_authority_key_identifier, "keyid"));
+  const std::string names = TRY(alternative_names(hosts));
+  TRY(draft.extend(issuer.get(), NID_subject_alt_name, names));
+  return draft.sign(issuer.get(), issuer_key.get());
+}
+
+}  // namespace tideline

@@ -1,0 +1,23 @@
+// A private certificate authority, and the certificates that it issues to nodes.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tideline {
+
+// Both in PEM. Keys are ECDSA P-256, and certificates last ten years.
+struct Identity {
+  std::string certificate;
+  std::string key;
+};
+
+[[nodiscard]] Result<Identity> make_authority(const std::string& name);
+
+// Good for a server and for a client. Each of `hosts` is a host name or an IP address.
+[[nodiscard]] Result<Identity> issue_certificate(const Identity& authority, const std::string& name,
+                                                 const std::vector<std::string>& hosts);
+
+}  // namespace tideline

@@ -1,0 +1,41 @@
+// What the net*.cpp files share. Everything else uses net.h.
+#pragma once
+
+#include <atomic>
+
+#include "base/net.h"
+
+namespace tideline::net {
+
+[[nodiscard]] std::unexpected<Error> socket_error(int number, std::string_view doing);
+
+// Owns a socket's descriptor.
+class Socket {
+ public:
+  explicit Socket(int descriptor) : descriptor_(descriptor) {}
+  Socket(Socket&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  Socket& operator=(Socket&&) = delete;
+  ~Socket();
+
+  [[nodiscard]] int descriptor() const { return descriptor_; }
+  void set_option(int level, int name, int value) const;
+  // Returns when poll() reports `events`, an error or a hang-up.
+  [[nodiscard]] Result<> wait(short events, Instant deadline) const;
+
+ private:
+  int descriptor_;
+};
+
+// TLS over a socket that outlives it, for one reader and one writer at once.
+class TlsChannel {
+ public:
+  // Shakes hands as the client of `*server_host`, or as the server when that is null.
+  static Result<std::unique_ptr<TlsChannel>> start(const Socket& socket, const TlsContext& tls,
+                                                   const std::string* server_host, Instant deadline);
+  virtual ~TlsChannel() = default;
+
+  [[nodiscard]] virtual Result<std::size_t> read_some(ByteSpan into, Instant deadline) = 0;
+  [[nodiscard]] virtual Result<> write_parts(std::span<const ByteView> parts, Instant deadline) = 0;
+};
+
+}  // namespace tideline::net

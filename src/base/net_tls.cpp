@@ -1,0 +1,181 @@
+// OpenSSL allows one call at a time on a connection. So its socket calls never block, a mutex covers
+// each call, and the reader and the writer wait for the socket with the mutex released.
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <mutex>
+
+#include "base/net_socket.h"
+#include "base/openssl.h"
+
+namespace tideline {
+namespace {
+
+using net::Socket;
+using openssl::Owned;
+
+constexpr std::size_t kRecordBytes = 16 * kKiB;
+
+struct OpenSslContext final : TlsContext {
+  Owned<SSL_CTX, SSL_CTX_free> context{SSL_CTX_new(TLS_method())};
+};
+
+int descriptor_of(BIO* bio) { return static_cast<const Socket*>(BIO_get_data(bio))->descriptor(); }
+
+// OpenSSL's own socket BIO would block, and raise SIGPIPE.
+const BIO_METHOD* socket_method() {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tideline socket");
+    BIO_meth_set_read(made, [](BIO* bio, char* into, int size) {
+      const ssize_t got = ::recv(descriptor_of(bio), into, size, MSG_DONTWAIT);
+      BIO_clear_retry_flags(bio);
+      if (got < 0 && (errno == EAGAIN || errno == EINTR)) BIO_set_retry_read(bio);
+      return static_cast<int>(got);
+    });
+    BIO_meth_set_write(made, [](BIO* bio, const char* from, int size) {
+      const ssize_t sent = ::send(descriptor_of(bio), from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+      BIO_clear_retry_flags(bio);
+      if (sent < 0 && (errno == EAGAIN || errno == EINTR)) BIO_set_retry_write(bio);
+      return static_cast<int>(sent);
+    });
+    BIO_meth_set_ctrl(made,
+                      [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return made;
+  }();
+  return method;
+}
+
+class OpenSslChannel final : public net::TlsChannel {
+ public:
+  OpenSslChannel(const Socket& socket, const TlsContext& tls)
+      : socket_(socket), ssl_(SSL_new(dynamic_cast<const OpenSslContext&>(tls).context.get())) {
+    BIO* bio = BIO_new(socket_method());
+    CHECK(ssl_ && bio != nullptr);
+    BIO_set_data(bio, const_cast<Socket*>(&socket));
+    BIO_set_init(bio, 1);
+    SSL_set_bio(ssl_.get(), bio, bio);
+  }
+
+  Result<> connect(const std::string& host, Instant deadline) {
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    // An empty name would turn the check off. OpenSSL 3 takes IP addresses here too.
+    if (host.empty() || SSL_set1_host(ssl_.get(), host.c_str()) != 1) {
+      return fail(ErrorCode::kInvalid, "\"{}\" is not a name that a certificate can hold", host);
+    }
+    auto connected = retry(deadline, [&] { return SSL_connect(ssl_.get()); });
+    if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+      return fail(ErrorCode::kDenied,
+                  "the certificate of {} is not trusted ({}); check the authority and the host name", host,
+                  X509_verify_cert_error_string(verdict));
+    }
+    return connected;
+  }
+
+  Result<> accept(Instant deadline) {
+    return retry(deadline, [&] { return SSL_accept(ssl_.get()); });
+  }
+
+  Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {
+    std::size_t got = 0;
+    TRY(retry(deadline, [&] { return SSL_read_ex(ssl_.get(), into.data(), into.size(), &got); }));
+    return got;
+  }
+
+  Result<> write_parts(std::span<const ByteView> parts, Instant deadline) override {
+    // Small parts share a record, and so a system call.
+    gathered_.clear();
+    for (const ByteView part : parts) {
+      if (gathered_.size() + part.size() > kRecordBytes) {
+        TRY(write(gathered_, deadline));
+        gathered_.clear();
+      }
+      if (part.size() < kRecordBytes && parts.size() > 1) {
+        gathered_.append(part);
+      } else {
+        TRY(write(part, deadline));
+      }
+    }
+    return write(gathered_, deadline);
+  }
+
+ private:
+  Result<> write(ByteView bytes, Instant deadline) {
+    while (!bytes.empty()) {
+      std::size_t sent = 0;
+      TRY(retry(deadline, [&] { return SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &sent); }));
+      bytes.remove_prefix(sent);
+    }
+    return {};
+  }
+
+  template <class Call>
+  Result<> retry(Instant deadline, Call call) {
+    while (true) {
+      std::unique_lock lock(mutex_);
+      ERR_clear_error();
+      const int status = call();
+      if (status == 1) return {};
+      const int why = SSL_get_error(ssl_.get(), status);
+      lock.unlock();
+      if (why == SSL_ERROR_SSL) return fail(ErrorCode::kUnavailable, "TLS failed: {}", openssl::take_error());
+      if (why != SSL_ERROR_WANT_READ && why != SSL_ERROR_WANT_WRITE) {
+        return fail(ErrorCode::kUnavailable, "the connection was closed");
+      }
+      TRY(socket_.wait(why == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline));
+    }
+  }
+
+  const Socket& socket_;
+  std::mutex mutex_;
+  Owned<SSL, SSL_free> ssl_;  // Guarded by mutex_.
+  Bytes gathered_;            // The writer's alone.
+};
+
+std::unexpected<Error> unusable(std::string_view what, const Path& path) {
+  return fail(ErrorCode::kInvalid, "cannot use \"{}\" as the TLS {}: {}", path.string(), what,
+              openssl::take_error());
+}
+
+}  // namespace
+
+Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files) {
+  auto loaded = std::make_shared<OpenSslContext>();
+  SSL_CTX* context = loaded->context.get();
+  CHECK(context != nullptr);
+  SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
+  // Without renegotiation, a write never needs to read.
+  SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_CIPHER_SERVER_PREFERENCE);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
+  // An encrypted key fails, rather than prompting on a terminal that a service lacks.
+  SSL_CTX_set_default_passwd_cb(context, [](char*, int, int, void*) { return -1; });
+
+  ERR_clear_error();
+  if (!files.authority.empty() && SSL_CTX_load_verify_file(context, files.authority.c_str()) != 1) {
+    return unusable("authority", files.authority);
+  }
+  if (files.certificate.empty() && files.key.empty()) return loaded;
+  if (SSL_CTX_use_certificate_chain_file(context, files.certificate.c_str()) != 1) {
+    return unusable("certificate", files.certificate);
+  }
+  if (SSL_CTX_use_PrivateKey_file(context, files.key.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
+    return unusable("key", files.key);
+  }
+  return loaded;
+}
+
+Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::start(const Socket& socket, const TlsContext& tls,
+                                                                const std::string* server_host,
+                                                                Instant deadline) {
+  auto channel = std::make_unique<OpenSslChannel>(socket, tls);
+  TRY(server_host != nullptr ? channel->connect(*server_host, deadline) : channel->accept(deadline));
+  return channel;
+}
+
+}  // namespace tideline

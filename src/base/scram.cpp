@@ -1,0 +1,178 @@
+#include "base/scram.h"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+#include <openssl/sha.h>
+#include <stringprep.h>
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+namespace tideline {
+namespace {
+
+constexpr std::string_view kPrefix = "SCRAM-SHA-256$";
+constexpr std::size_t kKeyBytes = SHA256_DIGEST_LENGTH;
+constexpr std::size_t kSaltBytes = 16;
+constexpr std::size_t kNonceBytes = 18;
+
+const unsigned char* in(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
+unsigned char* out(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+int size_of(ByteView bytes) { return static_cast<int>(bytes.size()); }
+
+Bytes random_bytes(std::size_t size) {
+  Bytes bytes(size, '\0');
+  CHECK(RAND_bytes(out(bytes), size_of(bytes)) == 1);
+  return bytes;
+}
+
+Bytes hmac(ByteView key, ByteView message) {
+  Bytes digest(kKeyBytes, '\0');
+  CHECK(HMAC(EVP_sha256(), key.data(), size_of(key), in(message), message.size(), out(digest), nullptr) !=
+        nullptr);
+  return digest;
+}
+
+Bytes sha256(ByteView message) {
+  Bytes digest(kKeyBytes, '\0');
+  SHA256(in(message), message.size(), out(digest));
+  return digest;
+}
+
+std::string to_base64(ByteView bytes) {
+  std::string text(((bytes.size() + 2) / 3 * 4) + 1, '\0');
+  text.resize(EVP_EncodeBlock(out(text), in(bytes), size_of(bytes)));
+  return text;
+}
+
+// Accepts only the one spelling that to_base64() gives.
+std::optional<Bytes> from_base64(std::string_view text) {
+  if (text.empty() || text.size() % 4 != 0) return std::nullopt;
+  Bytes bytes(text.size() / 4 * 3, '\0');
+  if (EVP_DecodeBlock(out(bytes), in(text), size_of(text)) < 0) return std::nullopt;
+  bytes.resize(bytes.size() - std::ranges::count(text.substr(text.size() - 2), '='));
+  if (to_base64(bytes) != text) return std::nullopt;
+  return bytes;
+}
+
+// Like PostgreSQL's clients, uses a password that SASLprep rejects as it is.
+std::string normalised(std::string_view password) {
+  std::string text(password);
+  char* prepared = nullptr;
+  if (stringprep_profile(text.c_str(), &prepared, "SASLprep", STRINGPREP_NO_UNASSIGNED) == STRINGPREP_OK) {
+    if (*prepared != '\0') text = prepared;
+    std::free(prepared);
+  }
+  return text;
+}
+
+// Removes from `text` what precedes `separator`, or all of it.
+std::string_view take_until(std::string_view& text, char separator) {
+  const std::string_view taken = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), taken.size() + 1));
+  return taken;
+}
+
+std::unexpected<Error> malformed(std::string_view why) {
+  return fail(ErrorCode::kInvalid, "malformed SCRAM message: {}", why);
+}
+
+Result<std::string_view> take_attribute(std::string_view& message, std::string_view label) {
+  const std::string_view attribute = take_until(message, ',');
+  if (!attribute.starts_with(label)) return malformed(fmt::format("expected \"{}\"", label));
+  return attribute.substr(label.size());
+}
+
+}  // namespace
+
+ScramVerifier ScramVerifier::from_password(std::string_view password) {
+  return from_password(password, random_bytes(kSaltBytes), kIterations);
+}
+
+ScramVerifier ScramVerifier::from_password(std::string_view password, Bytes salt, std::uint32_t iterations) {
+  const std::string prepared = normalised(password);
+  Bytes salted(kKeyBytes, '\0');
+  CHECK(PKCS5_PBKDF2_HMAC(prepared.data(), size_of(prepared), in(salt), size_of(salt),
+                          static_cast<int>(iterations), EVP_sha256(), size_of(salted), out(salted)) == 1);
+  return {iterations, std::move(salt), sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key")};
+}
+
+ScramVerifier ScramVerifier::decoy(std::string_view user, ByteView secret) {
+  return {kIterations, hmac(sha256(secret), user).substr(0, kSaltBytes), random_bytes(kKeyBytes),
+          random_bytes(kKeyBytes)};
+}
+
+Result<ScramVerifier> ScramVerifier::parse(std::string_view text) {
+  if (text.starts_with(kPrefix)) {
+    text.remove_prefix(kPrefix.size());
+    const std::string_view digits = take_until(text, ':');
+    int count = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), count);
+    const auto salt = from_base64(take_until(text, '$'));
+    const auto stored = from_base64(take_until(text, ':'));
+    const auto server = from_base64(text);
+    if (error == std::errc{} && end == digits.end() && count > 0 && salt && stored && server &&
+        stored->size() == kKeyBytes && server->size() == kKeyBytes) {
+      return ScramVerifier{static_cast<std::uint32_t>(count), *salt, *stored, *server};
+    }
+  }
+  return fail(ErrorCode::kInvalid, "not a SCRAM-SHA-256 verifier");
+}
+
+std::string ScramVerifier::to_string() const {
+  return fmt::format("{}{}:{}${}:{}", kPrefix, iterations, to_base64(salt), to_base64(stored_key),
+                     to_base64(server_key));
+}
+
+ScramExchange::ScramExchange(ScramVerifier verifier)
+    : ScramExchange(std::move(verifier), to_base64(random_bytes(kNonceBytes))) {}
+
+ScramExchange::ScramExchange(ScramVerifier verifier, std::string server_nonce)
+    : verifier_(std::move(verifier)), nonce_(std::move(server_nonce)) {}
+
+Result<std::string> ScramExchange::challenge(std::string_view client_first) {
+  // "y" says that the client could bind to the channel, had we offered it.
+  if (!client_first.starts_with("n,,") && !client_first.starts_with("y,,")) {
+    return malformed("channel binding and authorization identities are not supported");
+  }
+  header_ = client_first.substr(0, 3);
+  const std::string_view bare = client_first.substr(header_.size());
+  std::string_view rest = bare;
+  TRY(take_attribute(rest, "n="));  // The protocol around us names the user.
+  const std::string_view client_nonce = TRY(take_attribute(rest, "r="));
+  if (client_nonce.empty() ||
+      !std::ranges::all_of(client_nonce, [](char c) { return c > ' ' && c <= '~'; })) {
+    return malformed("the nonce is not printable");
+  }
+  nonce_.insert(0, client_nonce);
+  std::string reply = fmt::format("r={},s={},i={}", nonce_, to_base64(verifier_.salt), verifier_.iterations);
+  transcript_ = fmt::format("{},{}", bare, reply);
+  return reply;
+}
+
+Result<std::string> ScramExchange::verify(std::string_view client_final) const {
+  CHECK(!transcript_.empty());
+  constexpr std::string_view kProofLabel = ",p=";
+  const std::size_t proof_at = client_final.rfind(kProofLabel);
+  if (proof_at == std::string_view::npos) return malformed("it has no proof");
+  std::string_view rest = client_final.substr(0, proof_at);
+  const std::string signed_text = fmt::format("{},{}", transcript_, rest);
+  const std::string_view binding = TRY(take_attribute(rest, "c="));
+  const std::string_view nonce = TRY(take_attribute(rest, "r="));
+  if (binding != to_base64(header_)) return malformed("the channel binding changed");
+  if (nonce != nonce_) return malformed("the nonce changed");
+  const auto proof = from_base64(client_final.substr(proof_at + kProofLabel.size()));
+  if (!proof || proof->size() != kKeyBytes) return malformed("the proof has the wrong form");
+
+  Bytes client_key = hmac(verifier_.stored_key, signed_text);
+  std::ranges::transform(client_key, *proof, client_key.begin(), std::bit_xor<char>());
+  if (CRYPTO_memcmp(sha256(client_key).data(), verifier_.stored_key.data(), kKeyBytes) != 0) {
+    return fail(ErrorCode::kDenied, "wrong password");
+  }
+  return "v=" + to_base64(hmac(verifier_.server_key, signed_text));
+}
+
+}  // namespace tideline

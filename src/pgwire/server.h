@@ -1,0 +1,60 @@
+// The port that PostgreSQL's clients connect to.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/net.h"
+
+namespace tideline::sql {
+class Engine;
+}
+
+namespace tideline::pgwire {
+
+struct ServerOptions {
+  Address listen;
+  // Without it, only clients on loopback get in. With it, the others must use it.
+  std::shared_ptr<TlsContext> tls;
+  std::size_t max_connections = 2000;
+  Duration login_timeout = 10s;
+  // Large messages that all connections together may be receiving; more are refused with 53200.
+  std::uint64_t large_message_memory_bytes = 256 * kMiB;
+  // Any secret that the shard's nodes share and keep. It gives unknown users salts that are the same
+  // on every node and after a restart, as real users' are. Empty: a random one.
+  std::string decoy_secret;
+};
+
+struct ServerStats {
+  std::uint64_t sessions = 0;  // Open now. The others count since the start.
+  std::uint64_t logins = 0;
+  std::uint64_t failed_logins = 0;
+  std::uint64_t refused = 0;  // For a limit, or while no engine was attached.
+};
+
+// Listens for as long as it lives, while engines come and go. A `reason` is shown to the clients
+// that are turned away, such as "node n2 is rewinding". Thread-safe.
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> start(ServerOptions options);
+  virtual ~Server() = default;
+
+  // Lets clients in, also after drain(). Detach before destroying the engine or attaching another.
+  virtual void attach(sql::Engine& engine) = 0;
+
+  // Refuses logins with 57P03, and closes each session once it is outside a transaction and has been
+  // sent all its answers. At the deadline it rolls back the transactions still open, but commits
+  // under way are still answered. So the log must go on being saved meanwhile. True when every
+  // session is gone; follow it with detach() or attach().
+  virtual bool drain(std::string reason, Instant deadline) = 0;
+
+  // Refuses logins with 57P03, cuts every session off, and returns when nothing uses the engine.
+  // Without an engine, it only changes the reason.
+  virtual void detach(std::string reason) = 0;
+
+  [[nodiscard]] virtual Address address() const = 0;
+  [[nodiscard]] virtual ServerStats stats() const = 0;
+};
+
+}  // namespace tideline::pgwire
