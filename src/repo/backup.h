@@ -1,0 +1,75 @@
+// Takes backups. All that a backup has done so far is in the repository, so running the same id again,
+// on any node and after any failover, carries it on. It needs no node's log: the archive has that.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "pages/source.h"
+#include "repo/backup_list.h"
+
+namespace tideline::repo {
+
+// Such as "20270105T020000Z-3fa9".
+[[nodiscard]] std::string new_backup_id();
+
+struct BackupRequest {
+  std::string id;
+  bool incremental = false;      // Full all the same when there is no complete backup to build on.
+  std::uint64_t max_rate = 0;    // Bytes of pages a second; 0 is unlimited.
+  Duration checkpoint_spread{};  // Not zero: a checkpoint this slow runs beside it, and is waited for.
+
+  [[nodiscard]] std::string to_json() const;
+  static Result<BackupRequest> from_json(std::string_view text);
+};
+
+struct BackupProgress {
+  enum class Phase : std::uint8_t {
+    kStarting,
+    kCopying,
+    kCheckpointing,
+    kAwaitingArchive,
+    kComplete,
+    kFailed,
+    kInterrupted,  // The source went away; another node can carry on.
+  };
+  Phase phase = Phase::kStarting;
+  std::uint64_t bytes_total = 0;
+  std::uint64_t bytes_done = 0;
+  std::string failure;
+
+  [[nodiscard]] bool finished() const { return phase >= Phase::kComplete; }
+  [[nodiscard]] std::string to_json() const;
+  static Result<BackupProgress> from_json(std::string_view text);
+};
+
+// What a backup needs of a node.
+struct BackupSource {
+  PageSource* pages = nullptr;
+  // PageCache::checkpoint().
+  std::function<Result<>(Duration spread, const std::stop_token&)> checkpoint;
+  // Optional: Archiver::drain(), where the node has an archiver.
+  std::function<void(const std::stop_token&)> hurry_archive;
+};
+
+// A serving node's backups, each on threads of its own. Thread-safe. Destroy it before the source:
+// that is prompt, and leaves running backups for another node to carry on.
+class BackupRunner {
+ public:
+  static std::unique_ptr<BackupRunner> create(std::shared_ptr<Repository> repository, BackupSource source,
+                                              const BackupOptions& options);
+  virtual ~BackupRunner() = default;
+
+  // Returns at once; succeeds if that id already runs here. kConflict when too many others do.
+  [[nodiscard]] virtual Result<> start(const BackupRequest& request) = 0;
+  // kNotFound unless the backup runs here, or lately did.
+  [[nodiscard]] virtual Result<BackupProgress> progress(const std::string& id) const = 0;
+  // The backup then ends as failed.
+  virtual void cancel(const std::string& id) = 0;
+  // Until the backup has finished.
+  [[nodiscard]] virtual Result<BackupProgress> wait(const std::string& id, const std::stop_token& stop) = 0;
+};
+
+}  // namespace tideline::repo

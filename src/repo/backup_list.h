@@ -1,0 +1,44 @@
+// What a repository holds, for people.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/history.h"
+#include "repo/repository.h"
+
+namespace tideline::repo {
+
+enum class BackupState : std::uint8_t { kRunning, kComplete, kFailed };
+[[nodiscard]] std::string_view name_of(BackupState state);
+
+struct BackupInfo {
+  std::string id;
+  BackupState state = BackupState::kFailed;
+  std::string parent;        // Empty for a full backup.
+  std::optional<Lsn> start;  // Where replay begins. Absent in a backup's first moments.
+  std::optional<Lsn> end;    // The end mark: the earliest position that it restores to.
+  Timeline timeline;         // Of the end mark, or else of the start.
+  WallTime started_at;
+  std::optional<WallTime> ended_at;
+  std::uint64_t bytes = 0;       // As stored.
+  std::uint64_t bytes_read = 0;  // Of pages, from the nodes.
+  std::string failure;
+  bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
+};
+
+// Oldest first, in log order.
+[[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
+                                                           const std::stop_token& stop);
+
+struct Overview {
+  History history;  // The newest that was archived.
+  Lsn archive_end;
+  std::optional<Lsn> restorable_from;  // Absent when nothing can be restored yet.
+  std::vector<BackupInfo> backups;
+};
+// Cheap enough for `status`: it does not look for gaps inside the archive.
+[[nodiscard]] Result<Overview> overview(Repository& repository, const std::stop_token& stop);
+
+}  // namespace tideline::repo

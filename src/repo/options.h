@@ -1,0 +1,57 @@
+// What the configuration can say about a repository and the work done on it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/file.h"
+
+namespace tideline::repo {
+
+struct S3Options {
+  // "https://host[:port]". Falls back on AWS_ENDPOINT_URL; there is no default host.
+  std::string endpoint;
+  std::string region;  // Falls back on AWS_REGION, then on us-east-1.
+  // Lines of `aws_access_key_id = ...`, `aws_secret_access_key = ...` and, optionally,
+  // `aws_session_token = ...`. Falls back on the environment variables of those names in capitals.
+  Path credentials_file;
+  Path ca_file;                          // Empty: the system's authorities.
+  bool virtual_hosted = false;           // Put the bucket in the host name instead of the path.
+  std::uint64_t part_bytes = 16 * kMiB;  // Larger objects go up in parallel parts. At least 5 MiB.
+  Duration timeout = 20s;                // For connecting, and for a transfer that makes no progress.
+  int attempts = 6;
+};
+
+struct RepositoryOptions {
+  std::string url;  // "/folder", "file:///folder" or "s3://bucket/prefix". One for each shard.
+  // The shard that the repository must belong to. Empty for a command that runs without a shard.
+  std::string shard_id;
+  Path key_file;              // Holds the encryption key, of 16 characters or more. Empty: no encryption.
+  int compression_level = 1;  // zstd's; 0 turns compression off.
+  S3Options s3;
+};
+
+struct ArchiveOptions {
+  std::uint64_t chunk_bytes = 8 * kMiB;
+  Duration max_delay = 1s;  // Saved log waits at most this long for its chunk to fill.
+  std::size_t threads = 8;
+};
+
+struct BackupOptions {
+  std::size_t threads = 0;  // 0 suits the machine.
+  std::uint64_t piece_bytes = 8 * kMiB;
+  Duration lease = 15s;  // A backup that is silent for this long lists as failed.
+};
+
+// Backups fall due at `at` past midnight UTC, and at each multiple of `every` from there.
+struct ScheduleOptions {
+  Duration every{};  // Zero: no schedule.
+  Duration at = 2h;
+  std::size_t full_every = 1;  // Each Nth backup is full, and those between are incremental.
+  std::size_t keep = 7;        // Expires all but this many afterwards. 0: never expires.
+  std::uint64_t max_rate = 0;  // Bytes a second; 0 is unlimited.
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,67 @@
+// Where a repository's objects live: a folder or S3.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/memory.h"
+#include "repo/options.h"
+
+namespace tideline::repo {
+
+// Reusable memory for one object, fit for direct I/O. Copies share the memory, so that a call which
+// was abandoned in a hung system call can keep it alive. Discard a blob after kStopped.
+class Blob {
+ public:
+  Blob() = default;
+  explicit Blob(ByteView contents);
+
+  // Contents survive only within the capacity of an earlier call.
+  void resize(std::size_t size);
+  [[nodiscard]] char* data() const { return memory_ ? memory_->data() : nullptr; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] ByteView view() const { return {data(), size_}; }
+  [[nodiscard]] ByteSpan span() const { return {data(), size_}; }
+  // Rounded up to whole blocks of direct I/O.
+  [[nodiscard]] ByteSpan padded_span() const;
+
+ private:
+  std::shared_ptr<AlignedBuffer> memory_;
+  std::size_t size_ = 0;
+};
+
+inline constexpr std::uint64_t kMaxObjectBytes = 512 * kMiB;
+
+// What lies directly in a folder, each sorted by name.
+struct Listing {
+  struct Object {
+    std::string name;
+    std::uint64_t bytes;
+  };
+  std::vector<Object> objects;
+  std::vector<std::string> folders;
+};
+
+// Keys are paths such as "a/b/c"; the top folder is "". Thread-safe, and every call gives kStopped
+// promptly on `stop`. A put that failed or was stopped may still take effect, but only whole.
+class Store {
+ public:
+  static Result<std::unique_ptr<Store>> open(const RepositoryOptions& options);
+  virtual ~Store() = default;
+
+  // Only this call creates the top folder: an unmounted disk must not become a new, empty repository.
+  [[nodiscard]] virtual Result<> prepare(const std::stop_token& stop) = 0;
+  // Atomic and durable. kExists if the key is taken.
+  [[nodiscard]] virtual Result<> put(const std::string& key, const Blob& contents,
+                                     const std::stop_token& stop) = 0;
+  [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
+  [[nodiscard]] virtual Result<Listing> list(const std::string& folder, const std::stop_token& stop) = 0;
+  // Removing what is absent succeeds.
+  [[nodiscard]] virtual Result<> remove(const std::string& key, const std::stop_token& stop) = 0;
+  // Clears away what uploads that began before `before` and never finished have left behind.
+  [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;
+};
+
+}  // namespace tideline::repo

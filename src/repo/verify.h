@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "repo/restore.h"
+
+namespace tideline::repo {
+
+struct VerifyRequest {
+  RestoreTarget target;
+  RestoreOptions restore;
+  Path work_dir;  // Must not exist; holds the restored copy, and is removed afterwards.
+  // The user's checks on the restored data folder. Optional.
+  std::function<Result<>(const Path& data_dir)> check;
+};
+
+struct VerifyReport {
+  WallTime time;
+  std::uint64_t objects_checked = 0;
+  std::uint64_t bytes_checked = 0;
+  std::optional<RestorePlan> restored;
+  std::vector<std::string> problems;  // Each names its object. Empty: all is well.
+  std::string stored_as;              // The report's key in the repository; empty if that failed.
+};
+
+// Reads every object, checks that each complete backup has its pieces and its log, really restores
+// one, and leaves a dated report. An error means that it could not look, not that it found damage.
+[[nodiscard]] Result<VerifyReport> verify(const std::shared_ptr<Repository>& repository,
+                                          const VerifyRequest& request, Progress& progress,
+                                          const std::stop_token& stop);
+
+}  // namespace tideline::repo
