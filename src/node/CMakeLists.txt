@@ -1,0 +1,1 @@
+tideline_module(node USES base log pages txn redo sql pgwire replication repo rewind shard)

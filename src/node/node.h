@@ -1,0 +1,107 @@
+// One member of a shard. It recovers, follows, rewinds, campaigns and leads by itself.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "node/config.h"
+#include "node/status.h"
+#include "replication/peer.h"
+#include "rewind/rewind.h"
+#include "sql/engine.h"
+
+namespace tideline {
+
+struct BackupRequest {
+  bool incremental = false;
+  std::uint64_t max_bytes_per_second = 0;  // 0 is no limit.
+  Duration checkpoint_spread{};            // Not zero: first run a checkpoint that takes this long.
+};
+
+// What a forced failover onto one node would do.
+struct FailoverPlan {
+  Names silent;            // Recorded holders of saved writes that did not answer, or are not trusted.
+  bool may_lose = false;   // Whether saved writes past `log_end` may exist only on those.
+  Lsn log_end;             // Of the best log that can be reached.
+  std::string best_owner;  // Who has it.
+};
+
+struct RewindSummary {
+  bool diverged = false;
+  std::string source;
+  Lsn fork;
+  std::uint64_t discarded_log_bytes = 0;
+  std::uint64_t pages = 0;
+};
+
+struct DiscardedTransaction {
+  Lsn position;
+  WallTime time;
+  std::uint64_t transaction = 0;
+  std::vector<sql::DescribedWrite> writes;  // Empty while the node does not serve.
+};
+
+struct DiscardedReport {
+  Lsn fork;
+  Timeline timeline;
+  std::uint64_t log_bytes = 0;
+  std::vector<DiscardedTransaction> transactions;
+};
+
+// Thread-safe. Operations block until they are done, and status() shows their progress. In the wrong
+// role they fail with kUnavailable. Destruction stops the node, once no call is running.
+class Node {
+ public:
+  // Takes the data folder and returns at once; the node waits for etcd and its peers by itself.
+  static Result<std::unique_ptr<Node>> start(const Config& config);
+  virtual ~Node() = default;
+
+  // Ends the node's work and fails running and later operations. A primary first hands its role over,
+  // if `hand_over` and a standby can take it.
+  virtual void stop(bool hand_over) = 0;
+  [[nodiscard]] virtual NodeStatus status() = 0;
+
+  // On the primary. Drains, then hands over to `to`, or to the best standby when that is empty. Gives
+  // the new primary's name once it is recorded.
+  [[nodiscard]] virtual Result<std::string> switchover(const std::string& to) = 0;
+  // On the node that is to lead. The plan changes nothing.
+  [[nodiscard]] virtual Result<FailoverPlan> plan_failover() = 0;
+  [[nodiscard]] virtual Result<> failover(bool accept_data_loss) = 0;
+
+  // On any node. Removing a member of the sync set needs the primary.
+  [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
+  [[nodiscard]] virtual Result<> add_member(const Member& member) = 0;
+  [[nodiscard]] virtual Result<> remove_member(const std::string& name) = 0;
+  // After etcd lost or rolled back its data: writes the shard record anew from what the nodes know.
+  // Every member must answer, except those in `without`.
+  [[nodiscard]] virtual Result<ShardRecord> recover_record(const Names& without) = 0;
+
+  // On a serving node. Gives the id of the backup, which is complete.
+  [[nodiscard]] virtual Result<std::string> backup(const BackupRequest& request,
+                                                   const std::stop_token& stop) = 0;
+  [[nodiscard]] virtual Result<> checkpoint(Duration spread, const std::stop_token& stop) = 0;
+  // On the primary. Returns once the point is saved and archived.
+  [[nodiscard]] virtual Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) = 0;
+
+  // Compares this node's history with the primary's. Unless `dry_run`, waits until the node serves.
+  [[nodiscard]] virtual Result<RewindSummary> rewind(bool dry_run, const std::stop_token& stop) = 0;
+  // On any node but the primary. Waits until it serves again.
+  [[nodiscard]] virtual Result<Rejoin> resync(const std::stop_token& stop) = 0;
+  // kNotFound if the node never discarded anything.
+  [[nodiscard]] virtual Result<DiscardedReport> discarded() = 0;
+
+  [[nodiscard]] virtual std::vector<sql::SessionInfo> sessions() = 0;
+  virtual bool kill_session(std::uint32_t id) = 0;
+};
+
+// `tideline rewind` for a node that is not running: the same steps as at its start, without serving.
+[[nodiscard]] Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run,
+                                                        CopyProgress& progress, const std::stop_token& stop);
+
+[[nodiscard]] EtcdOptions etcd_options(const Config& config);
+// With it, a tool can read any node's pages and their digests through RemotePages.
+[[nodiscard]] Result<PeerIdentity> peer_identity(const Config& config, const std::string& shard_id);
+
+}  // namespace tideline

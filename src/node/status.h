@@ -1,0 +1,75 @@
+// What a node says about itself.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/clock.h"
+#include "log/history.h"
+#include "log/retention.h"
+#include "pages/pages.h"
+#include "replication/sender.h"
+#include "shard/record.h"
+
+namespace tideline {
+
+// Only a primary or a standby serves (I14).
+enum class NodeState : std::uint8_t { kCatchingUp, kPrimary, kStandby, kRewinding, kResyncing, kUnusable };
+enum class RejoinMethod : std::uint8_t { kReplay, kRewind, kResync };
+
+// The names in `status --json`.
+[[nodiscard]] std::string_view name_of(NodeState state);
+[[nodiscard]] std::string_view name_of(RejoinMethod method);
+
+// From the node's start, or from losing its role, until it served as a standby.
+struct Rejoin {
+  RejoinMethod method = RejoinMethod::kReplay;
+  std::uint64_t bytes_copied = 0;
+  Duration took{};
+};
+
+struct WorkProgress {
+  std::uint64_t bytes_done = 0;
+  std::uint64_t bytes_total = 0;
+};
+
+struct NodeStatus {
+  std::string name;
+  NodeState state = NodeState::kCatchingUp;
+  std::string reason;                 // Why it is in that state, or what it waits for.
+  std::optional<ShardRecord> record;  // As last read.
+  std::string etcd_error;             // Empty while etcd answers.
+  std::string following;              // The node that it streams from.
+  bool trusted = false;               // I10, step 3.
+  std::uint64_t role_changes = 0;
+
+  History history;
+  Lsn log_start;
+  Lsn redo;
+  Lsn flushed;
+  Lsn saved;
+  Lsn replayed;
+  Lsn archived;
+
+  Duration archive_delay{};   // On the primary: the age of the oldest saved log that is not archived.
+  std::string archive_error;  // On the primary: why archiving fails now.
+  std::vector<StandbyProgress> standbys;  // On the primary.
+
+  std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.
+  std::uint64_t log_bytes = 0;
+  std::uint64_t log_bytes_per_second = 0;  // Written lately.
+  std::uint64_t disk_free_bytes = 0;
+  std::optional<Duration> time_until_full;  // At the recent growth; empty while nothing grows.
+  std::string refusing_writes;              // Why, or empty.
+
+  std::optional<Rejoin> last_rejoin;
+  std::optional<WorkProgress> copy;    // A running rewind or resync.
+  std::optional<WorkProgress> backup;  // A backup that this node is taking.
+  PageStatistics pages{};
+  std::uint64_t sessions = 0;
+};
+
+}  // namespace tideline

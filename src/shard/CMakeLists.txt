@@ -1,0 +1,1 @@
+tideline_module(shard USES base log PACKAGES libcurl openssl)

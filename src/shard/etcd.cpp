@@ -1,0 +1,270 @@
+#include "shard/etcd.h"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+#include <openssl/evp.h>
+
+#include <atomic>
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+namespace tideline {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxAnswerBytes = 64 * kMiB;
+
+// gRPC status codes, as the gateway reports them.
+constexpr int kInvalidArgument = 3;
+constexpr int kPermissionDenied = 7;
+constexpr int kFailedPrecondition = 9;
+constexpr int kUnauthenticated = 16;
+
+std::string to_base64(ByteView bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
+  return text;
+}
+
+Bytes from_base64(const std::string& text) {
+  Bytes bytes(text.size(), '\0');
+  const int size =
+      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
+  const int padding = static_cast<int>(text.ends_with("=")) + static_cast<int>(text.ends_with("=="));
+  bytes.resize(static_cast<std::size_t>(std::max(0, size - padding)));
+  return bytes;
+}
+
+// One HTTP connection, kept open between requests.
+class Connection {
+ public:
+  explicit Connection(const EtcdOptions& options) : multi_(curl_multi_init()), easy_(curl_easy_init()) {
+    CHECK(multi_ != nullptr && easy_ != nullptr);
+    curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(easy_, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(easy_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+    curl_easy_setopt(easy_, CURLOPT_PROXY, "");  // Credentials go to etcd and nowhere else.
+    curl_easy_setopt(easy_, CURLOPT_TIMEOUT_MS, static_cast<long>(options.timeout / 1ms));
+    curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &collect);
+    if (!options.tls.authority.empty()) {
+      curl_easy_setopt(easy_, CURLOPT_CAINFO, options.tls.authority.c_str());
+      curl_easy_setopt(easy_, CURLOPT_CAPATH, nullptr);
+    }
+    if (!options.tls.certificate.empty()) {
+      curl_easy_setopt(easy_, CURLOPT_SSLCERT, options.tls.certificate.c_str());
+      curl_easy_setopt(easy_, CURLOPT_SSLKEY, options.tls.key.c_str());
+    }
+  }
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection() {
+    curl_easy_cleanup(easy_);
+    curl_multi_cleanup(multi_);
+  }
+
+  Result<std::string> post(const std::string& url, const std::string& token, const std::string& body,
+                           const std::stop_token& stop) {
+    std::string answer;
+    curl_slist* headers = curl_slist_append(nullptr, "Expect:");
+    if (!token.empty()) headers = curl_slist_append(headers, ("Authorization: " + token).c_str());
+    curl_easy_setopt(easy_, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, headers);
+    curl_easy_setopt(easy_, CURLOPT_POSTFIELDS, body.c_str());
+    curl_easy_setopt(easy_, CURLOPT_WRITEDATA, &answer);
+    const CURLcode outcome = perform(stop);
+    curl_slist_free_all(headers);
+    if (outcome == CURLE_OK) return answer;
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped while waiting for etcd");
+    return fail(ErrorCode::kUnavailable, "{}", curl_easy_strerror(outcome));
+  }
+
+ private:
+  static std::size_t collect(char* bytes, std::size_t /*one*/, std::size_t size, void* into) {
+    auto& answer = *static_cast<std::string*>(into);
+    if (answer.size() + size > kMaxAnswerBytes) return 0;
+    answer.append(bytes, size);
+    return size;
+  }
+
+  CURLcode perform(const std::stop_token& stop) {
+    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(multi_); });
+    curl_multi_add_handle(multi_, easy_);
+    int running = 1;
+    while (!stop.stop_requested() && curl_multi_perform(multi_, &running) == CURLM_OK && running != 0) {
+      curl_multi_poll(multi_, nullptr, 0, 1000, nullptr);
+    }
+    int queued = 0;
+    const CURLMsg* done = curl_multi_info_read(multi_, &queued);
+    const CURLcode outcome = done != nullptr ? done->data.result : CURLE_ABORTED_BY_CALLBACK;
+    curl_multi_remove_handle(multi_, easy_);
+    return outcome;
+  }
+
+  CURLM* multi_;
+  CURL* easy_;
+};
+
+// The gateway's answer, or the error that it describes.
+Result<Json> parse_answer(const std::string& text) {
+  Json json = Json::parse(text, nullptr, false);
+  if (json.is_object() && json.contains("header")) return json;
+  if (!json.is_object() || !json["code"].is_number_integer() || !json["message"].is_string()) {
+    return fail(ErrorCode::kUnavailable, "unexpected answer: {:?}", text.substr(0, 200));
+  }
+  const int code = json["code"];
+  const std::string message = json["message"];
+  if (code == kFailedPrecondition) return fail(ErrorCode::kInvalid, "{}", message);
+  const bool denied = code == kUnauthenticated || code == kPermissionDenied || code == kInvalidArgument ||
+                      message.contains("auth");
+  return fail(denied ? ErrorCode::kDenied : ErrorCode::kUnavailable, "{}", message);
+}
+
+template <class Read>
+auto read_fields(const Read& read) -> Result<decltype(read())> {
+  try {
+    return read();
+  } catch (const std::exception& error) {
+    return fail(ErrorCode::kUnavailable, "etcd sent a malformed answer: {}", error.what());
+  }
+}
+
+class Gateway final : public Etcd {
+ public:
+  explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {
+    static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
+    CHECK(started == CURLE_OK);
+  }
+
+  Result<EtcdEntry> get(const std::string& key, const std::stop_token& stop) override {
+    std::vector<EtcdEntry> entries = TRY(range({{"key", to_base64(key)}}, stop));
+    if (entries.empty()) return fail(ErrorCode::kNotFound, "etcd has no key {}", key);
+    return std::move(entries.front());
+  }
+
+  Result<std::vector<EtcdEntry>> list(const std::string& prefix) override {
+    return range({{"key", to_base64(prefix)}, {"range_end", to_base64(prefix + '\xff')}}, {});
+  }
+
+  Result<std::int64_t> swap(const std::string& key, std::int64_t expected, ByteView value,
+                            const std::stop_token& stop) override {
+    const Json unchanged = {{"key", to_base64(key)},
+                            {"target", "MOD"},
+                            {"result", "EQUAL"},
+                            {"mod_revision", std::to_string(expected)}};
+    const Json put = {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
+    const Json request = {{"compare", Json::array({unchanged})}, {"success", Json::array({put})}};
+    const Json answer = TRY(call("kv/txn", request, stop));
+    if (!answer.contains("succeeded") || answer["succeeded"] != true) {
+      return fail(ErrorCode::kConflict, "{} changed in etcd meanwhile", key);
+    }
+    return read_fields(
+        [&]() -> std::int64_t { return std::stoll(answer["header"].at("revision").get<std::string>()); });
+  }
+
+  Result<> require_credentials() override {
+    if (options_.user.empty()) return fail(ErrorCode::kInvalid, "no etcd user is configured");
+    const auto step = [&](const char* method, const Json& request) -> Result<> {
+      const auto answer = call(method, request, {});
+      if (answer || answer.error().message.contains("already exists")) return {};
+      return fail(answer.error());
+    };
+    TRY(step("auth/role/add", {{"name", "root"}}));
+    for (const std::string& user : {options_.user, std::string("root")}) {  // etcd insists on a user "root".
+      TRY(step("auth/user/add", {{"name", user}, {"password", options_.password}}));
+      TRY(step("auth/user/grant", {{"user", user}, {"role", "root"}}));
+    }
+    return step("auth/enable", Json::object());
+  }
+
+ private:
+  Result<std::vector<EtcdEntry>> range(const Json& request, const std::stop_token& stop) {
+    const Json answer = TRY(call("kv/range", request, stop));
+    return read_fields([&] {
+      std::vector<EtcdEntry> entries;
+      for (const Json& entry : answer.value("kvs", Json::array())) {
+        entries.push_back({from_base64(entry.at("key")), from_base64(entry.value("value", "")),
+                           std::stoll(entry.at("mod_revision").get<std::string>())});
+      }
+      return entries;
+    });
+  }
+
+  // Starts at the endpoint that answered last.
+  Result<Json> call(const std::string& method, const Json& request, const std::stop_token& stop) {
+    Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
+    const std::size_t first = preferred_;
+    for (std::size_t i = 0; i < options_.endpoints.size(); ++i) {
+      const std::size_t endpoint = (first + i) % options_.endpoints.size();
+      auto answer = call_logged_in(endpoint, method, request, stop);
+      if (answer) {
+        preferred_ = endpoint;
+        return answer;
+      }
+      last = answer.error().context("etcd at " + options_.endpoints[endpoint]);
+      if (last.code != ErrorCode::kUnavailable) break;
+    }
+    return fail(last);
+  }
+
+  // A token lapses when it is idle or etcd restarts; a refusal is the only way to learn that.
+  Result<Json> call_logged_in(std::size_t endpoint, const std::string& method, const Json& request,
+                              const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    std::string token = tokens_[endpoint];
+    lock.unlock();
+    if (!token.empty() || options_.user.empty()) {
+      auto answer = post(endpoint, method, token, request, stop);
+      if (answer || answer.error().code != ErrorCode::kDenied || options_.user.empty()) return answer;
+    }
+    token = TRY(log_in(endpoint, stop));
+    lock.lock();
+    tokens_[endpoint] = token;
+    lock.unlock();
+    return post(endpoint, method, token, request, stop);
+  }
+
+  Result<std::string> log_in(std::size_t endpoint, const std::stop_token& stop) {
+    const auto answer = post(endpoint, "auth/authenticate", "",
+                             {{"name", options_.user}, {"password", options_.password}}, stop);
+    if (!answer && answer.error().message.contains("not enabled")) return "";
+    if (!answer) return fail(answer.error());
+    return read_fields([&] { return answer->at("token").get<std::string>(); });
+  }
+
+  Result<Json> post(std::size_t endpoint, const std::string& method, const std::string& token,
+                    const Json& request, const std::stop_token& stop) {
+    std::unique_ptr<Connection> connection = take_connection();
+    std::string url = options_.endpoints[endpoint];
+    if (url.ends_with('/')) url.pop_back();
+    const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+    const std::string answer = TRY(connection->post(url + "/v3/" + method, token, body, stop));
+    const std::scoped_lock lock(mutex_);
+    idle_.push_back(std::move(connection));
+    return parse_answer(answer);
+  }
+
+  std::unique_ptr<Connection> take_connection() {
+    const std::scoped_lock lock(mutex_);
+    if (idle_.empty()) return std::make_unique<Connection>(options_);
+    std::unique_ptr<Connection> connection = std::move(idle_.back());
+    idle_.pop_back();
+    return connection;
+  }
+
+  const EtcdOptions options_;
+  std::atomic<std::size_t> preferred_ = 0;
+  std::mutex mutex_;
+  std::vector<std::string> tokens_;                // By endpoint. Guarded by mutex_.
+  std::vector<std::unique_ptr<Connection>> idle_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+std::unique_ptr<Etcd> Etcd::connect(EtcdOptions options) {
+  return std::make_unique<Gateway>(std::move(options));
+}
+
+}  // namespace tideline

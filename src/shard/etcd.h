@@ -1,0 +1,52 @@
+// The little of etcd that a shard needs, through its JSON gateway.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/net.h"
+
+namespace tideline {
+
+struct EtcdOptions {
+  std::vector<std::string> endpoints;  // URLs, tried in turn.
+  std::string prefix = "/tideline";
+  TlsFiles tls;  // Each file is optional.
+  std::string user;
+  std::string password;
+  Duration timeout = 2s;  // For one request to one endpoint.
+};
+
+struct EtcdEntry {
+  std::string key;
+  Bytes value;
+  std::int64_t revision = 0;  // Of the key's last change.
+};
+
+// Thread-safe. Reads are linearizable. A stop request ends a call at once, with kStopped.
+class Etcd {
+ public:
+  static std::unique_ptr<Etcd> connect(EtcdOptions options);
+  virtual ~Etcd() = default;
+
+  // kNotFound when the key is absent.
+  [[nodiscard]] virtual Result<EtcdEntry> get(const std::string& key, const std::stop_token& stop = {}) = 0;
+  [[nodiscard]] virtual Result<std::vector<EtcdEntry>> list(const std::string& prefix) = 0;
+
+  // Stores `value` if the key's revision is still `expected` (0: absent), and gives the new revision.
+  // kConflict means that the key has another revision, so this write cannot happen later; an earlier
+  // try of it may be the reason. After any other error the write may have happened, or happen later.
+  [[nodiscard]] virtual Result<std::int64_t> swap(const std::string& key, std::int64_t expected,
+                                                  ByteView value, const std::stop_token& stop = {}) = 0;
+
+  // For an etcd of our own: makes the configured user its root and refuses everyone else from then
+  // on. Succeeds if that is already so.
+  [[nodiscard]] virtual Result<> require_credentials() = 0;
+};
+
+}  // namespace tideline

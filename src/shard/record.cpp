@@ -1,0 +1,191 @@
+#include "shard/record.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "base/checksum.h"
+
+namespace tideline {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kRecordVersion = 1;
+constexpr int kUpdateTries = 20;
+
+// Ids use all 64 bits, which other readers of JSON would round, so they are written as text.
+Json to_json(Timeline timeline) { return {{"number", timeline.number}, {"id", std::to_string(timeline.id)}}; }
+
+Timeline timeline_of(const Json& json) {
+  return {json.at("number").get<std::uint64_t>(), std::stoull(json.at("id").get<std::string>())};
+}
+
+Result<Member> member_of(const Json& json) {
+  Member member{.name = json.at("name"), .zone = json.at("zone")};
+  member.peer = TRY(Address::parse(json.at("peer").get<std::string>()));
+  member.client = TRY(Address::parse(json.at("client").get<std::string>()));
+  member.admin = TRY(Address::parse(json.at("admin").get<std::string>()));
+  return member;
+}
+
+std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
+
+Result<ShardRecord> record_of(const Json& sealed) {
+  if (const int version = sealed.at("version"); version != kRecordVersion) {
+    return fail(ErrorCode::kUnsupported, "the shard record has version {}; upgrade this program", version);
+  }
+  const Json& json = sealed.at("record");
+  if (sealed.at("crc32c") != crc32c(text_of(json))) {
+    return fail(ErrorCode::kCorrupt, "the shard record fails its checksum; it must not be edited by hand");
+  }
+  ShardRecord record;
+  record.name = json.at("name");
+  record.id = json.at("id");
+  for (const Json& member : json.at("members")) record.members.push_back(TRY(member_of(member)));
+  record.claimed = timeline_of(json.at("claimed"));
+  record.claimant = json.at("claimant");
+  record.timeline = timeline_of(json.at("timeline"));
+  record.primary = json.at("primary");
+  record.sync_set = json.at("sync_set").get<Names>();
+  record.paused = json.at("paused");
+  record.lossy_timeline = json.at("lossy_timeline");
+  return record;
+}
+
+Result<ShardRecord> record_in(const EtcdEntry& entry) {
+  auto record = ShardRecord::decode(entry.value);
+  if (!record) return fail(record.error().context(entry.key));
+  record->revision = entry.revision;
+  return record;
+}
+
+}  // namespace
+
+ShardRecord ShardRecord::fresh(std::string name, std::vector<Member> members) {
+  CHECK(!members.empty());
+  ShardRecord record{.name = std::move(name), .id = random_hex(8), .members = std::move(members)};
+  record.primary = record.members.front().name;
+  return record;
+}
+
+const Member* ShardRecord::member(std::string_view node) const {
+  const auto found = std::ranges::find(members, node, &Member::name);
+  return found == members.end() ? nullptr : &*found;
+}
+
+bool ShardRecord::is_sync(std::string_view node) const {
+  return std::ranges::find(sync_set, node) != sync_set.end();
+}
+
+Result<> ShardRecord::add_member(const Member& added) {
+  for (const Member& present : members) {
+    if (present == added) return {};
+    if (present.name == added.name) {
+      return fail(ErrorCode::kExists, "shard {} already has a node {}; remove or replace it", name,
+                  added.name);
+    }
+    if (present.peer == added.peer) {
+      return fail(ErrorCode::kExists, "node {} already has the address {}", present.name,
+                  added.peer.to_string());
+    }
+  }
+  if (members.size() >= kMaxMembers) {
+    return fail(ErrorCode::kTooLarge, "a shard has at most {} nodes; remove one first", kMaxMembers);
+  }
+  members.push_back(added);
+  return {};
+}
+
+Result<> ShardRecord::remove_member(std::string_view node) {
+  if (member(node) == nullptr) return fail(ErrorCode::kNotFound, "shard {} has no node {}", name, node);
+  if (node == primary) {
+    return fail(ErrorCode::kInvalid, "{} is the primary; run `tideline switchover` first", node);
+  }
+  if (is_sync(node) || (electing() && node == claimant)) {
+    return fail(ErrorCode::kConflict,
+                "{} may hold the only other copy of a saved write; retry once a primary runs", node);
+  }
+  std::erase_if(members, [&](const Member& present) { return present.name == node; });
+  return {};
+}
+
+Bytes ShardRecord::encode() const {
+  Json listed = Json::array();
+  for (const Member& each : members) {
+    listed.push_back({{"name", each.name},
+                      {"zone", each.zone},
+                      {"peer", each.peer.to_string()},
+                      {"client", each.client.to_string()},
+                      {"admin", each.admin.to_string()}});
+  }
+  const Json json = {{"name", name},         {"id", id},
+                     {"members", listed},    {"claimed", to_json(claimed)},
+                     {"claimant", claimant}, {"timeline", to_json(timeline)},
+                     {"primary", primary},   {"sync_set", sync_set},
+                     {"paused", paused},     {"lossy_timeline", lossy_timeline}};
+  return text_of({{"version", kRecordVersion}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
+}
+
+Result<ShardRecord> ShardRecord::decode(ByteView value) {
+  try {
+    return record_of(Json::parse(value));
+  } catch (const std::exception& error) {
+    return fail(ErrorCode::kCorrupt, "not a shard record: {}", error.what());
+  }
+}
+
+ShardStore::ShardStore(const EtcdOptions& options) : ShardStore(Etcd::connect(options), options.prefix) {}
+
+ShardStore::ShardStore(std::unique_ptr<Etcd> etcd, std::string prefix)
+    : etcd_(std::move(etcd)), prefix_(std::move(prefix)) {}
+
+std::string ShardStore::key_of(std::string_view name) const {
+  return fmt::format("{}/shards/{}", prefix_, name);
+}
+
+Result<ShardRecord> ShardStore::create(ShardRecord record) {
+  record.revision = 0;
+  auto created = swap(record);
+  if (created || created.error().code != ErrorCode::kConflict) return created;
+  ShardRecord present = TRY(read(record.name));
+  record.revision = present.revision;
+  if (present == record) return present;  // An earlier try of this call got through.
+  return fail(ErrorCode::kExists, "etcd already has a shard named {}; choose another name", record.name);
+}
+
+Result<ShardRecord> ShardStore::read(const std::string& name, const std::stop_token& stop) {
+  const auto entry = etcd_->get(key_of(name), stop);
+  if (entry) return record_in(*entry);
+  if (entry.error().code != ErrorCode::kNotFound) return fail(entry.error());
+  return fail(ErrorCode::kNotFound,
+              "etcd has no shard {}; create it with `tideline init`, or if etcd lost its data, run `tideline "
+              "recover-etcd`",
+              name);
+}
+
+Result<std::vector<ShardRecord>> ShardStore::list() {
+  const std::vector<EtcdEntry> entries = TRY(etcd_->list(key_of("")));
+  std::vector<ShardRecord> records;
+  for (const EtcdEntry& entry : entries) records.push_back(TRY(record_in(entry)));
+  return records;
+}
+
+Result<ShardRecord> ShardStore::swap(ShardRecord next, const std::stop_token& stop) {
+  next.revision = TRY(etcd_->swap(key_of(next.name), next.revision, next.encode(), stop));
+  return next;
+}
+
+Result<ShardRecord> ShardStore::update(const std::string& name,
+                                       const std::function<Result<>(ShardRecord&)>& change,
+                                       const std::stop_token& stop) {
+  for (int tries = 1;; ++tries) {
+    const ShardRecord current = TRY(read(name, stop));
+    ShardRecord next = current;
+    TRY(change(next));
+    if (next == current) return current;
+    auto swapped = swap(std::move(next), stop);
+    if (swapped || swapped.error().code != ErrorCode::kConflict || tries == kUpdateTries) return swapped;
+  }
+}
+
+}  // namespace tideline

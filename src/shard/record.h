@@ -1,0 +1,92 @@
+// What etcd holds for each shard.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "log/history.h"
+#include "shard/etcd.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kMaxMembers = 16;
+
+struct Member {
+  std::string name;
+  std::string zone;
+  Address peer;
+  Address client;
+  Address admin;
+  bool operator==(const Member&) const = default;
+};
+
+using Names = std::vector<std::string>;  // Sorted.
+
+struct ShardRecord {
+  std::string name;
+  std::string id;  // Random. A restored shard gets a new one.
+  std::vector<Member> members;
+
+  // The newest claim. While it is newer than `timeline`, an election is under way, and only the
+  // claimant may change the three fields after it.
+  Timeline claimed;
+  std::string claimant;
+
+  Timeline timeline;    // Zero until the first election ends.
+  std::string primary;  // Before that, the member that starts the shard.
+  Names sync_set;
+
+  bool paused = false;  // No automatic failover.
+  // The number of the newest timeline that began with an operator's acceptance of data loss.
+  std::uint64_t lossy_timeline = 0;
+
+  std::int64_t revision = 0;  // etcd's; not stored in the value.
+
+  // A new shard with a fresh id. The first member starts it, from an empty or a restored folder.
+  static ShardRecord fresh(std::string name, std::vector<Member> members);
+
+  [[nodiscard]] const Member* member(std::string_view node) const;
+  [[nodiscard]] bool is_sync(std::string_view node) const;
+  [[nodiscard]] bool electing() const { return claimed != timeline; }
+
+  // The rules for membership. Each changes nothing when it fails.
+  [[nodiscard]] Result<> add_member(const Member& added);
+  // Refuses the primary and a member of the sync set; a running primary takes those out first.
+  [[nodiscard]] Result<> remove_member(std::string_view node);
+
+  [[nodiscard]] Bytes encode() const;
+  static Result<ShardRecord> decode(ByteView value);
+  bool operator==(const ShardRecord&) const = default;
+};
+
+// Thread-safe.
+class ShardStore {
+ public:
+  explicit ShardStore(const EtcdOptions& options);
+  ShardStore(std::unique_ptr<Etcd> etcd, std::string prefix);
+
+  // kExists if another shard has the name.
+  [[nodiscard]] Result<ShardRecord> create(ShardRecord record);
+  [[nodiscard]] Result<ShardRecord> read(const std::string& name, const std::stop_token& stop = {});
+  [[nodiscard]] Result<std::vector<ShardRecord>> list();
+
+  // One compare-and-swap against `next.revision`. See Etcd::swap() for what its errors mean.
+  [[nodiscard]] Result<ShardRecord> swap(ShardRecord next, const std::stop_token& stop = {});
+  // Reads, changes and swaps, again after a lost race, so `change` may find its work already done.
+  [[nodiscard]] Result<ShardRecord> update(const std::string& name,
+                                           const std::function<Result<>(ShardRecord&)>& change,
+                                           const std::stop_token& stop = {});
+
+  [[nodiscard]] Etcd& etcd() const { return *etcd_; }
+
+ private:
+  [[nodiscard]] std::string key_of(std::string_view name) const;
+
+  std::unique_ptr<Etcd> etcd_;
+  std::string prefix_;
+};
+
+}  // namespace tideline
