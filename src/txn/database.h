@@ -1,0 +1,92 @@
+// A transactional, ordered store of byte keys and byte values in many trees. See transaction.h.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/clock.h"
+#include "base/ids.h"
+#include "tree/ids.h"
+
+namespace tideline {
+class PageCache;
+}
+
+namespace tideline::txn {
+
+inline constexpr std::size_t kMaxValueBytes = 512 * kMiB;
+inline constexpr std::size_t kMaxWriters = 4096;  // Open transactions that have written.
+
+// Trees that exist from the start. A commit that wrote to one changes the catalog version.
+inline constexpr std::uint32_t kCatalogTrees = 16;
+constexpr TreeId catalog_tree(std::uint32_t index) { return make_tree_id(16 + index, 16 + index); }
+
+struct DatabaseOptions {
+  // Standbys hold clean-up back by at most this much time and log. Past either, their older queries
+  // fail with kSnapshotTooOld.
+  Duration standby_hold_time = 10min;
+  std::uint64_t standby_hold_bytes = 16 * kGiB;
+  // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits,
+  // rollbacks and clean-up never ask. `frees_space` marks erasing a row or dropping a tree.
+  std::function<Result<>(bool frees_space)> admit_write;
+  // Off, only clean_up() does the work.
+  bool background_clean_up = true;
+};
+
+// What one Transaction object is doing.
+struct Activity {
+  std::uint64_t session = 0;             // As given to its constructor.
+  std::uint64_t transaction = 0;         // Zero until it writes; from then on it holds clean-up back.
+  Lsn oldest_snapshot;                   // Holds clean-up back; Lsn::max() without one.
+  std::vector<std::uint64_t> waits_for;  // Sessions.
+};
+
+struct DatabaseStatistics {
+  std::uint64_t commits, rollbacks, lock_waits, deadlocks;
+  Lsn horizon;  // Versions that were replaced up to here may be gone.
+};
+
+// Lives as long as its cache, first read-only and then perhaps as a primary. Thread-safe. To stop:
+// interrupt() this and the cache, destroy every Transaction, then this, then the cache.
+class Database {
+ public:
+  // Touches no page. Transactions may start once the pages are consistent.
+  Database(PageCache& cache, DatabaseOptions options);
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database();
+
+  // Call after PageCache::start_writing(). Formats empty pages, and from then on takes every
+  // unfinished transaction in the log for aborted. Does not wait for anything to be saved.
+  [[nodiscard]] Result<> start_writing();
+  [[nodiscard]] bool writable() const;
+  // False on a standby until its first primary's formatting has been replayed; until then
+  // snapshots fail with kUnavailable.
+  [[nodiscard]] Result<bool> formatted() const;
+  // Fails lock waits and Transaction::check_interrupt() with kStopped, now and later.
+  void interrupt();
+
+  // What a standby tells its primary: no snapshot here is or will be older.
+  [[nodiscard]] Lsn oldest_snapshot() const;
+  // The least of what the serving standbys told; Lsn::max(), as at first, when there are none.
+  // Space is reused only behind it, so pass it on every few milliseconds under load.
+  void set_standby_horizon(Lsn oldest);
+
+  // Does all the clean-up that saved and the snapshots allow now.
+  [[nodiscard]] Result<> clean_up();
+
+  [[nodiscard]] std::vector<Activity> activity() const;
+  [[nodiscard]] DatabaseStatistics statistics() const;
+  [[nodiscard]] PageCache& cache() const;
+
+  struct Parts;
+  [[nodiscard]] Parts& parts() const { return *parts_; }
+
+ private:
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "tree/ids.h"
+
+namespace tideline::txn {
+
+// Rises in the order of first writes. Zero is none.
+enum class TransactionId : std::uint64_t {};
+
+// Where a record lies in the version pages.
+struct [[gnu::packed]] VersionRef {
+  PageNumber page = 0;
+  std::uint16_t offset = 0;
+  bool operator==(const VersionRef&) const = default;
+};
+
+// Precedes each value in a tree, and tells that version from all others.
+struct RowHeader {
+  static constexpr std::uint8_t kErased = 1;
+  static constexpr std::uint8_t kMoved = 2;     // Erased, and the value is the row's new key.
+  static constexpr std::uint8_t kLarge = 4;     // The value lists the pages that hold the real one.
+  static constexpr std::uint8_t kLockOnly = 8;  // The same as the version before.
+
+  TransactionId writer{};
+  VersionRef undo;  // How to get the version before.
+  std::uint8_t flags = 0;
+  std::uint8_t life = 0;  // Counts insertions over an erased row.
+
+  [[nodiscard]] bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
+  bool operator==(const RowHeader&) const = default;
+};
+static_assert(sizeof(RowHeader) == 16);
+
+// One version of a row. Reuse the object and it allocates nothing. The views last until it is next
+// filled, by a read or by Outcome::kChanged.
+struct Row {
+  Row() = default;
+  Row(const Row&) = delete;
+  Row& operator=(const Row&) = delete;
+
+  ByteView key;
+  ByteView value;
+  // Only insert()'s `existing` can be either of these. Under REPEATABLE READ, ON CONFLICT must
+  // fail on the first; ON CONFLICT DO UPDATE must always fail on the second.
+  bool committed_since_snapshot = false;
+  bool written_since_snapshot = false;  // By this transaction.
+
+  // To write a row later, such as after a sort, keep its key and `header`, and set them here.
+  RowHeader header;
+  PageNumber leaf = 0;  // A hint.
+  bool keys_only = false;
+  Bytes key_storage;
+  Bytes stored;  // The header and the value, as in the tree.
+  Bytes large_storage;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,50 @@
+// What a commit wrote, for people: the `summary` of a CommitNote.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "tree/ids.h"
+
+namespace tideline::txn {
+
+enum class Operation : std::uint8_t { kInsert, kUpdate, kErase, kCreateTree, kDropTree };
+
+struct CommitSummary {
+  static constexpr std::size_t kMaxWrites = 16;
+  static constexpr std::size_t kMaxKeyBytes = 64;
+
+  struct Write {
+    std::uint32_t tree_serial;  // serial_of() its tree.
+    Operation operation;
+    Bytes key;  // Cut to kMaxKeyBytes.
+    bool operator==(const Write&) const = default;
+  };
+  std::vector<Write> writes;  // The first kMaxWrites.
+  std::uint64_t total_writes = 0;
+
+  static Result<CommitSummary> decode(ByteView summary);
+};
+
+// Collects a summary as a transaction goes.
+class SummaryBuilder {
+ public:
+  struct Mark {
+    std::size_t bytes = 0;
+    std::uint64_t writes = 0;
+  };
+
+  void add(TreeId tree, Operation operation, ByteView key);
+  [[nodiscard]] Mark mark() const { return {bytes_.size(), writes_}; }
+  void rewind(Mark to);
+  // Valid until the next rewind(), which must come before any other call.
+  [[nodiscard]] ByteView finish();
+
+ private:
+  Bytes bytes_;
+  std::uint64_t writes_ = 0;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,199 @@
+// Reading and writing a Database.
+//
+//   txn.begin(Isolation::kReadCommitted);
+//   Snapshot snapshot = TRY(txn.snapshot());                  // One for each statement.
+//   Row row;
+//   if (TRY(txn.get(snapshot, tree, key, row))) {
+//     while (qualifies(row) && TRY(txn.update(snapshot, tree, row, next(row))) == Outcome::kChanged) {}
+//   }
+//   TRY(txn.commit());                                        // Then wait until dependency() is saved.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "txn/database.h"
+#include "txn/row.h"
+#include "txn/summary.h"
+
+namespace tideline::txn {
+
+enum class Isolation : std::uint8_t { kReadCommitted, kRepeatableRead };
+
+// kKeys leaves Row::value empty, and so never reads a large value.
+enum class Fetch : std::uint8_t { kValues, kKeys };
+
+enum class Outcome : std::uint8_t {
+  kDone,
+  // READ COMMITTED only; REPEATABLE READ fails with kConflict instead of these two.
+  kChanged,   // Nothing was written. The row now holds a newer version, perhaps under a new key.
+  kGone,      // Erased by another transaction.
+  kOwnWrite,  // Nothing was written: this transaction has changed the row since the snapshot.
+};
+
+// PostgreSQL's ACCESS SHARE, ROW EXCLUSIVE, SHARE and ACCESS EXCLUSIVE. The first two are cheap.
+enum class LockMode : std::uint8_t { kRead, kWrite, kBlockWrites, kExclusive };
+
+struct WaitLimits {
+  Duration lock_timeout{};    // For each wait, then kLockTimeout. Zero is no limit.
+  Instant deadline = kNever;  // Then kTimeout.
+};
+
+struct KeyRange {
+  ByteView from;                  // Inclusive.
+  std::optional<ByteView> until;  // Exclusive.
+};
+
+// A plain value that costs nothing to take or to forget.
+struct Savepoint {
+  std::uint64_t writes = 0;
+  VersionRef next_version;
+  std::size_t table_locks = 0;
+  SummaryBuilder::Mark summary;
+};
+
+struct SequenceRules {
+  std::int64_t start = 1;
+  std::int64_t increment = 1;
+  std::int64_t min = 1;
+  std::int64_t max = INT64_MAX;
+  bool cycle = false;
+};
+
+struct SequenceState {
+  std::int64_t last = 0;
+  bool called = false;  // Whether `last` has been given out.
+};
+
+class TransactionState;
+
+// The commits up to a log position, and its own transaction's writes up to when it was taken. It
+// holds clean-up back while it lives. It is useless after its transaction ends, and must be
+// destroyed before the Transaction object.
+class Snapshot {
+ public:
+  struct View {
+    Lsn position;
+    TransactionId settled{};  // Rows of earlier transactions are visible without asking.
+    std::uint64_t own_writes = 0;
+    std::uint64_t catalog_version = 0;
+    bool may_be_overtaken = false;  // Taken on a standby, whose clean-up is another node's.
+  };
+
+  Snapshot() = default;
+  Snapshot(TransactionState& owner, const View& view);
+  Snapshot(Snapshot&& other) noexcept;
+  Snapshot& operator=(Snapshot&& other) noexcept;
+  ~Snapshot();
+
+  explicit operator bool() const { return owner_ != nullptr; }
+  [[nodiscard]] Lsn position() const { return view_.position; }
+  // Equal versions mean equal committed contents of the catalog trees.
+  [[nodiscard]] std::uint64_t catalog_version() const { return view_.catalog_version; }
+  [[nodiscard]] const View& view() const { return view_; }
+
+ private:
+  TransactionState* owner_ = nullptr;
+  View view_;
+};
+
+// Holds no latch or pin between calls, so its transaction may write meanwhile.
+class Cursor {
+ public:
+  struct State;
+  explicit Cursor(std::unique_ptr<State> state);
+  Cursor(Cursor&& other) noexcept;
+  Cursor& operator=(Cursor&& other) noexcept;
+  ~Cursor();
+
+  // Null at the end. The row is valid until the next call, and may be passed to update() and its kin.
+  [[nodiscard]] Result<Row*> next();
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// One session's transactions, one after another. One thread at a time, except for cancel().
+//
+// Writes fail with kReadOnly on a standby, kTooLarge, kDiskFull, kConflict, kDeadlock, or as
+// WaitLimits and check_interrupt() say. After any failed write, roll back, at least to a savepoint.
+class Transaction {
+ public:
+  explicit Transaction(Database& database, std::uint64_t session = 0);
+  Transaction(const Transaction&) = delete;
+  Transaction& operator=(const Transaction&) = delete;
+  ~Transaction();  // Rolls back.
+
+  void begin(Isolation isolation = Isolation::kReadCommitted);
+  void set_isolation(Isolation isolation);  // Before the first snapshot().
+  [[nodiscard]] bool open() const;
+  // Logs the commit, if anything was written, and releases all locks without waiting for it to be
+  // saved. Gives dependency(). Fails, having rolled back, only after a failed rollback_to().
+  [[nodiscard]] Result<Lsn> commit();
+  void rollback();  // Takes constant time. Harmless when nothing is open.
+  [[nodiscard]] Savepoint savepoint() const;
+  // Undoes later writes and releases later locks. The savepoint stays usable; later ones do not.
+  [[nodiscard]] Result<> rollback_to(const Savepoint& savepoint);
+
+  // The newest commit or sequence range that this session has seen or made. Nothing derived from
+  // it may leave the server until this position is saved (I7). It never falls.
+  [[nodiscard]] Lsn dependency() const;
+  [[nodiscard]] bool has_written() const;
+
+  // For a statement: as of now, or under REPEATABLE READ as of the transaction's first one.
+  [[nodiscard]] Result<Snapshot> snapshot();
+  // As of now under either isolation: for the catalog and for building an index. A snapshot older
+  // than an index sees none of its entries, so use an index only if the snapshot sees its catalog row.
+  [[nodiscard]] Result<Snapshot> latest_snapshot();
+  // That of a latest_snapshot(), cheaply. Ask after lock_table(). While changed_catalog(), this
+  // transaction sees more than the version says.
+  [[nodiscard]] Result<std::uint64_t> catalog_version();
+  [[nodiscard]] bool changed_catalog() const;
+
+  // False when absent. `key` may be the row's own.
+  [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
+                                 Fetch fetch = Fetch::kValues);
+  // Copies the range. The snapshot must outlive the cursor's use.
+  [[nodiscard]] Cursor scan(const Snapshot& snapshot, TreeId tree, KeyRange range = {},
+                            Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues);
+
+  // Waits for any writer of the key. False if the key is taken, whether or not the snapshot sees
+  // that; `existing` then gets the newest version.
+  [[nodiscard]] Result<bool> insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
+                                    Row* existing = nullptr);
+  // These wait for any writer of the row, and act if `row` is still its newest version. They go
+  // straight to the leaf that the row was read from. After lock() the row can be passed on to the others.
+  [[nodiscard]] Result<Outcome> update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value);
+  [[nodiscard]] Result<Outcome> lock(const Snapshot& snapshot, TreeId tree, Row& row);
+  // To change a key, erase with `moved_to` and then insert there: waiting writers follow the row.
+  [[nodiscard]] Result<Outcome> erase(const Snapshot& snapshot, TreeId tree, Row& row,
+                                      std::optional<ByteView> moved_to = {});
+  // Erases the newest version whatever it is, as for an index entry. False when there is none.
+  [[nodiscard]] Result<bool> erase_key(const Snapshot& snapshot, TreeId tree, ByteView key);
+
+  // Space comes back once the creation is rolled back or the drop committed, and no snapshot is
+  // older. Keep other writers away from a dropped tree with lock_table().
+  [[nodiscard]] Result<TreeId> create_tree();
+  [[nodiscard]] Result<> drop_tree(TreeId tree);
+  // Held to the end of the transaction. `table` is any number that the caller chooses.
+  [[nodiscard]] Result<> lock_table(std::uint64_t table, LockMode mode);
+
+  // A sequence is a tree, created or well-known, that is used for nothing else. Its values ignore
+  // rollbacks, and a failover may skip some. Empty when the sequence is exhausted.
+  [[nodiscard]] Result<std::optional<std::int64_t>> next_value(TreeId sequence, const SequenceRules& rules);
+  [[nodiscard]] Result<> set_sequence(TreeId sequence, SequenceState state);
+  // Empty if never used or set. A standby gives the end of the logged range.
+  [[nodiscard]] Result<std::optional<SequenceState>> read_sequence(TreeId sequence);
+
+  // Call at the start of each statement. Forgets an earlier cancel().
+  void set_limits(const WaitLimits& limits);
+  void cancel();  // From any thread.
+  // kCancelled, kTimeout or kStopped. Cursors ask at each leaf; other long loops should ask too.
+  [[nodiscard]] Result<> check_interrupt() const;
+
+ private:
+  std::unique_ptr<TransactionState> state_;
+};
+
+}  // namespace tideline::txn
