@@ -25,6 +25,9 @@ class App;
 
 namespace tideline::cli {
 
+// The settings that all nodes of a shard share. Each node's own file includes it.
+inline constexpr std::string_view kShardFile = "shard.toml";
+
 // `--dir D` or `--config FILE`; else $TIDELINE_CONFIG, else /etc/tideline/tideline.toml.
 struct ShardChoice {
   std::string dir;

@@ -1,0 +1,44 @@
+// A program that outlives the command that started it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/file.h"
+
+namespace tideline::cli {
+
+// Keeps NAME.pid and NAME.log in a folder. The pid file also holds the boot and the tick at which the
+// process began, so a recycled pid is never taken for it.
+class DetachedProcess {
+ public:
+  DetachedProcess(const Path& folder, std::string name);
+
+  // Empty for a process that is gone, a zombie or being killed. A frozen one counts as running.
+  [[nodiscard]] std::optional<pid_t> pid() const;
+
+  // Does nothing if it runs. It inherits the environment, less variables that start with `hidden_prefix`.
+  [[nodiscard]] Result<> start(const std::vector<std::string>& command, std::string_view hidden_prefix = {}) const;
+  // Asks it to end, also when it is frozen.
+  void terminate() const;
+  // Waits until it has released all that it held, and kills it at `patience`.
+  [[nodiscard]] Result<> await_exit(Instant patience) const;
+
+  [[nodiscard]] const std::string& name() const { return name_; }
+  [[nodiscard]] const Path& log_file() const { return log_file_; }
+  // For a process that ended when it should not have: quotes the end of its log.
+  [[nodiscard]] Error obituary() const;
+
+ private:
+  std::string name_;
+  Path pid_file_;
+  Path log_file_;
+};
+
+[[nodiscard]] Path own_program();
+
+}  // namespace tideline::cli

@@ -1,0 +1,80 @@
+// A command's way to a shard: its record in etcd, and its nodes' admin API.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/command.h"
+#include "cli/local_shard.h"
+#include "node/admin/client.h"
+#include "shard/record.h"
+
+namespace tideline::cli {
+
+using admin::Json;
+
+struct NodeView {
+  Member member;
+  Json status;          // The node's own report; null if it gave none.
+  std::string silence;  // Why it gave none.
+
+  [[nodiscard]] bool answers() const { return !status.is_null(); }
+  [[nodiscard]] std::string state() const { return answers() ? status.value("state", "") : "down"; }
+  [[nodiscard]] bool serves() const { return state() == "primary" || state() == "standby"; }
+  // Zero for a silent node.
+  [[nodiscard]] Lsn position(const char* field) const;
+  // The state with its cause, such as "n2 is down: connection refused".
+  [[nodiscard]] std::string describe() const;
+};
+
+// The shard at one moment, as far as it could be seen.
+struct Survey {
+  std::optional<ShardRecord> record;  // From etcd, or else the newest that a node remembers.
+  std::optional<Error> etcd_error;
+  std::vector<NodeView> nodes;
+
+  // The node that serves as primary on the newest timeline; null if none does.
+  [[nodiscard]] const NodeView* primary() const;
+  // The errors of these three say what to do next.
+  [[nodiscard]] Result<const NodeView*> require_primary() const;
+  [[nodiscard]] Result<const NodeView*> require_member(std::string_view name) const;
+  [[nodiscard]] Result<const NodeView*> require_answering(std::string_view name) const;
+};
+
+// Thread-safe.
+class ShardLink {
+ public:
+  static Result<ShardLink> open(const ShardChoice& choice);
+
+  [[nodiscard]] const Config& config() const { return config_; }
+  // Empty unless the shard was made by `cluster up` and named by --dir.
+  [[nodiscard]] const std::optional<LocalShard>& local() const { return local_; }
+  [[nodiscard]] ShardStore& store() const { return *store_; }
+
+  // Asks etcd and every node at once. It takes a few seconds at most, whoever is down or frozen.
+  [[nodiscard]] Survey survey() const;
+  [[nodiscard]] NodeView look_at(const Member& member) const;
+
+  // Runs an operation of node/admin/operations.cpp.
+  [[nodiscard]] Result<Json> call(const Member& node, std::string_view operation,
+                                  const Json& arguments = Json::object(),
+                                  const admin::CallOptions& options = {}) const;
+  // The same, with a progress line, until it ends or the user interrupts.
+  [[nodiscard]] Result<Json> call_with_progress(const Member& node, std::string_view operation,
+                                                const Json& arguments = Json::object()) const;
+
+  // Shows progress until these nodes serve. Fails if a local one stops or one turns unusable.
+  [[nodiscard]] Result<Survey> await_serving(const std::vector<std::string>& names) const;
+
+ private:
+  ShardLink() = default;
+  [[nodiscard]] std::vector<Member> known_members() const;
+
+  Config config_;
+  std::optional<LocalShard> local_;
+  admin::Credentials credentials_;
+  std::shared_ptr<ShardStore> store_;
+};
+
+}  // namespace tideline::cli

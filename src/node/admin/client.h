@@ -1,0 +1,33 @@
+// Calls a node's admin API.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "base/net.h"
+
+namespace tideline::admin {
+
+using Json = nlohmann::json;
+
+struct Credentials {
+  std::string token;
+  std::shared_ptr<TlsContext> tls;  // Null for plain HTTP.
+};
+
+struct CallOptions {
+  // A long operation reports progress several times a second, so this bounds only a dead node.
+  Duration silence_limit = 10s;
+  std::function<void(std::string_view phase, std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+  std::stop_token stop;  // Hangs up, which asks the operation to stop.
+};
+
+// Gives the operation's result or its own error. kUnavailable or kTimeout if the node did not answer.
+[[nodiscard]] Result<Json> call(const Address& node, const Credentials& credentials, std::string_view operation,
+                                const Json& arguments, const CallOptions& options = {});
+
+}  // namespace tideline::admin
