@@ -9,16 +9,11 @@
 #include "node/config.h"
 #include "node/status.h"
 #include "replication/peer.h"
+#include "repo/backup.h"
 #include "rewind/rewind.h"
 #include "sql/engine.h"
 
 namespace tideline {
-
-struct BackupRequest {
-  bool incremental = false;
-  std::uint64_t max_bytes_per_second = 0;  // 0 is no limit.
-  Duration checkpoint_spread{};            // Not zero: first run a checkpoint that takes this long.
-};
 
 // What a forced failover onto one node would do.
 struct FailoverPlan {
@@ -78,9 +73,10 @@ class Node {
   // Every member must answer, except those in `without`.
   [[nodiscard]] virtual Result<ShardRecord> recover_record(const Names& without) = 0;
 
-  // On a serving node. Gives the id of the backup, which is complete.
-  [[nodiscard]] virtual Result<std::string> backup(const BackupRequest& request,
-                                                   const std::stop_token& stop) = 0;
+  // On a serving node; see repo::BackupRunner.
+  [[nodiscard]] virtual Result<> start_backup(const repo::BackupRequest& request) = 0;
+  [[nodiscard]] virtual Result<repo::BackupProgress> backup_progress(const std::string& id) = 0;
+  virtual void cancel_backup(const std::string& id) = 0;
   [[nodiscard]] virtual Result<> checkpoint(Duration spread, const std::stop_token& stop) = 0;
   // On the primary. Returns once the point is saved and archived.
   [[nodiscard]] virtual Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) = 0;

@@ -12,6 +12,7 @@
 #include "log/retention.h"
 #include "pages/pages.h"
 #include "replication/sender.h"
+#include "repo/backup_list.h"
 #include "shard/record.h"
 
 namespace tideline {
@@ -66,8 +67,8 @@ struct NodeStatus {
   std::string refusing_writes;              // Why, or empty.
 
   std::optional<Rejoin> last_rejoin;
-  std::optional<WorkProgress> copy;    // A running rewind or resync.
-  std::optional<WorkProgress> backup;  // A backup that this node is taking.
+  std::optional<WorkProgress> copy;          // A running rewind or resync.
+  std::optional<repo::Overview> repository;  // On the primary, at most a minute old.
   PageStatistics pages{};
   std::uint64_t sessions = 0;
 };
