@@ -1,7 +1,7 @@
 // The numbers that cross folders, each a type of its own.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <compare>
 #include <cstdint>

@@ -18,6 +18,11 @@ class Watermark {
 
   [[nodiscard]] Lsn get() const { return value_.load(); }
   void raise(Lsn to);
+  // The one way down, for a log that is cut. Nobody may raise the mark meanwhile.
+  void reset(Lsn to) {
+    if (to < get()) value_.store(to);
+    raise(to);
+  }
 
   // True once the mark is at or past `target`; false on the deadline, a stop request or close().
   [[nodiscard]] bool wait(Lsn target, Instant deadline = kNever, const std::stop_token& stop = {}) const;

@@ -25,6 +25,8 @@ struct ControlState {
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.
   std::uint64_t page_count = 0;  // The page files were synced at this length.
+
+  bool operator==(const ControlState&) const = default;
 };
 
 // A data folder: its lock, and its control file. Thread-safe.

@@ -31,6 +31,8 @@ class History {
   [[nodiscard]] Timeline timeline_from(Lsn start) const;
   // The timeline of the record that ends at `end`; the zero timeline at position 0.
   [[nodiscard]] Timeline timeline_until(Lsn end) const;
+  // Where the first timeline that starts past `position` does so; Lsn::max() if none does.
+  [[nodiscard]] Lsn next_branch_after(Lsn position) const;
   // This history up to `start`, continued by `next`.
   [[nodiscard]] History branch(Timeline next, Lsn start) const;
   // Logs under the two histories are the same before this position; Lsn::max() if they never part.

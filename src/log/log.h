@@ -75,8 +75,8 @@ class Log : public LogSource {
     return place.end;
   }
 
-  // Verifies and appends whole records that begin at end(). One caller at a time. On kDiskFull
-  // some may have been taken: retry later from end().
+  // Verifies and appends whole records that begin at end(). One caller at a time. After an error
+  // some may have been taken; after kDiskFull, retry later from end().
   [[nodiscard]] virtual Result<> receive(Lsn start, ByteView records) = 0;
 
   // These three need that nobody appends or receives meanwhile, and are durable on return.

@@ -51,6 +51,13 @@ class RecordCursor {
   Lsn position_;
 };
 
+// The bytes that a record takes in the log.
+std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes);
+// Writes a record of record_bytes() to `out`, as it stands at `start` of `timeline`.
+void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, ByteView note, ByteView edits);
+
+// The length of the longest prefix of verified `records` that ends at a record boundary.
+std::size_t whole_prefix(ByteView records);
 // The length of the longest prefix of `bytes` that is whole, intact records of `history`.
 std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history);
 

@@ -55,6 +55,8 @@ class Retention {
   // Everyone who needs log, the one who needs the oldest first.
   [[nodiscard]] std::vector<Need> needs() const;
 
+  // For the log itself. What raise_floor() would give now.
+  [[nodiscard]] Lsn deletable(Lsn redo);
   // For the log itself. Gives the new floor; what lies below it may be deleted.
   [[nodiscard]] Lsn raise_floor(Lsn redo);
   // For the log itself, when it drops everything and continues at `start`.
@@ -62,6 +64,7 @@ class Retention {
 
  private:
   Hold add(std::string owner, Lsn from);
+  [[nodiscard]] Lsn oldest_needed() const;
 
   mutable std::mutex mutex_;  // Guards all below.
   std::list<Need> holds_;

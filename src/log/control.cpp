@@ -1,0 +1,168 @@
+// The control file has two slots, overwritten in place so that a full disk does not matter. An update
+// writes and syncs one, then the other: a crash tears at most one, and once the update has returned,
+// damage to either loses nothing, least of all a promise.
+#include "log/control.h"
+
+#include <algorithm>
+#include <array>
+#include <mutex>
+
+#include "base/checksum.h"
+#include "base/fault.h"
+#include "base/memory.h"
+
+namespace tideline {
+namespace {
+
+constexpr Format kFormat{"TIDECTRL", 1};
+constexpr std::size_t kSlotBytes = 512 * kKiB;  // Room for some 25,000 timelines.
+constexpr std::size_t kLongestReason = 4 * kKiB;
+
+struct Slot {
+  std::uint64_t sequence = 0;
+  ControlState state;
+};
+
+Bytes encode(const Slot& slot) {
+  const ControlState& state = slot.state;
+  Bytes payload;
+  Encoder out(payload);
+  out.put(slot.sequence).put_sized(state.shard_id).put(state.condition);
+  out.put_sized(ByteView(state.unusable_because).substr(0, kLongestReason));
+  out.put_sized(state.history.encode()).put(state.promised).put(state.log_start).put(state.log_reached);
+  out.put(state.redo).put(state.ceiling).put(state.consistency_point).put(state.page_count);
+  return kFormat.seal(payload);
+}
+
+Result<Slot> decode(ByteView sealed) {
+  Decoder in(TRY(kFormat.open(sealed)));
+  Slot slot{.sequence = in.get<std::uint64_t>()};
+  ControlState& state = slot.state;
+  state.shard_id = in.get_sized();
+  state.condition = in.get<Condition>();
+  state.unusable_because = in.get_sized();
+  state.history = TRY(History::decode(in.get_sized()));
+  state.promised = in.get<Timeline>();
+  for (Lsn* position :
+       {&state.log_start, &state.log_reached, &state.redo, &state.ceiling, &state.consistency_point}) {
+    *position = in.get<Lsn>();
+  }
+  state.page_count = in.get<std::uint64_t>();
+  if (!in.finished() || state.condition > Condition::kUnusable) {
+    return fail(ErrorCode::kCorrupt, "damaged: wrong fields");
+  }
+  return slot;
+}
+
+struct Newest {
+  Slot slot;
+  std::size_t other_index;
+};
+
+Result<Newest> read_newest(const File& file) {
+  const AlignedBuffer buffer(2 * kSlotBytes);
+  (void)TRY(file.read_at(0, buffer.span()));
+  std::array slots{decode({buffer.data(), kSlotBytes}), decode({buffer.data() + kSlotBytes, kSlotBytes})};
+  for (const auto& slot : slots) {
+    if (!slot && slot.error().code == ErrorCode::kUnsupported) {
+      return fail(slot.error().context(file.path().string()));
+    }
+  }
+  if (!slots[0] && !slots[1]) {
+    return fail(ErrorCode::kCorrupt, "{} is {}; resync this node", file.path().string(), slots[0].error().message);
+  }
+  const std::size_t best = !slots[0] || (slots[1] && slots[1]->sequence > slots[0]->sequence) ? 1 : 0;
+  return Newest{*std::move(slots[best]), 1 - best};
+}
+
+Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
+  Bytes room(sealed.size() + 2 * kDirectAlignment, '\0');
+  const std::size_t size = (sealed.size() + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+  void* aligned = room.data();
+  std::size_t space = room.size();
+  std::align(kDirectAlignment, size, aligned, space);
+  std::ranges::copy(sealed, static_cast<char*>(aligned));
+  TRY(file.write_at(index * kSlotBytes, {static_cast<char*>(aligned), size}));
+  return file.sync();
+}
+
+Result<> create(const Path& data_dir) {
+  for (const char* folder : {"pages", "log"}) {
+    if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
+      return fail(ErrorCode::kCorrupt, "{} has {} but no control file; empty the folder to clone the node anew",
+                  data_dir.string(), folder);
+    }
+  }
+  const File file = TRY(File::open(data_dir / "control.new", {.create = true, .direct = true}));
+  TRY(file.allocate(0, 2 * kSlotBytes));
+  for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode({})));
+  return rename_file(file.path(), data_dir / "control");
+}
+
+class ControlFile final : public Control {
+ public:
+  ControlFile(Path data_dir, File lock, File file, Slot slot)
+      : data_dir_(std::move(data_dir)), lock_(std::move(lock)), file_(std::move(file)), slot_(std::move(slot)) {}
+
+  const Path& data_dir() const override { return data_dir_; }
+
+  ControlState state() const override {
+    const std::lock_guard lock(state_mutex_);
+    return slot_.state;
+  }
+
+  Result<> update(const std::function<void(ControlState&)>& change) override {
+    const std::lock_guard updating(update_mutex_);
+    Slot next = slot_;
+    change(next.state);
+    if (next.state == slot_.state) return {};
+    ++next.sequence;
+    const Bytes sealed = encode(next);
+    if (sealed.size() > kSlotBytes) {
+      return fail(ErrorCode::kTooLarge, "the timeline history outgrew the control file's {} bytes", kSlotBytes);
+    }
+    TRY(fault_point("control.before_update"));
+    auto written = write_slot(file_, 0, sealed);
+    if (written) written = fault_point("control.between_slots");
+    if (written) written = write_slot(file_, 1, sealed);
+    // The disk may now hold either state, and only a restart finds out which (H34).
+    if (!written) panic(written.error().message);
+    const std::lock_guard lock(state_mutex_);
+    slot_ = std::move(next);
+    return {};
+  }
+
+ private:
+  Path data_dir_;
+  File lock_;
+  File file_;
+  std::mutex update_mutex_;
+  mutable std::mutex state_mutex_;  // Never held across I/O.
+  Slot slot_;                       // Changed under both mutexes.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Control>> Control::open(const Path& data_dir) {
+  TRY(make_directories(data_dir));
+  File lock = TRY(File::open(data_dir / "lock", {.create = true}));
+  TRY(lock.lock());
+  if (!path_exists(data_dir / "control")) TRY(create(data_dir));
+  File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
+  // A process that crashed may have left these unsynced (H35).
+  TRY(sync_directory(data_dir));
+  TRY(file.sync());
+  Newest newest = TRY(read_newest(file));
+  TRY(write_slot(file, newest.other_index, encode(newest.slot)));
+  return std::make_unique<ControlFile>(data_dir, std::move(lock), std::move(file), std::move(newest.slot));
+}
+
+Result<ControlState> Control::peek(const Path& data_dir) {
+  const File file = TRY(File::open(data_dir / "control", {.direct = true}));
+  auto newest = read_newest(file);
+  // A running node can tear one read of each slot.
+  for (int retries = 0; !newest && retries < 3; ++retries) newest = read_newest(file);
+  return TRY(std::move(newest)).slot.state;
+}
+
+}  // namespace tideline

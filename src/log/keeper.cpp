@@ -1,0 +1,189 @@
+#include "log/keeper.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "base/thread.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kRateSeconds = 2;  // Under a steady load, recent_bytes_ is this many seconds' worth.
+constexpr Duration kBusyTick = 50ms;
+constexpr Duration kIdleTick = 500ms;
+// Larger segments mean a fast log, where writing every byte twice costs more than it saves.
+constexpr std::uint64_t kLargestZeroedBytes = 16 * kMiB;
+// These bound what opening has to scan, and how much lost log can pass for a torn tail (H10).
+constexpr std::uint64_t kReachBytes = 32 * kMiB;
+constexpr Duration kReachTime = 1s;
+
+}  // namespace
+
+LogKeeper::LogKeeper(Control& control, Segments& segments, const Watermark& flushed, const LogOptions& options)
+    : control_(control),
+      segments_(segments),
+      flushed_(flushed),
+      options_(options),
+      start_(control.state().log_start),
+      retention_(start()),
+      measured_(flushed.get()),
+      reach_recorded_(control.state().log_reached) {
+  if (const auto found = space()) update_admission(flushed.get(), *found);
+  thread_ = start_thread("log-keeper", [this](const std::stop_token& stop) { run(stop); });
+}
+
+Result<> LogKeeper::admit(Lsn end) const {
+  if (end < admit_until_.load()) [[likely]] {
+    return {};
+  }
+  const Retention::Need oldest = retention_.needs().front();
+  return fail(ErrorCode::kDiskFull,
+              "writes are refused because {}; the oldest {} MiB of log are kept for: {}. Writes resume by "
+              "themselves once that catches up or there is more room",
+              limited_by_disk_ ? "the disk is nearly full" : "the log has reached log_limit",
+              end.bytes_since(std::max(oldest.from, start())) / kMiB, oldest.owner);
+}
+
+std::uint64_t LogKeeper::bytes_per_second() const { return recent_bytes_ / kRateSeconds; }
+
+Result<LogKeeper::Space> LogKeeper::space() const {
+  const DiskSpace disk = TRY(disk_space(control_.data_dir()));
+  const bool pretend_full = !fault_point("log.disk_space");
+  return Space{pretend_full ? 0 : disk.free_bytes, std::min(options_.reserve_bytes, disk.total_bytes / 8)};
+}
+
+std::uint64_t LogKeeper::segment_bytes() const {
+  std::uint64_t size = std::min(recent_bytes_ / 8, options_.largest_segment_bytes);
+  if (options_.limit_bytes != 0) size = std::min(size, options_.limit_bytes / 16);
+  return std::bit_floor(std::max({size, options_.smallest_segment_bytes, kDirectAlignment}));
+}
+
+std::uint64_t LogKeeper::wanted_ahead() const {
+  const std::uint64_t size = segment_bytes();
+  return std::clamp(recent_bytes_ / 4, size / 2, 4 * size);
+}
+
+// Retention gives log up in bursts, so recycling needs room for more than is wanted at once.
+std::uint64_t LogKeeper::most_ahead(Space space) const {
+  std::uint64_t extra = std::min(2 * recent_bytes_, kGiB);
+  if (options_.limit_bytes != 0) extra = std::min(extra, options_.limit_bytes / 4);
+  if (space.free_bytes < 2 * space.reserve_bytes) extra = 0;
+  return wanted_ahead() + extra;
+}
+
+Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
+  while (segments_.extent().end < until) {
+    const Space found = TRY(space());
+    const bool roomy = found.free_bytes >= found.reserve_bytes / 2 + segment_bytes();
+    if (!roomy && !may_use_reserve) {
+      return fail(ErrorCode::kDiskFull, "the disk of {} is nearly full", control_.data_dir().string());
+    }
+    const std::uint64_t size = roomy ? segment_bytes() : std::min(segment_bytes(), 256 * kKiB);
+    TRY(segments_.extend(until, size, false));
+  }
+  return {};
+}
+
+void LogKeeper::note_flushed(Lsn flushed) {
+  if (flushed < wake_at_.load()) return;
+  const std::lock_guard lock(wake_mutex_);
+  wake_at_ = Lsn::max();
+  wake_.notify_one();
+}
+
+void LogKeeper::restart_at(Lsn start) {
+  start_ = start;
+  retention_.restart_at(start);
+  measured_ = start;
+  if (const auto found = space()) update_admission(start, *found);
+}
+
+void LogKeeper::run(const std::stop_token& stop) {
+  std::string last_trouble;
+  while (!stop.stop_requested()) {
+    const Result<bool> worked = step();
+    const std::string trouble = worked ? "" : worked.error().message;
+    if (!worked && trouble != last_trouble) report_warning("log.upkeep_failed", "{}", trouble);
+    last_trouble = trouble;
+    if (worked.value_or(false)) continue;
+
+    const Lsn flushed = flushed_.get();
+    const bool busy = recent_bytes_ > kMiB || room_bytes(flushed) == 0;
+    std::unique_lock lock(wake_mutex_);
+    wake_at_ = flushed + wanted_ahead() / 2;
+    wake_.wait_for(lock, stop, busy ? kBusyTick : kIdleTick, [&] { return wake_at_.load() == Lsn::max(); });
+  }
+}
+
+Result<bool> LogKeeper::step() {
+  const std::lock_guard lock(step_mutex_);
+  const Lsn flushed = flushed_.get();
+  measure_rate(flushed);
+  const Space found = TRY(space());
+  update_admission(flushed, found);
+  TRY(record_reach(flushed));
+  // Retiring comes first, as it may yield the very segment that is wanted.
+  const bool retired = TRY(retire(flushed, found));
+  return TRY(prepare(flushed, found)) || retired;
+}
+
+void LogKeeper::measure_rate(Lsn flushed) {
+  const Instant time = now();
+  const double decay = std::exp(-to_seconds(time - measured_at_) / kRateSeconds);
+  recent_bytes_ = static_cast<std::uint64_t>(static_cast<double>(recent_bytes_) * decay) +
+                  flushed.bytes_since(measured_);
+  measured_ = flushed;
+  measured_at_ = time;
+}
+
+void LogKeeper::update_admission(Lsn flushed, Space space) {
+  const Lsn by_disk = space.free_bytes < space.reserve_bytes
+                          ? Lsn()
+                          : std::max(flushed, segments_.extent().end) + (space.free_bytes - space.reserve_bytes);
+  const Lsn needed_from = retention_.deletable(control_.state().redo);
+  const Lsn by_limit = options_.limit_bytes == 0 ? Lsn::max() : needed_from + options_.limit_bytes;
+  limited_by_disk_ = by_disk < by_limit;
+  admit_until_ = std::min(by_disk, by_limit);
+}
+
+Result<> LogKeeper::record_reach(Lsn flushed) {
+  if (flushed == reach_recorded_) return {};
+  if (flushed < reach_recorded_ + kReachBytes && now() < reach_recorded_at_ + kReachTime) return {};
+  TRY(control_.update([&](ControlState& state) { state.log_reached = flushed; }));
+  reach_recorded_ = flushed;
+  reach_recorded_at_ = now();
+  return {};
+}
+
+Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
+  const std::uint64_t size = segment_bytes();
+  const Lsn until = flushed + wanted_ahead();
+  if (segments_.extent().end >= until) return segments_.drop_spare(flushed + 2 * most_ahead(space) + size);
+  if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
+  TRY(segments_.extend(until, size, size <= kLargestZeroedBytes));
+  return true;
+}
+
+Result<bool> LogKeeper::retire(Lsn flushed, Space space) {
+  const std::optional<Segments::Extent> oldest = segments_.oldest();
+  if (!oldest) return false;
+  if (start() < oldest->end) {
+    // A restore's redo pointer runs ahead of the log until restart_at().
+    const Lsn redo = std::min(control_.state().redo, flushed);
+    if (retention_.deletable(redo) < oldest->end) return false;
+    const Lsn floor = retention_.raise_floor(redo);
+    TRY(control_.update([&](ControlState& state) { state.log_start = floor; }));
+    start_ = floor;
+    if (floor < oldest->end) return false;
+  }
+  TRY(fault_point("log.before_retire"));
+  const bool recycle = oldest->size() >= segment_bytes() / 2 && oldest->size() <= most_ahead(space) * 2 &&
+                       segments_.extent().end < flushed + most_ahead(space);
+  TRY(segments_.retire_oldest(recycle));
+  return true;
+}
+
+}  // namespace tideline

@@ -1,0 +1,82 @@
+// Looks after the log's disk space, on a thread of its own: prepares segments ahead of the writers,
+// retires those that retention gives up, and decides when writes are refused (I12). Internal to this
+// folder.
+//
+// As the disk fills, the reserve goes in this order: below all of it, new writes are refused; below
+// half, the log stops growing ahead and a standby stops receiving, which leaves the rest to page files
+// and checkpoints; only log that is already in the ring may take the last byte.
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "log/log.h"
+#include "log/segments.h"
+
+namespace tideline {
+
+class LogKeeper {
+ public:
+  LogKeeper(Control& control, Segments& segments, const Watermark& flushed, const LogOptions& options);
+
+  [[nodiscard]] Lsn start() const { return start_.load(); }
+  [[nodiscard]] Retention& retention() { return retention_; }
+  [[nodiscard]] Result<> admit(Lsn end) const;
+  [[nodiscard]] std::uint64_t room_bytes(Lsn end) const { return admit_until_.load().bytes_since(end); }
+  [[nodiscard]] std::uint64_t bytes_per_second() const;
+
+  // Makes the segments reach `until` now.
+  [[nodiscard]] Result<> cover(Lsn until, bool may_use_reserve);
+  // Wakes the thread early once a good part of what it prepared is used.
+  void note_flushed(Lsn flushed);
+
+  // Keeps the thread away while the log is cut or restarted.
+  [[nodiscard]] std::unique_lock<std::mutex> pause() { return std::unique_lock(step_mutex_); }
+  void restart_at(Lsn start);
+
+ private:
+  struct Space {
+    std::uint64_t free_bytes;
+    std::uint64_t reserve_bytes;
+  };
+
+  void run(const std::stop_token& stop);
+  // Each gives whether it did something, after which there may be more to do.
+  Result<bool> step();
+  Result<bool> prepare(Lsn flushed, Space space);
+  Result<bool> retire(Lsn flushed, Space space);
+  Result<> record_reach(Lsn flushed);
+  void measure_rate(Lsn flushed);
+  void update_admission(Lsn flushed, Space space);
+
+  [[nodiscard]] Result<Space> space() const;
+  [[nodiscard]] std::uint64_t segment_bytes() const;
+  [[nodiscard]] std::uint64_t wanted_ahead() const;
+  [[nodiscard]] std::uint64_t most_ahead(Space space) const;
+
+  Control& control_;
+  Segments& segments_;
+  const Watermark& flushed_;
+  const LogOptions options_;
+  std::atomic<Lsn> start_;
+  Retention retention_;
+
+  std::atomic<Lsn> admit_until_ = Lsn::max();
+  std::atomic<bool> limited_by_disk_ = false;
+  std::atomic<std::uint64_t> recent_bytes_ = 0;  // The log written lately; older bytes count ever less.
+  std::atomic<Lsn> wake_at_ = Lsn::max();
+
+  std::mutex step_mutex_;  // Guards the next four.
+  Lsn measured_;
+  Instant measured_at_ = now();
+  Lsn reach_recorded_;
+  Instant reach_recorded_at_ = now();
+
+  std::mutex wake_mutex_;
+  std::condition_variable_any wake_;
+  std::jthread thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,361 @@
+#include "log/log.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/fault.h"
+#include "base/futex.h"
+#include "base/logging.h"
+#include "base/thread.h"
+#include "log/keeper.h"
+#include "log/ring.h"
+#include "log/segments.h"
+
+namespace tideline {
+namespace {
+
+// Page edits alone wait this long, or for this much company, for a commit to share a flush with.
+constexpr Duration kLazyFlushDelay = 1ms;
+constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
+constexpr Duration kFullDiskRetry = 50ms;
+constexpr std::size_t kDiskReadBytes = 4 * kMiB;
+constexpr std::uint64_t kTimelineStartRoomBytes = 64 * kKiB;
+
+// Gives the stored bytes of [from, to), or fewer at the chain's end, valid until this thread's next call.
+Result<ByteView> read_stored(const Segments& segments, Lsn from, Lsn to) {
+  thread_local const AlignedBuffer buffer(kDiskReadBytes + 2 * kDirectAlignment);
+  const Lsn first = block_start(from);
+  const std::size_t got = TRY(segments.read(first, buffer.span().first(block_end(to).bytes_since(first))));
+  return ByteView(buffer.data(), got).substr(std::min(got, from.bytes_since(first)), to.bytes_since(from));
+}
+
+Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
+  const Lsn vouched = std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
+  if (vouched > state.log_start && segments.extent().end < vouched) {
+    return fail(ErrorCode::kCorrupt, "the log reached {}, but its files end at {}; resync this node", vouched,
+                segments.extent().end);
+  }
+  Lsn end = vouched;
+  for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kDiskReadBytes)) {
+    const ByteView bytes = TRY(read_stored(segments, end, end + size));
+    const std::size_t intact = intact_prefix(bytes, end, state.history);
+    end = end + intact;
+    if (size - intact >= kMaxRecordBytes) break;
+  }
+  TRY(segments.sync(vouched, end));  // A process that crashed may have left it unsynced (H35).
+  return end;
+}
+
+Result<> record_restart(Control& control, Lsn start, const History& history) {
+  return control.update([&](ControlState& state) {
+    state.history = history;
+    state.log_start = state.log_reached = state.redo = state.ceiling = start;
+  });
+}
+
+class SegmentedLog final : public Log {
+ public:
+  SegmentedLog(Control& control, std::unique_ptr<Segments> segments, Lsn end, const LogOptions& options)
+      : control_(control),
+        segments_(std::move(segments)),
+        ring_(options.buffer_bytes),
+        written_(end),
+        flushed_(end),
+        saved_(control.state().redo),
+        keeper_(control, *segments_, flushed_, options) {}
+
+  Result<> begin() {
+    continue_at(flushed_.get(), TRY(last_block(flushed_.get())), control_.state().history);
+    flusher_ = start_thread("log-flusher", [this](const std::stop_token& stop) { run_flusher(stop); });
+    return {};
+  }
+
+  Result<> admit() const override { return keeper_.admit(written_.get()); }
+
+  Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) override {
+    const std::size_t size = record_bytes(note_bytes, edit_bytes);
+    CHECK(size <= kMaxRecordBytes);
+    return ring_.reserve(size);
+  }
+
+  void fill(Reservation place, RecordKind kind, ByteView note, ByteView edits) override {
+    CHECK(place.start + record_bytes(note.size(), edits.size()) == place.end);
+    ring_.fill(place, timeline_, kind, note, edits);
+  }
+
+  Result<> receive(Lsn start, ByteView records) override {
+    if (start != end()) {
+      return fail(ErrorCode::kInvalid, "received log from {}, but this log ends at {}", start, end());
+    }
+    TRY(keeper_.cover(start + records.size() + kTimelineStartRoomBytes, false));
+    const auto history = shared_history();
+    while (!records.empty()) {
+      const std::size_t intact = intact_prefix(records.substr(0, LogRing::kLargestAppendBytes), end(), *history);
+      if (intact == 0) return fail(ErrorCode::kCorrupt, "received a damaged log record at {}", end());
+      ring_.append(records.substr(0, intact));
+      records.remove_prefix(intact);
+    }
+    return {};
+  }
+
+  Result<> adopt(const History& history) override {
+    if (history == *shared_history()) return {};
+    TRY(drain());
+    const auto paused = keeper_.pause();
+    const std::lock_guard lock(flush_mutex_);
+    const ControlState before = control_.state();
+    const Lsn cut = std::min(end(), before.history.fork_from(history));
+    if (cut < start()) {
+      return fail(ErrorCode::kCorrupt, "the log forks at {}, before its start at {}; resync this node", cut,
+                  start());
+    }
+    if (cut < std::max(before.ceiling, before.redo)) {
+      return fail(ErrorCode::kInvalid, "cannot cut the log at {}: pages on disk reach {}; rewind first", cut,
+                  std::max(before.ceiling, before.redo));
+    }
+    const Bytes block = TRY(last_block(cut));
+    // This update is the cut: under the new history, what lies past the fork no longer verifies.
+    TRY(control_.update([&](ControlState& state) {
+      state.history = history;
+      state.log_reached = cut;
+    }));
+    continue_at(cut, block, history);
+    return {};
+  }
+
+  Result<Lsn> start_timeline(Timeline timeline) override {
+    const History before = history();
+    // Bytes that were ever shipped under a timeline must never be written anew under it (H6, H8).
+    if (timeline == before.newest() || timeline == before.timeline_until(end())) {
+      return fail(ErrorCode::kInvalid, "timeline {} was started before; claim a new one", timeline.number);
+    }
+    TRY(adopt(before.branch(timeline, end())));
+    TRY(fault_point("log.before_timeline_record"));
+    const Lsn started = append(RecordKind::kTimelineStart, bytes_of(wall_now()));
+    TRY(drain());
+    return started;
+  }
+
+  Result<> restart_at(Lsn start, const History& history) override {
+    const auto paused = keeper_.pause();
+    const std::lock_guard lock(flush_mutex_);
+    TRY(record_restart(control_, start, history));
+    keeper_.restart_at(start);
+    continue_at(start, {}, history);
+    saved_.reset(start);
+    TRY(fault_point("log.restart.before_removal"));
+    return segments_->restart_at(start);
+  }
+
+  Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
+    if (from < start()) return gone(from);
+    const Lsn written = written_.get();
+    Lsn to = std::min({limit, written, from + into.size()});
+    if (to <= from) return 0;
+    if (ring_.copy_out(from, into.first(to.bytes_since(from)))) {
+      return to == written ? to.bytes_since(from) : whole_prefix({into.data(), to.bytes_since(from)});
+    }
+    to = std::min(to, from + kDiskReadBytes);
+    const ByteView stored = TRY(read_disk(from, to));
+    const std::size_t intact = intact_prefix(stored, from, *shared_history());
+    const bool cut_by_limit = to == limit && stored.size() < kMaxRecordBytes && whole_prefix(stored) == 0;
+    if (intact == 0 && !(cut_by_limit && is_intact_at(from, written))) {
+      return fail(ErrorCode::kCorrupt, "the log is damaged at {}; resync this node", from);
+    }
+    return stored.copy(into.data(), intact);
+  }
+
+  Result<> read_raw(Lsn from, ByteSpan into) override {
+    if (from < start()) return gone(from);
+    if (from + into.size() > written_.get()) {
+      return fail(ErrorCode::kInvalid, "the log ends before {}", from + into.size());
+    }
+    while (!into.empty() && !ring_.copy_out(from, into)) {
+      const ByteView stored = TRY(read_disk(from, from + std::min(into.size(), kDiskReadBytes)));
+      into = into.subspan(stored.copy(into.data(), into.size()));
+      from = from + stored.size();
+    }
+    return {};
+  }
+
+  void observe(LogObserver* observer) override {
+    const std::lock_guard lock(observer_mutex_);
+    CHECK(observer == nullptr || observer_ == nullptr);
+    observer_ = observer;
+  }
+
+  Retention& retention() override { return keeper_.retention(); }
+
+  LogStatistics statistics() const override {
+    return {segments_->extent().size(), keeper_.room_bytes(end()), keeper_.bytes_per_second(), flushes_.load(),
+            flush_time_.load()};
+  }
+
+  History history() const override { return *shared_history(); }
+  Lsn start() const override { return keeper_.start(); }
+  Lsn end() const override { return ring_.end(); }
+  const Watermark& written() const override { return written_; }
+  const Watermark& flushed() const override { return flushed_; }
+  Watermark& saved() override { return saved_; }
+
+ private:
+  std::shared_ptr<const History> shared_history() const {
+    const std::lock_guard lock(history_mutex_);
+    return history_;
+  }
+
+  std::unexpected<Error> gone(Lsn from) const {
+    return fail(ErrorCode::kNotFound, "this node has no log at {}; its log starts at {}", from, start());
+  }
+
+  // At least one byte of [from, to), all of them flushed.
+  Result<ByteView> read_disk(Lsn from, Lsn to) const {
+    auto stored = read_stored(*segments_, from, std::min(to, flushed_.get()));
+    if (from < start()) return gone(from);  // Retired under the read.
+    if (stored ? stored->empty() : stored.error().code == ErrorCode::kNotFound) {
+      return fail(ErrorCode::kCorrupt, "the log's file for {} is missing; resync this node", from);
+    }
+    return stored;
+  }
+
+  bool is_intact_at(Lsn from, Lsn written) const {
+    const auto stored = read_disk(from, std::min(written, from + kMaxRecordBytes));
+    return stored && intact_prefix(*stored, from, *shared_history()) > 0;
+  }
+
+  // Every flush rewrites the block in which the log ends.
+  Result<Bytes> last_block(Lsn end) const { return Bytes(TRY(read_stored(*segments_, block_start(end), end))); }
+
+  void continue_at(Lsn end, ByteView block, const History& history) {
+    {
+      const std::lock_guard lock(history_mutex_);
+      history_ = std::make_shared<const History>(history);
+    }
+    timeline_ = history.timeline_from(end);
+    ring_.reset(end, block);
+    saved_.reset(std::min(saved_.get(), end));
+    flushed_.reset(end);
+    written_.reset(end);
+  }
+
+  Result<> drain() {
+    while (!flushed_.wait(end(), now() + kFullDiskRetry)) {
+      if (stalled_) return fail(ErrorCode::kDiskFull, "the log cannot be flushed: the disk is full");
+    }
+    return {};
+  }
+
+  void run_flusher(const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [this] { ring_.wake(true); });
+    Instant due = kNever;
+    while (!stop.stop_requested()) {
+      std::unique_lock lock(flush_mutex_);
+      const Lsn flushed = flushed_.get();
+      const Lsn urgent = ring_.urgent();
+      const Lsn filled = filled_towards(urgent);
+      const std::uint64_t pending = filled.bytes_since(flushed);
+      if (pending > 0 && due == kNever) due = now() + kLazyFlushDelay;
+      if (pending > 0 && (urgent > flushed || pending >= kLazyFlushBytes || now() >= due)) {
+        const bool done = flush(flushed, filled);
+        lock.unlock();
+        due = kNever;
+        if (!done) sleep_for(kFullDiskRetry, stop);
+        continue;
+      }
+      lock.unlock();
+      if (pending == 0) due = kNever;
+      ring_.sleep(pending > 0 ? LogRing::WakeOn::kUrgentRecord : LogRing::WakeOn::kAnyRecord, due, [&] {
+        const std::lock_guard relock(flush_mutex_);
+        return stop.stop_requested() || ring_.urgent() != urgent ||
+               (pending == 0 && ring_.follow_links() != flushed_.get());
+      });
+    }
+  }
+
+  // A record before a commit is usually a memcpy away from being filled, and a flush takes far longer.
+  Lsn filled_towards(Lsn urgent) {
+    Lsn filled = ring_.follow_links();
+    for (int spins = 0; filled < urgent && spins < 200; ++spins) {
+      spin_pause();
+      filled = ring_.follow_links();
+    }
+    return filled;
+  }
+
+  // False when the disk is full.
+  bool flush(Lsn from, Lsn to) {
+    written_.raise(to);
+    notify(&LogObserver::on_written, to);
+    const Instant began = now();
+    const Result<> stored = store_blocks(from, to);
+    if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);  // H34
+    if (!stored && !stalled_) report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
+    stalled_ = !stored;
+    if (!stored) return false;
+    flush_time_ = flush_time_.load() + (now() - began);
+    ++flushes_;
+    flushed_.raise(to);
+    notify(&LogObserver::on_flushed, to);
+    ring_.release(to);
+    keeper_.note_flushed(to);
+    return true;
+  }
+
+  // Whole blocks go straight from the ring. Writers are still filling the last, so it is copied.
+  Result<> store_blocks(Lsn from, Lsn to) {
+    const Lsn last = block_start(to);
+    const ByteView partial = ring_.view(last, to)[0];
+    const ByteSpan padded = last_block_.span().first(block_end(to).bytes_since(last));
+    std::fill(std::ranges::copy(partial, padded.begin()).out, padded.end(), 0);
+    const auto [first, wrapped] = ring_.view(block_start(from), last);
+    const std::array parts{first, wrapped, view_of(padded)};
+    while (!TRY(segments_->write(block_start(from), parts))) TRY(keeper_.cover(block_end(to), true));
+    return {};
+  }
+
+  void notify(void (LogObserver::*event)(Lsn), Lsn position) {
+    const std::lock_guard lock(observer_mutex_);
+    if (observer_ != nullptr) (observer_->*event)(position);
+  }
+
+  Control& control_;
+  std::unique_ptr<Segments> segments_;
+  LogRing ring_;
+  Timeline timeline_;  // Changes only while nobody appends.
+  alignas(64) Watermark written_;
+  Watermark flushed_;
+  Watermark saved_;
+  LogKeeper keeper_;
+
+  mutable std::mutex history_mutex_;
+  std::shared_ptr<const History> history_;  // Guarded by history_mutex_.
+  std::mutex observer_mutex_;
+  LogObserver* observer_ = nullptr;  // Guarded by observer_mutex_.
+
+  std::mutex flush_mutex_;  // Held through each flush, cut and restart.
+  AlignedBuffer last_block_{kDirectAlignment};
+  std::atomic<bool> stalled_ = false;
+  std::atomic<std::uint64_t> flushes_ = 0;
+  std::atomic<Duration> flush_time_{};
+  std::jthread flusher_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& options) {
+  const ControlState state = control.state();
+  auto segments = TRY(Segments::open(control.data_dir(), state.log_start));
+  const Lsn end = TRY(find_end(*segments, state));
+  TRY(segments->remove_strays());
+  auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);
+  TRY(log->begin());
+  return log;
+}
+
+Result<> Log::restart_closed(Control& control, Lsn start, const History& history) {
+  TRY(record_restart(control, start, history));
+  TRY(fault_point("log.restart.before_removal"));
+  return TRY(Segments::open(control.data_dir(), start))->restart_at(start);
+}
+
+}  // namespace tideline

@@ -1,0 +1,111 @@
+#include "log/record.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+
+namespace tideline {
+namespace {
+
+// A record is this header, a 32-bit note length if the note is long, the note, and the edits. The
+// format's version is in the header of the segment, archive object or connection that carries it.
+struct RecordHeader {
+  std::uint32_t crc;  // Of all that follows it.
+  std::uint32_t size : 19;
+  std::uint32_t kind : 3;
+  std::uint32_t note_size : 10;
+};
+static_assert(sizeof(RecordHeader) == 8 && kMaxRecordBytes < (1U << 19));
+
+constexpr std::size_t kLongNote = (1U << 10) - 1;
+
+std::uint32_t checksum_of(ByteView record, Lsn start, Timeline timeline) {
+  const std::uint64_t mixed = (start.offset() ^ timeline.id) * 0x9E3779B97F4A7C15 + timeline.number;
+  const auto seed = static_cast<std::uint32_t>((mixed >> 32) ^ mixed);
+  return crc32c(record.substr(sizeof(RecordHeader::crc)), seed);
+}
+
+// Zero unless `bytes` begins with a whole record of a possible size.
+std::size_t leading_size(ByteView bytes) {
+  if (bytes.size() < sizeof(RecordHeader)) return 0;
+  const std::size_t size = load<RecordHeader>(bytes.data()).size;
+  return size >= sizeof(RecordHeader) && size <= std::min(bytes.size(), kMaxRecordBytes) ? size : 0;
+}
+
+std::optional<Record> parse(ByteView bytes, Lsn start) {
+  const std::size_t size = leading_size(bytes);
+  if (size == 0) return std::nullopt;
+  Decoder in(bytes.substr(0, size));
+  const auto header = in.get<RecordHeader>();
+  const auto kind = static_cast<RecordKind>(header.kind);
+  const ByteView note = in.get_raw(header.note_size == kLongNote ? in.get<std::uint32_t>() : header.note_size);
+  if (!in.ok() || kind < RecordKind::kPages || kind > RecordKind::kRestorePoint) return std::nullopt;
+  return Record{kind, start, start + size, note, in.rest()};
+}
+
+}  // namespace
+
+void CommitNote::encode(Bytes& out) const {
+  Encoder(out).put(time).put_varint(transaction).put_raw(summary);
+}
+
+Result<CommitNote> CommitNote::decode(ByteView note) {
+  Decoder in(note);
+  const CommitNote decoded{in.get<WallTime>(), in.get_varint(), in.rest()};
+  if (!in.ok()) return fail(ErrorCode::kCorrupt, "a commit record is damaged: its note is too short");
+  return decoded;
+}
+
+std::optional<Record> RecordCursor::next() {
+  auto record = parse(rest_, position_);
+  if (record) {
+    rest_.remove_prefix(record->end.bytes_since(position_));
+    position_ = record->end;
+  }
+  return record;
+}
+
+std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes) {
+  return sizeof(RecordHeader) + (note_bytes >= kLongNote ? sizeof(std::uint32_t) : 0) + note_bytes + edit_bytes;
+}
+
+void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, ByteView note, ByteView edits) {
+  const std::size_t size = record_bytes(note.size(), edits.size());
+  RecordHeader header{};
+  header.size = size;
+  header.kind = static_cast<std::uint32_t>(kind);
+  header.note_size = std::min(note.size(), kLongNote);
+  store(out, header);
+  char* next = out + sizeof header;
+  if (note.size() >= kLongNote) {
+    store(next, static_cast<std::uint32_t>(note.size()));
+    next += sizeof(std::uint32_t);
+  }
+  std::ranges::copy(edits, std::ranges::copy(note, next).out);
+  store(out, checksum_of({out, size}, start, timeline));
+}
+
+std::size_t whole_prefix(ByteView records) {
+  std::size_t length = 0;
+  while (const std::size_t size = leading_size(records.substr(length))) length += size;
+  return length;
+}
+
+std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history) {
+  Timeline timeline;
+  Lsn timeline_end = start;
+  std::size_t length = 0;
+  while (const auto record = parse(bytes.substr(length), start + length)) {
+    if (record->start == timeline_end) {
+      timeline = history.timeline_from(record->start);
+      timeline_end = history.next_branch_after(record->start);
+    }
+    const ByteView whole = bytes.substr(length, record->end.bytes_since(record->start));
+    if (record->end > timeline_end) break;
+    if (load<std::uint32_t>(whole.data()) != checksum_of(whole, record->start, timeline)) break;
+    length += whole.size();
+  }
+  return length;
+}
+
+}  // namespace tideline

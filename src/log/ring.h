@@ -1,0 +1,67 @@
+// The newest log, in memory. Internal to this folder.
+//
+// A writer takes its place with one atomic addition, copies its record, and leaves a link from the
+// record's start to its end. The flusher follows the links as far as they go, which is how records
+// complete in order without writers waiting for each other.
+//
+// The ring holds [floor, floor + size). The floor rises only through flushed log, and not while a
+// reader copies. It trails by half the ring, which serves standbys, replay and the archive.
+#pragma once
+
+#include <array>
+#include <atomic>
+
+#include "base/latch.h"
+#include "base/memory.h"
+#include "base/watermark.h"
+#include "log/log.h"
+
+namespace tideline {
+
+class LogRing {
+ public:
+  static constexpr std::size_t kLargestAppendBytes = 2 * kMaxRecordBytes;
+
+  explicit LogRing(std::uint64_t bytes);
+  // Continues at `end`; `last_block` is the log from the start of its block. Only readers may be active.
+  void reset(Lsn end, ByteView last_block);
+
+  [[nodiscard]] Reservation reserve(std::size_t bytes);
+  void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note, ByteView edits);
+  // For a sole writer with encoded records. They count as urgent.
+  void append(ByteView records);
+  [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
+
+  // False if the ring has moved past `from`.
+  [[nodiscard]] bool copy_out(Lsn from, ByteSpan into);
+
+  // The rest is for the flusher.
+
+  // How far the ring is filled without gaps.
+  Lsn follow_links();
+  // The end of the newest record that someone is known to be waiting for.
+  [[nodiscard]] Lsn urgent() const { return Lsn(urgent_.load()); }
+  [[nodiscard]] std::array<ByteView, 2> view(Lsn from, Lsn to) const;
+  void release(Lsn flushed);
+
+  enum class WakeOn : std::uint32_t { kNothing, kUrgentRecord, kAnyRecord };
+  // Sleeps unless `ready`, which is asked after writers can see that the flusher is going to sleep.
+  void sleep(WakeOn wake_on, Instant deadline, const std::function<bool()>& ready);
+  void wake(bool urgent);
+
+ private:
+  void copy_in(Lsn at, ByteView bytes);
+  [[nodiscard]] std::atomic_ref<std::uint64_t> link_from(std::uint64_t start) const;
+
+  AlignedBuffer bytes_;
+  AlignedBuffer links_;
+  Watermark room_;  // The floor plus the ring's size.
+  alignas(64) std::atomic<std::uint64_t> end_ = 0;
+  alignas(64) std::atomic<std::uint64_t> urgent_ = 0;
+  alignas(64) std::atomic<std::uint64_t> filled_ = 0;
+  std::atomic<std::uint32_t> sleeper_ = 0;  // A WakeOn.
+  alignas(64) Latch floor_latch_;
+  Lsn floor_;  // Guarded by floor_latch_.
+};
+
+}  // namespace tideline

@@ -1,0 +1,230 @@
+#include "log/segments.h"
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+#include "base/checksum.h"
+#include "base/fault.h"
+#include "base/memory.h"
+
+namespace tideline {
+namespace {
+
+constexpr Format kFormat{"TIDELSEG", 1};
+constexpr std::size_t kHeaderBytes = kDirectAlignment;
+constexpr std::size_t kZeroPieceBytes = 256 * kKiB;  // Small, so that flushes do not queue behind it.
+constexpr const char* kUnfinishedName = "next.new";
+
+struct alignas(kDirectAlignment) HeaderBlock {
+  std::array<char, kHeaderBytes> bytes{};
+};
+
+std::string name_of(Lsn start) { return fmt::format("{:016x}.log", start.offset()); }
+
+std::optional<Lsn> start_in(const std::string& name) {
+  std::uint64_t offset = 0;
+  std::from_chars(name.data(), name.data() + name.size(), offset, 16);
+  return name == name_of(Lsn(offset)) ? std::optional(Lsn(offset)) : std::nullopt;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
+  std::unique_ptr<Segments> segments(new Segments(data_dir / "log"));
+  TRY(make_directories(segments->folder_));
+  TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced (H35).
+  segments->end_ = block_start(log_start);
+  for (const std::string& name : TRY(list_directory(segments->folder_))) {
+    const std::optional<Lsn> start = start_in(name);
+    const bool first = segments->chain_.empty();
+    if (!start || (first ? *start > log_start : *start != segments->end_)) continue;
+    const std::uint64_t file_bytes = TRY(TRY(File::open(segments->path_of(*start))).size());
+    const Lsn end = block_start(*start + (std::max(file_bytes, kHeaderBytes) - kHeaderBytes));
+    if (end <= std::max(*start, log_start)) continue;
+    segments->chain_[*start] = {end};
+    segments->end_ = end;
+  }
+  return segments;
+}
+
+Result<> Segments::remove_strays() {
+  const std::lock_guard growing(growth_mutex_);
+  for (const std::string& name : TRY(list_directory(folder_))) {
+    const std::optional<Lsn> start = start_in(name);
+    const std::optional<Extent> segment = start ? find(*start) : std::nullopt;
+    const bool stray = start ? !segment || segment->start != *start : name == kUnfinishedName;
+    if (stray) TRY(remove_file(folder_ / name));
+  }
+  return sync_directory(folder_);
+}
+
+Result<> Segments::restart_at(Lsn log_start) {
+  {
+    const std::scoped_lock lock(growth_mutex_, mutex_);
+    chain_.clear();
+    end_ = written_until_ = block_start(log_start);
+  }
+  current_ = {};
+  current_file_ = {};
+  return remove_strays();
+}
+
+Path Segments::path_of(Lsn start) const { return folder_ / name_of(start); }
+
+Segments::Extent Segments::extent() const {
+  const std::lock_guard lock(mutex_);
+  return {chain_.empty() ? end_ : chain_.begin()->first, end_};
+}
+
+std::optional<Segments::Extent> Segments::oldest() const { return find(extent().start); }
+
+std::optional<Segments::Extent> Segments::find(Lsn position) const {
+  const std::lock_guard lock(mutex_);
+  auto segment = chain_.upper_bound(position);
+  if (segment == chain_.begin() || position >= (--segment)->second.end) return std::nullopt;
+  return Extent{segment->first, segment->second.end};
+}
+
+Result<File> Segments::open_checked(Extent segment, bool write) const {
+  File file = TRY(File::open(path_of(segment.start), {.write = write, .direct = true}));
+  {
+    const std::lock_guard lock(mutex_);
+    const auto found = chain_.find(segment.start);
+    if (found != chain_.end() && found->second.header_checked) return file;
+  }
+  HeaderBlock header;
+  (void)TRY(file.read_at(0, header.bytes));
+  const auto payload = kFormat.open(view_of(header.bytes));
+  if (!payload) return fail(payload.error().context(file.path().string()));
+  if (*payload != bytes_of(segment)) {
+    return fail(ErrorCode::kCorrupt, "{} is damaged: it was cut short or renamed", file.path().string());
+  }
+  const std::lock_guard lock(mutex_);
+  if (const auto found = chain_.find(segment.start); found != chain_.end()) found->second.header_checked = true;
+  return file;
+}
+
+Result<std::size_t> Segments::read(Lsn from, ByteSpan into) const {
+  std::size_t done = 0;
+  while (done < into.size()) {
+    const Lsn position = from + done;
+    const std::optional<Extent> segment = find(position);
+    if (!segment) break;
+    const File file = TRY(open_checked(*segment, false));
+    const ByteSpan piece = into.subspan(done, std::min(into.size() - done, segment->end.bytes_since(position)));
+    const std::size_t got = TRY(file.read_at(kHeaderBytes + position.bytes_since(segment->start), piece));
+    if (got < piece.size()) return fail(ErrorCode::kCorrupt, "{} was cut short", file.path().string());
+    done += got;
+  }
+  return done;
+}
+
+Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
+  Lsn until = from;
+  for (const ByteView part : parts) until = until + part.size();
+  {
+    const std::lock_guard lock(mutex_);
+    if (until > end_) return false;
+    written_until_ = std::max(written_until_, until);
+  }
+  std::vector<iovec> pieces;
+  while (from < until) {
+    if (from < current_.start || from >= current_.end) {
+      const std::optional<Extent> segment = find(from);
+      CHECK(segment.has_value());
+      current_file_ = TRY(open_checked(*segment, true));
+      current_ = *segment;
+    }
+    const Lsn stop = std::min(until, current_.end);
+    pieces.clear();
+    Lsn part_end = until;
+    for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
+      const Lsn part_start(part_end.offset() - part->size());
+      const Lsn first = std::max(from, part_start);
+      if (const std::size_t size = std::min(stop, part_end).bytes_since(first); size > 0) {
+        pieces.insert(pieces.begin(), {const_cast<char*>(part->data()) + first.bytes_since(part_start), size});
+      }
+      part_end = part_start;
+    }
+    const Transfer transfer{&current_file_, kHeaderBytes + from.bytes_since(current_.start), pieces};
+    TRY(write_all({&transfer, 1}));
+    TRY(fault_point("log.sync"));
+    TRY(current_file_.sync());
+    from = stop;
+  }
+  return true;
+}
+
+Result<> Segments::sync(Lsn from, Lsn to) const {
+  for (auto segment = find(from); segment && segment->start < to; segment = find(segment->end)) {
+    TRY(TRY(open_checked(*segment, true)).sync());
+  }
+  return {};
+}
+
+// The header is durable before the name appears, so a segment in the chain always has the right one.
+Result<> Segments::join_chain(const File& file, std::uint64_t size) {
+  const Lsn start = extent().end;
+  const Extent segment{start, start + size};
+  HeaderBlock header;
+  std::ranges::copy(kFormat.seal(bytes_of(segment)), header.bytes.begin());
+  TRY(file.write_at(0, view_of(header.bytes)));
+  TRY(file.sync());
+  TRY(fault_point("log.segment.before_rename"));
+  TRY(rename_file(file.path(), path_of(start)));
+  TRY(sync_directory(folder_));
+  const std::lock_guard lock(mutex_);
+  chain_[start] = {segment.end, true};
+  end_ = segment.end;
+  return {};
+}
+
+Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros) {
+  const std::lock_guard growing(growth_mutex_);
+  if (extent().end >= until) return {};
+  const Path path = folder_ / kUnfinishedName;
+  auto added = [&]() -> Result<> {
+    TRY(fault_point("log.segment.create"));
+    const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
+    TRY(file.allocate(0, kHeaderBytes + size));
+    const AlignedBuffer zeros(kZeroPieceBytes);
+    for (std::uint64_t done = 0; write_zeros && done < size; done += zeros.size()) {
+      TRY(file.write_at(kHeaderBytes + done, view_of(zeros.span()).substr(0, size - done)));
+    }
+    return join_chain(file, size);
+  }();
+  if (!added) (void)remove_file(path);
+  return added;
+}
+
+Result<> Segments::retire_oldest(bool recycle) {
+  const std::optional<Extent> segment = oldest();
+  CHECK(segment.has_value());
+  const Path path = path_of(segment->start);
+  {
+    const std::lock_guard lock(mutex_);
+    chain_.erase(segment->start);
+  }
+  if (recycle) {
+    const std::lock_guard growing(growth_mutex_);
+    const auto file = File::open(path, {.write = true, .direct = true});
+    if (file && join_chain(*file, segment->size())) return {};
+  }
+  return remove_file(path);
+}
+
+Result<bool> Segments::drop_spare(Lsn unused_from) {
+  const std::lock_guard growing(growth_mutex_);
+  Lsn start;
+  {
+    const std::lock_guard lock(mutex_);
+    if (chain_.empty() || chain_.rbegin()->first < std::max(unused_from, written_until_)) return false;
+    end_ = start = chain_.rbegin()->first;
+    chain_.erase(start);
+  }
+  TRY(remove_file(path_of(start)));
+  return true;
+}
+
+}  // namespace tideline

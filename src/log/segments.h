@@ -1,0 +1,77 @@
+// The log's files: a gapless chain under `log/`, each named by its first position in hexadecimal. A
+// file is one header block and then log, so a position's offset is as aligned as the position.
+// Other names in the folder are never opened. Internal to this folder.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "base/file.h"
+#include "base/ids.h"
+
+namespace tideline {
+
+constexpr Lsn block_start(Lsn position) { return Lsn(position.offset() / kDirectAlignment * kDirectAlignment); }
+constexpr Lsn block_end(Lsn position) { return block_start(position + (kDirectAlignment - 1)); }
+
+// Positions, sizes and buffers are direct-I/O aligned. Thread-safe, with one writer.
+class Segments {
+ public:
+  struct Extent {
+    Lsn start;
+    Lsn end;
+    [[nodiscard]] std::uint64_t size() const { return end.bytes_since(start); }
+  };
+
+  // Takes the chain that holds `log_start`. Changes no file.
+  static Result<std::unique_ptr<Segments>> open(const Path& data_dir, Lsn log_start);
+  // Deletes the segments outside the chain, which a crash left behind.
+  [[nodiscard]] Result<> remove_strays();
+  // Deletes every segment; the chain will begin at `log_start`. No write may be under way.
+  [[nodiscard]] Result<> restart_at(Lsn log_start);
+
+  [[nodiscard]] Extent extent() const;
+  [[nodiscard]] std::optional<Extent> oldest() const;
+
+  // Fills less than `into` only at the chain's end. The bytes are meaningless if their segment was
+  // retired meanwhile.
+  [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
+  // Durable on return. False, having written nothing, if the chain is too short.
+  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts);
+  [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;
+
+  // Adds a segment of `size`, unless the chain reaches `until` by now. Writing its zeros first spares
+  // later syncs the file system's bookkeeping.
+  [[nodiscard]] Result<> extend(Lsn until, std::uint64_t size, bool write_zeros);
+  // Deletes the oldest segment, or moves it to the chain's end. Its log must be given up durably.
+  [[nodiscard]] Result<> retire_oldest(bool recycle);
+  // Deletes the newest segment if it begins at or past `unused_from` and was never written to.
+  [[nodiscard]] Result<bool> drop_spare(Lsn unused_from);
+
+ private:
+  explicit Segments(Path folder) : folder_(std::move(folder)) {}
+  [[nodiscard]] Path path_of(Lsn start) const;
+  [[nodiscard]] std::optional<Extent> find(Lsn position) const;
+  [[nodiscard]] Result<File> open_checked(Extent segment, bool write) const;
+  [[nodiscard]] Result<> join_chain(const File& file, std::uint64_t size);
+
+  struct Facts {
+    Lsn end;
+    mutable bool header_checked = false;
+  };
+
+  Path folder_;
+  std::mutex growth_mutex_;     // Held while the chain's end moves.
+  mutable std::mutex mutex_;    // Guards the next three, and is never held across I/O.
+  std::map<Lsn, Facts> chain_;  // By start.
+  Lsn end_;
+  Lsn written_until_;
+
+  Extent current_;  // The writer's.
+  File current_file_;
+};
+
+}  // namespace tideline
