@@ -38,7 +38,6 @@ struct Role {
   std::string verifier;  // "SCRAM-SHA-256$<iterations>:<salt>$<stored key>:<server key>", or empty.
   bool can_login = false;
   bool superuser = false;
-  bool read_only = false;
 };
 
 struct Login {
@@ -77,8 +76,10 @@ class Engine {
   virtual ~Engine() = default;
 
   // On every start as primary, before serving. In an empty database it creates the catalog and this
-  // superuser and waits until they are saved; otherwise it does nothing.
-  [[nodiscard]] virtual Result<> bootstrap(const std::string& superuser, const std::string& verifier) = 0;
+  // superuser, and waits until they are saved. So it does, for the superuser alone, in a database
+  // that was restored from a shard with another id. Otherwise it does nothing.
+  [[nodiscard]] virtual Result<> bootstrap(const std::string& superuser, const std::string& verifier,
+                                           const std::string& shard_id) = 0;
 
   // kUnavailable until the catalog exists on this node.
   [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;
@@ -94,8 +95,5 @@ class Engine {
   // Names the tables and keys of a CommitNote's summary, by the catalog as it is now.
   [[nodiscard]] virtual std::vector<DescribedWrite> describe_commit(ByteView summary) = 0;
 };
-
-// The verifier of a password, with a fresh salt.
-[[nodiscard]] std::string make_verifier(std::string_view password);
 
 }  // namespace tideline::sql

@@ -1,0 +1,164 @@
+// What the catalog holds. A Catalog and all it points to is immutable, so sessions share it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sql/expr/expr.h"
+#include "sql/types/key_codec.h"
+#include "sql/types/row_codec.h"
+#include "txn/transaction.h"
+
+namespace tideline::sql {
+
+inline constexpr Oid kFirstUserOid = 16384;
+inline constexpr Oid kEveryRole = 0;  // PUBLIC, as a grantee.
+inline constexpr std::size_t kMaxColumns = 1600;
+inline constexpr std::size_t kMaxIndexColumns = 32;
+
+// Stored as text and bound when it is loaded. A kColumn's index is the table's column, from 0.
+struct StoredExpr {
+  std::string text;
+  ExprPtr bound;  // As written, for display. Null when there is no expression.
+  ExprPtr folded;
+  explicit operator bool() const { return !text.empty(); }
+};
+
+enum class Identity : char { kNone = '\0', kAlways = 'a', kByDefault = 'd' };
+
+struct Column {
+  std::string name;
+  Type type;
+  bool not_null = false;
+  std::string not_null_name;  // Empty for the usual "table_column_not_null".
+  Identity identity = Identity::kNone;
+  StoredExpr default_value;  // For an identity column, the call of its sequence.
+  OwnedValue missing;        // What rows that are older than the column hold.
+  std::string comment;
+};
+
+struct KeyPart {
+  std::uint16_t column = 0;
+  TypeId type = TypeId::kUnknown;
+  KeyOrder order;
+};
+
+// The primary key's tree is the table's. Another index's entry is `parts -> row key` when it must be
+// unique, and else `parts + row key -> nothing`.
+struct Index {
+  Oid oid = 0;
+  Oid constraint_oid = 0;  // Set when it is a PRIMARY KEY or UNIQUE constraint, of the same name.
+  std::string name;
+  TreeId tree{};
+  std::vector<KeyPart> parts;
+  bool primary = false;
+  bool unique = false;
+  bool nulls_not_distinct = false;
+  StoredExpr predicate;
+  std::string comment;
+};
+
+struct Check {
+  Oid oid = 0;
+  std::string name;
+  StoredExpr condition;
+  std::string comment;
+};
+
+using Privileges = std::uint16_t;
+namespace privilege {
+inline constexpr Privileges kSelect = 1;
+inline constexpr Privileges kInsert = 2;
+inline constexpr Privileges kUpdate = 4;
+inline constexpr Privileges kDelete = 8;
+inline constexpr Privileges kTruncate = 16;
+inline constexpr Privileges kUsage = 32;
+}  // namespace privilege
+
+// What tables and sequences have in common.
+struct Object {
+  Oid oid = 0;
+  std::string name;
+  Oid owner = 0;
+  TreeId tree{};
+  std::map<Oid, Privileges> grants;
+  std::string comment;
+};
+
+// Rows are clustered by the primary key; without one, by a hidden number.
+struct Table : Object {
+  std::vector<Column> columns;
+  std::vector<Index> indexes;  // The primary key first.
+  std::vector<Check> checks;   // By name, which is the order in which they are tested.
+  RowCodec codec;              // Derived: see lay_out().
+
+  [[nodiscard]] const Index* primary_key() const {
+    return !indexes.empty() && indexes[0].primary ? indexes.data() : nullptr;
+  }
+  [[nodiscard]] std::span<const Index> secondary_indexes() const {
+    return std::span(indexes).subspan(primary_key() != nullptr ? 1 : 0);
+  }
+  [[nodiscard]] std::optional<std::uint16_t> find_column(std::string_view column) const;
+  [[nodiscard]] std::vector<std::string> column_names() const;
+  // Whether the row's key holds the column, so that its value does not.
+  [[nodiscard]] bool in_key(std::uint16_t column) const;
+  // Builds `codec` from the columns and the primary key.
+  void lay_out();
+};
+
+struct Sequence : Object {
+  TypeId type = TypeId::kInt8;
+  txn::SequenceRules rules;
+  Oid owning_table = 0;  // It is dropped with that table.
+  std::uint16_t owning_column = 0;
+  bool for_identity = false;
+};
+
+struct StoredRole {
+  Oid oid = 0;
+  std::string name;
+  std::string verifier;
+  bool can_login = false;
+  bool superuser = false;
+  bool reads_all = false;   // A member of pg_read_all_data.
+  bool writes_all = false;  // A member of pg_write_all_data.
+  bool can_create = false;  // Has CREATE on the schema.
+  std::map<std::string, std::string> settings;
+};
+
+enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S' };
+
+// Tables, indexes and sequences share one space of names: the schema "public".
+struct RelationName {
+  RelationKind kind;
+  Oid oid;
+  Oid table;  // An index's table; else `oid`.
+};
+
+struct Catalog {
+  std::uint64_t version = 0;  // The committed version that this is, or that its changes started from.
+  std::string shard_id;       // Empty before the first primary has created the catalog.
+  std::map<Oid, std::shared_ptr<const Table>> tables;
+  std::map<Oid, std::shared_ptr<const Sequence>> sequences;
+  std::map<std::string, StoredRole, std::less<>> roles;
+  std::map<std::string, RelationName, std::less<>> names;
+  std::map<Oid, Bytes> table_records;  // To tell which tables the next version can share.
+
+  // Null when absent.
+  [[nodiscard]] const RelationName* find_name(std::string_view name) const;
+  [[nodiscard]] const Table* find_table(Oid oid) const;
+  [[nodiscard]] const Sequence* find_sequence(Oid oid) const;
+  [[nodiscard]] const StoredRole* find_role(std::string_view name) const;
+  [[nodiscard]] const StoredRole* find_role(Oid oid) const;
+  [[nodiscard]] std::optional<std::string> name_of(Oid relation) const;
+};
+
+// Appends the parts of `row`, which has a value for each of the table's columns.
+void append_key_parts(std::span<const KeyPart> parts, const Value* row, Bytes& out);
+
+}  // namespace tideline::sql

@@ -1,0 +1,151 @@
+#include "sql/parser/parser.h"
+
+#include <pg_query.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "base/bytes.h"
+#include "sql/error.h"
+#include "sql/types/text.h"
+
+// NOLINTBEGIN(readability-identifier-naming): the library's names.
+extern "C" {
+extern __thread std::sig_atomic_t pg_query_initialized;
+void MemoryContextInit();
+void SetDatabaseEncoding(int encoding);
+}
+// NOLINTEND(readability-identifier-naming)
+
+namespace tideline::sql {
+namespace {
+
+// The library's own set-up takes a new pthread key for each thread and never returns it, so after
+// a thousand connections the process would have none. This does the same work without one.
+struct ParserThread {
+  ParserThread() {
+    constexpr int kUtf8 = 6;
+    pg_query_initialized = 1;
+    MemoryContextInit();
+    SetDatabaseEncoding(kUtf8);
+  }
+  ParserThread(const ParserThread&) = delete;
+  ParserThread& operator=(const ParserThread&) = delete;
+  ~ParserThread() { pg_query_exit(); }
+};
+
+// Copies a tree out of the library's memory. Serializing and parsing it again, which is what the
+// library offers, takes longer than the grammar does and is quadratic in the depth.
+class TreeCopier {
+ public:
+  explicit TreeCopier(std::pmr::memory_resource& memory) : memory_(memory) {}
+
+  void take(const PgQuery__ParseResult& result) {
+    for (const PgQuery__RawStmt* raw : std::span(result.stmts, result.n_stmts)) {
+      statements.push_back(reinterpret_cast<const Node*>(copy_message(&raw->stmt->base, 0)));
+    }
+  }
+
+  std::vector<const Node*> statements;
+  bool too_deep = false;
+
+ private:
+  char* copy_bytes(const void* from, std::size_t size) {
+    return static_cast<char*>(std::memcpy(memory_.allocate(size, alignof(void*)), from, size));
+  }
+
+  char* copy_message(const ProtobufCMessage* from, int depth) {
+    const ProtobufCMessageDescriptor& type = *from->descriptor;
+    char* to = copy_bytes(from, type.sizeof_message);
+    if (&type == &pg_query__node__descriptor) {
+      const auto* field =
+          protobuf_c_message_descriptor_get_field(&type, reinterpret_cast<Node*>(to)->node_case);
+      if (field != nullptr) copy_pointee(*field, to + field->offset, depth);
+      return to;
+    }
+    too_deep = too_deep || depth > kMaxNesting;
+    if (too_deep) return to;
+    for (const ProtobufCFieldDescriptor& field : std::span(type.fields, type.n_fields)) {
+      copy_field(field, to, depth + 1);
+    }
+    return to;
+  }
+
+  void copy_field(const ProtobufCFieldDescriptor& field, char* message, int depth) {
+    if (field.type != PROTOBUF_C_TYPE_MESSAGE && field.type != PROTOBUF_C_TYPE_STRING) return;
+    char* member = message + field.offset;
+    if (field.label == PROTOBUF_C_LABEL_REPEATED) {
+      const auto count = load<std::size_t>(message + field.quantifier_offset);
+      if (count == 0) return;
+      char* items = copy_bytes(load<char*>(member), count * sizeof(void*));
+      store(member, items);
+      for (std::size_t i = 0; i < count; ++i) copy_pointee(field, items + i * sizeof(void*), depth);
+    } else if ((field.flags & PROTOBUF_C_FIELD_FLAG_ONEOF) == 0 ||
+               load<std::uint32_t>(message + field.quantifier_offset) == field.id) {
+      copy_pointee(field, member, depth);
+    }
+  }
+
+  void copy_pointee(const ProtobufCFieldDescriptor& field, char* pointer, int depth) {
+    const char* from = load<const char*>(pointer);
+    if (field.type == PROTOBUF_C_TYPE_STRING) {
+      store<const char*>(pointer,
+                         from == nullptr || *from == '\0' ? "" : copy_bytes(from, std::strlen(from) + 1));
+    } else if (from != nullptr) {
+      store(pointer, copy_message(reinterpret_cast<const ProtobufCMessage*>(from), depth));
+    }
+  }
+
+  std::pmr::memory_resource& memory_;
+};
+
+thread_local TreeCopier* current_copier = nullptr;  // NOLINT(*-non-const-global-variables)
+
+// The library does not say which SQLSTATE it raised.
+SqlState state_of(std::string_view message) {
+  if (message.starts_with("memory exhausted")) return sqlstate::kStatementTooComplex;
+  if (message.starts_with("invalid byte sequence")) return sqlstate::kCharacterNotInRepertoire;
+  if (message.starts_with("precision for type float")) return sqlstate::kInvalidParameterValue;
+  if (message.contains("not supported") || message.contains("not yet implemented")) {
+    return message.starts_with("LIMIT") ? sqlstate::kSyntaxError : sqlstate::kFeatureNotSupported;
+  }
+  return sqlstate::kSyntaxError;
+}
+
+}  // namespace
+
+Script::Script(std::string_view text) : text_(text), memory_(2 * kKiB) {
+  check_complexity(text);
+  thread_local const ParserThread parser_thread;
+  TreeCopier copier(memory_);
+  current_copier = &copier;
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text_.c_str());
+  current_copier = nullptr;
+  if (result.error != nullptr) {
+    const std::string message = result.error->message;
+    const int character = result.error->cursorpos;
+    pg_query_free_protobuf_parse_result(result);
+    throw SqlError(state_of(message), "{}", message)
+        .at(character > 0 ? static_cast<int>(first_characters(text, character - 1).size()) : -1);
+  }
+  pg_query_free_protobuf_parse_result(result);
+  if (copier.too_deep) {
+    throw SqlError(sqlstate::kStatementTooComplex, "statement is nested more than {} levels deep",
+                   kMaxNesting);
+  }
+  statements_ = std::move(copier.statements);
+}
+
+}  // namespace tideline::sql
+
+// The linker sends the library's two serialization calls here: see CMakeLists.txt.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" std::size_t __wrap_pg_query__parse_result__get_packed_size(const PgQuery__ParseResult* result) {
+  tideline::sql::current_copier->take(*result);
+  return 0;
+}
+extern "C" std::size_t __wrap_pg_query__parse_result__pack(const PgQuery__ParseResult* /*result*/,
+                                                           std::uint8_t* /*out*/) {
+  return 0;
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)

@@ -1,0 +1,49 @@
+// SQL text to syntax trees, by PostgreSQL's own grammar (libpg_query).
+#pragma once
+
+#include <memory>
+#include <memory_resource>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sql/parser/nodes.h"
+
+namespace tideline::sql {
+
+// Levels of a syntax tree. Everything that walks one is recursive.
+inline constexpr int kMaxNesting = 1000;
+// Words, literals and operators in one text. A tree takes some hundred bytes for each.
+inline constexpr std::size_t kMaxTokens = 1'000'000;
+
+// The statements of one text. Immutable, and owns its nodes.
+class Script {
+ public:
+  // Throws 42601, or 54001 past the limits above.
+  explicit Script(std::string_view text);
+
+  [[nodiscard]] const std::string& text() const { return text_; }
+  [[nodiscard]] const std::vector<const Node*>& statements() const { return statements_; }
+
+ private:
+  std::string text_;
+  std::pmr::monotonic_buffer_resource memory_;
+  std::vector<const Node*> statements_;
+};
+
+// An expression that the catalog keeps as text.
+class ParsedExpression {
+ public:
+  explicit ParsedExpression(std::string_view text) : script_("SELECT " + std::string(text)) {}
+  [[nodiscard]] const Node& node() const {
+    return *script_.statements()[0]->select_stmt->target_list[0]->res_target->val;
+  }
+
+ private:
+  Script script_;
+};
+
+// Throws 54001 unless the parser can be trusted with `text` on a thread's stack.
+void check_complexity(std::string_view text);
+
+}  // namespace tideline::sql

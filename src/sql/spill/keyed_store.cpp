@@ -1,0 +1,102 @@
+#include "sql/spill/keyed_store.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::size_t kBlockBytes = 4 * kKiB;
+constexpr std::size_t kMaxFenceBytes = 16 * kMiB;
+
+}  // namespace
+
+void KeyedStore::reset() {
+  records_.reset();
+  buckets_ = std::vector<Bucket>();
+  following_ = std::vector<std::uint32_t>();
+  fences_ = std::vector<Fence>();
+  reader_.reset();
+  file_.reset();
+  ahead_ = false;
+}
+
+void KeyedStore::finish() { records_.spilled() ? build_file() : build_table(); }
+
+KeyedStore::Bucket& KeyedStore::bucket_of(ByteView key) {
+  const auto hash = static_cast<std::uint32_t>(std::hash<ByteView>()(key));
+  for (std::size_t at = hash;; ++at) {
+    Bucket& bucket = buckets_[at & (buckets_.size() - 1)];
+    if (bucket.first == 0) {
+      bucket.hash = hash;
+      return bucket;
+    }
+    if (bucket.hash == hash && records_.at(bucket.first - 1).key == key) return bucket;
+  }
+}
+
+void KeyedStore::build_table() {
+  buckets_.resize(std::bit_ceil(records_.size() * 3 / 2 + 2));
+  following_.resize(records_.size() + 1);
+  for (auto number = static_cast<std::uint32_t>(records_.size()); number > 0; --number) {
+    following_[number] = std::exchange(bucket_of(records_.at(number - 1).key).first, number);
+  }
+}
+
+void KeyedStore::build_file() {
+  records_.finish();
+  file_ = std::make_unique<RunFile>(workspace_, kBlockBytes);
+  std::uint64_t blocks = 0;
+  std::uint64_t blocks_per_fence = 1;
+  std::size_t fence_bytes = 0;
+  while (records_.next()) {
+    if (file_->at_block_start() && blocks++ % blocks_per_fence == 0) {
+      environment_.check_interrupts();
+      fences_.push_back({Bytes(records_.record().key), file_->position()});
+      fence_bytes += sizeof(Fence) + fences_.back().key.size();
+    }
+    if (fence_bytes > kMaxFenceBytes) {
+      std::erase_if(fences_, [keep = false](const Fence&) mutable { return !(keep = !keep); });
+      blocks_per_fence *= 2;
+      fence_bytes /= 2;
+    }
+    file_->add(records_.record());
+  }
+  reader_.emplace(*file_, file_->finish_run());
+  records_.reset();
+}
+
+void KeyedStore::find(ByteView key) {
+  if (!file_) {
+    next_record_ = bucket_of(key).first;
+    return;
+  }
+  sought_ = key;
+  ahead_ = ahead_ && passed_ < key;
+  if (ahead_ && key <= reader_->record().key) return;
+  // Matches may begin in the last block that starts before the key.
+  const auto after =
+      std::ranges::partition_point(fences_, [&](const Fence& fence) { return fence.key < key; });
+  const Fence& start = after == fences_.begin() ? *after : *std::prev(after);
+  ahead_ = ahead_ && start.key <= reader_->record().key;
+  if (!ahead_) reader_->jump(start.position);
+}
+
+std::optional<ByteView> KeyedStore::next_match() {
+  if (!file_) {
+    if (next_record_ == 0) return std::nullopt;
+    return records_.at(std::exchange(next_record_, following_[next_record_]) - 1).payload;
+  }
+  while (std::exchange(ahead_, false) || reader_->next()) {
+    const auto order = reader_->record().key <=> sought_;
+    if (std::is_eq(order)) return reader_->record().payload;
+    if (std::is_gt(order)) {
+      passed_ = sought_;
+      ahead_ = true;
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace tideline::sql

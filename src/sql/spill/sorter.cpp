@@ -1,0 +1,179 @@
+#include "sql/spill/sorter.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::size_t kBlockBytes = 32 * kKiB;
+constexpr std::size_t kMaxFanIn = 512;
+constexpr std::size_t kMinMergeBytes = kMiB;
+constexpr std::size_t kKeptEntries = 1024;
+
+std::pair<std::uint64_t, std::uint64_t> prefix_of(ByteView key) {
+  std::array<char, 16> bytes{};
+  key.copy(bytes.data(), bytes.size());
+  return {std::byteswap(load<std::uint64_t>(bytes.data())),
+          std::byteswap(load<std::uint64_t>(bytes.data() + 8))};
+}
+
+}  // namespace
+
+// Merges runs through a binary heap.
+class Sorter::Merger {
+ public:
+  Merger(const RunFile& file, std::span<const Run> runs) {
+    readers_.reserve(runs.size());
+    for (const Run& run : runs) {
+      RunReader& reader = readers_.emplace_back(file, run);
+      if (reader.next()) heap_.push_back(head_of(reader));
+    }
+    std::ranges::sort(heap_, before);
+  }
+
+  const SpillRecord* next() {
+    if (std::exchange(started_, true) && !heap_.empty()) advance();
+    return heap_.empty() ? nullptr : &heap_[0].reader->record();
+  }
+
+ private:
+  struct Head {
+    std::pair<std::uint64_t, std::uint64_t> prefix;
+    RunReader* reader;
+  };
+
+  static Head head_of(RunReader& reader) { return {prefix_of(reader.record().key), &reader}; }
+  static bool before(const Head& left, const Head& right) {
+    return left.prefix != right.prefix ? left.prefix < right.prefix
+                                       : left.reader->record().key < right.reader->record().key;
+  }
+
+  void advance() {
+    Head moved = heap_.back();
+    if (heap_[0].reader->next()) {
+      moved = head_of(*heap_[0].reader);
+    } else {
+      heap_.pop_back();
+      if (heap_.empty()) return;
+    }
+    std::size_t at = 0;
+    for (std::size_t child = 1; child < heap_.size(); child = 2 * at + 1) {
+      if (child + 1 < heap_.size() && before(heap_[child + 1], heap_[child])) ++child;
+      if (!before(heap_[child], moved)) break;
+      heap_[at] = heap_[child];
+      at = child;
+    }
+    heap_[at] = moved;
+  }
+
+  std::vector<RunReader> readers_;
+  std::vector<Head> heap_;
+  bool started_ = false;
+};
+
+Sorter::Sorter(Workspace& workspace, Environment& environment)
+    : workspace_(workspace), environment_(environment), grant_(workspace) {}
+
+Sorter::~Sorter() = default;
+
+void Sorter::reset() {
+  merger_.reset();
+  file_.reset();
+  runs_.clear();
+  entries_.clear();
+  if (entries_.capacity() > kKeptEntries) entries_.shrink_to_fit();
+  arena_.reset();
+  grant_.release();
+  cutoff_.reset();
+  held_bytes_ = largest_record_ = next_entry_ = 0;
+  wanted_ = std::numeric_limits<std::uint64_t>::max();
+}
+
+void Sorter::add(ByteView key, ByteView payload) {
+  append({key, payload});
+  if (entries_.size() / 2 > wanted_ && entries_.size() > kKeptEntries) drop_unwanted();
+  if (!grant_.allows(held_bytes_)) spill();
+}
+
+void Sorter::append(const SpillRecord& record) {
+  char* stored = arena_.allocate(record.size());
+  record.write(stored);
+  const auto [high, low] = prefix_of(record.key);
+  entries_.push_back({high, low, stored});
+  // A growing vector has up to twice the room that it uses.
+  held_bytes_ += record.size() + 2 * sizeof(Entry);
+  largest_record_ = std::max(largest_record_, record.size());
+}
+
+void Sorter::sort_entries() {
+  environment_.check_interrupts();
+  boost::sort::pdqsort_branchless(
+      entries_.begin(), entries_.end(), [](const Entry& left, const Entry& right) {
+        if (left.high == right.high && left.low == right.low) [[unlikely]] {
+          return SpillRecord::read(left.record).key < SpillRecord::read(right.record).key;
+        }
+        __extension__ using Wide = unsigned __int128;
+        return (Wide{left.high} << 64 | left.low) < (Wide{right.high} << 64 | right.low);
+      });
+}
+
+void Sorter::drop_unwanted() {
+  sort_entries();
+  cutoff_ = at(wanted_).key;
+  const Arena old_arena = std::exchange(arena_, {});
+  const std::vector<Entry> old_entries = std::exchange(entries_, {});
+  held_bytes_ = 0;
+  for (const Entry& entry : std::span(old_entries).first(wanted_)) append(SpillRecord::read(entry.record));
+}
+
+void Sorter::spill() {
+  if (!file_) file_ = std::make_unique<RunFile>(workspace_, kBlockBytes);
+  sort_entries();
+  for (next_entry_ = 0; next();) file_->add(record_);
+  runs_.push_back(file_->finish_run());
+  entries_.clear();
+  arena_.reset();
+  held_bytes_ = 0;
+}
+
+void Sorter::finish() {
+  if (!file_) return sort_entries();
+  if (!entries_.empty()) spill();
+  entries_.shrink_to_fit();
+  const std::size_t memory = std::max<std::size_t>(grant_.granted(), kMinMergeBytes);
+  const std::size_t fan_in = std::clamp<std::size_t>(memory / (kBlockBytes + largest_record_), 2, kMaxFanIn);
+  while (runs_.size() > fan_in) merge_pass(fan_in);
+  merger_ = std::make_unique<Merger>(*file_, runs_);
+}
+
+void Sorter::merge_pass(std::size_t fan_in) {
+  auto merged = std::make_unique<RunFile>(workspace_, kBlockBytes);
+  std::vector<Run> longer_runs;
+  for (std::size_t first = 0; first < runs_.size(); first += fan_in) {
+    Merger merger(*file_, std::span(runs_).subspan(first, std::min(fan_in, runs_.size() - first)));
+    while (const SpillRecord* record = merger.next()) {
+      if (merged->at_block_start()) environment_.check_interrupts();
+      merged->add(*record);
+    }
+    longer_runs.push_back(merged->finish_run());
+  }
+  file_ = std::move(merged);
+  runs_ = std::move(longer_runs);
+}
+
+bool Sorter::next() {
+  if (merger_) {
+    const SpillRecord* record = merger_->next();
+    if (record != nullptr) record_ = *record;
+    return record != nullptr;
+  }
+  if (next_entry_ == entries_.size()) return false;
+  constexpr std::size_t kPrefetchDistance = 8;
+  __builtin_prefetch(entries_[std::min(next_entry_ + kPrefetchDistance, entries_.size() - 1)].record);
+  record_ = at(next_entry_++);
+  return true;
+}
+
+}  // namespace tideline::sql

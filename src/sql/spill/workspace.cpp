@@ -1,0 +1,41 @@
+#include "sql/spill/workspace.h"
+
+#include <algorithm>
+
+#include "base/ids.h"
+#include "sql/error.h"
+
+namespace tideline::sql {
+
+File Workspace::create_file() const {
+  const Path path = directory_ / ("spill-" + random_hex(8));
+  File file = must(File::open(path, {.write = true, .create = true, .exclusive = true}));
+  must(remove_file(path));
+  return file;
+}
+
+void Workspace::require_disk_space() const {
+  const DiskSpace space = must(disk_space(directory_));
+  if (space.free_bytes < std::min(space.total_bytes / 20, 2 * kGiB)) {
+    throw SqlError(sqlstate::kDiskFull, "too little disk space is left for the statement's temporary files")
+        .with_hint("Free space on the node's disk, or run the statement on another node.");
+  }
+}
+
+bool MemoryGrant::grow(std::uint64_t bytes) {
+  if (bytes > workspace_.bytes_each_) return false;
+  const std::uint64_t step = std::min(bytes + kMiB, workspace_.bytes_each_) - granted();
+  const auto signed_step = static_cast<std::int64_t>(step);
+  if (workspace_.unclaimed_bytes_.fetch_sub(signed_step) < signed_step) {
+    workspace_.unclaimed_bytes_ += signed_step;
+    return false;
+  }
+  claimed_ += step;
+  return true;
+}
+
+void MemoryGrant::release() {
+  if (claimed_ > 0) workspace_.unclaimed_bytes_ += static_cast<std::int64_t>(std::exchange(claimed_, 0));
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,30 @@
+// The relations of pg_catalog, computed from a Catalog whenever they are read.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/catalog/schema.h"
+#include "sql/expr/context.h"
+
+namespace tideline::sql {
+
+struct SystemView {
+  struct Field {
+    std::string_view name;
+    Type type;
+  };
+  // Copies the values.
+  using Emit = std::function<void(std::span<const Value> row)>;
+
+  Oid oid;
+  std::string_view name;
+  std::vector<Field> fields;
+  std::function<void(const Catalog& catalog, Environment& environment, const Emit& emit)> produce;
+};
+
+[[nodiscard]] std::span<const SystemView> system_views();
+
+}  // namespace tideline::sql
