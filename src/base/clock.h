@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <stop_token>
+#include <string>
 
 namespace tideline {
 
@@ -19,6 +20,9 @@ inline WallTime wall_now() {
   return std::chrono::time_point_cast<std::chrono::microseconds>(std::chrono::system_clock::now());
 }
 inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// "2027-01-04T21:00:00.500000Z"
+[[nodiscard]] std::string format_time(WallTime time);
 
 // False when a stop was requested.
 bool sleep_for(Duration duration, const std::stop_token& stop = {});

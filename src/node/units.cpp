@@ -128,11 +128,6 @@ std::string format_duration(Duration duration) {
   return two_units(duration / 24h, "d", duration % 24h / 1h, "h");
 }
 
-std::string format_time(WallTime time) {
-  const auto fraction = time - std::chrono::floor<std::chrono::seconds>(time);
-  return fmt::format("{:%FT%T}.{:06}Z", calendar_of(time), fraction.count());
-}
-
 std::string format_time_briefly(WallTime time) { return fmt::format("{:%F %T}Z", calendar_of(time)); }
 
 }  // namespace tideline

@@ -19,7 +19,6 @@ namespace tideline {
 
 [[nodiscard]] std::string format_size(std::uint64_t bytes);    // "1.5 GiB"
 [[nodiscard]] std::string format_duration(Duration duration);  // "340 ms", "2 h 05 min"
-[[nodiscard]] std::string format_time(WallTime time);          // "2027-01-04T21:00:00.500000Z"
 [[nodiscard]] std::string format_time_briefly(WallTime time);  // "2027-01-04 21:00:00Z"
 
 }  // namespace tideline

@@ -11,14 +11,12 @@
 namespace tideline::repo {
 
 struct S3Options {
-  // "https://host[:port]". Falls back on AWS_ENDPOINT_URL; there is no default host.
-  std::string endpoint;
-  std::string region;  // Falls back on AWS_REGION, then on us-east-1.
-  // Lines of `aws_access_key_id = ...`, `aws_secret_access_key = ...` and, optionally,
-  // `aws_session_token = ...`. Falls back on the environment variables of those names in capitals.
-  Path credentials_file;
+  std::string endpoint;  // "https://host[:port]". There is no default host.
+  std::string region = "us-east-1";
+  // When empty: AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN from the environment.
+  std::string access_key;
+  std::string secret_key;
   Path ca_file;                          // Empty: the system's authorities.
-  bool virtual_hosted = false;           // Put the bucket in the host name instead of the path.
   std::uint64_t part_bytes = 16 * kMiB;  // Larger objects go up in parallel parts. At least 5 MiB.
   Duration timeout = 20s;                // For connecting, and for a transfer that makes no progress.
   int attempts = 6;
@@ -28,7 +26,7 @@ struct RepositoryOptions {
   std::string url;  // "/folder", "file:///folder" or "s3://bucket/prefix". One for each shard.
   // The shard that the repository must belong to. Empty for a command that runs without a shard.
   std::string shard_id;
-  Path key_file;              // Holds the encryption key, of 16 characters or more. Empty: no encryption.
+  std::string key;            // For encryption: 16 characters or more. Empty: no encryption.
   int compression_level = 1;  // zstd's; 0 turns compression off.
   S3Options s3;
 };

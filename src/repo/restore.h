@@ -19,10 +19,6 @@ struct RestoreTarget {
   std::uint64_t timeline = 0;  // 0: the newest.
 };
 
-// "2027-01-05T02:00:00.5Z" or "2027-01-05 03:00:00+01". A time without its zone is refused.
-[[nodiscard]] Result<WallTime> parse_time(std::string_view text);
-// RFC 3339, in UTC.
-[[nodiscard]] std::string format_time(WallTime time);
 // Whether a restore point may have this name.
 [[nodiscard]] Result<> check_restore_point_name(std::string_view name);
 
@@ -40,10 +36,6 @@ struct RestorePlan {
   std::optional<Commit> last_commit;
   std::uint64_t page_bytes = 0;
   std::vector<std::string> warnings;
-
-  // Lines for a person.
-  [[nodiscard]] std::string describe() const;
-  [[nodiscard]] std::string to_json() const;
 };
 
 // Changes nothing. Refuses a gap in the log and a target that cannot be reached (H20, H21).

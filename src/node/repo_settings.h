@@ -1,0 +1,34 @@
+// The repository's options, from a node's settings.
+#pragma once
+
+#include "node/config.h"
+#include "repo/options.h"
+
+namespace tideline {
+
+[[nodiscard]] inline repo::RepositoryOptions repository_options(const Config& config,
+                                                                const std::string& shard_id = {}) {
+  return {.url = config.repo,
+          .shard_id = shard_id,
+          .key = config.repo_key.value,
+          .s3 = {.endpoint = config.s3_endpoint,
+                 .region = config.s3_region,
+                 .access_key = config.s3_access_key,
+                 .secret_key = config.s3_secret_key.value,
+                 .ca_file = config.s3_ca_file}};
+}
+
+[[nodiscard]] inline repo::ArchiveOptions archive_options(const Config& config) {
+  return {.max_delay = config.archive_interval};
+}
+
+[[nodiscard]] inline repo::ScheduleOptions schedule_options(const Config& config) {
+  if (!config.backup_at) return {};
+  return {.every = config.backup_interval,
+          .at = config.backup_at->after_midnight,
+          .full_every = config.backup_full_every,
+          .keep = config.backup_keep,
+          .max_rate = config.backup_max_rate};
+}
+
+}  // namespace tideline
