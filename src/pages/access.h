@@ -4,7 +4,7 @@
 // pin while holding a latch (I5); try_pin() is the exception. Nothing can fail after the first edit.
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -61,8 +61,7 @@ class PageLatch {
     if constexpr (kExclusive) {
       frame_->latch.unlock();
     } else {
-      // Only a page under replay can be ahead of what a reader may follow.
-      if (frame_->replayed) newest_position_seen = std::max(newest_position_seen, position());
+      newest_position_seen = std::max(newest_position_seen, position());
       frame_->latch.unlock_shared();
     }
     frame_ = nullptr;
@@ -82,7 +81,8 @@ using ReadLatch = PageLatch<false>;
 using WriteLatch = PageLatch<true>;
 
 // Edits to a few latched pages that become one log record, so they are atomic. Edits show in the
-// pages at once. Commit before releasing any of the latches. One open Change a thread.
+// pages at once. Commit before releasing any of the latches. A thread has
+// one Change with uncommitted edits at a time; after commit() it can be used again.
 class Change {
  public:
   static constexpr std::size_t kMaxPages = 16;
@@ -109,8 +109,11 @@ class Change {
 
  private:
   struct Draft;
+  Draft& draft();
+
   PageCache& cache_;
   Draft& draft_;
+  bool owns_draft_ = false;
 };
 
 }  // namespace tideline

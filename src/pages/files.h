@@ -38,6 +38,7 @@ class PageFiles {
 
  private:
   struct Segment {
+    explicit Segment(File opened) : file(std::move(opened)) {}
     File file;
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
   };
@@ -50,6 +51,7 @@ class PageFiles {
   std::mutex sync_mutex_;
   std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.
   std::atomic<std::uint64_t> page_count_ = 0;
+  std::atomic<bool> folder_unsynced_ = true;
 };
 
 }  // namespace tideline

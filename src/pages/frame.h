@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 
 #include "base/latch.h"
 #include "pages/page.h"
@@ -12,21 +13,32 @@ namespace tideline {
 struct alignas(64) Frame {
   static constexpr std::uint32_t kUnowned = 1U << 31;  // In `pins`: free, or being evicted.
 
+  // Values of `state`. While it is kLoading, the page's memory belongs to the thread that set it.
+  static constexpr std::uint32_t kEmpty = 0;
+  static constexpr std::uint32_t kLoading = 1;
+  static constexpr std::uint32_t kTorn = 2;  // Failed its checksum; replay may yet mend it.
+  static constexpr std::uint32_t kReady = 3;
+
+  [[nodiscard]] bool loaded() const { return state.load(std::memory_order_acquire) >= kTorn; }
+  [[nodiscard]] bool ready() const { return state.load(std::memory_order_acquire) == kReady; }
+  [[nodiscard]] bool dirty() const { return dirty_since.load() != Lsn::max(); }
+
   std::atomic<std::uint32_t> pins = kUnowned;
-  Latch latch;
+  Latch latch;  // Guards the page once it is loaded.
   std::atomic<PageId> id{};
   char* page = nullptr;
-  // The start of the first record that the page files lack; Lsn::max() when clean.
+  // At or before the start of the first record that the page files lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
+  std::unique_ptr<Bytes> deferred;  // Replayed edits that wait for the page to be read.
+  Latch deferred_latch;             // Guards `deferred`, and the end of kLoading.
+  Latch write_latch;                // Held from copying the page until that copy is written.
+  std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;
-  std::atomic<bool> loaded = false;
   std::atomic<bool> referenced = false;
-  std::atomic<bool> being_written = false;
-  bool replayed = false;  // Last changed by replay, or read from disk under it. Guarded by `latch`.
-  bool torn = false;      // Failed its checksum; replay may yet mend it. Guarded by `latch`.
 };
+static_assert(sizeof(Frame) == 64);
 
-// The newest page that this thread has read on a standby. See PageCache::pin().
+// The newest page that this thread has read. See PageCache::pin().
 inline thread_local Lsn newest_position_seen;
 
 }  // namespace tideline

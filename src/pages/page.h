@@ -25,6 +25,17 @@ inline constexpr std::size_t kPageBodyBytes = kPageBytes - sizeof(PageHeader);
 
 inline Lsn page_position(const char* page) { return load<Lsn>(page); }
 
+inline char* page_body(char* page) { return page + sizeof(PageHeader); }
+
+// The checksum of a body is a CRC32C without its inversions. That makes it linear: an edit updates it
+// at the cost of the bytes changed, and a body of zeros has the checksum zero.
+[[nodiscard]] std::uint32_t compute_body_crc(const char* page);
+[[nodiscard]] std::uint32_t stated_body_crc(const char* page);
+void state_body_crc(char* page, std::uint32_t crc);
+// Overwrites part of the body and keeps the stated checksum current. `bytes` may overlap the page.
+void patch_body(char* page, std::size_t offset, ByteView bytes);
+void clear_page(char* page);
+
 // Completes the header of a page that is about to be stored or sent.
 void seal_page(PageId id, char* page);
 // Whether a stored or received page is whole, and is the page `id`.

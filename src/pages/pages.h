@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <stop_token>
 
@@ -58,6 +59,8 @@ class PageCache {
   // This node's pages for backups, rewinds and comparisons. Use it only past the consistency point.
   [[nodiscard]] PageSource& source();
   [[nodiscard]] PageStatistics statistics() const;
+  // Set once a page turns out to be damaged beyond what replay mends. The node needs a resync.
+  [[nodiscard]] std::optional<Error> damage() const;
 
   struct Parts;
   [[nodiscard]] Parts& parts() const { return *parts_; }

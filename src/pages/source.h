@@ -43,6 +43,7 @@ class PageSource {
   struct Digest {
     Lsn position;
     std::uint64_t hash;  // Of the body.
+    static Digest of(const char* page);
     bool operator==(const Digest&) const = default;
   };
   [[nodiscard]] virtual Result<std::vector<Digest>> digest(PageRange range) = 0;

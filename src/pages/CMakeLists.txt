@@ -1,0 +1,1 @@
+tideline_module(pages USES log TEST_USES redo)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "pages/pages.h"
+#include "pages/writer.h"
+
+namespace tideline {
+
+// Moves the redo pointer (I4). A checkpoint fixes its goal, writes the pages that were dirty before
+// the goal in file order, syncs, and records the goal. Writers only set a frame's `dirty_since`:
+// nothing is queued for the checkpointer and nobody waits for it (I5). Checkpoints may overlap.
+class Checkpointer {
+ public:
+  Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
+               const Loader& loader, const CachePosition& position, const PageOptions& options);
+
+  [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
+  [[nodiscard]] Lsn redo() const { return redo_; }
+  [[nodiscard]] std::uint64_t completed() const { return completed_; }
+
+ private:
+  // Waits until this share of the writes is due; false to give up.
+  using Pace = std::function<bool(double share)>;
+
+  Result<> advance(Lsn goal, const Pace& pace, const std::stop_token& stop);
+  void run_continuously(const std::stop_token& stop);
+
+  Control& control_;
+  FrameTable& table_;
+  PageFiles& files_;
+  PageWriter& writer_;
+  const Loader& loader_;
+  const CachePosition& position_;
+  const PageOptions options_;
+  std::atomic<Lsn> redo_;
+  std::atomic<std::uint64_t> completed_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace tideline

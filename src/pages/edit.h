@@ -1,0 +1,45 @@
+// What a record says about one page: bytes to overwrite, and the checksum that results.
+//
+//   edit  = page (varint), checksum (4), clears << 15 | length of the runs (2), runs
+//   run   = offset in the body (2), length (varint), bytes
+//
+// An edit never depends on what the page held. So replaying all edits since the redo pointer turns
+// any mixture of the page's versions since then into the newest: replay mends torn pages.
+#pragma once
+
+#include <optional>
+
+#include "pages/page.h"
+
+namespace tideline {
+
+// 32 TiB.
+inline constexpr std::uint64_t kMaxPageCount = 1ULL << 32;
+
+struct Edit {
+  PageId page;
+  std::uint32_t body_crc;
+  bool clears;
+  ByteView runs;
+
+  void encode(Bytes& out) const;
+  // Empty, and `in` is spent, when the bytes are malformed.
+  static std::optional<Edit> decode(Decoder& in);
+};
+
+// Calls `visit` with each edit of a record.
+template <class Visit>
+[[nodiscard]] Result<> for_each_edit(ByteView edits, Visit visit) {
+  for (Decoder in(edits); !in.finished();) {
+    const std::optional<Edit> edit = Edit::decode(in);
+    if (!edit) return fail(ErrorCode::kCorrupt, "a log record holds a malformed page edit");
+    visit(*edit);
+  }
+  return {};
+}
+
+// Applies the edit of the record that ends at `position`, unless the page has it already. A `torn`
+// page takes every edit. Gives whether the page now is exactly a version of itself.
+[[nodiscard]] bool apply_edit(char* page, bool torn, const Edit& edit, Lsn position);
+
+}  // namespace tideline

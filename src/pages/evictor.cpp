@@ -1,0 +1,59 @@
+#include "pages/evictor.h"
+
+#include "base/thread.h"
+
+namespace tideline {
+namespace {
+
+constexpr int kThreads = 3;
+// Unsaved pages are written only when users have waited this long for the standbys.
+constexpr Duration kPatience = 20ms;
+
+}  // namespace
+
+Evictor::Evictor(FrameTable& table, PageWriter& writer) : table_(table), writer_(writer) {
+  for (int i = 0; i < kThreads; ++i) {
+    threads_.push_back(start_thread("evictor", [this](const std::stop_token& stop) { run(stop); }));
+  }
+}
+
+void Evictor::run(const std::stop_token& stop) {
+  const std::size_t step = std::min(PageWriter::kMaxBatchPages, table_.capacity() / 32);
+  const AlignedBuffer staging(step * kPageBytes);
+  auto unsaved = PageWriter::Unsaved::kSkip;
+  std::size_t looked_in_vain = 0;
+  Instant last_freed = now();
+
+  while (table_.wait_until_short_of_frames(stop)) {
+    const std::span<Frame> frames = table_.frames();
+    const std::size_t first = hand_.fetch_add(step);
+    std::size_t freed = 0;
+    std::vector<PagePin> dirty;
+    for (std::size_t i = first; i < first + step; ++i) {
+      Frame& frame = frames[i % frames.size()];
+      if (frame.pins.load(std::memory_order_relaxed) != 0 || frame.referenced.exchange(false)) continue;
+      if (!frame.dirty()) {
+        freed += table_.evict(frame) ? 1 : 0;
+      } else if (PagePin pin = FrameTable::pin(frame)) {
+        dirty.push_back(std::move(pin));
+      }
+    }
+    std::ranges::sort(dirty, {}, &PagePin::id);
+    // After a failure, such as a full disk, the pages are still dirty and come round again.
+    (void)writer_.write(dirty, unsaved, staging.span(), stop);
+    for (PagePin& pin : dirty) {
+      Frame& frame = pin.frame();
+      pin = {};
+      if (!frame.referenced) freed += table_.evict(frame) ? 1 : 0;
+    }
+
+    if (!table_.starving()) unsaved = PageWriter::Unsaved::kSkip;
+    if (freed > 0 || looked_in_vain == 0) last_freed = now();
+    looked_in_vain = freed > 0 ? 0 : looked_in_vain + step;
+    if (looked_in_vain < 2 * frames.size()) continue;
+    if (table_.starving() && now() - last_freed > kPatience) unsaved = PageWriter::Unsaved::kWrite;
+    if (unsaved == PageWriter::Unsaved::kSkip || looked_in_vain > 4 * frames.size()) sleep_for(1ms, stop);
+  }
+}
+
+}  // namespace tideline

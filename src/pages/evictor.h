@@ -1,0 +1,24 @@
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "pages/writer.h"
+
+namespace tideline {
+
+// Keeps some frames free, by the clock rule, once the cache has filled.
+class Evictor {
+ public:
+  Evictor(FrameTable& table, PageWriter& writer);
+
+ private:
+  void run(const std::stop_token& stop);
+
+  FrameTable& table_;
+  PageWriter& writer_;
+  std::atomic<std::size_t> hand_ = 0;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace tideline

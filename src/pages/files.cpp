@@ -1,0 +1,131 @@
+#include "pages/files.h"
+
+#include <algorithm>
+
+#include "base/fault.h"
+#include "pages/edit.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
+constexpr std::size_t kMaxTransferPages = 128;
+
+// Growth is by an eighth, so that small nodes stay small and large ones allocate rarely.
+std::uint64_t with_slack(std::uint64_t page_count) {
+  const std::uint64_t slack = std::clamp<std::uint64_t>(page_count / 8, 128, 8192);
+  return std::min(kMaxPageCount, (page_count + slack) / 128 * 128);
+}
+
+Path segment_path(const Path& folder, std::uint64_t index) {
+  return folder / fmt::format("{:06}.pages", index);
+}
+
+}  // namespace
+
+PageFiles::PageFiles(Path folder) : folder_(std::move(folder)), segments_(kMaxPageCount / kSegmentPages) {}
+
+Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count) {
+  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages"));
+  TRY(make_directories(files->folder_));
+  // Unsynced growth may have survived in part, so every file but the last counts as whole.
+  std::uint64_t whole_pages = 0;
+  for (std::uint64_t index = 0; index < files->segments_.size(); ++index) {
+    auto file = File::open(segment_path(files->folder_, index), {.write = true, .direct = true});
+    if (!file && file.error().code == ErrorCode::kNotFound) break;
+    if (!file) return fail(file.error());
+    const std::uint64_t pages = std::min(kSegmentPages, (TRY(file->size()) + kPageBytes - 1) / kPageBytes);
+    if (whole_pages == index * kSegmentPages) whole_pages += pages;
+    files->page_count_ = index * kSegmentPages + pages;
+    files->segments_[index] = std::make_unique<Segment>(*std::move(file));
+  }
+  if (whole_pages < synced_page_count) {
+    return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
+                files->folder_.string(), whole_pages, synced_page_count);
+  }
+  return files;
+}
+
+Result<> PageFiles::read(std::span<const PageBuffer> pages) { return transfer(pages, false); }
+
+Result<> PageFiles::write(std::span<const PageBuffer> pages) {
+  if (pages.empty()) return {};
+  TRY(grow(number_of(std::ranges::max(pages, {}, &PageBuffer::id).id) + 1));
+  TRY(fault_point("pages.write"));
+  auto written = transfer(pages, true);
+  // After the write, so that a sync that clears the flag has this write behind it.
+  for (const PageBuffer& page : pages) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
+  return written;
+}
+
+Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
+  const std::uint64_t limit = page_count();
+  std::vector<iovec> parts;
+  parts.reserve(pages.size());  // Transfers point into it.
+  std::vector<Transfer> transfers;
+  for (const PageBuffer& page : pages) {
+    if (number_of(page.id) >= limit) {
+      clear_page(page.page);
+      continue;
+    }
+    const File* file = &segments_[number_of(page.id) / kSegmentPages]->file;
+    const std::uint64_t offset = number_of(page.id) % kSegmentPages * kPageBytes;
+    parts.push_back({page.page, kPageBytes});
+    if (!transfers.empty()) {
+      Transfer& last = transfers.back();
+      if (last.file == file && last.offset + last.parts.size() * kPageBytes == offset &&
+          last.parts.size() < kMaxTransferPages) {
+        last.parts = {last.parts.data(), last.parts.size() + 1};
+        continue;
+      }
+    }
+    transfers.push_back({file, offset, {&parts.back(), 1}});
+  }
+  return writing ? write_all(transfers) : read_all(transfers);
+}
+
+Result<> PageFiles::grow(std::uint64_t page_count) {
+  if (page_count <= page_count_) return {};
+  if (page_count > kMaxPageCount) return fail(ErrorCode::kDiskFull, "a node holds at most 32 TiB of pages");
+  const std::lock_guard lock(grow_mutex_);
+  while (page_count_ < page_count) {
+    const std::uint64_t index = page_count_ / kSegmentPages;
+    const std::uint64_t goal = std::min(with_slack(page_count), (index + 1) * kSegmentPages);
+    TRY(fault_point("pages.grow"));
+    if (!segments_[index]) {
+      File file = TRY(File::open(segment_path(folder_, index), {.create = true, .direct = true}));
+      TRY(file.truncate(0));  // Whatever has this name is not ours.
+      segments_[index] = std::make_unique<Segment>(std::move(file));
+      folder_unsynced_ = true;
+    }
+    Segment& segment = *segments_[index];
+    TRY(segment.file.allocate(page_count_ % kSegmentPages * kPageBytes, (goal - page_count_) * kPageBytes));
+    segment.unsynced = true;
+    page_count_ = goal;
+  }
+  return {};
+}
+
+Result<> PageFiles::shrink(std::uint64_t page_count) {
+  if (page_count >= page_count_) return {};
+  page_count_ = page_count;
+  for (std::uint64_t index = segments_.size(); index-- > page_count / kSegmentPages;) {
+    if (!segments_[index]) continue;
+    TRY(segments_[index]->file.truncate((page_count - std::min(page_count, index * kSegmentPages)) *
+                                        kPageBytes));
+    TRY(segments_[index]->file.sync());
+  }
+  return {};
+}
+
+Result<std::uint64_t> PageFiles::sync() {
+  const std::lock_guard lock(sync_mutex_);
+  const std::uint64_t count = page_count();
+  for (std::uint64_t index = 0; index * kSegmentPages < count; ++index) {
+    if (segments_[index]->unsynced.exchange(false)) TRY(segments_[index]->file.sync());
+  }
+  if (folder_unsynced_.exchange(false)) TRY(sync_directory(folder_));
+  return count;
+}
+
+}  // namespace tideline

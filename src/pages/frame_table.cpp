@@ -1,0 +1,138 @@
+#include "pages/frame_table.h"
+
+#include <bit>
+#include <shared_mutex>
+
+namespace tideline {
+
+FrameTable::FrameTable(std::size_t capacity)
+    : capacity_(capacity),
+      mask_(std::bit_ceil(2 * capacity) - 1),
+      page_memory_(capacity * kPageBytes),
+      frame_memory_(capacity * sizeof(Frame)),
+      bucket_memory_((mask_ + 1) * sizeof(std::uint32_t)),
+      frames_(reinterpret_cast<Frame*>(frame_memory_.data())),
+      buckets_(reinterpret_cast<std::atomic<std::uint32_t>*>(bucket_memory_.data())) {}
+
+FrameTable::~FrameTable() { std::ranges::destroy(frames()); }
+
+PagePin FrameTable::pin(Frame& frame) {
+  const bool unowned = (frame.pins.fetch_add(1, std::memory_order_acquire) & Frame::kUnowned) != 0;
+  PagePin pinned(&frame);
+  return unowned ? PagePin() : std::move(pinned);
+}
+
+// Without the stripe's latch this may follow a frame into another chain and miss, but never errs.
+PagePin FrameTable::search(PageId id) const {
+  for (std::uint32_t link = bucket_of(id).load(std::memory_order_acquire); link != 0;) {
+    Frame& frame = frames_[link - 1];
+    if (frame.id.load(std::memory_order_relaxed) == id) {
+      PagePin pinned = pin(frame);
+      return pinned && pinned.id() == id ? std::move(pinned) : PagePin();
+    }
+    link = frame.next_in_bucket.load(std::memory_order_acquire);
+  }
+  return {};
+}
+
+PagePin FrameTable::find(PageId id) {
+  if (PagePin found = search(id)) return found;
+  const std::shared_lock lock(latch_of(id));
+  return search(id);
+}
+
+Result<PagePin> FrameTable::find_or_add(PageId id) {
+  if (PagePin found = search(id)) {
+    std::atomic<bool>& referenced = found.frame().referenced;
+    if (!referenced.load(std::memory_order_relaxed)) referenced.store(true, std::memory_order_relaxed);
+    return found;
+  }
+  Frame& frame = *TRY(take_free_frame());
+  std::unique_lock lock(latch_of(id));
+  if (PagePin found = search(id)) {
+    lock.unlock();
+    give_back(frame);
+    return found;
+  }
+  frame.id.store(id, std::memory_order_relaxed);
+  frame.state.store(Frame::kEmpty, std::memory_order_relaxed);
+  frame.referenced.store(true, std::memory_order_relaxed);
+  frame.next_in_bucket.store(bucket_of(id).load(std::memory_order_relaxed), std::memory_order_release);
+  frame.pins.fetch_sub(Frame::kUnowned - 1, std::memory_order_release);
+  bucket_of(id).store(static_cast<std::uint32_t>(&frame - frames_) + 1, std::memory_order_release);
+  return PagePin(&frame);
+}
+
+void FrameTable::mark_dirty(Frame& frame, Lsn since) {
+  frame.dirty_since.store(since);
+  const std::uint64_t count = number_of(frame.id) + 1;
+  for (std::uint64_t known = dirtied_page_count_; known < count;) {
+    dirtied_page_count_.compare_exchange_weak(known, count);
+  }
+}
+
+bool FrameTable::evict(Frame& frame) {
+  PagePin pinned = pin(frame);  // Keeps the id, and so the stripe, from changing.
+  if (!pinned) return false;
+  const PageId id = pinned.id();
+  {
+    const std::lock_guard lock(latch_of(id));
+    std::uint32_t only_ours = 1;
+    if (!frame.pins.compare_exchange_strong(only_ours, Frame::kUnowned + 1)) return false;
+    if (frame.dirty()) {
+      frame.pins.fetch_sub(Frame::kUnowned);
+      return false;
+    }
+    std::atomic<std::uint32_t>* link = &bucket_of(id);
+    while (&frames_[*link - 1] != &frame) link = &frames_[*link - 1].next_in_bucket;
+    link->store(frame.next_in_bucket);
+  }
+  pinned = {};
+  give_back(frame);
+  return true;
+}
+
+bool FrameTable::short_of_frames() const {
+  return capacity_ - used_ + free_.size() < std::min<std::size_t>(capacity_ / 16, 2048);
+}
+
+Result<Frame*> FrameTable::take_free_frame() {
+  std::unique_lock lock(free_mutex_);
+  if (short_of_frames()) frames_short_.notify_all();
+  if (free_.empty() && used_ < capacity_) {
+    Frame* frame = std::construct_at(frames_ + used_);
+    frame->page = page_memory_.data() + used_ * kPageBytes;
+    ++used_;
+    return frame;
+  }
+  if (free_.empty()) {
+    ++waiting_for_frames_;
+    frame_freed_.wait(lock, [&] { return !free_.empty() || interrupted_; });
+    --waiting_for_frames_;
+    if (free_.empty()) return fail(ErrorCode::kStopped, "the page cache is closing");
+  }
+  Frame* frame = free_.back();
+  free_.pop_back();
+  return frame;
+}
+
+void FrameTable::give_back(Frame& frame) {
+  {
+    const std::lock_guard lock(free_mutex_);
+    free_.push_back(&frame);
+  }
+  frame_freed_.notify_one();
+}
+
+bool FrameTable::wait_until_short_of_frames(const std::stop_token& stop) {
+  std::unique_lock lock(free_mutex_);
+  return frames_short_.wait(lock, stop, [&] { return short_of_frames(); }) && !stop.stop_requested();
+}
+
+void FrameTable::interrupt() {
+  const std::lock_guard lock(free_mutex_);
+  interrupted_ = true;
+  frame_freed_.notify_all();
+}
+
+}  // namespace tideline

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+#include "base/memory.h"
+#include "pages/access.h"
+
+namespace tideline {
+
+// The frames, which page each holds, and which are free. Does no I/O. Thread-safe. Memory is touched
+// only as frames come into use, so opening costs the same for any size.
+class FrameTable {
+ public:
+  explicit FrameTable(std::size_t capacity);
+  FrameTable(const FrameTable&) = delete;
+  FrameTable& operator=(const FrameTable&) = delete;
+  ~FrameTable();
+
+  // Empty when no frame holds the page.
+  [[nodiscard]] PagePin find(PageId id);
+  // Gives the page an empty frame if it has none, and may wait for the evictor.
+  [[nodiscard]] Result<PagePin> find_or_add(PageId id);
+  // Empty when the frame is free.
+  [[nodiscard]] static PagePin pin(Frame& frame);
+
+  void mark_dirty(Frame& frame, Lsn since);
+  // One more than the highest page that was ever dirty here.
+  [[nodiscard]] std::uint64_t dirtied_page_count() const { return dirtied_page_count_.load(); }
+
+  // For the evictor. evict() frees a frame if it is clean and unpinned.
+  bool evict(Frame& frame);
+  [[nodiscard]] bool wait_until_short_of_frames(const std::stop_token& stop);
+  [[nodiscard]] bool starving() const { return waiting_for_frames_.load() > 0; }
+
+  void interrupt();
+
+  // Every frame that was ever used.
+  [[nodiscard]] std::span<Frame> frames() const { return {frames_, used_.load()}; }
+  [[nodiscard]] std::size_t capacity() const { return capacity_; }
+
+ private:
+  struct alignas(64) Stripe {
+    Latch latch;
+  };
+
+  [[nodiscard]] std::atomic<std::uint32_t>& bucket_of(PageId id) const {
+    return buckets_[number_of(id) & mask_];
+  }
+  Latch& latch_of(PageId id) { return stripes_[number_of(id) & mask_ & (stripes_.size() - 1)].latch; }
+  [[nodiscard]] PagePin search(PageId id) const;
+  Result<Frame*> take_free_frame();
+  void give_back(Frame& frame);
+  [[nodiscard]] bool short_of_frames() const;
+
+  const std::size_t capacity_;
+  const std::size_t mask_;
+  AlignedBuffer page_memory_;
+  AlignedBuffer frame_memory_;
+  AlignedBuffer bucket_memory_;
+  Frame* const frames_;
+  std::atomic<std::uint32_t>* const buckets_;  // A frame's index plus one; chains are read without a lock.
+  std::array<Stripe, 1024> stripes_;
+
+  std::atomic<std::uint64_t> dirtied_page_count_ = 0;
+  std::atomic<std::size_t> used_ = 0;
+  std::atomic<std::size_t> waiting_for_frames_ = 0;
+  std::mutex free_mutex_;
+  std::vector<Frame*> free_;  // Guarded by free_mutex_.
+  bool interrupted_ = false;  // Guarded by free_mutex_.
+  std::condition_variable frame_freed_;
+  std::condition_variable_any frames_short_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,137 @@
+#include "pages/local_source.h"
+
+#include <isa-l/crc64.h>
+
+#include "pages/parts.h"
+
+namespace tideline {
+namespace {
+
+// Past this, the reader is better off asking another node.
+constexpr Duration kSavedTimeout = 10s;
+constexpr std::uint64_t kDigestBatchPages = 256;
+
+}  // namespace
+
+PageSource::Digest PageSource::Digest::of(const char* page) {
+  const auto* body = reinterpret_cast<const unsigned char*>(page + sizeof(PageHeader));
+  return {page_position(page), crc64_ecma_refl(0, body, kPageBodyBytes)};
+}
+
+std::uint64_t LocalSource::page_count() const {
+  return std::max(parts_.table.dirtied_page_count(), parts_.files->page_count());
+}
+
+Result<> LocalSource::wait_until_settled(Lsn position) {
+  const std::stop_token stop = parts_.interruption.get_token();
+  // In slices, because a promotion changes which mark moves.
+  for (const Instant deadline = now() + kSavedTimeout; now() < deadline;) {
+    const Watermark& settled = parts_.position.settled();
+    if (settled.wait(position, now() + 50ms, stop)) return {};
+    if (settled.closed() || stop.stop_requested())
+      return fail(ErrorCode::kStopped, "the page cache is closing");
+  }
+  return fail(ErrorCode::kUnavailable, "this node has not saved and applied the log up to {}", position);
+}
+
+Result<CopyStart> LocalSource::begin(Lsn at_least) {
+  TRY(wait_until_settled(std::max(at_least, parts_.position.consistent_at)));
+  const Lsn replay_start = parts_.position.settled().get();
+  return CopyStart{replay_start, page_count(), parts_.log.history()};
+}
+
+Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
+  const std::uint64_t count = page_count();
+  if (since < parts_.position.opened_at) return std::vector<PageRange>{{PageId{0}, count}};
+
+  constexpr std::uint64_t kGroup = ChangeMap::kGroupPages;
+  std::vector<bool> changed((count + kGroup - 1) / kGroup);
+  // Frames first: a page is noted in the map before it turns clean.
+  for (Frame& frame : parts_.table.frames()) {
+    const PagePin pin = frame.dirty() ? FrameTable::pin(frame) : PagePin();
+    if (!pin || number_of(pin.id()) >= count) continue;
+    if (!frame.loaded() || ReadLatch(pin).position() > since) changed[number_of(pin.id()) / kGroup] = true;
+  }
+  std::vector<PageRange> ranges;
+  for (std::uint64_t group = 0; group < changed.size(); ++group) {
+    if (!changed[group] && parts_.changes.newest_in_group(group) <= since) continue;
+    const PageId first{group * kGroup};
+    if (ranges.empty() || ranges.back().first + ranges.back().count != first) ranges.push_back({first, 0});
+    ranges.back().count += std::min(kGroup, count - number_of(first));
+  }
+  return ranges;
+}
+
+Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
+  TRY(parts_.loader.load({&pin, 1}));
+  const ReadLatch latch(pin);
+  if (!pin.frame().ready()) return fail(Loader::damaged_page(pin.id()));
+  std::memcpy(into, pin.frame().page, kPageBytes);
+  seal_page(pin.id(), into);
+  return {};
+}
+
+Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
+  CHECK(pages.size() * kPageBytes <= into.size());
+  std::vector<PageBuffer> uncached;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    char* const page = into.data() + i * kPageBytes;
+    if (const PagePin pin = parts_.table.find(pages[i])) {
+      TRY(copy_from_cache(pin, page));
+    } else {
+      uncached.push_back({pages[i], page});
+    }
+  }
+  TRY(parts_.files->read(uncached));
+  for (const PageBuffer& read : uncached) {
+    // It may have come into the cache and been written meanwhile (H11).
+    if (page_is_intact(read.id, read.page)) continue;
+    TRY(copy_from_cache(TRY(parts_.table.find_or_add(read.id)), read.page));
+  }
+  Lsn newest;
+  for (std::size_t i = 0; i < pages.size(); ++i)
+    newest = std::max(newest, page_position(&into[i * kPageBytes]));
+  TRY(wait_until_settled(newest));
+  return newest;
+}
+
+// Reads the page again with its writers held off, to tell damage from a write in progress.
+Result<> LocalSource::check_on_disk(PageId id, char* page) {
+  const PagePin pin = TRY(parts_.table.find_or_add(id));
+  const std::lock_guard turn(pin.frame().write_latch);
+  const PageBuffer again{id, page};
+  TRY(parts_.files->read({&again, 1}));
+  const bool torn_by_crash =
+      pin.frame().dirty() && parts_.checkpointer.redo() < parts_.position.consistent_at;
+  if (page_is_intact(id, page) || torn_by_crash) return {};
+  return fail(Loader::damaged_page(id));
+}
+
+// Reads the files even where the cache has the page, since they are what a restart would find.
+Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
+  std::vector<Digest> digests;
+  const AlignedBuffer buffer(kDigestBatchPages * kPageBytes);
+  Lsn newest;
+  while (digests.size() < range.count) {
+    std::vector<PageBuffer> reads;
+    std::vector<bool> was_dirty;
+    for (std::uint64_t i = 0; i < std::min(kDigestBatchPages, range.count - digests.size()); ++i) {
+      reads.push_back({range.first + (digests.size() + i), buffer.data() + i * kPageBytes});
+      const PagePin pin = parts_.table.find(reads.back().id);
+      was_dirty.push_back(pin && pin.frame().dirty());
+    }
+    TRY(parts_.files->read(reads));
+    for (std::size_t i = 0; i < reads.size(); ++i) {
+      const auto [id, page] = reads[i];
+      const bool intact = page_is_intact(id, page);
+      if (!intact) TRY(check_on_disk(id, page));
+      if (!intact || was_dirty[i]) TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
+      digests.push_back(Digest::of(page));
+      newest = std::max(newest, page_position(page));
+    }
+  }
+  TRY(wait_until_settled(newest));
+  return digests;
+}
+
+}  // namespace tideline

@@ -1,0 +1,101 @@
+#include "pages/pages.h"
+
+#include "pages/parts.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kMinCacheBytes = kMiB;
+
+Result<> check_page_number(PageId id) {
+  if (number_of(id) < kMaxPageCount) return {};
+  return fail(ErrorCode::kCorrupt, "a link names page {}, which cannot exist", number_of(id));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<PageCache>> PageCache::open(Control& control, Log& log, const PageOptions& options) {
+  if (options.cache_bytes < kMinCacheBytes)
+    return fail(ErrorCode::kInvalid, "the page cache needs 1MiB or more");
+  auto files = TRY(PageFiles::open(control.data_dir(), control.state().page_count));
+  return std::unique_ptr<PageCache>(
+      new PageCache(std::make_unique<Parts>(control, log, std::move(files), options)));
+}
+
+PageCache::PageCache(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+
+PageCache::~PageCache() { interrupt(); }
+
+Result<PagePin> PageCache::pin(PageId id) {
+  if (const CachePosition& position = parts_->position; !position.writable) {
+    const Lsn seen = std::min(std::exchange(newest_position_seen, Lsn()), position.dispatched.load());
+    if (!position.replayed.wait(seen)) return fail(ErrorCode::kStopped, "replay has stopped");
+  }
+  TRY(check_page_number(id));
+  PagePin pinned = TRY(parts_->table.find_or_add(id));
+  if (!pinned.frame().ready()) [[unlikely]] {
+    TRY(parts_->loader.load({&pinned, 1}));
+    if (!pinned.frame().ready()) return fail(Loader::damaged_page(id));
+  }
+  return pinned;
+}
+
+Result<PagePin> PageCache::pin_new(PageId id) {
+  TRY(parts_->files->grow(number_of(id) + 1));
+  return parts_->table.find_or_add(id);
+}
+
+PagePin PageCache::try_pin(PageId id) {
+  PagePin pinned = parts_->table.find(id);
+  return pinned && pinned.frame().ready() ? std::move(pinned) : PagePin();
+}
+
+void PageCache::prefetch(std::span<const PageId> pages) {
+  std::vector<PagePin> absent;
+  for (const PageId id : pages) {
+    // Many sessions may be here at once, and must not pin the whole cache between them.
+    if (absent.size() >= parts_->table.capacity() / 64 || parts_->table.starving() || !check_page_number(id))
+      break;
+    auto pinned = parts_->table.find_or_add(id);
+    if (pinned && !pinned->frame().loaded()) absent.push_back(*std::move(pinned));
+  }
+  std::ranges::sort(absent, {}, &PagePin::id);
+  (void)parts_->loader.load(absent);  // pin() reports what went wrong.
+}
+
+Lsn PageCache::applied() const { return parts_->position.applied(); }
+bool PageCache::writable() const { return parts_->position.writable; }
+Log& PageCache::log() const { return parts_->log; }
+PageSource& PageCache::source() { return parts_->source; }
+std::optional<Error> PageCache::damage() const { return parts_->loader.damage(); }
+
+void PageCache::start_writing() {
+  CHECK(parts_->position.consistent());
+  parts_->position.writable = true;
+}
+
+void PageCache::interrupt() {
+  parts_->interruption.request_stop();
+  parts_->position.replayed.close();
+  parts_->table.interrupt();
+}
+
+Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
+  std::stop_source either;
+  const auto forward = [&] { either.request_stop(); };
+  const std::stop_callback on_stop(stop, forward);
+  const std::stop_callback on_interruption(parts_->interruption.get_token(), forward);
+  return parts_->checkpointer.checkpoint(spread, either.get_token());
+}
+
+PageStatistics PageCache::statistics() const {
+  const std::span<const Frame> frames = parts_->table.frames();
+  return {.cached_pages = frames.size(),
+          .dirty_pages = static_cast<std::uint64_t>(std::ranges::count_if(frames, &Frame::dirty)),
+          .pages_read = parts_->loader.pages_read(),
+          .pages_written = parts_->writer.pages_written(),
+          .checkpoints = parts_->checkpointer.completed(),
+          .page_count = parts_->files->page_count()};
+}
+
+}  // namespace tideline

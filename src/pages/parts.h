@@ -1,0 +1,35 @@
+// The inside of a PageCache, for this folder and for replay.
+#pragma once
+
+#include "pages/checkpointer.h"
+#include "pages/evictor.h"
+#include "pages/local_source.h"
+
+namespace tideline {
+
+struct PageCache::Parts {
+  Parts(Control& control, Log& the_log, std::unique_ptr<PageFiles> the_files, const PageOptions& options)
+      : log(the_log),
+        files(std::move(the_files)),
+        position(log, control.state()),
+        table(options.cache_bytes / kPageBytes),
+        loader(table, *files, changes, position),
+        writer(control, log, *files, loader, changes, position),
+        evictor(table, writer),
+        checkpointer(control, table, *files, writer, loader, position, options),
+        source(*this) {}
+
+  Log& log;
+  std::unique_ptr<PageFiles> files;
+  std::stop_source interruption;
+  CachePosition position;
+  ChangeMap changes;
+  FrameTable table;
+  Loader loader;
+  PageWriter writer;
+  Evictor evictor;
+  Checkpointer checkpointer;
+  LocalSource source;
+};
+
+}  // namespace tideline

@@ -1,0 +1,89 @@
+#include "pages/writer.h"
+
+#include "base/fault.h"
+
+namespace tideline {
+
+PageWriter::PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, ChangeMap& changes,
+                       const CachePosition& position)
+    : control_(control),
+      log_(log),
+      files_(files),
+      loader_(loader),
+      changes_(changes),
+      position_(position),
+      covered_(position.consistent_at) {}
+
+Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteSpan staging,
+                           const std::stop_token& stop) {
+  CHECK(pins.size() * kPageBytes <= staging.size());
+  TRY(loader_.load(pins));
+  std::vector<std::unique_lock<Latch>> turns;
+  std::vector<const PagePin*> copied;
+  std::vector<PageBuffer> copies;
+  Lsn newest;
+  for (const PagePin& pin : pins) {
+    Frame& frame = pin.frame();
+    std::unique_lock turn(frame.write_latch, std::defer_lock);
+    if (unsaved == Unsaved::kWait) {
+      turn.lock();
+    } else if (!turn.try_lock()) {
+      continue;
+    }
+    ReadLatch latch(pin);
+    if (!frame.dirty()) continue;
+    if (unsaved == Unsaved::kSkip && position_.writable && latch.position() > log_.saved().get()) continue;
+    char* const copy = staging.data() + copies.size() * kPageBytes;
+    std::memcpy(copy, frame.page, kPageBytes);
+    const bool whole = frame.ready();
+    latch.release();
+    // A torn page goes back as it is, and replay carries on mending it later.
+    if (whole) {
+      if (compute_body_crc(copy) != stated_body_crc(copy)) {
+        panic(fmt::format("page {} changed in memory without a log record", number_of(pin.id())));
+      }
+      seal_page(pin.id(), copy);
+    }
+    newest = std::max(newest, page_position(copy));
+    turns.push_back(std::move(turn));
+    copied.push_back(&pin);
+    copies.push_back({pin.id(), copy});
+  }
+
+  TRY(cover(newest, unsaved, stop));
+  if (auto written = files_.write(copies); !written) {
+    if (written.error().code != ErrorCode::kDiskFull) panic(written.error().message);
+    return written;
+  }
+  pages_written_ += copies.size();
+
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const Lsn written = page_position(copies[i].page);
+    changes_.note(copies[i].id, written);
+    const ReadLatch latch(*copied[i]);
+    latch.frame().dirty_since = latch.position() == written ? Lsn::max() : written;
+  }
+  return {};
+}
+
+Result<> PageWriter::cover(Lsn position, Unsaved unsaved, const std::stop_token& stop) {
+  if (position_.writable) {
+    const Watermark& needed = unsaved == Unsaved::kWrite ? log_.flushed() : log_.saved();
+    if (!needed.wait(position, kNever, stop)) return fail(ErrorCode::kStopped, "the page cache is closing");
+  }
+  if (position <= covered_) return {};
+  const std::lock_guard lock(cover_mutex_);
+  if (position <= covered_) return {};
+  // As far as is free of cost to a rewind, so that the next batches need no update.
+  const Lsn goal = std::max(position, position_.settled().get());
+  const bool in_local_log = goal <= log_.flushed().get();  // Not so in a restore.
+  auto raised = control_.update([&](ControlState& state) {
+    Lsn& bound = in_local_log ? state.ceiling : state.consistency_point;
+    bound = std::max(bound, goal);
+  });
+  if (!raised) panic(raised.error().message);
+  covered_ = goal;
+  return fault_point("pages.ceiling_raised");
+}
+
+}  // namespace tideline

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+#include <stop_token>
+
+#include "pages/loader.h"
+
+namespace tideline {
+
+// The one way from a frame to the page files, and so the keeper of I3. Thread-safe.
+class PageWriter {
+ public:
+  static constexpr std::size_t kMaxBatchPages = 256;
+
+  // What to do with a page whose last change is not saved yet.
+  enum class Unsaved : std::uint8_t {
+    kWait,
+    kSkip,
+    kWrite,  // A rewind may have to copy it back.
+  };
+
+  PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, ChangeMap& changes,
+             const CachePosition& position);
+
+  // Writes the dirty ones of these pages, which are sorted, without syncing. Only with kWait does it
+  // wait for another writer of a page. `staging` holds a copy of each, so no latch is held for long.
+  [[nodiscard]] Result<> write(std::span<const PagePin> pins, Unsaved unsaved, ByteSpan staging,
+                               const std::stop_token& stop);
+
+  [[nodiscard]] std::uint64_t pages_written() const { return pages_written_; }
+
+ private:
+  Result<> cover(Lsn position, Unsaved unsaved, const std::stop_token& stop);
+
+  Control& control_;
+  Log& log_;
+  PageFiles& files_;
+  Loader& loader_;
+  ChangeMap& changes_;
+  const CachePosition& position_;
+  std::mutex cover_mutex_;
+  std::atomic<Lsn> covered_;  // The control file admits pages up to here.
+  std::atomic<std::uint64_t> pages_written_ = 0;
+};
+
+}  // namespace tideline

@@ -1,0 +1,1 @@
+tideline_module(redo USES pages)

@@ -1,0 +1,186 @@
+#include "redo/replayer.h"
+
+#include <array>
+#include <condition_variable>
+#include <mutex>
+
+#include "base/fault.h"
+#include "base/thread.h"
+#include "pages/parts.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kBatchBytes = 4 * kMiB;
+constexpr std::size_t kBatchesInFlight = 8;
+// A node that keeps up gathers log for this long, and applies a small batch without waking anybody.
+constexpr Duration kGatherTime = 2ms;
+constexpr std::size_t kSmallBatchEdits = 1000;
+
+struct LoggedEdit {
+  Edit edit;
+  Lsn record_start;
+  Lsn record_end;
+};
+
+struct Batch {
+  AlignedBuffer records{kBatchBytes};
+  Lsn end;
+  std::vector<std::vector<LoggedEdit>> shares;  // One for each worker.
+  std::size_t unfinished_shares = 0;
+};
+
+// One thread reads the log and deals each batch's edits out by page. Every worker takes the batches
+// in order, so a page's edits stay in order, and the last to finish a batch publishes its end.
+class ParallelReplayer final : public Replayer {
+ public:
+  ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads)
+      : parts_(cache.parts()), source_(source), limit_(limit) {
+    for (Batch& batch : batches_) batch.shares.resize(threads);
+    for (std::size_t share = 0; share < threads; ++share) {
+      workers_.push_back(
+          start_thread("replay", [this, share](const std::stop_token& stop) { work(share, stop); }));
+    }
+    dispatcher_ = start_thread("replay-reader", [this](const std::stop_token& stop) {
+      if (auto outcome = dispatch(stop); !outcome) give_up(outcome.error());
+    });
+  }
+
+  [[nodiscard]] const Watermark& replayed() const override { return parts_.position.replayed; }
+
+  [[nodiscard]] bool consistent() const override { return parts_.position.consistent() && !failure(); }
+
+  [[nodiscard]] std::optional<Error> failure() const override {
+    if (const std::lock_guard lock(mutex_); failure_) return failure_;
+    return parts_.loader.damage();
+  }
+
+ private:
+  Result<> dispatch(const std::stop_token& stop) {
+    Lsn next = replayed().get();
+    for (Lsn awaited = next + 1; limit_.wait(awaited, kNever, stop) && !stop.stop_requested();) {
+      const Instant began = now();
+      const Lsn limit = limit_.get();
+      Batch* batch = free_batch();
+      if (batch == nullptr) return {};
+      TRY(fault_point("replay.batch"));
+      const std::size_t size = TRY(source_.read(next, limit, batch->records.span()));
+      if (size == 0) {  // The limit is inside a record, or ahead of the source.
+        if (!sleep_for(kGatherTime, stop)) break;
+        continue;
+      }
+      const std::size_t edits = TRY(deal(*batch, {batch->records.data(), size}, next));
+      next = batch->end;
+      awaited = next + 1;
+      parts_.position.dispatched = next;
+      TRY(run(*batch, edits));
+      if (next == limit) sleep_for(began + kGatherTime - now(), stop);
+    }
+    return {};
+  }
+
+  // Starts over at the first batch whenever all are free, so a node that keeps up touches only that.
+  Batch* free_batch() {
+    std::unique_lock lock(mutex_);
+    batch_finished_.wait(lock, [&] { return queued_ - finished_ < batches_.size() || failure_; });
+    if (failure_) return nullptr;
+    return &*std::ranges::find(batches_, std::size_t{0}, &Batch::unfinished_shares);
+  }
+
+  static Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
+    for (auto& share : batch.shares) share.clear();
+    std::size_t edits = 0;
+    RecordCursor cursor(records, start);
+    while (const std::optional<Record> record = cursor.next()) {
+      TRY(for_each_edit(record->edits, [&](const Edit& edit) {
+        const std::uint64_t mixed = number_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
+        batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
+        ++edits;
+      }));
+    }
+    batch.end = cursor.position();
+    return edits;
+  }
+
+  Result<> run(Batch& batch, std::size_t edits) {
+    std::unique_lock lock(mutex_);
+    if (queued_ == finished_ && edits < kSmallBatchEdits && batch.end == limit_.get()) {
+      lock.unlock();
+      for (const auto& share : batch.shares) TRY(apply(share));
+      publish(batch.end);
+      return {};
+    }
+    batch.unfinished_shares = batch.shares.size();
+    queue_[queued_++ % queue_.size()] = &batch;
+    lock.unlock();
+    batch_queued_.notify_all();
+    return {};
+  }
+
+  // When asked to stop, it first finishes what was dealt out, so the pages end at one position.
+  void work(std::size_t share, const std::stop_token& stop) {
+    for (std::uint64_t turn = 0;; ++turn) {
+      std::unique_lock lock(mutex_);
+      if (!batch_queued_.wait(lock, stop, [&] { return turn < queued_; })) return;
+      Batch& batch = *queue_[turn % queue_.size()];
+      lock.unlock();
+      if (auto applied = apply(batch.shares[share]); !applied) {
+        give_up(applied.error());
+        return;
+      }
+      lock.lock();
+      if (--batch.unfinished_shares > 0) continue;
+      const Lsn end = batch.end;
+      ++finished_;
+      lock.unlock();
+      batch_finished_.notify_one();
+      publish(end);
+    }
+  }
+
+  Result<> apply(const std::vector<LoggedEdit>& share) {
+    for (const LoggedEdit& logged : share) {
+      TRY(parts_.loader.replay(logged.edit, logged.record_start, logged.record_end));
+    }
+    return {};
+  }
+
+  void publish(Lsn end) {
+    parts_.position.replayed.raise(end);
+    parts_.loader.read_deferred_pages();
+    if (auto damage = parts_.loader.damage()) give_up(*damage);
+  }
+
+  void give_up(const Error& error) {
+    if (const std::lock_guard lock(mutex_); !failure_) failure_ = error;
+    batch_finished_.notify_one();
+    parts_.position.replayed.close();
+  }
+
+  PageCache::Parts& parts_;
+  LogSource& source_;
+  const Watermark& limit_;
+
+  mutable std::mutex mutex_;  // Guards what follows, and each batch's unfinished_shares.
+  std::array<Batch, kBatchesInFlight> batches_;
+  std::array<Batch*, kBatchesInFlight> queue_{};
+  std::uint64_t queued_ = 0;
+  std::uint64_t finished_ = 0;
+  std::optional<Error> failure_;
+  std::condition_variable_any batch_queued_;
+  std::condition_variable batch_finished_;
+
+  std::vector<std::jthread> workers_;
+  std::jthread dispatcher_;  // Last, so that it stops first.
+};
+
+}  // namespace
+
+std::unique_ptr<Replayer> Replayer::start(PageCache& cache, LogSource& source, const Watermark& limit,
+                                          std::size_t threads) {
+  CHECK(!cache.writable());
+  if (threads == 0) threads = std::clamp<std::size_t>(cpu_count() / 2, 2, 8);
+  return std::make_unique<ParallelReplayer>(cache, source, limit, threads);
+}
+
+}  // namespace tideline
