@@ -33,7 +33,7 @@ struct Message {
 };
 
 // Framed, versioned, checksummed messages. Any thread may send; one at a time may receive. After an
-// error other than one that the peer sent, the connection is of no further use.
+// error, the connection is of no further use, unless the peer sent it or no message had begun to arrive.
 class PeerConnection {
  public:
   // kDenied for a wrong secret or another shard; kUnavailable if nothing serves the purpose now.
@@ -62,6 +62,7 @@ class PeerConnection {
 
  private:
   friend class Handshake;
+  Result<Message> read_message(ByteSpan& bulk, Instant deadline);
   Result<> read(ByteSpan into, Instant deadline);
 
   static constexpr std::size_t kHandshakeMessageBytes = kKiB;

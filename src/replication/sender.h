@@ -27,8 +27,8 @@ struct SenderOptions {
   Duration silence_limit = 3s;  // A standby that says nothing for this long is disconnected.
   // Standbys that no commit waits for get their log in groups this far apart.
   Duration bystander_interval = 10ms;
-  // Where log comes from that the node no longer has. May be null; must outlive the sender.
-  LogSource* archive = nullptr;
+  // Opens the archive for one standby that needs log which the node no longer has. Optional.
+  std::function<std::unique_ptr<LogSource>(std::stop_token)> open_archive;
   // A standby connected or left. Runs on the sender's threads, and must only wake someone.
   std::function<void()> on_change;
 };

@@ -1,0 +1,1 @@
+tideline_module(replication USES log PACKAGES openssl)

@@ -1,0 +1,68 @@
+#include "replication/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+#include "base/ids.h"
+
+namespace tideline {
+namespace {
+
+constexpr MessageType kHandshake = 0;
+constexpr std::size_t kNonceBytes = 16;
+
+Bytes proof_of(ByteView side, const PeerIdentity& self, ByteView hello, ByteView challenge) {
+  Bytes text;
+  Encoder(text).put_sized(side).put_sized(hello).put_sized(challenge);
+  std::array<unsigned char, 32> digest{};
+  CHECK(HMAC(EVP_sha256(), self.secret.data(), static_cast<int>(self.secret.size()),
+             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(), nullptr) != nullptr);
+  return Bytes(bytes_of(digest));
+}
+
+Result<> check_proof(ByteView given, ByteView expected) {
+  if (given.size() == expected.size() && CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0) {
+    return {};
+  }
+  return fail(ErrorCode::kDenied, "the two ends have different shard secrets; give both the shard's secret");
+}
+
+}  // namespace
+
+Result<> Handshake::as_client(PeerConnection& connection, const PeerIdentity& self, Purpose purpose,
+                              Instant deadline) {
+  Bytes hello;
+  Encoder(hello).put(purpose).put_sized(self.shard_id).put_sized(self.name).put_sized(random_hex(kNonceBytes));
+  const Bytes challenge = TRY(connection.call(kHandshake, hello, deadline));
+  const Bytes proof = TRY(connection.call(kHandshake, proof_of("client", self, hello, challenge), deadline));
+  TRY(check_proof(proof, proof_of("server", self, hello, challenge)));
+  connection.peer_name_ = Decoder(challenge).get_sized();
+  connection.payload_limit_ = kMaxMessageBytes;
+  return {};
+}
+
+Result<> Handshake::as_server(PeerConnection& connection, const PeerIdentity& self,
+                              const std::function<Result<>(Purpose)>& admit, Instant deadline) {
+  if (self.tls) TRY(connection.stream_->start_tls_server(*self.tls, deadline));
+  const Message hello = TRY(connection.receive(deadline));
+  Decoder in(hello.payload);
+  const auto purpose = in.get<Purpose>();
+  const ByteView shard_id = in.get_sized();
+  const ByteView name = in.get_sized();
+  in.get_sized();
+  if (hello.type != kHandshake || !in.finished()) return fail(ErrorCode::kCorrupt, "malformed peer greeting");
+  if (shard_id != self.shard_id) {
+    return fail(ErrorCode::kDenied, "the node at this address belongs to another shard; check the address");
+  }
+
+  Bytes challenge;
+  Encoder(challenge).put_sized(self.name).put_sized(random_hex(kNonceBytes));
+  const Bytes proof = TRY(connection.call(kHandshake, challenge, deadline));
+  TRY(check_proof(proof, proof_of("client", self, hello.payload, challenge)));
+  connection.peer_name_ = name;
+  connection.payload_limit_ = kMaxMessageBytes;
+  TRY(admit(purpose));
+  return connection.send(kHandshake, proof_of("server", self, hello.payload, challenge), deadline);
+}
+
+}  // namespace tideline

@@ -1,0 +1,200 @@
+// Each request begins with the id of the service that answered begin(). What begin() promised holds
+// only for that one: a node that has restarted or rewound since may be further back.
+#include "replication/page_service.h"
+
+#include <algorithm>
+#include <list>
+
+#include "base/memory.h"
+#include "pages/page.h"
+
+namespace tideline {
+namespace {
+
+enum Request : MessageType { kBegin = 1, kChangedSince = 2, kRead = 3, kDigest = 4 };
+
+constexpr std::size_t kPagesPerRead = 1024;
+constexpr std::uint64_t kPagesPerDigest = 16'384;
+constexpr std::size_t kMostRanges = kMaxMessageBytes / sizeof(PageRange);
+constexpr Duration kAnswerTime = 60s;
+
+template <Plain T>
+ByteView bytes_of_all(std::span<const T> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size_bytes()};
+}
+
+std::unexpected<Error> malformed() { return fail(ErrorCode::kInvalid, "malformed page message"); }
+
+template <Plain T>
+Result<std::vector<T>> decode_all(ByteView bytes) {
+  if (bytes.size() % sizeof(T) != 0) return malformed();
+  std::vector<T> values(bytes.size() / sizeof(T));
+  bytes.copy(reinterpret_cast<char*>(values.data()), bytes.size());
+  return values;
+}
+
+// The ranges may cover more than changed, so too many for one message are joined in pairs.
+void shorten(std::vector<PageRange>& ranges) {
+  while (ranges.size() > kMostRanges) {
+    for (std::size_t i = 0; i < ranges.size(); i += 2) {
+      const PageRange last = ranges[std::min(i + 1, ranges.size() - 1)];
+      ranges[i / 2] = {ranges[i].first, number_of(last.first) + last.count - number_of(ranges[i].first)};
+    }
+    ranges.resize((ranges.size() + 1) / 2);
+  }
+}
+
+Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t service_id, const Message& request,
+                ByteSpan buffer) {
+  Decoder in(request.payload);
+  if (const auto expected = in.get<std::uint64_t>(); expected != 0 && expected != service_id) {
+    return fail(ErrorCode::kUnavailable, "it has restarted or changed its role since the copy began");
+  }
+  Bytes reply;
+  ByteSpan bulk;
+  if (request.type == kBegin && in.rest().size() == sizeof(Lsn)) {
+    const CopyStart start = TRY(source.begin(in.get<Lsn>()));
+    Encoder(reply).put(service_id).put(start.replay_start).put(start.page_count).put_raw(start.history.encode());
+  } else if (request.type == kChangedSince && in.rest().size() == sizeof(Lsn)) {
+    auto ranges = TRY(source.changed_since(in.get<Lsn>()));
+    shorten(ranges);
+    reply = bytes_of_all<PageRange>(ranges);
+  } else if (request.type == kRead && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
+    const auto pages = TRY(decode_all<PageId>(in.rest()));
+    bulk = buffer.first(pages.size() * kPageBytes);
+    Encoder(reply).put(TRY(source.read(pages, bulk)));
+  } else if (request.type == kDigest && in.rest().size() == sizeof(PageRange)) {
+    const auto range = in.get<PageRange>();
+    if (range.count > kPagesPerDigest) return malformed();
+    const auto digests = TRY(source.digest(range));
+    reply = bytes_of_all<PageSource::Digest>(digests);
+  } else {
+    return malformed();
+  }
+  return connection.send_with_bulk(request.type, reply, view_of(bulk), now() + kAnswerTime);
+}
+
+class PooledPages final : public RemotePages {
+ public:
+  PooledPages(PeerIdentity self, Address node, const RemotePageOptions& options)
+      : self_(std::move(self)), node_(std::move(node)), options_(options) {}
+
+  Result<CopyStart> begin(Lsn at_least) override {
+    forget_idle();
+    const Bytes reply = TRY(call(kBegin, bytes_of(at_least)));
+    Decoder in(reply);
+    const auto service_id = in.get<std::uint64_t>();
+    CopyStart start{in.get<Lsn>(), in.get<std::uint64_t>()};
+    auto history = History::decode(in.rest());
+    if (!history) return malformed();
+    start.history = *std::move(history);
+    service_id_ = service_id;
+    return start;
+  }
+
+  Result<std::vector<PageRange>> changed_since(Lsn since) override {
+    return decode_all<PageRange>(TRY(call(kChangedSince, bytes_of(since))));
+  }
+
+  Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override {
+    Lsn newest;
+    for (std::size_t done = 0; done < pages.size(); done += kPagesPerRead) {
+      const auto batch = pages.subspan(done, std::min(kPagesPerRead, pages.size() - done));
+      const ByteSpan room = into.subspan(done * kPageBytes, batch.size() * kPageBytes);
+      const Bytes reply = TRY(call(kRead, bytes_of_all(batch), room));
+      if (reply.size() != sizeof(Lsn)) return malformed();
+      newest = std::max(newest, load<Lsn>(reply.data()));
+      for (std::size_t i = 0; i < batch.size(); ++i) {
+        if (page_is_intact(batch[i], &room[i * kPageBytes])) continue;
+        return fail(ErrorCode::kUnavailable, "page {} arrived damaged from {}", number_of(batch[i]),
+                    node_.to_string());
+      }
+    }
+    return newest;
+  }
+
+  Result<std::vector<Digest>> digest(PageRange range) override {
+    std::vector<Digest> all;
+    for (std::uint64_t done = 0; done < range.count; done += kPagesPerDigest) {
+      const PageRange batch{range.first + done, std::min(kPagesPerDigest, range.count - done)};
+      const auto digests = TRY(decode_all<Digest>(TRY(call(kDigest, bytes_of(batch)))));
+      if (digests.size() != batch.count) return malformed();
+      all.insert(all.end(), digests.begin(), digests.end());
+    }
+    return all;
+  }
+
+  void interrupt() override { interrupted_.request_stop(); }
+
+ private:
+  Result<Bytes> call(Request type, ByteView arguments, ByteSpan bulk = {}) {
+    auto reply = exchange(type, arguments, bulk);
+    if (reply) return reply;
+    forget_idle();
+    if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "reading pages was interrupted");
+    // The source's own damage or shutdown says nothing about the caller, who can try another.
+    const bool lasting = reply.error().code == ErrorCode::kDenied || reply.error().code == ErrorCode::kUnsupported;
+    return fail(lasting ? reply.error().code : ErrorCode::kUnavailable, "reading pages from {}: {}",
+                node_.to_string(), reply.error().message);
+  }
+
+  Result<Bytes> exchange(Request type, ByteView arguments, ByteSpan bulk) {
+    if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "interrupted");
+    auto connection = TRY(borrow());
+    Bytes request;
+    Encoder(request).put<std::uint64_t>(type == kBegin ? 0 : service_id_.load()).put_raw(arguments);
+    ByteSpan filled = bulk;
+    Message reply;
+    {
+      const std::stop_callback on_interrupt(interrupted_.get_token(), [&] { connection->shutdown(); });
+      const Instant deadline = now() + options_.request_timeout;
+      TRY(connection->send(type, request, deadline));
+      reply = TRY(connection->receive_with_bulk(filled, deadline));
+    }
+    if (reply.type != type || filled.size() != bulk.size()) return malformed();
+    const std::lock_guard lock(mutex_);
+    idle_.push_back(std::move(connection));
+    return std::move(reply.payload);
+  }
+
+  Result<std::unique_ptr<PeerConnection>> borrow() {
+    if (const std::lock_guard lock(mutex_); !idle_.empty()) {
+      auto connection = std::move(idle_.front());
+      idle_.pop_front();
+      return connection;
+    }
+    return PeerConnection::connect(self_, node_, Purpose::kPages, now() + options_.connect_timeout);
+  }
+
+  void forget_idle() {
+    const std::lock_guard lock(mutex_);
+    idle_.clear();
+  }
+
+  const PeerIdentity self_;
+  const Address node_;
+  const RemotePageOptions options_;
+  std::atomic<std::uint64_t> service_id_ = 0;
+  std::stop_source interrupted_;
+  std::mutex mutex_;
+  std::list<std::unique_ptr<PeerConnection>> idle_;  // Guarded by mutex_.
+};
+
+}  // namespace
+
+std::unique_ptr<PeerService> serve_pages(PeerServer& server, PageSource& source) {
+  const std::uint64_t service_id = random_id() | 1;
+  return server.serve(Purpose::kPages,
+                      [&source, service_id](PeerConnection& connection, const std::stop_token&) -> Result<> {
+                        const AlignedBuffer buffer(kPagesPerRead * kPageBytes);
+                        while (true) {
+                          TRY(answer(connection, source, service_id, TRY(connection.receive()), buffer.span()));
+                        }
+                      });
+}
+
+std::unique_ptr<RemotePages> RemotePages::at(PeerIdentity self, Address node, const RemotePageOptions& options) {
+  return std::make_unique<PooledPages>(std::move(self), std::move(node), options);
+}
+
+}  // namespace tideline

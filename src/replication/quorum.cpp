@@ -1,0 +1,117 @@
+#include "replication/quorum.h"
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+bool contains(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+Lsn newest_start(const History& history) {
+  CHECK(!history.entries().empty());
+  return history.entries().back().start;
+}
+
+}  // namespace
+
+Quorum::Quorum(Log& log) : log_(log), timeline_start_(newest_start(log.history())) {}
+
+void Quorum::count(std::vector<std::string> members, bool only_self) {
+  const std::lock_guard lock(mutex_);
+  counted_ = std::move(members);
+  only_self_ = only_self;
+  raise_saved();
+  if (only_self && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
+}
+
+bool Quorum::awaits(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return counted_.empty() || contains(counted_, name);
+}
+
+void Quorum::close() {
+  const std::lock_guard lock(mutex_);
+  confirmed_.close();
+  heard_.notify_all();
+}
+
+void Quorum::join(const std::string& name, std::uint64_t stream_id, const stream::Ack& first) {
+  const std::lock_guard lock(mutex_);
+  Standby& standby = standbys_[name];
+  if (stream_id < standby.stream_id) return;
+  standby = {{.name = name, .connected = true}, stream_id};
+  record(standby, first);
+}
+
+void Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack) {
+  const std::lock_guard lock(mutex_);
+  if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id) record(standby, ack);
+}
+
+void Quorum::leave(const std::string& name, std::uint64_t stream_id) {
+  const std::lock_guard lock(mutex_);
+  if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id) standby.progress.connected = false;
+}
+
+void Quorum::record(Standby& standby, const stream::Ack& ack) {
+  StandbyProgress& progress = standby.progress;
+  progress.last_heard = now();
+  progress.flushed = ack.flushed;
+  progress.replayed = ack.replayed;
+  progress.oldest_snapshot = ack.oldest_snapshot;
+  progress.serving = ack.serving != 0;
+  heard_.notify_all();
+  if (confirmed_.closed() || !contains(counted_, progress.name)) return;
+  raise_saved();
+  confirmed_.raise(Lsn(ack.probe));
+}
+
+void Quorum::on_local_flush() {
+  const std::lock_guard lock(mutex_);
+  raise_saved();
+}
+
+Lsn Quorum::best_flush(const std::vector<std::string>& members) const {
+  Lsn best;
+  for (const std::string& name : members) {
+    const auto found = standbys_.find(name);
+    if (found == standbys_.end() || !found->second.progress.connected) continue;
+    best = std::max(best, found->second.progress.flushed);
+  }
+  return best;
+}
+
+void Quorum::raise_saved() {
+  if (confirmed_.closed()) return;
+  const Lsn saved = std::min(log_.flushed().get(), only_self_ ? Lsn::max() : best_flush(counted_));
+  // The inherited tail is safe only behind a record of this timeline; until then a log from a
+  // timeline in between could still outrank it (I10).
+  if (saved > timeline_start_) log_.saved().raise(saved);
+}
+
+bool Quorum::wait_for_flush(const std::vector<std::string>& members, Lsn position, Instant deadline,
+                            const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  const auto settled = [&] { return confirmed_.closed() || best_flush(members) >= position; };
+  return heard_.wait_until(lock, stop, deadline, settled) && !confirmed_.closed();
+}
+
+std::vector<StandbyProgress> Quorum::standbys() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<StandbyProgress> all;
+  all.reserve(standbys_.size());
+  for (const auto& [name, standby] : standbys_) all.push_back(standby.progress);
+  return all;
+}
+
+Result<> Quorum::await_confirmation(std::uint64_t ticket, Instant deadline, const std::stop_token& stop) {
+  const bool confirmed = only_self_ || confirmed_.wait(Lsn(ticket), deadline, stop);
+  if (confirmed_.closed()) return fail(ErrorCode::kStopped, "this node is no longer the primary; reconnect");
+  if (confirmed) return {};
+  if (stop.stop_requested()) return fail(ErrorCode::kCancelled, "cancelled while waiting for a standby");
+  return fail(ErrorCode::kTimeout, "no synchronous standby confirms that this node is still the primary");
+}
+
+}  // namespace tideline

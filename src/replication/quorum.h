@@ -1,0 +1,60 @@
+// Turns what standbys say into the saved position (I9) and confirmed leadership (I11). Internal to
+// this folder. Thread-safe, and does no I/O.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "replication/sender.h"
+#include "replication/stream_messages.h"
+
+namespace tideline {
+
+class Quorum {
+ public:
+  explicit Quorum(Log& log);
+
+  void count(std::vector<std::string> members, bool only_self);
+  // Whether a commit or a promotion may be waiting for this standby.
+  [[nodiscard]] bool awaits(const std::string& name) const;
+  void close();
+
+  // A standby's newest stream displaces its older ones, whose word no longer counts.
+  void join(const std::string& name, std::uint64_t stream_id, const stream::Ack& first);
+  void hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack);
+  void leave(const std::string& name, std::uint64_t stream_id);
+  void on_local_flush();
+
+  [[nodiscard]] bool wait_for_flush(const std::vector<std::string>& members, Lsn position, Instant deadline,
+                                    const std::stop_token& stop);
+  [[nodiscard]] std::vector<StandbyProgress> standbys() const;
+
+  // Leadership is confirmed for a ticket once a counted member answers a probe of at least its number.
+  [[nodiscard]] std::uint64_t take_ticket() { return ++newest_ticket_; }
+  [[nodiscard]] std::uint64_t newest_ticket() const { return newest_ticket_.load(); }
+  [[nodiscard]] Result<> await_confirmation(std::uint64_t ticket, Instant deadline, const std::stop_token& stop);
+
+ private:
+  struct Standby {
+    StandbyProgress progress;
+    std::uint64_t stream_id = 0;
+  };
+
+  void record(Standby& standby, const stream::Ack& ack);
+  [[nodiscard]] Lsn best_flush(const std::vector<std::string>& members) const;
+  void raise_saved();
+
+  Log& log_;
+  const Lsn timeline_start_;
+  std::atomic<std::uint64_t> newest_ticket_ = 0;
+  std::atomic<bool> only_self_ = false;
+  Watermark confirmed_;  // Counts tickets, not bytes. Closed with the quorum.
+
+  mutable std::mutex mutex_;  // Guards all below, and is held while saved or confirmed_ rises.
+  std::condition_variable_any heard_;
+  std::map<std::string, Standby> standbys_;
+  std::vector<std::string> counted_;
+};
+
+}  // namespace tideline

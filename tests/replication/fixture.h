@@ -1,0 +1,47 @@
+#pragma once
+
+#include "log/fixture.h"
+#include "replication/receiver.h"
+#include "replication/sender.h"
+
+namespace tideline {
+
+inline PeerIdentity member(std::string name) { return {"shard-1", "the secret", std::move(name), nullptr}; }
+
+inline Instant generously() { return now() + 60s; }
+
+inline std::unique_ptr<PeerServer> start_server(PeerIdentity self = member("n1")) {
+  return must(PeerServer::start(std::move(self), {"127.0.0.1", 0}));
+}
+
+struct Primary : LogNode {
+  explicit Primary(SenderOptions sender_options = {.silence_limit = 60s}) {
+    must(log->start_timeline({1, 11}));
+    sender = LogSender::start(*server, *log, std::move(sender_options));
+  }
+
+  [[nodiscard]] Lsn commit() const { return log->append(RecordKind::kCommit, "payment"); }
+
+  std::unique_ptr<PeerServer> server = start_server();
+  std::unique_ptr<LogSender> sender;
+};
+
+struct Standby : LogNode {
+  explicit Standby(std::string name) : name(std::move(name)) {}
+
+  void follow(const Address& primary, const ReceiverOptions& receiver_options = {.silence_limit = 60s}) {
+    receiver.reset();
+    receiver = must(LogReceiver::connect(member(name), primary, receiver_options, generously()));
+    must(log->adopt(receiver->greeting().history));
+    must(receiver->start(*log, {.report = [] { return StandbyReport{Lsn(7), Lsn(5), true}; }}));
+  }
+  [[nodiscard]] ErrorCode await_failure() const {
+    CHECK(eventually([&] { return receiver->failure().has_value(); }));
+    return receiver->failure().value_or(Error{}).code;
+  }
+
+  std::string name;
+  std::unique_ptr<LogReceiver> receiver;
+};
+
+}  // namespace tideline
