@@ -1,1 +1,1 @@
-tideline_module(replication USES log PACKAGES openssl)
+tideline_module(replication USES pages PACKAGES openssl)
