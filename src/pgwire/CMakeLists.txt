@@ -1,0 +1,1 @@
+tideline_module(pgwire USES sql base)

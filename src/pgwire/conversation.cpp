@@ -1,0 +1,320 @@
+#include "pgwire/conversation.h"
+
+#include "sql/error.h"
+
+namespace tideline::pgwire {
+namespace {
+
+using Activity = Link::Activity;
+using Closing = Link::Closing;
+using sql::sqlstate::kProtocolViolation;
+
+// A result larger than this streams.
+constexpr std::size_t kFlushBytes = 64 * kKiB;
+
+enum Request : char {
+  kBind = 'B',
+  kClose = 'C',
+  kCopyData = 'd',
+  kCopyDone = 'c',
+  kCopyFail = 'f',
+  kDescribe = 'D',
+  kExecute = 'E',
+  kFlush = 'H',
+  kFunctionCall = 'F',
+  kParse = 'P',
+  kQuery = 'Q',
+  kSync = 'S',
+  kTerminate = 'X',
+};
+
+std::unexpected<Error> session_over() { return fail(ErrorCode::kUnavailable, "the connection to the client is closed"); }
+
+Outcome<> require_body(const Message& message) {
+  if (message.dropped == Message::Dropped::kTooLarge) {
+    return error(sql::sqlstate::kLimitExceeded, fmt::format("a message may hold at most {} MiB", kMaxMessageBytes / kMiB),
+                 "Send fewer or smaller values at a time.");
+  }
+  if (message.dropped == Message::Dropped::kNoMemory) {
+    return error(sql::sqlstate::kOutOfMemory, "too many large messages are being received at once",
+                 "Try again, or send fewer or smaller values at a time.");
+  }
+  return {};
+}
+
+}  // namespace
+
+void Conversation::run(sql::Engine& engine, const sql::Login& login) {
+  auto connected = engine.connect(login, *this);
+  if (!connected) {
+    connected.error().severity = "FATAL";
+    link_.send_farewell(connected.error());
+    return;
+  }
+  session_ = std::move(*connected);
+  link_.set_session(session_.get());
+  replies_.cancel_key(session_->id(), link_.cancel_secret());
+  ready();
+  while (const std::optional<Message> request = next_request()) serve(*request);
+  link_.set_session(nullptr);
+  session_.reset();
+}
+
+std::optional<Message> Conversation::next_request() {
+  Inbox& inbox = link_.inbox();
+  inbox.release_message();
+  const auto must_close = [&] {
+    const Closing closing = link_.closing();
+    return closing == Closing::kNow || (closing == Closing::kWhenAtRest && at_rest_);
+  };
+  const bool may_block = !inbox.has_message();
+  // A client may wait for an error before it sends Sync.
+  if (may_block && error_unsent_) std::ignore = flush();
+  if (ended_) return std::nullopt;
+
+  if (may_block) link_.set_activity(at_rest_ ? Activity::kAtRest : Activity::kReading);
+  if (may_block && must_close()) {
+    end_for_closing();
+    return std::nullopt;
+  }
+  const auto request = inbox.read(may_block ? session_->idle_deadline() : kNever);
+  if (may_block) link_.set_activity(Activity::kWorking);
+
+  if (!request) {
+    end_for_read_failure(request.error());
+  } else if (request->type != kSync && must_close()) {  // A Sync completes the answer to earlier requests.
+    end_for_closing();
+  } else if (request->type != kTerminate) {
+    return *request;
+  }
+  return std::nullopt;
+}
+
+void Conversation::serve(const Message& request) {
+  const char type = request.type;
+  if (skipping_to_sync_ && type != kSync) return;
+  // What is left of a COPY that failed.
+  if (type == kCopyData || type == kCopyDone || type == kCopyFail) return;
+
+  if (type != kFlush) at_rest_ = false;
+  const Outcome<> outcome = dispatch(request);
+  if (!outcome) report(outcome.error());
+  if (type == kSync || type == kQuery || type == kFunctionCall) {
+    ready();
+  } else {
+    skipping_to_sync_ = !outcome;
+    std::ignore = type == kFlush ? flush() : flush_if_full();
+  }
+}
+
+Outcome<> Conversation::dispatch(const Message& request) {
+  TRY(abort_on_error(require_body(request)));
+  switch (request.type) {
+    case kQuery: {
+      Fields in(request.body);
+      const std::string_view text = in.text();
+      TRY(abort_on_error(in.finish()));
+      return session_->query(text);
+    }
+    case kParse:
+      TRY(abort_on_error(parse_.decode(request.body)));
+      TRY(session_->parse(parse_.statement, parse_.text, parse_.parameter_types));
+      replies_.parse_complete();
+      return {};
+    case kBind:
+      TRY(abort_on_error(bind_.decode(request.body)));
+      TRY(session_->bind(bind_.portal, bind_.statement, bind_.parameters, bind_.result_formats));
+      replies_.bind_complete();
+      return {};
+    case kDescribe:
+      return describe(request.body);
+    case kExecute:
+      return execute(request.body);
+    case kClose: {
+      const Target target = TRY(abort_on_error(decode_target(request.body)));
+      target.is_portal ? session_->close_portal(target.name) : session_->close_statement(target.name);
+      replies_.close_complete();
+      return {};
+    }
+    case kSync:
+      return session_->sync();
+    case kFlush:
+      return {};
+    case kFunctionCall:
+      return abort_on_error<void>(
+          error(sql::sqlstate::kFeatureNotSupported, "the fast-path function call is not supported"));
+    default:
+      return fatal(kProtocolViolation,
+                   fmt::format("invalid frontend message type {}", static_cast<unsigned char>(request.type)));
+  }
+}
+
+Outcome<> Conversation::describe(ByteView body) {
+  const Target target = TRY(abort_on_error(decode_target(body)));
+  if (target.is_portal) {
+    describe_rows(TRY(session_->describe_portal(target.name)));
+    return {};
+  }
+  const sql::StatementDescription statement = TRY(session_->describe_statement(target.name));
+  replies_.parameter_description(statement.parameter_types);
+  describe_rows(statement.columns ? &*statement.columns : nullptr);
+  return {};
+}
+
+void Conversation::describe_rows(const std::vector<sql::ColumnDescription>* columns) {
+  columns != nullptr ? replies_.row_description(*columns) : replies_.no_data();
+}
+
+Outcome<> Conversation::execute(ByteView body) {
+  Fields in(body);
+  const std::string_view portal = in.text();
+  const auto row_limit = static_cast<std::uint32_t>(std::max(in.number<std::int32_t>(), 0));
+  TRY(abort_on_error(in.finish()));
+  if (TRY(session_->execute(portal, row_limit)) == sql::PortalState::kSuspended) replies_.portal_suspended();
+  return {};
+}
+
+template <class T>
+Outcome<T> Conversation::abort_on_error(Outcome<T> outcome) {
+  if (!outcome) session_->abort_transaction();
+  return outcome;
+}
+
+void Conversation::report(const Diagnostic& error) {
+  if (error.fatal()) {
+    end(error);
+  } else {
+    replies_.error(error);
+    error_unsent_ = true;
+  }
+}
+
+void Conversation::ready() {
+  const sql::TransactionStatus status = session_->status();
+  replies_.ready(status);
+  skipping_to_sync_ = false;
+  at_rest_ = status == sql::TransactionStatus::kIdle;
+  std::ignore = flush();
+}
+
+Result<> Conversation::flush() {
+  if (ended_) return session_over();
+  if (replies_.bytes().empty()) return {};
+  error_unsent_ = false;
+  link_.set_activity(Activity::kSending);
+  // Link::cut_off() may have seen an earlier activity, and left writes open.
+  const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
+  ended_ = !release_replies() || !link_.send(deadline);
+  link_.set_activity(Activity::kWorking);
+  if (ended_) return session_over();
+  return {};
+}
+
+Result<> Conversation::flush_if_full() { return ended_ || replies_.bytes().size() >= kFlushBytes ? flush() : Result<>(); }
+
+bool Conversation::release_replies() {
+  const Outcome<> released = session_->release_output();
+  if (!released) {
+    replies_.clear();
+    link_.send_farewell(released.error());
+  }
+  return released.has_value();
+}
+
+void Conversation::end(const Diagnostic& why) {
+  if (std::exchange(ended_, true)) return;
+  if (!replies_.bytes().empty()) {
+    link_.set_activity(Activity::kSending);
+    if (!release_replies()) return;
+  }
+  link_.send_farewell(why);
+}
+
+void Conversation::end_for_closing() {
+  end(fatal(sql::sqlstate::kAdminShutdown, "terminating connection: " + closing_reason_(),
+            "A transaction that was still open is rolled back. Connect again.")
+          .error());
+}
+
+void Conversation::end_for_read_failure(const Error& failure) {
+  if (link_.closing() != Closing::kNo) {
+    end_for_closing();
+  } else if (failure.code == ErrorCode::kTimeout) {
+    end(session_->idle_timeout());
+  } else if (failure.code == ErrorCode::kInvalid) {
+    end(fatal(kProtocolViolation, failure.message).error());
+  }
+  ended_ = true;
+}
+
+Result<> Conversation::row_description(std::span<const sql::ColumnDescription> columns) {
+  replies_.row_description(columns);
+  return flush_if_full();
+}
+
+Result<> Conversation::data_row(ByteView body) {
+  replies_.data_row(body);
+  return flush_if_full();
+}
+
+Result<> Conversation::command_complete(std::string_view tag) {
+  replies_.command_complete(tag);
+  return flush_if_full();
+}
+
+Result<> Conversation::empty_query() {
+  replies_.empty_query();
+  return flush_if_full();
+}
+
+Result<> Conversation::copy_in_start(sql::WireFormat format, std::size_t columns) {
+  link_.inbox().keep_message();
+  replies_.copy_in_start(format, columns);
+  return flush();
+}
+
+Result<std::optional<ByteView>> Conversation::copy_in_read() {
+  while (!ended_) {
+    const auto message = link_.inbox().read(kNever);
+    if (!message) {
+      end_for_read_failure(message.error());
+      break;
+    }
+    if (const Outcome<> whole = require_body(*message); !whole) {
+      return fail(ErrorCode::kTooLarge, "{}", whole.error().message);
+    }
+    switch (message->type) {
+      case kCopyData:
+        return message->body;
+      case kCopyDone:
+        return std::nullopt;
+      case kCopyFail:
+        return fail(ErrorCode::kCancelled, "{}", Fields(message->body).text());
+      case kFlush:
+      case kSync:  // Clients send these after Execute, before they know that it was a COPY.
+        break;
+      default:  // The client would wait forever for the answer to this one.
+        end(fatal(kProtocolViolation, fmt::format("unexpected message type 0x{:02X} during COPY from stdin",
+                                                  static_cast<unsigned char>(message->type)))
+                .error());
+    }
+  }
+  return session_over();
+}
+
+Result<> Conversation::copy_out_start(sql::WireFormat format, std::size_t columns) {
+  replies_.copy_out_start(format, columns);
+  return flush_if_full();
+}
+
+Result<> Conversation::copy_out_data(ByteView data) {
+  replies_.copy_data(data);
+  return flush_if_full();
+}
+
+Result<> Conversation::copy_out_done() {
+  replies_.copy_done();
+  return flush_if_full();
+}
+
+}  // namespace tideline::pgwire

@@ -1,0 +1,70 @@
+// A logged-in client's requests, turned into calls on its session, and the answers on their way back.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "pgwire/link.h"
+#include "pgwire/requests.h"
+
+namespace tideline::pgwire {
+
+class Conversation final : public sql::Client {
+ public:
+  // `closing_reason` is asked when the link is closed from outside.
+  Conversation(Link& link, std::function<std::string()> closing_reason)
+      : link_(link), replies_(link.replies()), closing_reason_(std::move(closing_reason)) {}
+
+  // Returns when the client or the server has ended the session, and the session is destroyed.
+  void run(sql::Engine& engine, const sql::Login& login);
+
+  Result<> row_description(std::span<const sql::ColumnDescription> columns) override;
+  Result<> data_row(ByteView body) override;
+  Result<> command_complete(std::string_view tag) override;
+  Result<> empty_query() override;
+  void notice(const Diagnostic& notice) override { replies_.notice(notice); }
+  void parameter_status(std::string_view name, std::string_view value) override {
+    replies_.parameter_status(name, value);
+  }
+  Result<> copy_in_start(sql::WireFormat format, std::size_t columns) override;
+  Result<std::optional<ByteView>> copy_in_read() override;
+  Result<> copy_out_start(sql::WireFormat format, std::size_t columns) override;
+  Result<> copy_out_data(ByteView data) override;
+  Result<> copy_out_done() override;
+  void disconnect() override { link_.cut_off(); }
+
+ private:
+  std::optional<Message> next_request();
+  void serve(const Message& request);
+  Outcome<> dispatch(const Message& request);
+  Outcome<> describe(ByteView body);
+  Outcome<> execute(ByteView body);
+  void describe_rows(const std::vector<sql::ColumnDescription>* columns);
+  // For errors that the session has not seen.
+  template <class T>
+  Outcome<T> abort_on_error(Outcome<T> outcome);
+  void report(const Diagnostic& error);
+  void ready();
+
+  // The only way for a session's replies to reach the socket (I7).
+  Result<> flush();
+  Result<> flush_if_full();
+  // False when the replies could not be released, and were replaced by the reason.
+  bool release_replies();
+  void end(const Diagnostic& why);
+  void end_for_closing();
+  void end_for_read_failure(const Error& failure);
+
+  Link& link_;
+  Replies& replies_;
+  std::function<std::string()> closing_reason_;
+  std::unique_ptr<sql::Session> session_;
+  ParseRequest parse_;
+  BindRequest bind_;
+  bool at_rest_ = false;
+  bool skipping_to_sync_ = false;
+  bool error_unsent_ = false;
+  bool ended_ = false;  // Nothing more is sent.
+};
+
+}  // namespace tideline::pgwire

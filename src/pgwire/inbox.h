@@ -1,0 +1,76 @@
+// Cuts a client's bytes into messages, in bounded memory.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "base/net.h"
+#include "sql/session.h"
+
+namespace tideline::pgwire {
+
+inline constexpr std::size_t kMaxLoginMessageBytes = 10'000;
+inline constexpr std::size_t kMaxMessageBytes = sql::kMaxStatementBytes + kMiB;
+
+// The bytes that all connections together may still take for large messages.
+using MemoryBudget = std::atomic<std::int64_t>;
+
+struct Message {
+  // Why the body was read and thrown away.
+  enum class Dropped : std::uint8_t { kNo, kTooLarge, kNoMemory };
+
+  char type = 0;
+  ByteView body;  // Valid until the next read, or see Inbox::keep_message().
+  Dropped dropped = Dropped::kNo;
+};
+
+// A length that no message can have is kInvalid; other errors are the stream's.
+class Inbox {
+ public:
+  Inbox(Stream& stream, MemoryBudget& budget);
+
+  // A connection's opening packets have no type.
+  [[nodiscard]] Result<ByteView> read_opening(Instant deadline);
+  [[nodiscard]] Result<Message> read_login_message(Instant deadline);
+  [[nodiscard]] Result<Message> read(Instant deadline);
+
+  [[nodiscard]] bool empty() const { return begin_ == end_; }
+  // Whether read() would return without asking the stream.
+  [[nodiscard]] bool has_message() const;
+
+  // Keeps the last message valid through further reads, until release_message(). A COPY reads its
+  // data while its statement is still in use.
+  void keep_message();
+  void release_message() { kept_.reset(); }
+
+ private:
+  struct Buffer {
+    Buffer(std::size_t size, MemoryBudget* charged_to);
+    Buffer(const Buffer&) = delete;
+    Buffer& operator=(const Buffer&) = delete;
+    ~Buffer();
+
+    std::unique_ptr<char[]> bytes;
+    std::size_t capacity;
+    MemoryBudget* budget;  // Gets the capacity back. Null for a buffer of ordinary size.
+  };
+  using OwnedBuffer = std::unique_ptr<Buffer>;
+
+  // Makes the next `size` bytes readable; they must fit the buffer.
+  [[nodiscard]] Result<> fill(std::size_t size, Instant deadline);
+  // Consumes a length, and gives the size of the body that follows it.
+  [[nodiscard]] Result<std::size_t> take_length(std::size_t limit, Instant deadline);
+  [[nodiscard]] Result<ByteView> take(std::size_t size, Instant deadline);
+  [[nodiscard]] Result<> skip(std::size_t size, Instant deadline);
+  // Moves what is unread to a new buffer, and gives the old one. Null when the budget refuses.
+  OwnedBuffer replace_buffer(std::size_t capacity);
+
+  Stream& stream_;
+  MemoryBudget& budget_;
+  OwnedBuffer buffer_;
+  OwnedBuffer kept_;
+  std::size_t begin_ = 0;  // What is unread in buffer_.
+  std::size_t end_ = 0;
+};
+
+}  // namespace tideline::pgwire

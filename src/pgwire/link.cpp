@@ -1,0 +1,56 @@
+#include "pgwire/link.h"
+
+#include "base/ids.h"
+
+namespace tideline::pgwire {
+
+Link::Link(std::unique_ptr<Stream> accepted, MemoryBudget& budget)
+    : stream_(std::move(accepted)), inbox_(*stream_, budget), cancel_secret_(static_cast<std::uint32_t>(random_id())) {}
+
+Result<> Link::send(Instant deadline) {
+  auto written = stream_->write(replies_.bytes(), deadline);
+  replies_.clear();
+  // Nothing may follow half a message.
+  if (!written) stream_->shutdown();
+  return written;
+}
+
+void Link::send_farewell(const sql::Diagnostic& why) {
+  replies_.error(why);
+  std::ignore = send(now() + 50ms);
+}
+
+void Link::set_session(sql::Session* session) {
+  const std::scoped_lock lock(mutex_);
+  session_ = session;
+}
+
+void Link::cancel_if_matches(std::uint32_t session_id, std::uint32_t secret) {
+  const std::scoped_lock lock(mutex_);
+  if (session_ != nullptr && session_->id() == session_id && secret == cancel_secret_) session_->cancel();
+}
+
+void Link::close_when_at_rest() {
+  Closing open = Closing::kNo;
+  closing_.compare_exchange_strong(open, Closing::kWhenAtRest);
+  if (activity_ == Activity::kAtRest) stream_->shutdown_reads();
+}
+
+void Link::close_after_answers() {
+  closing_ = Closing::kNow;
+  stream_->shutdown_reads();
+  const std::scoped_lock lock(mutex_);
+  if (session_ != nullptr && activity_ == Activity::kWorking) session_->cancel();
+}
+
+void Link::cut_off() {
+  closing_ = Closing::kNow;
+  // A thread that is only reading can still tell its client why.
+  if (const Activity activity = activity_; activity == Activity::kAtRest || activity == Activity::kReading) {
+    stream_->shutdown_reads();
+  } else {
+    stream_->shutdown();
+  }
+}
+
+}  // namespace tideline::pgwire

@@ -1,0 +1,59 @@
+// One client's connection, as its own thread and the threads that interrupt it share it.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "pgwire/inbox.h"
+#include "pgwire/replies.h"
+
+namespace tideline::pgwire {
+
+// The connection's thread publishes its activity and then reads `closing`; an interrupter publishes
+// `closing` and then reads the activity. So one of them sees the other: either a blocked read is
+// woken, or the thread notices before it starts anything new.
+class Link {
+ public:
+  enum class Activity : std::uint8_t {
+    kAtRest,   // Logging in, or reading with no transaction open and every request answered.
+    kReading,  // Reading, in a transaction.
+    kWorking,
+    kSending,  // Waiting for the log or for the socket.
+  };
+  enum class Closing : std::uint8_t { kNo, kWhenAtRest, kNow };
+
+  Link(std::unique_ptr<Stream> accepted, MemoryBudget& budget);
+
+  // For the connection's own thread.
+  Stream& stream() { return *stream_; }
+  Inbox& inbox() { return inbox_; }
+  Replies& replies() { return replies_; }
+  // Writes the buffered replies. With a session, only Conversation::flush() may call this.
+  [[nodiscard]] Result<> send(Instant deadline = kNever);
+  // The same, with a FATAL error last, and without waiting long for the client.
+  void send_farewell(const sql::Diagnostic& why);
+  void set_activity(Activity activity) { activity_ = activity; }
+  [[nodiscard]] Closing closing() const { return closing_; }
+  // Pass null before destroying the session.
+  void set_session(sql::Session* session);
+  [[nodiscard]] std::uint32_t cancel_secret() const { return cancel_secret_; }
+
+  // For any thread.
+  void cancel_if_matches(std::uint32_t session_id, std::uint32_t secret);
+  void close_when_at_rest();
+  // Rolls back what is open, but lets answers that are owed go out.
+  void close_after_answers();
+  void cut_off();
+
+ private:
+  const std::unique_ptr<Stream> stream_;
+  Inbox inbox_;
+  Replies replies_;
+  const std::uint32_t cancel_secret_;
+  std::atomic<Activity> activity_ = Activity::kAtRest;
+  std::atomic<Closing> closing_ = Closing::kNo;
+  std::mutex mutex_;
+  sql::Session* session_ = nullptr;  // Guarded by mutex_.
+};
+
+}  // namespace tideline::pgwire

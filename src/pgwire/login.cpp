@@ -1,0 +1,117 @@
+#include "pgwire/login.h"
+
+#include "base/scram.h"
+
+namespace tideline::pgwire {
+namespace {
+
+using namespace std::string_view_literals;
+using sql::sqlstate::kInvalidAuthorization;
+using sql::sqlstate::kProtocolViolation;
+
+// Turns a failure to read, write or decode into the error that ends the login.
+template <class T>
+Outcome<T> in_login(Result<T> result) {
+  if (result) return detail::unwrap(std::move(result));
+  switch (result.error().code) {
+    case ErrorCode::kTimeout:
+      return fatal(sql::sqlstate::kQueryCanceled, "the login was not completed in time");
+    case ErrorCode::kInvalid:
+      return fatal(kProtocolViolation, result.error().message);
+    default:
+      return fatal(sql::sqlstate::kCannotConnectNow, "the login was interrupted: " + result.error().message);
+  }
+}
+
+Outcome<> start_tls(Link& link, const TlsContext& tls, Instant deadline) {
+  // Bytes that came before the handshake would pass for encrypted ones.
+  if (!link.inbox().empty()) return fatal(kProtocolViolation, "received unencrypted data after SSL request");
+  TRY(in_login(link.stream().write("S", deadline)));
+  auto started = link.stream().start_tls_server(tls, deadline);
+  if (!started) link.stream().shutdown();
+  return in_login(std::move(started));
+}
+
+Outcome<sql::Login> accept_startup(Link& link, ByteView packet, bool encrypted, bool has_tls) {
+  Startup startup = TRY(decode_startup(packet));
+  const Address peer = link.stream().peer();
+  if (!encrypted && !peer.is_loopback()) {
+    return fatal(kInvalidAuthorization, fmt::format("connections from {} must use TLS", peer.host),
+                 has_tls ? "Connect with sslmode=verify-full and the shard's authority as sslrootcert."
+                         : "This node has no certificate. Configure one, or connect over loopback.");
+  }
+  if (startup.newer_version || !startup.unknown_extensions.empty()) {
+    link.replies().negotiate_version(startup.unknown_extensions);
+  }
+  startup.login.client_address = peer.to_string();
+  return std::move(startup.login);
+}
+
+Outcome<ByteView> ask(Link& link, AuthenticationStep step, ByteView data, Instant deadline) {
+  link.replies().authentication(step, data);
+  TRY(in_login(link.send(deadline)));
+  const Message answer = TRY(in_login(link.inbox().read_login_message(deadline)));
+  if (answer.type != 'p') return fatal(kProtocolViolation, "expected a SASL response");
+  return answer.body;
+}
+
+}  // namespace
+
+Outcome<Opening> read_opening(Link& link, const TlsContext* tls, Instant deadline) {
+  bool encrypted = false;
+  // A repeated request falls through, and is refused as an unknown protocol.
+  bool asked_for_tls = false;
+  bool asked_for_gss = false;
+  while (true) {
+    const ByteView packet = TRY(in_login(link.inbox().read_opening(deadline)));
+    Fields in(packet);
+    const auto code = in.number<std::uint32_t>();
+    if (code == kCancelRequest) {
+      const CancelRequest request{in.number<std::uint32_t>(), in.number<std::uint32_t>()};
+      if (!in.finish()) return fatal(kProtocolViolation, "invalid cancel request");
+      return request;
+    }
+    const bool wants_tls = code == kTlsRequest && !std::exchange(asked_for_tls, true);
+    const bool wants_gss = code == kGssRequest && !std::exchange(asked_for_gss, true);
+    if (wants_tls && tls != nullptr) {
+      TRY(start_tls(link, *tls, deadline));
+      encrypted = true;
+    } else if (wants_tls || wants_gss) {
+      TRY(in_login(link.stream().write("N", deadline)));
+    } else {
+      return TRY(accept_startup(link, packet, encrypted, tls != nullptr));
+    }
+  }
+}
+
+Outcome<> authenticate(Link& link, sql::Engine& engine, const std::string& user, ByteView decoy_secret,
+                       Instant deadline) {
+  const auto found = engine.find_role(user);
+  if (!found) return fatal(sql::sqlstate::kCannotConnectNow, found.error().message);
+  const sql::Role role = found->value_or(sql::Role{});
+  // Both are worked out for every user, so that the time taken says little.
+  const ScramVerifier decoy = ScramVerifier::decoy(user, decoy_secret);
+  ScramExchange exchange(ScramVerifier::parse(role.verifier).value_or(decoy));
+
+  Fields first(TRY(ask(link, AuthenticationStep::kMechanisms, "SCRAM-SHA-256\0\0"sv, deadline)));
+  const std::string_view mechanism = first.text();
+  const ByteView client_first = first.bytes(first.number<std::uint32_t>());
+  if (!first.finish() || mechanism != "SCRAM-SHA-256") {
+    return fatal(kProtocolViolation, "the client did not start a SCRAM-SHA-256 exchange");
+  }
+  const std::string challenge = TRY(in_login(exchange.challenge(client_first)));
+  const ByteView client_final = TRY(ask(link, AuthenticationStep::kChallenge, challenge, deadline));
+  const auto verdict = exchange.verify(client_final);
+  if (!verdict && verdict.error().code == ErrorCode::kDenied) {
+    return fatal(kInvalidPassword, fmt::format("password authentication failed for user \"{}\"", user));
+  }
+  const std::string proof = TRY(in_login(verdict));
+  link.replies().authentication(AuthenticationStep::kProof, proof);
+  link.replies().authentication(AuthenticationStep::kOk);
+  if (!role.can_login) {
+    return fatal(kInvalidAuthorization, fmt::format("role \"{}\" is not permitted to log in", user));
+  }
+  return {};
+}
+
+}  // namespace tideline::pgwire

@@ -1,0 +1,29 @@
+// A connection's first steps: encryption, the startup packet, and the password.
+#pragma once
+
+#include <variant>
+
+#include "pgwire/link.h"
+#include "pgwire/requests.h"
+#include "sql/error.h"
+
+namespace tideline::pgwire {
+
+inline constexpr sql::SqlState kInvalidPassword = "28P01";
+
+struct CancelRequest {
+  std::uint32_t session_id = 0;
+  std::uint32_t secret = 0;
+};
+
+using Opening = std::variant<sql::Login, CancelRequest>;
+
+// Starts TLS if the client asks and `tls` is not null. Refuses a plaintext login off loopback.
+[[nodiscard]] Outcome<Opening> read_opening(Link& link, const TlsContext* tls, Instant deadline);
+
+// An unknown user goes through the same steps as a known one, and fails with the same error. On
+// success the last replies are buffered, not yet sent.
+[[nodiscard]] Outcome<> authenticate(Link& link, sql::Engine& engine, const std::string& user, ByteView decoy_secret,
+                                     Instant deadline);
+
+}  // namespace tideline::pgwire
