@@ -71,8 +71,8 @@ template <class... Args>
   })
 
 namespace tideline::detail {
-template <class T>
-T unwrap(Result<T>&& result) {
+template <class T, class Failure>
+T unwrap(std::expected<T, Failure>&& result) {
   if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
 }  // namespace tideline::detail

@@ -1,1 +1,2 @@
-tideline_module(pgwire USES sql base)
+find_package(PostgreSQL REQUIRED)
+tideline_module(pgwire USES sql base TEST_LIBRARIES PostgreSQL::PostgreSQL)

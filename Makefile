@@ -1,0 +1,62 @@
+# Each target installs what a fresh Debian 12 machine lacks. ARGS goes to the demo, the benchmarks,
+# pytest or scripts/lint.sh.
+.PHONY: build test demo bench package lint sanitize sanitize-address sanitize-thread clean
+.NOTPARALLEL:
+
+ifndef JOBS
+JOBS := $(shell scripts/jobs.sh)
+endif
+# Debian's, which sees Debian's Python packages.
+PYTHON := /usr/bin/python3
+CTEST := ctest --output-on-failure --no-tests=error --timeout 900 -j $(JOBS) --test-dir
+
+export JOBS
+export PATH := $(CURDIR)/.tools/bin:$(PATH)
+export TIDELINE_PG_BIN ?= $(CURDIR)/.tools/postgres/bin
+
+build: build/build.ninja
+	@scripts/install.sh build
+	ninja -C build -j $(JOBS) tideline
+
+build/build.ninja:
+	@scripts/install.sh build
+	cmake -G Ninja -B build
+
+test: build/build.ninja
+	@scripts/install.sh build run test
+	@scripts/tools.sh postgres minio
+	ninja -C build -j $(JOBS)
+	$(CTEST) build
+	$(PYTHON) -m pytest $(ARGS)
+
+demo: build
+	@scripts/install.sh run
+	$(PYTHON) bench/demo.py $(ARGS)
+
+bench: build
+	@scripts/install.sh run
+	@scripts/tools.sh postgres minio
+	$(PYTHON) bench/run.py $(ARGS)
+
+package: build
+	@scripts/install.sh package
+	scripts/package.sh
+
+lint:
+	@scripts/install.sh build lint
+	@TIDELINE_REQUIRE_TOOLS=1 scripts/tools.sh ruff mypy
+	cmake -G Ninja -B build
+	scripts/lint.sh $(ARGS)
+
+sanitize: sanitize-address sanitize-thread
+sanitize-address: SANITIZERS := address,undefined
+sanitize-thread: SANITIZERS := thread
+sanitize-address sanitize-thread:
+	@scripts/install.sh build run sanitize
+	@scripts/tools.sh minio
+	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_SANITIZE=$(SANITIZERS)
+	ninja -C build-$@ -j $(JOBS)
+	UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1 $(CTEST) build-$@
+
+clean:
+	rm -rf build build-sanitize-* tideline_*.deb

@@ -1,0 +1,194 @@
+// The server as libpq sees it.
+#include "pgwire/server.h"
+
+#include <gmock/gmock.h>
+#include <libpq-fe.h>
+#include <sys/resource.h>
+
+#include <array>
+#include <future>
+
+#include "base/certificates.h"
+#include "pgwire/fake_engine.h"
+#include "support/support.h"
+
+namespace tideline::pgwire {
+namespace {
+
+using ::testing::HasSubstr;
+using Connection = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+using Answer = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+// The command tag, or else the error.
+std::string run(const Connection& connection, const char* text) {
+  const Answer answer(PQexec(connection.get(), text), PQclear);
+  return PQresultStatus(answer.get()) == PGRES_COMMAND_OK ? PQcmdStatus(answer.get()) : PQerrorMessage(connection.get());
+}
+
+std::future<std::string> start(const Connection& connection, const char* text) {
+  return std::async(std::launch::async, [&connection, text] { return run(connection, text); });
+}
+
+class ServerTest : public ::testing::Test {
+ protected:
+  void SetUp() override { restart({}); }
+
+  void restart(ServerOptions options) {
+    options.listen = {"127.0.0.1", 0};
+    server = must(Server::start(std::move(options)));
+    server->attach(engine);
+  }
+  [[nodiscard]] Connection connect(const std::string& more = "") const {
+    const std::string info = fmt::format("host=127.0.0.1 port={} user=ann password=secret gssencmode=disable {}",
+                                         server->address().port, more);
+    Connection connection(PQconnectdb(info.c_str()), PQfinish);
+    PQsetErrorVerbosity(connection.get(), PQERRORS_VERBOSE);
+    return connection;
+  }
+  [[nodiscard]] std::string login_error(const std::string& more = "") const { return PQerrorMessage(connect(more).get()); }
+  bool someone_waits() {
+    return eventually([&] { return engine.waiting == 1; });
+  }
+
+  FakeEngine engine;
+  std::unique_ptr<Server> server;
+};
+
+TEST_F(ServerTest, LogsInAndCarriesParameters) {
+  const Connection client = connect("application_name=till");
+  EXPECT_STREQ(PQparameterStatus(client.get(), "application_name"), "till");
+  const Bytes large(16 * kMiB, 'x');
+  const char* value = large.c_str();
+  const Answer answer(PQexecParams(client.get(), "echo", 1, nullptr, &value, nullptr, nullptr, 0), PQclear);
+  ASSERT_EQ(PQntuples(answer.get()), 1);
+  EXPECT_TRUE(PQgetvalue(answer.get(), 0, 0) == large);
+  EXPECT_THAT(run(client, "fail"), HasSubstr("22012: it failed"));
+}
+
+TEST_F(ServerTest, TreatsAnUnknownUserLikeAWrongPassword) {
+  EXPECT_THAT(login_error("password=wrong"), HasSubstr("password authentication failed for user \"ann\""));
+  EXPECT_THAT(login_error("user=bob"), HasSubstr("password authentication failed for user \"bob\""));
+  EXPECT_THAT(login_error("user=group"), HasSubstr("not permitted to log in"));
+  EXPECT_EQ(server->stats().failed_logins, 2);
+  EXPECT_EQ(server->stats().logins, 0);
+}
+
+TEST_F(ServerTest, SpeaksVerifiedTls) {
+  const ScratchDir dir;
+  const Identity authority = must(make_authority("authority"));
+  const Identity node = must(issue_certificate(authority, "n1", {"127.0.0.1"}));
+  const TlsFiles files{dir.path() / "ca", dir.path() / "certificate", dir.path() / "key"};
+  must(replace_file(files.authority, authority.certificate));
+  must(replace_file(files.certificate, node.certificate));
+  must(replace_file(files.key, node.key));
+  restart({.tls = must(TlsContext::load(files))});
+  EXPECT_EQ(run(connect("sslmode=verify-full sslrootcert=" + files.authority.string()), "hello"), "hello");
+}
+
+TEST_F(ServerTest, CancelsAStatement) {
+  const Connection client = connect();
+  const std::unique_ptr<PGcancel, decltype(&PQfreeCancel)> key(PQgetCancel(client.get()), PQfreeCancel);
+  auto answer = start(client, "sleep");
+  ASSERT_TRUE(someone_waits());
+  std::array<char, 256> why{};
+  ASSERT_EQ(PQcancel(key.get(), why.data(), why.size()), 1);
+  EXPECT_THAT(answer.get(), HasSubstr("57014"));
+  EXPECT_EQ(run(client, "hello"), "hello");
+}
+
+TEST_F(ServerTest, NeverAcknowledgesWhatWasNotSaved) {
+  const Connection client = connect();
+  engine.saved = false;
+  auto answer = start(client, "commit");
+  ASSERT_TRUE(someone_waits());
+  engine.deposed = true;
+  EXPECT_THAT(answer.get(), HasSubstr("08007"));
+}
+
+TEST_F(ServerTest, DetachEndsEverySessionAndGivesTheReason) {
+  const Connection idle = connect();
+  const Connection committing = connect();
+  engine.saved = false;
+  auto answer = start(committing, "commit");
+  ASSERT_TRUE(someone_waits());
+  server->detach("n1 is rewinding");
+  EXPECT_TRUE(engine.sessions().empty());
+  EXPECT_NE(answer.get(), "commit");
+  EXPECT_THAT(run(idle, "hello"), HasSubstr("n1 is rewinding"));
+  EXPECT_THAT(login_error(), HasSubstr("n1 is rewinding"));
+  engine.saved = true;
+  server->attach(engine);
+  EXPECT_EQ(run(connect(), "hello"), "hello");
+}
+
+TEST_F(ServerTest, DrainLetsOpenTransactionsFinish) {
+  const Connection idle = connect();
+  const Connection open = connect();
+  run(open, "begin");
+  auto drained = std::async(std::launch::async, [&] { return server->drain("switchover", now() + 1h); });
+  ASSERT_TRUE(eventually([&] { return server->stats().sessions == 1; }));
+  EXPECT_THAT(run(idle, "hello"), HasSubstr("57P01"));
+  EXPECT_EQ(run(open, "commit"), "commit");
+  EXPECT_TRUE(drained.get());
+}
+
+TEST_F(ServerTest, DrainPastItsDeadlineRollsBackButStillAnswersCommits) {
+  const Connection open = connect();
+  const Connection committing = connect();
+  run(open, "begin");
+  engine.saved = false;
+  auto answer = start(committing, "commit");
+  ASSERT_TRUE(someone_waits());
+  EXPECT_FALSE(server->drain("switchover", now()));
+  EXPECT_THAT(run(open, "commit"), HasSubstr("57P01"));
+  engine.saved = true;
+  EXPECT_EQ(answer.get(), "commit");
+}
+
+TEST_F(ServerTest, DrainUnderLoadAnswersExactlyWhatItRan) {
+  std::vector<std::future<int>> clients;
+  clients.reserve(8);
+  for (int i = 0; i < 8; ++i) {
+    clients.push_back(std::async(std::launch::async, [client = connect()] {
+      int answered = 0;
+      while (run(client, "commit") == "commit") ++answered;
+      return answered;
+    }));
+  }
+  ASSERT_TRUE(eventually([&] { return engine.executed > 1000; }));
+  EXPECT_TRUE(server->drain("switchover", now() + 1h));
+  int answered = 0;
+  for (auto& client : clients) answered += client.get();
+  EXPECT_EQ(answered, engine.executed);
+}
+
+TEST_F(ServerTest, EndsIdleSessionsAndSlowLogins) {
+  const Connection client = connect();
+  run(client, "impatient");
+  ASSERT_TRUE(eventually([&] { return server->stats().sessions == 0; }));
+  EXPECT_THAT(run(client, "hello"), HasSubstr("25P03"));
+
+  restart({.login_timeout = 1ms});
+  Bytes reply(200, '\0');
+  must(must(Stream::connect(server->address(), kNever))->read_some(reply));
+  EXPECT_THAT(reply, HasSubstr("not completed in time"));
+}
+
+TEST_F(ServerTest, ServesAsManyConnectionsAsAllowedAndRefusesTheNext) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  const std::size_t limit = std::min<std::size_t>(2000, (files.rlim_cur - 64) / 2);
+  restart({.max_connections = limit});
+  std::vector<Connection> clients;
+  while (clients.size() < limit) clients.push_back(connect("sslmode=disable"));
+  EXPECT_THAT(login_error(), HasSubstr("too many clients"));
+  for (const Connection& client : clients) ASSERT_EQ(run(client, "hello"), "hello");
+  clients.pop_back();
+  ASSERT_TRUE(eventually([&] { return server->stats().sessions < limit; }));
+  EXPECT_EQ(login_error(), "");
+}
+
+}  // namespace
+}  // namespace tideline::pgwire
