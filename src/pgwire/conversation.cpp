@@ -28,11 +28,14 @@ enum Request : char {
   kTerminate = 'X',
 };
 
-std::unexpected<Error> session_over() { return fail(ErrorCode::kUnavailable, "the connection to the client is closed"); }
+std::unexpected<Error> session_over() {
+  return fail(ErrorCode::kUnavailable, "the connection to the client is closed");
+}
 
 Outcome<> require_body(const Message& message) {
   if (message.dropped == Message::Dropped::kTooLarge) {
-    return error(sql::sqlstate::kLimitExceeded, fmt::format("a message may hold at most {} MiB", kMaxMessageBytes / kMiB),
+    return error(sql::sqlstate::kLimitExceeded,
+                 fmt::format("a message may hold at most {} MiB", kMaxMessageBytes / kMiB),
                  "Send fewer or smaller values at a time.");
   }
   if (message.dropped == Message::Dropped::kNoMemory) {
@@ -210,7 +213,9 @@ Result<> Conversation::flush() {
   return {};
 }
 
-Result<> Conversation::flush_if_full() { return ended_ || replies_.bytes().size() >= kFlushBytes ? flush() : Result<>(); }
+Result<> Conversation::flush_if_full() {
+  return ended_ || replies_.bytes().size() >= kFlushBytes ? flush() : Result<>();
+}
 
 bool Conversation::release_replies() {
   const Outcome<> released = session_->release_output();

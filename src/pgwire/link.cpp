@@ -5,7 +5,9 @@
 namespace tideline::pgwire {
 
 Link::Link(std::unique_ptr<Stream> accepted, MemoryBudget& budget)
-    : stream_(std::move(accepted)), inbox_(*stream_, budget), cancel_secret_(static_cast<std::uint32_t>(random_id())) {}
+    : stream_(std::move(accepted)),
+      inbox_(*stream_, budget),
+      cancel_secret_(static_cast<std::uint32_t>(random_id())) {}
 
 Result<> Link::send(Instant deadline) {
   auto written = stream_->write(replies_.bytes(), deadline);

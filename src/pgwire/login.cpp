@@ -9,17 +9,24 @@ using namespace std::string_view_literals;
 using sql::sqlstate::kInvalidAuthorization;
 using sql::sqlstate::kProtocolViolation;
 
-// Turns a failure to read, write or decode into the error that ends the login.
+Diagnostic ending_login(const Error& failure) {
+  switch (failure.code) {
+    case ErrorCode::kTimeout:
+      return fatal(sql::sqlstate::kQueryCanceled, "the login was not completed in time").error();
+    case ErrorCode::kInvalid:
+      return fatal(kProtocolViolation, failure.message).error();
+    default:
+      return fatal(sql::sqlstate::kCannotConnectNow, "the login was interrupted: " + failure.message).error();
+  }
+}
+
 template <class T>
 Outcome<T> in_login(Result<T> result) {
-  if (result) return detail::unwrap(std::move(result));
-  switch (result.error().code) {
-    case ErrorCode::kTimeout:
-      return fatal(sql::sqlstate::kQueryCanceled, "the login was not completed in time");
-    case ErrorCode::kInvalid:
-      return fatal(kProtocolViolation, result.error().message);
-    default:
-      return fatal(sql::sqlstate::kCannotConnectNow, "the login was interrupted: " + result.error().message);
+  if (!result) return std::unexpected(ending_login(result.error()));
+  if constexpr (std::is_void_v<T>) {
+    return {};
+  } else {
+    return *std::move(result);
   }
 }
 

@@ -50,7 +50,9 @@ class Replies {
   void authentication(AuthenticationStep step, ByteView data = {});
   void negotiate_version(std::span<const std::string> unknown_extensions);
   void cancel_key(std::uint32_t session, std::uint32_t secret) { message('K').int32(session).int32(secret); }
-  void parameter_status(std::string_view name, std::string_view value) { message('S').text(name).text(value); }
+  void parameter_status(std::string_view name, std::string_view value) {
+    message('S').text(name).text(value);
+  }
   void ready(sql::TransactionStatus status) { message('Z').byte(static_cast<char>(status)); }
   void error(const sql::Diagnostic& error) { diagnostic('E', error); }
   void notice(const sql::Diagnostic& notice) { diagnostic('N', notice); }

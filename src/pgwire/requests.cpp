@@ -150,7 +150,8 @@ Outcome<Target> decode_target(ByteView body) {
   const auto kind = in.number<std::uint8_t>();
   const std::string_view name = in.text();
   TRY(in.finish());
-  if (kind != 'P' && kind != 'S') return error(kProtocolViolation, fmt::format("invalid message subtype {}", kind));
+  if (kind != 'P' && kind != 'S')
+    return error(kProtocolViolation, fmt::format("invalid message subtype {}", kind));
   return Target{kind == 'P', name};
 }
 

@@ -13,8 +13,10 @@ namespace tideline::pgwire {
 using sql::Diagnostic;
 using sql::Outcome;
 
-[[nodiscard]] std::unexpected<Diagnostic> error(std::string_view sqlstate, std::string message, std::string hint = {});
-[[nodiscard]] std::unexpected<Diagnostic> fatal(std::string_view sqlstate, std::string message, std::string hint = {});
+[[nodiscard]] std::unexpected<Diagnostic> error(std::string_view sqlstate, std::string message,
+                                                std::string hint = {});
+[[nodiscard]] std::unexpected<Diagnostic> fatal(std::string_view sqlstate, std::string message,
+                                                std::string hint = {});
 
 // The protocol's big-endian fields. Past the end it yields zeros, and finish() fails.
 class Fields {

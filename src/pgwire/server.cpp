@@ -133,7 +133,8 @@ class ClientServer final : public Server {
     const std::scoped_lock lock(mutex_);
     if (!open_) {
       ++stats_.refused;
-      return fatal(sql::sqlstate::kCannotConnectNow, "the database system is not accepting connections: " + reason_,
+      return fatal(sql::sqlstate::kCannotConnectNow,
+                   "the database system is not accepting connections: " + reason_,
                    "Try again, or connect to another node.");
     }
     engine_users_.insert(&link);
@@ -143,8 +144,8 @@ class ClientServer final : public Server {
   Outcome<> admit(const sql::Login& login, Outcome<> authenticated) {
     const bool wrong_password = !authenticated && authenticated.error().sqlstate == kInvalidPassword;
     if (wrong_password) {
-      report_warning("client.login_failed", "wrong password or unknown user \"{}\", from {}", login.user.substr(0, 64),
-                     login.client_address);
+      report_warning("client.login_failed", "wrong password or unknown user \"{}\", from {}",
+                     login.user.substr(0, 64), login.client_address);
     }
     const std::scoped_lock lock(mutex_);
     if (wrong_password) ++stats_.failed_logins;
@@ -157,7 +158,8 @@ class ClientServer final : public Server {
 
   std::unexpected<Diagnostic> too_many_clients() {  // Needs mutex_.
     ++stats_.refused;
-    return fatal("53300", fmt::format("sorry, too many clients already: the limit is {}", options_.max_connections),
+    return fatal("53300",
+                 fmt::format("sorry, too many clients already: the limit is {}", options_.max_connections),
                  "Close idle connections, or raise max_connections.");
   }
 

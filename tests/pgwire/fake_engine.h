@@ -20,13 +20,14 @@ inline bool eventually(const std::function<bool()>& condition) {
 
 class FakeEngine final : public sql::Engine {
  public:
-  std::atomic<bool> saved = true;    // While false, output is not released.
+  std::atomic<bool> saved = true;     // While false, output is not released.
   std::atomic<bool> deposed = false;  // Fails the release.
   std::atomic<int> releases = 0;
   std::atomic<int> waiting = 0;  // Sessions in "sleep", or waiting for `saved`.
   std::atomic<int> executed = 0;
+  std::atomic<int> reads = 0;
 
-  Result<> bootstrap(const std::string&, const std::string&) override { return {}; }
+  Result<> bootstrap(const std::string&, const std::string&, const std::string&) override { return {}; }
   Result<std::optional<sql::Role>> find_role(std::string_view name) override {
     static const std::string verifier = ScramVerifier::from_password("secret", "salt", 1).to_string();
     if (name != "ann" && name != "group") return std::nullopt;
@@ -50,7 +51,8 @@ class FakeEngine final : public sql::Engine {
  private:
   class Session final : public sql::Session {
    public:
-    Session(FakeEngine& engine, sql::Client& client) : engine_(engine), client_(client), id_(++engine.last_id_) {
+    Session(FakeEngine& engine, sql::Client& client)
+        : engine_(engine), client_(client), id_(++engine.last_id_) {
       const std::scoped_lock lock(engine_.mutex_);
       engine_.sessions_.insert(this);
     }
@@ -100,7 +102,10 @@ class FakeEngine final : public sql::Engine {
       if (engine_.saved) return {};
       return fatal("08007", "the outcome is unknown");
     }
-    [[nodiscard]] Instant idle_deadline() const override { return impatient_ ? now() : kNever; }
+    [[nodiscard]] Instant idle_deadline() const override {
+      ++engine_.reads;
+      return impatient_ ? now() : kNever;
+    }
     [[nodiscard]] Diagnostic idle_timeout() const override { return fatal("25P03", "idle too long").error(); }
     void cancel() override { cancelled_ = true; }
     [[nodiscard]] std::uint32_t id() const override { return id_; }
@@ -109,7 +114,11 @@ class FakeEngine final : public sql::Engine {
     template <class T>
     static Outcome<T> sent(Result<T> result) {
       if (!result) return error("57014", result.error().message);
-      return detail::unwrap(std::move(result));
+      if constexpr (std::is_void_v<T>) {
+        return {};
+      } else {
+        return *result;
+      }
     }
     void wait(const std::function<bool()>& done) {
       ++engine_.waiting;
@@ -118,7 +127,10 @@ class FakeEngine final : public sql::Engine {
     }
     Outcome<> row(ByteView value) {
       Bytes body;
-      Encoder(body).put(std::byteswap<std::uint16_t>(1)).put(std::byteswap<std::uint32_t>(value.size())).put_raw(value);
+      Encoder(body)
+          .put(std::byteswap<std::uint16_t>(1))
+          .put(std::byteswap<std::uint32_t>(value.size()))
+          .put_raw(value);
       return sent(client_.data_row(body));
     }
     Outcome<> copy_back() {

@@ -51,8 +51,8 @@ Bytes message(char type, ByteView body = {}) {
 }
 Bytes query(const std::string& text) { return message('Q', text + '\0'); }
 Bytes statement(const std::string& text) {
-  return message('P', '\0' + text + "\0\0\0"s) + message('B', "\0\0\0\0\0\1\0\0\0\2hi\0\0"s) + message('D', "P\0"s) +
-         message('E', "\0\0\0\0\0"s);
+  return message('P', '\0' + text + "\0\0\0"s) + message('B', "\0\0\0\0\0\1\0\0\0\2hi\0\0"s) +
+         message('D', "P\0"s) + message('E', "\0\0\0\0\0"s);
 }
 Bytes opening(std::uint32_t code, const Bytes& rest = {}) {
   return message(' ', Bytes(bytes_of(std::byteswap(code))) + rest).substr(1);
@@ -85,7 +85,8 @@ struct Harness {
 };
 
 TEST(Protocol, APipelinedTransactionCostsOneReadOneReleaseAndOneWrite) {
-  Harness test(statement("begin") + statement("a") + statement("echo") + statement("b") + statement("commit") + message('S'));
+  Harness test(statement("begin") + statement("a") + statement("echo") + statement("b") +
+               statement("commit") + message('S'));
   EXPECT_EQ(test.converse(), "12nC12nC12TDC12nC12nCZ");
   EXPECT_EQ(test.script.reads, 1);
   // The greeting is the other.
@@ -94,13 +95,16 @@ TEST(Protocol, APipelinedTransactionCostsOneReadOneReleaseAndOneWrite) {
 }
 
 TEST(Protocol, SkipsToSyncAfterAnError) {
-  EXPECT_EQ(Harness(statement("fail") + statement("a") + query("a") + message('S') + query("")).converse(), "12nEZIZ");
+  EXPECT_EQ(Harness(statement("fail") + statement("a") + query("a") + message('S') + query("")).converse(),
+            "12nEZIZ");
 }
 
 TEST(Protocol, SendsAnErrorWithoutSyncAndOtherRepliesOnFlush) {
   EXPECT_EQ(Harness(statement("fail")).converse(), "12nE");
   EXPECT_EQ(Harness(statement("a")).converse(), "");
-  EXPECT_EQ(Harness(message('E', "\0\0\0\0\1"s) + message('C', "S\0"s) + message('D', "S\0"s) + message('H')).converse(), "s3tT");
+  EXPECT_EQ(Harness(message('E', "\0\0\0\0\1"s) + message('C', "S\0"s) + message('D', "S\0"s) + message('H'))
+                .converse(),
+            "s3tT");
 }
 
 TEST(Protocol, AMalformedMessageFailsTheTransactionAndAnUnknownOneTheSession) {
@@ -117,15 +121,16 @@ TEST(Protocol, StreamsLargeResultsAndReleasesEachPart) {
 }
 
 TEST(Protocol, RefusesLargeMessagesAndCarriesOn) {
-  Harness test(query(Bytes(kMaxMessageBytes, 'x')) + query(Bytes(2 * kMiB, 'x')) + query(Bytes(kMiB / 2, 'x')) + query("a"));
+  Harness test(query(Bytes(kMaxMessageBytes, 'x')) + query(Bytes(2 * kMiB, 'x')) +
+               query(Bytes(kMiB / 2, 'x')) + query("a"));
   EXPECT_EQ(test.converse(), "EZEZCZCZ");
   EXPECT_THAT(test.script.output.substr(0, 1000), AllOf(HasSubstr("C54000"), HasSubstr("C53200")));
   EXPECT_EQ(test.budget, Harness::kBudget);
 }
 
 TEST(Protocol, CopyKeepsItsStatementAndDropsWhatFollowsAFailure) {
-  Harness test(query("copy") + message('d', Bytes(kMiB / 2, 'x')) + message('S') + message('c') + query("copy") +
-               message('f', "no\0"s) + message('d', "late") + message('c') + query("a"));
+  Harness test(query("copy") + message('d', Bytes(kMiB / 2, 'x')) + message('S') + message('c') +
+               query("copy") + message('f', "no\0"s) + message('d', "late") + message('c') + query("a"));
   test.script.bytes_per_read = 1000;
   EXPECT_EQ(test.converse(), "GCHdcCZGEZCZ");
   EXPECT_NE(test.script.output.find(message('C', "copy\0"s)), Bytes::npos);
@@ -171,8 +176,9 @@ Bytes damaged(Bytes bytes, std::mt19937& random) {
 }
 
 TEST(Fuzz, DamagedRequestsGetWholeRepliesHoweverTheyArrive) {
-  const Bytes valid = query("begin") + statement("echo") + message('C', "Sa\0"s) + message('H') + message('S') + query("copy") +
-                      message('d', "1\n") + message('c') + statement("fail") + message('S') + message('F') + message('X');
+  const Bytes valid = query("begin") + statement("echo") + message('C', "Sa\0"s) + message('H') +
+                      message('S') + query("copy") + message('d', "1\n") + message('c') + statement("fail") +
+                      message('S') + message('F') + message('X');
   for (unsigned seed = 0; seed < 5000; ++seed) {
     std::mt19937 random(seed);
     Harness whole(damaged(valid, random));

@@ -19,10 +19,15 @@ using ::testing::HasSubstr;
 using Connection = std::unique_ptr<PGconn, decltype(&PQfinish)>;
 using Answer = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
+// libpq turns an error that arrives between statements into a notice.
+thread_local std::string notices;
+
 // The command tag, or else the error.
 std::string run(const Connection& connection, const char* text) {
   const Answer answer(PQexec(connection.get(), text), PQclear);
-  return PQresultStatus(answer.get()) == PGRES_COMMAND_OK ? PQcmdStatus(answer.get()) : PQerrorMessage(connection.get());
+  return PQresultStatus(answer.get()) == PGRES_COMMAND_OK
+             ? PQcmdStatus(answer.get())
+             : std::exchange(notices, {}) + PQerrorMessage(connection.get());
 }
 
 std::future<std::string> start(const Connection& connection, const char* text) {
@@ -39,13 +44,17 @@ class ServerTest : public ::testing::Test {
     server->attach(engine);
   }
   [[nodiscard]] Connection connect(const std::string& more = "") const {
-    const std::string info = fmt::format("host=127.0.0.1 port={} user=ann password=secret gssencmode=disable {}",
-                                         server->address().port, more);
+    const std::string info =
+        fmt::format("host=127.0.0.1 port={} user=ann password=secret gssencmode=disable {}",
+                    server->address().port, more);
     Connection connection(PQconnectdb(info.c_str()), PQfinish);
     PQsetErrorVerbosity(connection.get(), PQERRORS_VERBOSE);
+    PQsetNoticeProcessor(connection.get(), [](void*, const char* text) { notices += text; }, nullptr);
     return connection;
   }
-  [[nodiscard]] std::string login_error(const std::string& more = "") const { return PQerrorMessage(connect(more).get()); }
+  [[nodiscard]] std::string login_error(const std::string& more = "") const {
+    return PQerrorMessage(connect(more).get());
+  }
   bool someone_waits() {
     return eventually([&] { return engine.waiting == 1; });
   }
@@ -107,6 +116,7 @@ TEST_F(ServerTest, NeverAcknowledgesWhatWasNotSaved) {
 
 TEST_F(ServerTest, DetachEndsEverySessionAndGivesTheReason) {
   const Connection idle = connect();
+  ASSERT_TRUE(eventually([&] { return engine.reads == 1; }));
   const Connection committing = connect();
   engine.saved = false;
   auto answer = start(committing, "commit");
