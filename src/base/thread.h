@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <functional>
 #include <stop_token>
@@ -16,6 +17,13 @@ namespace tideline {
 // Calls `task` for each index below `count`, on up to `threads` threads. Stops at the first error.
 [[nodiscard]] Result<> parallel_for(const std::string& name, std::size_t threads, std::size_t count,
                                     const std::function<Result<>(std::size_t)>& task);
+
+// Raises a shared value to at least `wanted`.
+template <class T>
+void raise_to(std::atomic<T>& value, T wanted) {
+  for (T known = value.load(); known < wanted && !value.compare_exchange_weak(known, wanted);) {
+  }
+}
 
 // The processors that this process may use.
 std::size_t cpu_count();

@@ -30,7 +30,11 @@ Bytes encode(const Slot& slot) {
   out.put(slot.sequence).put_sized(state.shard_id).put(state.condition);
   out.put_sized(ByteView(state.unusable_because).substr(0, kLongestReason));
   out.put_sized(state.history.encode()).put(state.promised).put(state.log_start).put(state.log_reached);
-  out.put(state.redo).put(state.ceiling).put(state.consistency_point).put(state.page_count);
+  out.put(state.redo)
+      .put(state.ceiling)
+      .put(state.consistency_point)
+      .put(state.rewind_from)
+      .put(state.page_count);
   return kFormat.seal(payload);
 }
 
@@ -43,8 +47,8 @@ Result<Slot> decode(ByteView sealed) {
   state.unusable_because = in.get_sized();
   state.history = TRY(History::decode(in.get_sized()));
   state.promised = in.get<Timeline>();
-  for (Lsn* position :
-       {&state.log_start, &state.log_reached, &state.redo, &state.ceiling, &state.consistency_point}) {
+  for (Lsn* position : {&state.log_start, &state.log_reached, &state.redo, &state.ceiling,
+                        &state.consistency_point, &state.rewind_from}) {
     *position = in.get<Lsn>();
   }
   state.page_count = in.get<std::uint64_t>();
@@ -69,7 +73,8 @@ Result<Newest> read_newest(const File& file) {
     }
   }
   if (!slots[0] && !slots[1]) {
-    return fail(ErrorCode::kCorrupt, "{} is {}; resync this node", file.path().string(), slots[0].error().message);
+    return fail(ErrorCode::kCorrupt, "{} is {}; resync this node", file.path().string(),
+                slots[0].error().message);
   }
   const std::size_t best = !slots[0] || (slots[1] && slots[1]->sequence > slots[0]->sequence) ? 1 : 0;
   return Newest{*std::move(slots[best]), 1 - best};
@@ -89,8 +94,9 @@ Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
 Result<> create(const Path& data_dir) {
   for (const char* folder : {"pages", "log"}) {
     if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
-      return fail(ErrorCode::kCorrupt, "{} has {} but no control file; empty the folder to clone the node anew",
-                  data_dir.string(), folder);
+      return fail(ErrorCode::kCorrupt,
+                  "{} has {} but no control file; empty the folder to clone the node anew", data_dir.string(),
+                  folder);
     }
   }
   const File file = TRY(File::open(data_dir / "control.new", {.create = true, .direct = true}));
@@ -102,7 +108,10 @@ Result<> create(const Path& data_dir) {
 class ControlFile final : public Control {
  public:
   ControlFile(Path data_dir, File lock, File file, Slot slot)
-      : data_dir_(std::move(data_dir)), lock_(std::move(lock)), file_(std::move(file)), slot_(std::move(slot)) {}
+      : data_dir_(std::move(data_dir)),
+        lock_(std::move(lock)),
+        file_(std::move(file)),
+        slot_(std::move(slot)) {}
 
   const Path& data_dir() const override { return data_dir_; }
 
@@ -119,7 +128,8 @@ class ControlFile final : public Control {
     ++next.sequence;
     const Bytes sealed = encode(next);
     if (sealed.size() > kSlotBytes) {
-      return fail(ErrorCode::kTooLarge, "the timeline history outgrew the control file's {} bytes", kSlotBytes);
+      return fail(ErrorCode::kTooLarge, "the timeline history outgrew the control file's {} bytes",
+                  kSlotBytes);
     }
     TRY(fault_point("control.before_update"));
     auto written = write_slot(file_, 0, sealed);

@@ -24,6 +24,7 @@ struct ControlState {
   Lsn redo;               // Every change before it is synced in the page files (I4).
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.
+  Lsn rewind_from;        // While rewinding: the earliest fork that pages were copied for.
   std::uint64_t page_count = 0;  // The page files were synced at this length.
 
   bool operator==(const ControlState&) const = default;

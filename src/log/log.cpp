@@ -90,7 +90,8 @@ class SegmentedLog final : public Log {
     TRY(keeper_.cover(start + records.size() + kTimelineStartRoomBytes, false));
     const auto history = shared_history();
     while (!records.empty()) {
-      const std::size_t intact = intact_prefix(records.substr(0, LogRing::kLargestAppendBytes), end(), *history);
+      const std::size_t intact =
+          intact_prefix(records.substr(0, LogRing::kLargestAppendBytes), end(), *history);
       if (intact == 0) return fail(ErrorCode::kCorrupt, "received a damaged log record at {}", end());
       ring_.append(records.substr(0, intact));
       records.remove_prefix(intact);
@@ -98,12 +99,13 @@ class SegmentedLog final : public Log {
     return {};
   }
 
-  Result<> adopt(const History& history) override {
-    if (history == *shared_history()) return {};
+  using Log::adopt;
+  Result<> adopt(const History& history, const std::function<void(ControlState&)>& also) override {
     TRY(drain());
     const auto paused = keeper_.pause();
     const std::lock_guard lock(flush_mutex_);
-    const ControlState before = control_.state();
+    ControlState before = control_.state();
+    also(before);
     const Lsn cut = std::min(end(), before.history.fork_from(history));
     if (cut < start()) {
       return fail(ErrorCode::kCorrupt, "the log forks at {}, before its start at {}; resync this node", cut,
@@ -116,6 +118,7 @@ class SegmentedLog final : public Log {
     const Bytes block = TRY(last_block(cut));
     // This update is the cut: under the new history, what lies past the fork no longer verifies.
     TRY(control_.update([&](ControlState& state) {
+      also(state);
       state.history = history;
       state.log_reached = cut;
     }));
@@ -187,8 +190,8 @@ class SegmentedLog final : public Log {
   Retention& retention() override { return keeper_.retention(); }
 
   LogStatistics statistics() const override {
-    return {segments_->extent().size(), keeper_.room_bytes(end()), keeper_.bytes_per_second(), flushes_.load(),
-            flush_time_.load()};
+    return {segments_->extent().size(), keeper_.room_bytes(end()), keeper_.bytes_per_second(),
+            flushes_.load(), flush_time_.load()};
   }
 
   History history() const override { return *shared_history(); }
@@ -224,7 +227,9 @@ class SegmentedLog final : public Log {
   }
 
   // Every flush rewrites the block in which the log ends.
-  Result<Bytes> last_block(Lsn end) const { return Bytes(TRY(read_stored(*segments_, block_start(end), end))); }
+  Result<Bytes> last_block(Lsn end) const {
+    return Bytes(TRY(read_stored(*segments_, block_start(end), end)));
+  }
 
   void continue_at(Lsn end, ByteView block, const History& history) {
     {
@@ -289,7 +294,8 @@ class SegmentedLog final : public Log {
     const Instant began = now();
     const Result<> stored = store_blocks(from, to);
     if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);  // H34
-    if (!stored && !stalled_) report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
+    if (!stored && !stalled_)
+      report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
     stalled_ = !stored;
     if (!stored) return false;
     flush_time_ = flush_time_.load() + (now() - began);

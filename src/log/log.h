@@ -81,7 +81,12 @@ class Log : public LogSource {
 
   // These three need that nobody appends or receives meanwhile, and are durable on return.
   // Takes on another history and cuts what lies past the fork from it, which must not be below the ceiling.
-  [[nodiscard]] virtual Result<> adopt(const History& history) = 0;
+  // A rewind passes what else changes with the cut, to make them one step.
+  [[nodiscard]] virtual Result<> adopt(const History& history,
+                                       const std::function<void(ControlState&)>& also) = 0;
+  [[nodiscard]] Result<> adopt(const History& history) {
+    return history == this->history() ? Result<>() : adopt(history, [](ControlState&) {});
+  }
   // Branches the history at end() and appends a timeline-start record. Gives that record's end.
   [[nodiscard]] virtual Result<Lsn> start_timeline(Timeline timeline) = 0;
   // Drops the whole log and continues at `start` under `history`, after pages were copied in. In the

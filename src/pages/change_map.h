@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/memory.h"
+#include "base/thread.h"
 #include "pages/edit.h"
 
 namespace tideline {
@@ -13,10 +14,7 @@ class ChangeMap {
  public:
   static constexpr std::uint64_t kGroupPages = 32;
 
-  void note(PageId page, Lsn position) {
-    std::atomic<Lsn>& newest = entry(number_of(page) / kGroupPages);
-    for (Lsn known = newest; known < position;) newest.compare_exchange_weak(known, position);
-  }
+  void note(PageId page, Lsn position) { raise_to(entry(number_of(page) / kGroupPages), position); }
   [[nodiscard]] Lsn newest_in_group(std::uint64_t group) const { return entry(group); }
 
  private:

@@ -69,7 +69,7 @@ Result<> Checkpointer::advance(Lsn goal, const Pace& pace, const std::stop_token
     state.page_count = std::max(state.page_count, *page_count);
   });
   if (!recorded) panic(recorded.error().message);
-  for (Lsn known = redo_; known < goal;) redo_.compare_exchange_weak(known, goal);
+  raise_to(redo_, goal);
   ++completed_;
   return fault_point("checkpoint.recorded");
 }

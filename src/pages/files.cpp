@@ -28,20 +28,19 @@ PageFiles::PageFiles(Path folder) : folder_(std::move(folder)), segments_(kMaxPa
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count) {
   std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages"));
   TRY(make_directories(files->folder_));
-  // Unsynced growth may have survived in part, so every file but the last counts as whole.
-  std::uint64_t whole_pages = 0;
-  for (std::uint64_t index = 0; index < files->segments_.size(); ++index) {
+  // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
+  for (std::uint64_t index = 0;
+       index < files->segments_.size() && files->page_count_ == index * kSegmentPages; ++index) {
     auto file = File::open(segment_path(files->folder_, index), {.write = true, .direct = true});
     if (!file && file.error().code == ErrorCode::kNotFound) break;
     if (!file) return fail(file.error());
     const std::uint64_t pages = std::min(kSegmentPages, (TRY(file->size()) + kPageBytes - 1) / kPageBytes);
-    if (whole_pages == index * kSegmentPages) whole_pages += pages;
     files->page_count_ = index * kSegmentPages + pages;
     files->segments_[index] = std::make_unique<Segment>(*std::move(file));
   }
-  if (whole_pages < synced_page_count) {
+  if (files->page_count_ < synced_page_count) {
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
-                files->folder_.string(), whole_pages, synced_page_count);
+                files->folder_.string(), files->page_count(), synced_page_count);
   }
   return files;
 }
@@ -94,7 +93,8 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
     TRY(fault_point("pages.grow"));
     if (!segments_[index]) {
       File file = TRY(File::open(segment_path(folder_, index), {.create = true, .direct = true}));
-      TRY(file.truncate(0));  // Whatever has this name is not ours.
+      TRY(file.truncate(0));  // Whatever has this name is left over.
+      TRY(file.sync());
       segments_[index] = std::make_unique<Segment>(std::move(file));
       folder_unsynced_ = true;
     }

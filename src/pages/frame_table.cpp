@@ -3,6 +3,8 @@
 #include <bit>
 #include <shared_mutex>
 
+#include "base/thread.h"
+
 namespace tideline {
 
 FrameTable::FrameTable(std::size_t capacity)
@@ -65,10 +67,7 @@ Result<PagePin> FrameTable::find_or_add(PageId id) {
 
 void FrameTable::mark_dirty(Frame& frame, Lsn since) {
   frame.dirty_since.store(since);
-  const std::uint64_t count = number_of(frame.id) + 1;
-  for (std::uint64_t known = dirtied_page_count_; known < count;) {
-    dirtied_page_count_.compare_exchange_weak(known, count);
-  }
+  raise_to(dirtied_page_count_, number_of(frame.id) + 1);
 }
 
 bool FrameTable::evict(Frame& frame) {

@@ -102,6 +102,7 @@ bool Loader::defer(Frame& frame, const Edit& edit, Lsn record_start, Lsn record_
     table_.mark_dirty(frame, record_start);
     const std::lock_guard wanted_lock(mutex_);
     wanted_.push_back(edit.page);
+    torn_.erase(edit.page);  // This edit may mend it; reading it will tell.
   }
   const std::size_t had = frame.deferred->size();
   Encoder(*frame.deferred).put(record_end);

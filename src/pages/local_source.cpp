@@ -36,8 +36,13 @@ Result<> LocalSource::wait_until_settled(Lsn position) {
 
 Result<CopyStart> LocalSource::begin(Lsn at_least) {
   TRY(wait_until_settled(std::max(at_least, parts_.position.consistent_at)));
-  const Lsn replay_start = parts_.position.settled().get();
-  return CopyStart{replay_start, page_count(), parts_.log.history()};
+  while (true) {
+    // A timeline is recorded once its first record is saved. Nobody may learn of one before that.
+    const History history = parts_.log.history();
+    if (!history.entries().empty()) TRY(wait_until_settled(history.entries().back().start + 1));
+    const Lsn replay_start = parts_.position.settled().get();
+    if (history == parts_.log.history()) return CopyStart{replay_start, page_count(), history};
+  }
 }
 
 Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {

@@ -31,7 +31,8 @@ struct RewindPlan {
 [[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target);
 
 // `source` must follow a recorded timeline. On success the log has adopted the source's history and
-// the condition is sound; the node serves once replay is consistent. kCorrupt: only resync can help.
+// the condition is sound; the node serves once replay is consistent. kCorrupt: the node is damaged.
+// kNotFound: it lacks the log to tell what differs. Either way only resync can help.
 [[nodiscard]] Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source,
                                         CopyProgress& progress, const std::stop_token& stop);
 

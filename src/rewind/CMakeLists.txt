@@ -1,0 +1,1 @@
+tideline_module(rewind USES pages TEST_USES redo)

@@ -1,0 +1,101 @@
+#include "rewind/diverged_log.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/logging.h"
+#include "base/memory.h"
+#include "pages/edit.h"
+
+namespace tideline {
+namespace {
+
+constexpr Format kDiscardedFormat{"TLDISCRD", 1};
+constexpr std::string_view kSuffix = ".commits";
+
+Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
+
+void sort_and_deduplicate(std::vector<PageId>& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+}
+
+}  // namespace
+
+Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
+  const Lsn end = log.end();
+  if (!log.flushed().wait(end)) return fail(ErrorCode::kStopped, "the log is closing");
+  DivergedLog found{.discarded = {fork, log.history().timeline_until(end), end.bytes_since(fork)}};
+  const AlignedBuffer buffer(4 * kMiB);
+  std::size_t distinct_pages = 0;
+  for (Lsn at = fork; at < end;) {
+    const std::size_t size = TRY(log.read(at, end, buffer.span()));
+    if (size == 0) return fail(ErrorCode::kCorrupt, "the log has no record at {}", at);
+    RecordCursor cursor({buffer.data(), size}, at);
+    while (const std::optional<Record> record = cursor.next()) {
+      if (record->end <= ceiling) {
+        TRY(for_each_edit(record->edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
+      }
+      if (record->kind != RecordKind::kCommit) continue;
+      const CommitNote note = TRY(CommitNote::decode(record->note));
+      found.discarded.commits.push_back({record->end, note.time, note.transaction, Bytes(note.summary)});
+    }
+    at = cursor.position();
+    // Memory follows the pages, not the edits.
+    if (found.pages.size() > 2 * distinct_pages) {
+      sort_and_deduplicate(found.pages);
+      distinct_pages = found.pages.size();
+    }
+  }
+  sort_and_deduplicate(found.pages);
+  return found;
+}
+
+Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
+  if (discarded.log_bytes == 0) return {};
+  Bytes payload;
+  Encoder out(payload);
+  out.put(discarded.fork).put(discarded.timeline).put(discarded.log_bytes);
+  for (const DiscardedCommit& commit : discarded.commits) {
+    out.put(commit.position).put(commit.time).put(commit.transaction).put_sized(commit.summary);
+  }
+  const Path folder = discarded_folder(data_dir);
+  const std::string name =
+      fmt::format("{:010}-{:016X}{}", discarded.timeline.number, discarded.fork.offset(), kSuffix);
+  auto written = make_directories(folder);
+  if (written) written = replace_file(folder / name, kDiscardedFormat.seal(payload));
+  // None of it was acknowledged, and a node that cannot rejoin cannot free its disk either.
+  if (!written && written.error().code == ErrorCode::kDiskFull) {
+    report_warning("rewind.discarded_not_kept", "{} discarded commits are not listed: {}",
+                   discarded.commits.size(), written.error().message);
+    return {};
+  }
+  return written;
+}
+
+Result<> keep_discarded_log(Control& control, Log& log, Lsn fork) {
+  if (fork >= log.end()) return {};
+  return write_discarded(control.data_dir(), TRY(DivergedLog::scan(log, fork, fork)).discarded);
+}
+
+Result<Discarded> read_discarded(const Path& data_dir) {
+  const Path folder = discarded_folder(data_dir);
+  auto names = path_exists(folder) ? TRY(list_directory(folder)) : std::vector<std::string>();
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(kSuffix); });
+  if (names.empty()) return fail(ErrorCode::kNotFound, "this node has discarded nothing");
+
+  const Path path = folder / names.back();
+  const Bytes sealed = TRY(read_file(path));
+  const auto payload = kDiscardedFormat.open(sealed);
+  if (!payload) return fail(payload.error().context(path.string()));
+  Decoder in(*payload);
+  Discarded discarded{in.get<Lsn>(), in.get<Timeline>(), in.get<std::uint64_t>()};
+  while (in.ok() && !in.finished()) {
+    discarded.commits.push_back(
+        {in.get<Lsn>(), in.get<WallTime>(), in.get<std::uint64_t>(), Bytes(in.get_sized())});
+  }
+  if (!in.ok()) return fail(ErrorCode::kCorrupt, "{} is malformed", path.string());
+  return discarded;
+}
+
+}  // namespace tideline

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+
+#include "pages/files.h"
+#include "rewind/rewind.h"
+
+namespace tideline {
+
+// Damage or a gap at the source says nothing about this node, so it must not read as kCorrupt or kNotFound.
+template <class T>
+Result<T> from_source(Result<T> result) {
+  if (result || result.error().code == ErrorCode::kStopped) return result;
+  return fail(ErrorCode::kUnavailable, "reading from the source: {}", result.error().message);
+}
+
+// Copies a source's pages into a node's files, many batches at a time.
+class PageCopier {
+ public:
+  static constexpr std::size_t kBatchPages = 256;
+
+  PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop);
+
+  [[nodiscard]] Result<> copy(std::span<const PageId> pages);
+  // Compares the first `page_count` pages with the source's, and copies those that differ.
+  [[nodiscard]] Result<> copy_differing(std::uint64_t page_count);
+
+  struct Outcome {
+    Lsn consistency_point;
+    History history;  // It reaches the consistency point, even if the source changed timeline meanwhile.
+    std::uint64_t page_count;
+  };
+  // Syncs the files.
+  [[nodiscard]] Result<Outcome> finish();
+
+ private:
+  using BatchJob = std::function<Result<>(PageRange slice, ByteSpan buffer)>;
+  Result<> in_batches(std::uint64_t count, const BatchJob& job);
+  Result<> copy_batch(std::span<const PageId> pages, ByteSpan buffer);
+  Result<std::vector<PageId>> differing_pages(PageRange range, ByteSpan buffer);
+
+  PageFiles& files_;
+  PageSource& source_;
+  CopyProgress& progress_;
+  const std::stop_token stop_;
+  const std::uint64_t own_page_count_;  // Before the copy; everything after is zeros.
+  std::atomic<Lsn> newest_;
+};
+
+}  // namespace tideline

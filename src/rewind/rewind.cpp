@@ -1,0 +1,108 @@
+#include "rewind/rewind.h"
+
+#include "base/fault.h"
+#include "rewind/diverged_log.h"
+#include "rewind/page_copier.h"
+
+namespace tideline {
+namespace {
+
+Result<DivergedLog> find_divergence(const ControlState& state, Log& log, const History& target) {
+  if (state.condition == Condition::kResyncing || state.condition == Condition::kUnusable) {
+    return fail(ErrorCode::kNotFound, "only a resync can repair this node");
+  }
+  Lsn fork = std::min(state.history.fork_from(target), log.end());
+  // Only after an operator accepted data loss can a second attempt meet a different fork.
+  if (state.condition == Condition::kRewinding) fork = std::min(fork, state.rewind_from);
+  if (fork < log.start() || state.history.fork_from(target) < state.consistency_point) {
+    return fail(ErrorCode::kNotFound, "this node has no log of the changes that it holds past the fork at {}",
+                fork);
+  }
+  return DivergedLog::scan(log, fork, state.ceiling);
+}
+
+RewindPlan plan_of(const DivergedLog& diverged) {
+  return {diverged.discarded.fork, diverged.discarded.log_bytes, diverged.pages};
+}
+
+}  // namespace
+
+bool needs_rewind(const ControlState& state, const History& target) {
+  return state.condition == Condition::kRewinding ||
+         std::max({state.ceiling, state.redo, state.consistency_point}) > state.history.fork_from(target);
+}
+
+Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target) {
+  return plan_of(TRY(find_divergence(control.state(), log, target)));
+}
+
+// The diverged log stays until the last step, so the plan needs no file: a second attempt makes it anew.
+Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyProgress& progress,
+                          const std::stop_token& stop) {
+  const ControlState before = control.state();
+  const History target = TRY(from_source(source.begin({}))).history;
+  if (target.newest() < before.history.timeline_until(before.ceiling)) {
+    return fail(ErrorCode::kUnavailable, "the source is on an older timeline than this node's pages");
+  }
+  const DivergedLog diverged = TRY(find_divergence(before, log, target));
+  const Lsn fork = diverged.discarded.fork;
+  TRY(from_source(source.begin(fork)));
+  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count));
+  TRY(write_discarded(control.data_dir(), diverged.discarded));
+
+  TRY(fault_point("rewind.planned"));
+  TRY(control.update([&](ControlState& state) {
+    state.condition = Condition::kRewinding;
+    state.rewind_from = fork;
+  }));
+  TRY(fault_point("rewind.marked"));
+
+  PageCopier copier(*files, source, progress, stop);
+  TRY(copier.copy(diverged.pages));
+  const PageCopier::Outcome copied = TRY(copier.finish());
+  if (before.history.fork_from(copied.history) != before.history.fork_from(target)) {
+    return fail(ErrorCode::kUnavailable, "the source changed its history during the rewind");
+  }
+
+  TRY(fault_point("rewind.before_cut"));
+  TRY(log.adopt(copied.history, [&](ControlState& state) {
+    state.condition = Condition::kSound;
+    state.redo = std::min(state.redo, fork);
+    state.ceiling = std::min(state.ceiling, fork);
+    state.consistency_point = std::max(state.consistency_point, copied.consistency_point);
+    state.page_count = copied.page_count;
+  }));
+  TRY(fault_point("rewind.finished"));
+  return plan_of(diverged);
+}
+
+Result<> resync(Control& control, PageSource& source, Lsn log_from, CopyProgress& progress,
+                const std::stop_token& stop) {
+  const CopyStart start = TRY(from_source(source.begin({})));
+  TRY(control.update([](ControlState& state) {
+    state.condition = Condition::kResyncing;
+    state.page_count = 0;
+  }));
+  TRY(fault_point("resync.marked"));
+
+  const auto files = TRY(PageFiles::open(control.data_dir(), 0));
+  TRY(files->shrink(start.page_count));
+  PageCopier copier(*files, source, progress, stop);
+  TRY(files->grow(start.page_count));
+  TRY(copier.copy_differing(start.page_count));
+  const PageCopier::Outcome copied = TRY(copier.finish());
+  if (start.history.fork_from(copied.history) < start.replay_start) {
+    return fail(ErrorCode::kUnavailable, "the source changed its history during the resync");
+  }
+
+  TRY(Log::restart_closed(control, std::min(start.replay_start, log_from), copied.history));
+  TRY(fault_point("resync.before_finish"));
+  return control.update([&](ControlState& state) {
+    state.condition = Condition::kSound;
+    state.unusable_because.clear();
+    state.consistency_point = std::max(start.replay_start, copied.consistency_point);
+    state.page_count = copied.page_count;
+  });
+}
+
+}  // namespace tideline

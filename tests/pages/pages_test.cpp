@@ -1,0 +1,181 @@
+#include "base/fault.h"
+#include "base/thread.h"
+#include "pages/edit.h"
+#include "support/page_load.h"
+
+namespace tideline {
+namespace {
+
+constexpr PageOptions kTinyCache{.cache_bytes = 2 * kMiB};
+
+TEST(Page, PatchingKeepsTheChecksumOfTheWholeBody) {
+  std::mt19937_64 random(1);
+  Bytes page(kPageBytes, 0);
+  for (int i = 0; i < 5000; ++i) {
+    Bytes bytes(random() % (i % 50 == 0 ? kPageBodyBytes : 40) + 1, 0);
+    for (char& byte : bytes) byte = static_cast<char>(random());
+    const std::size_t last = kPageBodyBytes - bytes.size();
+    patch_body(page.data(), i % 7 == 0 ? last : random() % (last + 1), bytes);
+    ASSERT_EQ(stated_body_crc(page.data()), compute_body_crc(page.data()));
+  }
+}
+
+TEST(Page, EveryFlippedByteAndAWrongPlaceAreNoticed) {
+  Bytes page(kPageBytes, 0);
+  for (const bool written : {false, true}) {
+    if (written) {
+      patch_body(page.data(), 100, "contents");
+      store(page.data(), Lsn(7));
+      seal_page(PageId{3}, page.data());
+      EXPECT_FALSE(page_is_intact(PageId{4}, page.data()));
+    }
+    EXPECT_TRUE(page_is_intact(PageId{3}, page.data()));
+    for (char& byte : page) {
+      byte ^= 1;
+      ASSERT_FALSE(page_is_intact(PageId{3}, page.data()));
+      byte ^= 1;
+    }
+  }
+}
+
+TEST(Edit, RandomBytesNeverEscapeThePage) {
+  std::mt19937_64 random(2);
+  int applied = 0;
+  for (int i = 0; i < 100'000; ++i) {
+    Bytes bytes(random() % 40, 0);
+    for (char& byte : bytes) byte = static_cast<char>(random() % 2 == 0 ? random() % 8 : random());
+    (void)for_each_edit(bytes, [&](const Edit& edit) {
+      std::vector<char> page(kPageBytes);
+      if (apply_edit(page.data(), i % 2 == 0, edit, Lsn(1))) {
+        EXPECT_EQ(compute_body_crc(page.data()), edit.body_crc);
+      }
+      ++applied;
+    });
+  }
+  EXPECT_GT(applied, 100);
+}
+
+TEST(Change, LogsOnlyTheBytesThatDiffer) {
+  TestStorage node;
+  node.lead();
+  const PagePin pin = must(node.cache->pin(PageId{0}));
+  const WriteLatch page(pin);
+  Bytes body(kPageBodyBytes, 'x');
+  Change change(*node.cache);
+  change.write(page, 0, body);
+  const Lsn first = change.commit();
+  body[10] = body[8000] = 'y';
+  change.write(page, 0, body);
+  EXPECT_LT(change.commit().bytes_since(first), 48);
+  EXPECT_EQ(ByteView(page.body(), kPageBodyBytes), body);
+}
+
+// The brief's third failure in small: many more dirty pages than frames, writers that hold latches,
+// a slow disk and checkpoints that overlap.
+TEST(PageCache, WritersCheckpointsAndASlowDiskNeverDeadlock) {
+  TestStorage node({.cache_bytes = 2 * kMiB, .redo_bytes = kMiB});
+  node.lead();
+  const ArmedFault slow("pages.write", []() -> Result<> { return sleep_for(200us), Result<>(); });
+  must(parallel_for("test", 10, 10, [&](std::size_t index) -> Result<> {
+    std::mt19937_64 random(index);
+    for (int i = 0; i < 10; ++i) {
+      if (index < 2) TRY(node.cache->checkpoint());
+      change_pages(*node.cache, random, {PageId{0}, 5000}, 150);
+    }
+    return {};
+  }));
+  const auto before = contents_of(*node.cache, 5000);
+  EXPECT_LE(node.cache->statistics().cached_pages, 256);
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, 5000), before);
+}
+
+TEST(PageCache, NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved) {
+  TestStorage node(kTinyCache);
+  node.lead();
+  std::mt19937_64 random(3);
+  change_pages(*node.cache, random, {PageId{0}, 1000}, 2000);
+  node.stop_saving();
+  const Lsn saved = node.log->saved().get();
+  change_pages(*node.cache, random, {PageId{0}, 1000}, 2000);
+  std::jthread([&](const std::stop_token& stop) { (void)node.cache->checkpoint({}, stop); });
+  const Lsn flushed_at_most = node.log->end();
+  node.close();
+
+  const ControlState state = must(Control::peek(node.dir.path()));
+  EXPECT_LE(state.redo, saved);
+  EXPECT_GT(state.ceiling, saved);
+  EXPECT_LE(state.ceiling, flushed_at_most);
+  const Bytes file = must(read_file(first_page_file(node)));
+  for (std::size_t at = 0; at < file.size(); at += kPageBytes)
+    ASSERT_LE(page_position(&file[at]), state.ceiling);
+}
+
+TEST(PageCache, UnsavedPagesStayOffTheDiskAndOnTheNode) {
+  TestStorage node;
+  node.lead();
+  std::mt19937_64 random(4);
+  change_pages(*node.cache, random, {PageId{0}, 1}, 10);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  node.stop_saving();
+  change_pages(*node.cache, random, {PageId{0}, 1}, 10);
+
+  std::jthread interrupter([&] {
+    sleep_for(100ms);
+    node.cache->interrupt();
+  });
+  std::jthread checkpointer([&] { EXPECT_TRUE(fails_with(node.cache->checkpoint(), ErrorCode::kStopped)); });
+  const AlignedBuffer page(kPageBytes);
+  EXPECT_TRUE(fails_with(node.cache->source().read(std::array{PageId{0}}, page.span()), ErrorCode::kStopped));
+  checkpointer.join();
+  EXPECT_LE(node.control->state().ceiling, node.log->saved().get());
+}
+
+TEST(PageCache, AFullDiskRefusesNewPagesAndRecovers) {
+  TestStorage node;
+  node.lead();
+  {
+    const ArmedFault full("pages.grow", []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); });
+    EXPECT_TRUE(fails_with(node.cache->pin_new(PageId{100'000}), ErrorCode::kDiskFull));
+  }
+  EXPECT_TRUE(node.cache->pin_new(PageId{1000}));
+}
+
+TEST(PageCache, AShortenedPageFileIsRefused) {
+  TestStorage node;
+  node.lead();
+  std::mt19937_64 random(5);
+  change_pages(*node.cache, random, {PageId{0}, 100}, 100);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  node.close();
+  must(must(File::open(first_page_file(node), {.write = true})).truncate(kPageBytes));
+  node.open_log();
+  EXPECT_TRUE(fails_with(PageCache::open(*node.control, *node.log, {}), ErrorCode::kCorrupt));
+}
+
+TEST(PageSource, ChangedSinceCoversWrittenAndCachedChangesAndLittleElse) {
+  TestStorage node(kTinyCache);
+  node.lead();
+  std::mt19937_64 random(6);
+  change_pages(*node.cache, random, {PageId{0}, 2000}, 4000);
+  const Lsn since = node.log->end();
+  change_pages(*node.cache, random, {PageId{640}, 640}, 3000);
+  EXPECT_EQ(must(node.cache->source().changed_since(since)), (std::vector<PageRange>{{PageId{640}, 640}}));
+}
+
+TEST(PageSource, DigestsNoticeDamageOnDiskBehindAGoodCachedCopy) {
+  TestStorage node;
+  node.lead();
+  std::mt19937_64 random(7);
+  change_pages(*node.cache, random, {PageId{0}, 10}, 100);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  EXPECT_EQ(must(node.cache->source().digest({PageId{0}, 10})), contents_of(*node.cache, 10));
+  damage_page_on_disk(node, PageId{4});
+  EXPECT_TRUE(fails_with(node.cache->source().digest({PageId{0}, 10}), ErrorCode::kCorrupt));
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,142 @@
+#include "rewind/rewind.h"
+
+#include "base/fault.h"
+#include "support/page_load.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kPages = 2000;
+
+// The old primary runs on alone, far enough to write diverged pages, while its standby takes over.
+class Rewind : public testing::Test {
+ protected:
+  void diverge(PageRange diverged = {PageId{500}, 1500}, int records = 3000) {
+    old_.lead();
+    next_.follow(old_);
+    change_pages(*old_.cache, random_, {PageId{0}, 1000}, 3000);
+    next_.catch_up_with(old_);
+    next_.stop_following();
+    old_.stop_saving();
+    fork_ = old_.log->end();
+    change_pages(*old_.cache, random_, diverged, records);
+    Bytes note;
+    CommitNote{wall_now(), 42, "a payment"}.encode(note);
+    old_.log->append(RecordKind::kCommit, note);
+    old_.close();
+    old_.open_log();
+    next_.lead();
+    change_pages(*next_.cache, random_, {PageId{0}, 1200}, 3000);
+  }
+
+  Result<RewindPlan> rewind_from(TestStorage& source) {
+    return rewind(*old_.control, *old_.log, source.cache->source(), progress_, {});
+  }
+
+  void expect_it_rejoins(TestStorage& primary) {
+    change_pages(*primary.cache, random_, {PageId{0}, kPages}, 500);
+    old_.crash();
+    EXPECT_FALSE(needs_rewind(old_.control->state(), primary.log->history()));
+    old_.follow(primary);
+    old_.catch_up_with(primary);
+    EXPECT_TRUE(old_.replayer->consistent());
+    EXPECT_EQ(contents_of(*old_.cache, kPages), contents_of(*primary.cache, kPages));
+    old_.stop_following();
+  }
+
+  std::mt19937_64 random_{1};
+  TestStorage next_;
+  TestStorage old_{{.cache_bytes = 2 * kMiB}};
+  CopyProgress progress_;
+  Lsn fork_;
+};
+
+TEST_F(Rewind, CopiesOnlyDivergedPagesAndEndsEqual) {
+  diverge();
+  ASSERT_TRUE(needs_rewind(old_.control->state(), next_.log->history()));
+  const RewindPlan plan = must(rewind_from(next_));
+  EXPECT_EQ(plan.fork, fork_);
+  EXPECT_GE(plan.pages.front(), PageId{500});
+  EXPECT_GT(progress_.bytes_copied, 0);
+  EXPECT_EQ(old_.log->end(), fork_);
+
+  old_.open_cache();
+  old_.log->saved().raise(fork_);
+  ASSERT_TRUE(old_.replayer->replayed().wait(fork_));
+  EXPECT_FALSE(old_.replayer->consistent());
+  expect_it_rejoins(next_);
+
+  const Discarded discarded = must(read_discarded(old_.dir.path()));
+  ASSERT_EQ(discarded.commits.size(), 1);
+  EXPECT_EQ(discarded.commits[0].summary, "a payment");
+}
+
+TEST_F(Rewind, ADivergenceThatFitsTheCacheCostsNoCopy) {
+  diverge({PageId{0}, 20}, 100);
+  EXPECT_TRUE(must(rewind_from(next_)).pages.empty());
+  expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, IgnoresOtherProgramsFiles) {
+  diverge();
+  const ArmedFault litter("rewind.batch_copied", [&] {
+    (void)remove_file(old_.dir.path() / "pages" / "stray");
+    return replace_file(old_.dir.path() / "pages" / "stray", "half a fi");
+  });
+  must(rewind_from(next_));
+  expect_it_rejoins(next_);
+}
+
+class InterruptedRewind : public Rewind, public testing::WithParamInterface<const char*> {};
+
+TEST_P(InterruptedRewind, FinishesFromALaterPrimary) {
+  diverge();
+  {
+    const ArmedFault stop(GetParam(), []() -> Result<> { return fail(ErrorCode::kIo, "stopped here"); });
+    ASSERT_FALSE(rewind_from(next_));
+  }
+  old_.close();
+  old_.open_log();
+  next_.crash();
+  next_.lead();
+  if (needs_rewind(old_.control->state(), next_.log->history())) must(rewind_from(next_));
+  expect_it_rejoins(next_);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachStep, InterruptedRewind,
+                         testing::Values("rewind.planned", "rewind.marked", "rewind.batch_copied",
+                                         "rewind.before_sync", "rewind.before_cut", "rewind.finished"));
+
+TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {
+  diverge();
+  must(rewind_from(next_));
+  expect_it_rejoins(next_);
+  must(old_.cache->checkpoint());
+  old_.close();
+  damage_page_on_disk(old_, PageId{7});
+
+  old_.control = must(Control::open(old_.dir.path()));
+  CopyProgress repair;
+  must(resync(*old_.control, next_.cache->source(), Lsn::max(), repair, {}));
+  EXPECT_EQ(repair.bytes_copied, kPageBytes);
+  expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
+  diverge();
+  old_.log.reset();
+  {
+    const ArmedFault stop("rewind.batch_copied",
+                          []() -> Result<> { return fail(ErrorCode::kIo, "stopped"); });
+    ASSERT_FALSE(resync(*old_.control, next_.cache->source(), fork_, progress_, {}));
+  }
+  old_.close();
+  old_.open_log();
+  EXPECT_TRUE(fails_with(rewind_from(next_), ErrorCode::kNotFound));
+  old_.log.reset();
+  must(resync(*old_.control, next_.cache->source(), fork_, progress_, {}));
+  expect_it_rejoins(next_);
+}
+
+}  // namespace
+}  // namespace tideline
