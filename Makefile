@@ -27,7 +27,7 @@ test: build/build.ninja
 	@scripts/tools.sh postgres minio
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
-	$(PYTHON) -m pytest $(ARGS)
+	$(if $(wildcard tests/*/*.py),$(PYTHON) -m pytest $(ARGS))
 
 demo: build
 	@scripts/install.sh run

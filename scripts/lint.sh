@@ -2,6 +2,7 @@
 # Runs every static check, or those named, and fails at the end if any did. Called by `make lint`.
 set -uo pipefail
 cd "$(dirname "$0")/.." || exit
+PATH=$PWD/.tools/bin:$PATH
 
 # Runs a command on the project's files that match the patterns before "--".
 on_files() {

@@ -74,7 +74,8 @@ TEST(Watermark, ReleasesEveryWaiterDespiteTimeouts) {
 
 TEST(Watermark, StopsAndCloses) {
   Watermark mark(Lsn(5));
-  std::jthread([&](const std::stop_token& stop) { EXPECT_FALSE(mark.wait(Lsn(6), kNever, stop)); });
+  std::ignore =
+      std::jthread([&](const std::stop_token& stop) { EXPECT_FALSE(mark.wait(Lsn(6), kNever, stop)); });
   const std::jthread waiter([&] { EXPECT_FALSE(mark.wait(Lsn(6))); });
   mark.close();
   EXPECT_TRUE(mark.wait(Lsn(5)));
