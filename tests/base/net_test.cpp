@@ -28,7 +28,9 @@ struct Pair {
     const auto tls = TRY(TlsContext::load(files));
     const auto accepted =
         std::async(std::launch::async, [&] { return server->start_tls_server(*tls, kNever); });
-    return client->start_tls_client(*tls, host, kNever);
+    auto connected = client->start_tls_client(*tls, host, kNever);
+    accepted.wait();
+    return connected;
   }
 };
 
