@@ -11,7 +11,8 @@ constexpr Duration kPatience = 20ms;
 
 }  // namespace
 
-Evictor::Evictor(FrameTable& table, PageWriter& writer) : table_(table), writer_(writer) {
+Evictor::Evictor(FrameTable& table, PageWriter& writer, const CachePosition& position)
+    : table_(table), writer_(writer), position_(position) {
   for (int i = 0; i < kThreads; ++i) {
     threads_.push_back(start_thread("evictor", [this](const std::stop_token& stop) { run(stop); }));
   }
@@ -20,7 +21,7 @@ Evictor::Evictor(FrameTable& table, PageWriter& writer) : table_(table), writer_
 void Evictor::run(const std::stop_token& stop) {
   const std::size_t step = std::min(PageWriter::kMaxBatchPages, table_.capacity() / 32);
   const AlignedBuffer staging(step * kPageBytes);
-  auto unsaved = PageWriter::Unsaved::kSkip;
+  std::optional<Lsn> stuck_at;  // The saved position at which patience ran out.
   std::size_t looked_in_vain = 0;
   Instant last_freed = now();
 
@@ -39,6 +40,8 @@ void Evictor::run(const std::stop_token& stop) {
       }
     }
     std::ranges::sort(dirty, {}, &PagePin::id);
+    const Lsn saved = position_.settled().get();
+    const auto unsaved = stuck_at == saved ? PageWriter::Unsaved::kWrite : PageWriter::Unsaved::kSkip;
     // After a failure, such as a full disk, the pages are still dirty and come round again.
     (void)writer_.write(dirty, unsaved, staging.span(), stop);
     for (PagePin& pin : dirty) {
@@ -47,12 +50,11 @@ void Evictor::run(const std::stop_token& stop) {
       if (!frame.referenced) freed += table_.evict(frame) ? 1 : 0;
     }
 
-    if (!table_.starving()) unsaved = PageWriter::Unsaved::kSkip;
     if (freed > 0 || looked_in_vain == 0) last_freed = now();
     looked_in_vain = freed > 0 ? 0 : looked_in_vain + step;
     if (looked_in_vain < 2 * frames.size()) continue;
-    if (table_.starving() && now() - last_freed > kPatience) unsaved = PageWriter::Unsaved::kWrite;
-    if (unsaved == PageWriter::Unsaved::kSkip || looked_in_vain > 4 * frames.size()) sleep_for(1ms, stop);
+    if (table_.starving() && now() - last_freed > kPatience) stuck_at = saved;
+    sleep_for(1ms, stop);
   }
 }
 

@@ -10,13 +10,14 @@ namespace tideline {
 // Keeps some frames free, by the clock rule, once the cache has filled.
 class Evictor {
  public:
-  Evictor(FrameTable& table, PageWriter& writer);
+  Evictor(FrameTable& table, PageWriter& writer, const CachePosition& position);
 
  private:
   void run(const std::stop_token& stop);
 
   FrameTable& table_;
   PageWriter& writer_;
+  const CachePosition& position_;
   std::atomic<std::size_t> hand_ = 0;
   std::vector<std::jthread> threads_;
 };

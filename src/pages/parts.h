@@ -15,7 +15,7 @@ struct PageCache::Parts {
         table(options.cache_bytes / kPageBytes),
         loader(table, *files, changes, position),
         writer(control, log, *files, loader, changes, position),
-        evictor(table, writer),
+        evictor(table, writer, position),
         checkpointer(control, table, *files, writer, loader, position, options),
         source(*this) {}
 
