@@ -7,6 +7,7 @@
 #include "base/futex.h"
 #include "base/logging.h"
 #include "base/thread.h"
+#include "log/disk_reader.h"
 #include "log/keeper.h"
 #include "log/ring.h"
 #include "log/segments.h"
@@ -18,16 +19,9 @@ namespace {
 constexpr Duration kLazyFlushDelay = 1ms;
 constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
 constexpr Duration kFullDiskRetry = 50ms;
-constexpr std::size_t kDiskReadBytes = 4 * kMiB;
+constexpr std::size_t kScanBytes = 2 * kMiB;
+constexpr std::size_t kVerifyBytes = 2 * kMaxRecordBytes;  // Still in the processor's cache from the copy.
 constexpr std::uint64_t kTimelineStartRoomBytes = 64 * kKiB;
-
-// Gives the stored bytes of [from, to), or fewer at the chain's end, valid until this thread's next call.
-Result<ByteView> read_stored(const Segments& segments, Lsn from, Lsn to) {
-  thread_local const AlignedBuffer buffer(kDiskReadBytes + 2 * kDirectAlignment);
-  const Lsn first = block_start(from);
-  const std::size_t got = TRY(segments.read(first, buffer.span().first(block_end(to).bytes_since(first))));
-  return ByteView(buffer.data(), got).substr(std::min(got, from.bytes_since(first)), to.bytes_since(from));
-}
 
 Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
   const Lsn vouched = std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
@@ -36,8 +30,9 @@ Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
                 segments.extent().end);
   }
   Lsn end = vouched;
-  for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kDiskReadBytes)) {
-    const ByteView bytes = TRY(read_stored(segments, end, end + size));
+  const AlignedBuffer buffer(kScanBytes);
+  for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kScanBytes)) {
+    const ByteView bytes(buffer.data(), TRY(read_unaligned(segments, end, buffer.span().first(size))));
     const std::size_t intact = intact_prefix(bytes, end, state.history);
     end = end + intact;
     if (size - intact >= kMaxRecordBytes) break;
@@ -153,19 +148,12 @@ class SegmentedLog final : public Log {
   Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
     if (from < start()) return gone(from);
     const Lsn written = written_.get();
-    Lsn to = std::min({limit, written, from + into.size()});
+    const Lsn to = std::min({limit, written, from + into.size()});
     if (to <= from) return 0;
     if (ring_.copy_out(from, into.first(to.bytes_since(from)))) {
       return to == written ? to.bytes_since(from) : whole_prefix({into.data(), to.bytes_since(from)});
     }
-    to = std::min(to, from + kDiskReadBytes);
-    const ByteView stored = TRY(read_disk(from, to));
-    const std::size_t intact = intact_prefix(stored, from, *shared_history());
-    const bool cut_by_limit = to == limit && stored.size() < kMaxRecordBytes && whole_prefix(stored) == 0;
-    if (intact == 0 && !(cut_by_limit && is_intact_at(from, written))) {
-      return fail(ErrorCode::kCorrupt, "the log is damaged at {}; resync this node", from);
-    }
-    return stored.copy(into.data(), intact);
+    return read_verified(from, limit, into.first(to.bytes_since(from)));
   }
 
   Result<> read_raw(Lsn from, ByteSpan into) override {
@@ -174,9 +162,9 @@ class SegmentedLog final : public Log {
       return fail(ErrorCode::kInvalid, "the log ends before {}", from + into.size());
     }
     while (!into.empty() && !ring_.copy_out(from, into)) {
-      const ByteView stored = TRY(read_disk(from, from + std::min(into.size(), kDiskReadBytes)));
-      into = into.subspan(stored.copy(into.data(), into.size()));
-      from = from + stored.size();
+      const std::size_t got = TRY(read_disk(from, into, from));
+      into = into.subspan(got);
+      from = from + got;
     }
     return {};
   }
@@ -211,24 +199,42 @@ class SegmentedLog final : public Log {
     return fail(ErrorCode::kNotFound, "this node has no log at {}; its log starts at {}", from, start());
   }
 
-  // At least one byte of [from, to), all of them flushed.
-  Result<ByteView> read_disk(Lsn from, Lsn to) const {
-    auto stored = read_stored(*segments_, from, std::min(to, flushed_.get()));
+  // At least one byte, and only flushed ones.
+  Result<std::size_t> read_disk(Lsn from, ByteSpan into, Lsn ahead_until) {
+    into = into.first(std::min(into.size(), flushed_.get().bytes_since(from)));
+    auto got = disk_.read(from, into, ahead_until);
     if (from < start()) return gone(from);  // Retired under the read.
-    if (stored ? stored->empty() : stored.error().code == ErrorCode::kNotFound) {
+    if (got ? *got == 0 : got.error().code == ErrorCode::kNotFound) {
       return fail(ErrorCode::kCorrupt, "the log's file for {} is missing; resync this node", from);
     }
-    return stored;
+    return got;
   }
 
-  bool is_intact_at(Lsn from, Lsn written) const {
-    const auto stored = read_disk(from, std::min(written, from + kMaxRecordBytes));
-    return stored && intact_prefix(*stored, from, *shared_history()) > 0;
+  Result<std::size_t> read_verified(Lsn from, Lsn limit, ByteSpan into) {
+    const auto history = shared_history();
+    std::size_t intact = 0;
+    for (std::size_t filled = 0; filled < into.size() && from + filled < flushed_.get();) {
+      const ByteSpan piece = into.subspan(filled, std::min(into.size() - filled, kVerifyBytes));
+      const auto got = read_disk(from + filled, piece, limit);
+      if (!got && intact == 0) return got;
+      filled += got.value_or(0);
+      intact += intact_prefix({into.data() + intact, filled - intact}, from + intact, *history);
+      if (!got || filled - intact >= kMaxRecordBytes) break;
+    }
+    if (from < start()) return gone(from);
+    if (intact > 0) return intact;
+    // Either the limit is inside the first record, or that record is damaged.
+    Bytes whole(kMaxRecordBytes, '\0');
+    whole.resize(TRY(read_disk(from, whole, from)));
+    if (intact_prefix(whole, from, *history) > 0) return 0;
+    return fail(ErrorCode::kCorrupt, "the log is damaged at {}; resync this node", from);
   }
 
   // Every flush rewrites the block in which the log ends.
   Result<Bytes> last_block(Lsn end) const {
-    return Bytes(TRY(read_stored(*segments_, block_start(end), end)));
+    Bytes block(end.bytes_since(block_start(end)), '\0');
+    (void)TRY(read_unaligned(*segments_, block_start(end), block));
+    return block;
   }
 
   void continue_at(Lsn end, ByteView block, const History& history) {
@@ -241,6 +247,7 @@ class SegmentedLog final : public Log {
     saved_.reset(std::min(saved_.get(), end));
     flushed_.reset(end);
     written_.reset(end);
+    disk_.forget();
   }
 
   Result<> drain() {
@@ -331,6 +338,7 @@ class SegmentedLog final : public Log {
   alignas(64) Watermark written_;
   Watermark flushed_;
   Watermark saved_;
+  DiskReader disk_{*segments_, flushed_};
   LogKeeper keeper_;
 
   mutable std::mutex history_mutex_;
