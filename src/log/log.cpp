@@ -60,7 +60,8 @@ class SegmentedLog final : public Log {
         keeper_(control, *segments_, flushed_, options) {}
 
   Result<> begin() {
-    continue_at(flushed_.get(), TRY(last_block(flushed_.get())), control_.state().history);
+    continue_at(flushed_.get(), TRY(last_block(flushed_.get())));
+    set_history(control_.state().history);
     flusher_ = start_thread("log-flusher", [this](const std::stop_token& stop) { run_flusher(stop); });
     return {};
   }
@@ -110,14 +111,15 @@ class SegmentedLog final : public Log {
       return fail(ErrorCode::kInvalid, "cannot cut the log at {}: pages on disk reach {}; rewind first", cut,
                   std::max(before.ceiling, before.redo));
     }
-    const Bytes block = TRY(last_block(cut));
+    const Bytes block = cut < end() ? TRY(last_block(cut)) : Bytes();
     // This update is the cut: under the new history, what lies past the fork no longer verifies.
     TRY(control_.update([&](ControlState& state) {
       also(state);
       state.history = history;
       state.log_reached = cut;
     }));
-    continue_at(cut, block, history);
+    if (cut < end()) continue_at(cut, block);
+    set_history(history);
     return {};
   }
 
@@ -139,7 +141,8 @@ class SegmentedLog final : public Log {
     const std::lock_guard lock(flush_mutex_);
     TRY(record_restart(control_, start, history));
     keeper_.restart_at(start);
-    continue_at(start, {}, history);
+    continue_at(start, {});
+    set_history(history);
     saved_.reset(start);
     TRY(fault_point("log.restart.before_removal"));
     return segments_->restart_at(start);
@@ -237,12 +240,13 @@ class SegmentedLog final : public Log {
     return block;
   }
 
-  void continue_at(Lsn end, ByteView block, const History& history) {
-    {
-      const std::lock_guard lock(history_mutex_);
-      history_ = std::make_shared<const History>(history);
-    }
-    timeline_ = history.timeline_from(end);
+  void set_history(const History& history) {
+    const std::lock_guard lock(history_mutex_);
+    history_ = std::make_shared<const History>(history);
+    timeline_ = history.timeline_from(end());
+  }
+
+  void continue_at(Lsn end, ByteView block) {
     ring_.reset(end, block);
     saved_.reset(std::min(saved_.get(), end));
     flushed_.reset(end);

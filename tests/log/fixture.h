@@ -1,6 +1,7 @@
 #pragma once
 
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "log/log.h"

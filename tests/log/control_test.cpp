@@ -1,0 +1,81 @@
+#include "base/checksum.h"
+#include "base/fault.h"
+#include "log/fixture.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kSecondSlot = 512 * kKiB;
+
+const ControlState kState{.shard_id = "shard",
+                          .condition = Condition::kUnusable,
+                          .unusable_because = "damage",
+                          .history = History().branch({1, 11}, {}).branch({2, 22}, Lsn(50)),
+                          .promised = {3, 33},
+                          .log_start = Lsn(1),
+                          .log_reached = Lsn(2),
+                          .redo = Lsn(3),
+                          .ceiling = Lsn(4),
+                          .consistency_point = Lsn(5),
+                          .page_count = 6};
+
+void store_state(const ScratchDir& dir) {
+  must(must(Control::open(dir.path()))->update([](ControlState& state) { state = kState; }));
+}
+
+void overwrite(const ScratchDir& dir, std::uint64_t offset, ByteView bytes) {
+  must(must(File::open(dir.path() / "control", {.write = true})).write_at(offset, bytes));
+}
+
+TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
+  const ScratchDir dir;
+  store_state(dir);
+  for (const std::uint64_t slot : {std::uint64_t{0}, kSecondSlot, std::uint64_t{0}}) {
+    overwrite(dir, slot + 30, "damage");
+    EXPECT_TRUE(must(Control::peek(dir.path())) == kState);
+    EXPECT_TRUE(must(Control::open(dir.path()))->state() == kState);
+  }
+}
+
+TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
+  const ScratchDir dir;
+  store_state(dir);
+  overwrite(dir, 0, Format{"TIDECTRL", 2}.seal("newer"));
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
+  overwrite(dir, 20, "damage");
+  overwrite(dir, kSecondSlot + 20, "damage");
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
+}
+
+TEST(Control, AFailedUpdateChangesNothing) {
+  const ScratchDir dir;
+  const auto control = must(Control::open(dir.path()));
+  const ArmedFault fault("control.before_update",
+                         []() -> Result<> { return fail(ErrorCode::kIo, "failed"); });
+  EXPECT_FALSE(control->update([](ControlState& state) { state = kState; }));
+  EXPECT_TRUE(control->state() == ControlState{});
+}
+
+TEST(ControlDeathTest, ACrashBetweenTheSlotsLeavesTheNewState) {
+  const ScratchDir dir;
+  const ArmedFault fault("control.between_slots", []() -> Result<> { panic("crash"); });
+  EXPECT_DEATH(store_state(dir), "crash");
+  EXPECT_TRUE(must(Control::open(dir.path()))->state() == kState);
+}
+
+TEST(Control, AFolderHasOneOwner) {
+  const ScratchDir dir;
+  const auto owner = must(Control::open(dir.path()));
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kConflict));
+}
+
+TEST(Control, AFolderWithLogButNoControlFileIsDamaged) {
+  LogNode node;
+  must(node.log->start_timeline({1, 11}));
+  node.close();
+  must(remove_file(node.dir.path() / "control"));
+  EXPECT_TRUE(fails_with(Control::open(node.dir.path()), ErrorCode::kCorrupt));
+}
+
+}  // namespace
+}  // namespace tideline

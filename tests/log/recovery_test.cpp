@@ -1,0 +1,162 @@
+// What opening makes of torn, damaged and littered log folders.
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/fault.h"
+#include "log/fixture.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kHeaderBytes = 4096;
+
+std::vector<Path> segment_files(const LogNode& node) {
+  std::vector<Path> paths;
+  for (const std::string& name : must(list_directory(node.dir.path() / "log"))) {
+    if (name.ends_with(".log")) paths.push_back(node.dir.path() / "log" / name);
+  }
+  return paths;
+}
+
+std::uint64_t first_position(const Path& segment) { return std::stoull(segment.stem(), nullptr, 16); }
+
+// `bytes` must lie within one segment.
+void overwrite(const LogNode& node, std::uint64_t position, ByteView bytes) {
+  Path holder;
+  for (const Path& path : segment_files(node)) {
+    if (first_position(path) <= position) holder = path;
+  }
+  must(must(File::open(holder, {.write = true}))
+           .write_at(kHeaderBytes + position - first_position(holder), bytes));
+}
+
+// Closes the log as if the control file had last been updated at `position`.
+void crash_knowing(LogNode& node, Lsn position) {
+  node.log.reset();
+  must(node.control->update([&](ControlState& state) { state.log_reached = position; }));
+}
+
+TEST(Recovery, ATornTailEndsAtTheLastWholeRecordAndItsLeftoversStayDead) {
+  for (std::uint64_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    LogNode node;
+    for (std::uint64_t timeline = 1; timeline <= 6; ++timeline) {
+      must(node.log->start_timeline({timeline, random()}));
+      const Lsn durable = node.write_random(random() % 100'000, random);
+      const Lsn end = node.write_random(2000 + random() % 400'000, random, 1 + random() % 30'000);
+      const Bytes written = node.contents();
+      crash_knowing(node, durable);
+
+      // Each sector of the last flush is kept, lost or garbled.
+      std::uint64_t first_harm = end.offset();
+      for (std::uint64_t sector = durable.offset() / 512 * 512 + 512; sector < end.offset(); sector += 512) {
+        if (random() % 200 != 0) continue;
+        Bytes bytes(512, '\0');
+        if (random() % 2 == 0) std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+        overwrite(node, sector, bytes);
+        const ByteView before = ByteView(written).substr(sector, 512);
+        const auto same = static_cast<std::size_t>(std::ranges::mismatch(before, bytes).in1 - before.begin());
+        if (same < before.size()) first_harm = std::min(first_harm, sector + same);
+      }
+      node.reopen();
+      const ByteView expected =
+          ByteView(written).substr(0, whole_prefix(ByteView(written).substr(0, first_harm)));
+      ASSERT_EQ(node.log->end().offset(), expected.size());
+      ASSERT_TRUE(node.contents() == expected);
+    }
+  }
+}
+
+TEST(Recovery, DamageBelowWhatWasDurableIsNotATornTail) {
+  LogNode node;
+  std::mt19937_64 random(1);
+  const Lsn middle = node.write_random(kMiB, random);
+  const Lsn end = node.write_random(kMiB, random);
+  crash_knowing(node, end);
+  overwrite(node, middle.offset(), "x");
+  node.reopen();
+  EXPECT_EQ(node.log->end(), end);
+  Bytes buffer(2 * kMiB, '\0');
+  EXPECT_EQ(must(node.log->read({}, end, buffer)), middle.offset());
+  EXPECT_TRUE(fails_with(node.log->read(middle, end, buffer), ErrorCode::kCorrupt));
+}
+
+TEST(Recovery, RecordsHowFarTheLogReachedByItself) {
+  LogNode node;
+  const Lsn end = node.write("payment", RecordKind::kCommit);
+  EXPECT_TRUE(eventually([&] { return node.control->state().log_reached == end; }));
+}
+
+TEST(Recovery, RefusesMissingOrShortenedSegmentsAndKeepsTheRest) {
+  for (const bool remove : {true, false}) {
+    LogNode node;
+    std::mt19937_64 random(2);
+    crash_knowing(node, node.write_random(3 * kMiB, random));
+    const Path victim = segment_files(node).at(1);
+    must(remove ? remove_file(victim) : must(File::open(victim, {.write = true})).truncate(64 * kKiB));
+    const auto files = segment_files(node);
+    EXPECT_TRUE(fails_with(Log::open(*node.control, node.options), ErrorCode::kCorrupt));
+    EXPECT_EQ(segment_files(node), files);
+
+    must(Log::restart_closed(*node.control, Lsn(kMiB), {}));
+    node.reopen();
+    EXPECT_EQ(node.log->end(), Lsn(kMiB));
+  }
+}
+
+TEST(Recovery, RefusesASegmentOfAnUnknownVersion) {
+  LogNode node;
+  node.write("payment");
+  crash_knowing(node, node.flush());
+  must(must(File::open(segment_files(node).at(0), {.write = true}))
+           .write_at(0, Format{"TIDELSEG", 2}.seal("")));
+  EXPECT_TRUE(fails_with(Log::open(*node.control, node.options), ErrorCode::kUnsupported));
+}
+
+TEST(Recovery, LeavesOtherProgramsFilesAlone) {
+  LogNode node;
+  node.write("payment");
+  const Lsn end = node.flush();
+  node.close();
+  const Path folder = node.dir.path() / "log";
+  for (const char* name : {"0.log", "0000000000000000.log.partial", "notes", "next.new"}) {
+    must(replace_file(folder / name, "half-written"));
+  }
+  node.reopen();
+  EXPECT_EQ(node.log->end(), end);
+  EXPECT_EQ(must(read_file(folder / "0000000000000000.log.partial")), "half-written");
+}
+
+TEST(Recovery, ARestartCutShortLeavesAnEmptyLog) {
+  LogNode node;
+  std::mt19937_64 random(3);
+  must(node.log->start_timeline({1, 11}));
+  node.write_random(2 * kMiB, random);
+  node.log.reset();
+  const Lsn start(kMiB + 5);
+  {
+    const ArmedFault crash("log.restart.before_removal",
+                           []() -> Result<> { return fail(ErrorCode::kIo, "crash"); });
+    EXPECT_FALSE(Log::restart_closed(*node.control, start, History().branch({2, 22}, {})));
+  }
+  node.reopen();
+  EXPECT_EQ(node.log->end(), start);
+  const Lsn end = node.write_random(2 * kMiB, random);
+  node.reopen();
+  EXPECT_EQ(node.contents(start).size(), end.bytes_since(start));
+}
+
+TEST(RecoveryDeathTest, AFailedSyncEndsTheProcess) {
+  const ScratchDir dir;
+  const auto commit_on_a_failing_disk = [&] {
+    const auto control = must(Control::open(dir.path()));
+    const auto log = must(Log::open(*control, {}));
+    const ArmedFault fault("log.sync", []() -> Result<> { return fail(ErrorCode::kIo, "the disk failed"); });
+    (void)log->flushed().wait(log->append(RecordKind::kCommit, "payment"));
+  };
+  EXPECT_DEATH(commit_on_a_failing_disk(), "the disk failed");
+}
+
+}  // namespace
+}  // namespace tideline

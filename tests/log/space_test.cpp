@@ -1,0 +1,141 @@
+// Retention, recycling and write admission (I12).
+#include <gmock/gmock.h>
+
+#include "base/fault.h"
+#include "log/fixture.h"
+
+namespace tideline {
+namespace {
+
+using testing::HasSubstr;
+
+void checkpoint(const LogNode& node, Lsn redo) {
+  must(node.control->update([&](ControlState& state) { state.redo = redo; }));
+}
+
+Result<> disk_full() { return fail(ErrorCode::kDiskFull, "no space left"); }
+
+TEST(Retention, KeepsWhatAnyoneNeeds) {
+  Retention retention(Lsn(10));
+  EXPECT_EQ(retention.raise_floor(Lsn(90)), Lsn(10));
+  auto backup = must(retention.hold("backup", Lsn(20)));
+  retention.set_archived(Lsn(50));
+  EXPECT_EQ(retention.raise_floor(Lsn(90)), Lsn(20));
+  EXPECT_EQ(retention.needs().front().owner, "backup");
+  backup.move_to(Lsn(60));
+  EXPECT_EQ(retention.raise_floor(Lsn(40)), Lsn(40));
+  EXPECT_EQ(retention.raise_floor(Lsn(90)), Lsn(50));
+  EXPECT_EQ(retention.needs().front().owner, "archive");
+  backup = {};
+  retention.set_archived(Lsn::max());
+  EXPECT_EQ(retention.raise_floor(Lsn(90)), Lsn(90));
+}
+
+TEST(Retention, PromisesNothingBelowTheFloor) {
+  Retention retention(Lsn(10));
+  EXPECT_TRUE(fails_with(retention.hold("backup", Lsn(9)), ErrorCode::kNotFound));
+  auto standby = retention.hold_all("standby n2");
+  standby.move_to(Lsn(3));
+  EXPECT_EQ(standby.position(), Lsn(10));
+}
+
+TEST(Space, DeletesExactlyWhatRetentionGivesUp) {
+  LogNode node;
+  std::mt19937_64 random(1);
+  const Lsn held = node.write_random(3 * kMiB, random);
+  const Lsn end = node.write_random(3 * kMiB, random);
+  const Bytes kept = node.contents(held);
+  const auto hold = must(node.log->retention().hold("backup", held));
+  checkpoint(node, end);
+  node.log->retention().set_archived(end);
+  ASSERT_TRUE(eventually([&] { return !path_exists(node.dir.path() / "log/0000000000000000.log"); }));
+  EXPECT_EQ(node.log->start(), held);
+  EXPECT_TRUE(node.contents(held) == kept);
+}
+
+TEST(Space, RecycledSegmentsNeverReadAsLog) {
+  LogNode node;
+  std::mt19937_64 random(2);
+  const Bytes edits(4096 - record_bytes(0, 0), 'x');  // Old records lie exactly where new ones could.
+  for (int round = 0; round < 5; ++round) {
+    for (int i = 0; i < 700; ++i) node.write(edits);
+    const Lsn redo = node.flush();
+    checkpoint(node, redo);
+    node.log->retention().set_archived(Lsn::max());
+    ASSERT_TRUE(eventually([&] { return node.log->start() == redo; }));
+    for (std::uint64_t left = random() % 500; left > 0; --left) node.write(edits);
+    const Lsn end = node.flush();
+    node.reopen();
+    ASSERT_EQ(node.log->end(), end);
+    ASSERT_EQ(node.contents(node.log->start()).size(), end.bytes_since(node.log->start()));
+  }
+}
+
+TEST(Space, AReaderThatRacesDeletionGetsTheLogOrHearsThatItIsGone) {
+  LogNode node;
+  node.log->retention().set_archived(Lsn::max());
+  const std::jthread reader([&](const std::stop_token& stop) {
+    Bytes buffer(kMiB, '\0');
+    while (!stop.stop_requested()) {
+      const Lsn from = node.log->start();
+      const auto size = node.log->read(from, Lsn::max(), buffer);
+      if (!size) {
+        ASSERT_TRUE(fails_with(size, ErrorCode::kNotFound));
+        continue;
+      }
+      ASSERT_EQ(intact_prefix({buffer.data(), *size}, from, {}), *size);
+    }
+  });
+  std::mt19937_64 random(3);
+  std::vector<Lsn> ends(3);
+  for (int round = 0; round < 40; ++round) {
+    ends.push_back(node.write_random(kMiB, random));
+    checkpoint(node, ends[round]);
+  }
+}
+
+TEST(Space, RefusesWritesAtTheLimitNamesTheHolderAndResumes) {
+  LogNode node;
+  node.options.limit_bytes = 2 * kMiB;
+  node.reopen();
+  std::mt19937_64 random(4);
+  auto hold = node.log->retention().hold_all("standby n3");
+  node.log->retention().set_archived(Lsn::max());
+  checkpoint(node, node.write_random(kMiB, random));
+  must(node.log->admit());
+  const Lsn end = node.write_random(kMiB, random);
+  ASSERT_TRUE(fails_with(node.log->admit(), ErrorCode::kDiskFull));
+  EXPECT_THAT(node.log->admit().error().message,
+              testing::AllOf(HasSubstr("log_limit"), HasSubstr("standby n3")));
+  EXPECT_TRUE(node.log->flushed().wait(node.log->append(RecordKind::kCommit, "admitted earlier")));
+  hold.move_to(end);
+  EXPECT_TRUE(eventually([&] { return node.log->admit().has_value(); }));
+}
+
+TEST(Space, AShortDiskRefusesWritesButStillStartsATimeline) {
+  LogNode node;
+  {
+    const ArmedFault short_disk("log.disk_space", disk_full);
+    ASSERT_TRUE(eventually([&] { return !node.log->admit(); }));
+    std::mt19937_64 random(5);
+    node.write_random(2 * kMiB, random);
+    must(node.log->start_timeline({1, 11}));
+  }
+  EXPECT_TRUE(eventually([&] { return node.log->admit().has_value(); }));
+}
+
+TEST(Space, AFullDiskHoldsTheFlushBackAndDropsNothing) {
+  LogNode node;
+  std::optional<ArmedFault> full;
+  full.emplace("log.segment.create", disk_full);
+  for (int i = 0; i < 10; ++i) node.write(Bytes(100'000, 'x'));
+  EXPECT_FALSE(node.log->flushed().wait(node.log->end(), now() + 100ms));
+  EXPECT_TRUE(fails_with(node.log->start_timeline({1, 11}), ErrorCode::kDiskFull));
+  full.reset();
+  const Lsn end = node.flush();
+  node.reopen();
+  EXPECT_EQ(node.contents().size(), end.offset());
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,154 @@
+#include <algorithm>
+
+#include "base/certificates.h"
+#include "base/checksum.h"
+#include "replication/fixture.h"
+
+namespace tideline {
+namespace {
+
+Result<> echo(PeerConnection& connection, const std::stop_token& /*stop*/) {
+  while (true) {
+    const Message message = TRY(connection.receive());
+    if (message.payload == "refuse") return fail(ErrorCode::kConflict, "refused {}", connection.peer_name());
+    TRY(connection.send(message.type, message.payload));
+  }
+}
+
+struct Peers : testing::Test {
+  [[nodiscard]] Result<std::unique_ptr<PeerConnection>> connect(const PeerIdentity& self = member("n2"),
+                                                                Purpose purpose = Purpose::kNode) const {
+    return PeerConnection::connect(self, server->address(), purpose, generously());
+  }
+
+  std::unique_ptr<PeerServer> server = start_server();
+  std::unique_ptr<PeerService> service = server->serve(Purpose::kNode, echo);
+};
+
+// A stream that keeps what is written and gives it back to read.
+struct Loop final : Stream {
+  explicit Loop(Bytes& bytes) : bytes(bytes) {}
+  Result<> start_tls_client(const TlsContext&, const std::string&, Instant) override { return {}; }
+  Result<> start_tls_server(const TlsContext&, Instant) override { return {}; }
+  Result<std::size_t> read_some(ByteSpan into, Instant) override {
+    if (bytes.empty()) return fail(ErrorCode::kUnavailable, "closed");
+    const std::size_t size = bytes.copy(into.data(), std::min<std::size_t>(into.size(), 27));
+    bytes.erase(0, size);
+    return size;
+  }
+  Result<> write_parts(std::span<const ByteView> parts, Instant) override {
+    for (const ByteView part : parts) bytes += part;
+    return {};
+  }
+  void shutdown() override {}
+  [[nodiscard]] Address peer() const override { return {}; }
+
+  Bytes& bytes;
+};
+
+Bytes frame_of(ByteView payload) {
+  Bytes frame;
+  must(PeerConnection(std::make_unique<Loop>(frame)).send(7, payload));
+  return frame;
+}
+
+Result<Message> receive_from(Bytes bytes) { return PeerConnection(std::make_unique<Loop>(bytes)).receive(); }
+
+TEST(Frames, AnyFlippedBitIsNoticed) {
+  const Bytes good = frame_of("a message of some length");
+  ASSERT_EQ(must(receive_from(good)).payload, "a message of some length");
+  for (std::size_t bit = 0; bit < good.size() * 8; ++bit) {
+    Bytes frame = good;
+    frame[bit / 8] = static_cast<char>(frame[bit / 8] ^ (1 << (bit % 8)));
+    ASSERT_TRUE(fails_with(receive_from(frame), ErrorCode::kCorrupt)) << bit;
+  }
+}
+
+TEST(Frames, AnUnknownVersionIsNamed) {
+  Bytes frame = frame_of("from the future");
+  frame[2] = 2;
+  store(&frame[16], crc32c(ByteView(frame).substr(0, 16)));
+  EXPECT_TRUE(fails_with(receive_from(frame), ErrorCode::kUnsupported));
+}
+
+TEST(Frames, AStrangerMaySendOnlySmallOnes) {
+  EXPECT_TRUE(fails_with(receive_from(frame_of(Bytes(5000, 'x'))), ErrorCode::kTooLarge));
+}
+
+TEST_F(Peers, ExchangeMessagesAndErrors) {
+  const auto peer = must(connect());
+  EXPECT_EQ(peer->peer_name(), "n1");
+  for (const std::size_t size : {0, 1, 1004, 3'000'000}) {
+    EXPECT_TRUE(must(peer->call(9, Bytes(size, 'x'), generously())) == Bytes(size, 'x'));
+  }
+  const auto refused = peer->call(9, "refuse", generously());
+  ASSERT_TRUE(fails_with(refused, ErrorCode::kConflict));
+  EXPECT_EQ(refused.error().message, "refused n2");
+}
+
+TEST_F(Peers, RefuseAWrongSecretOrShard) {
+  EXPECT_TRUE(fails_with(connect({"shard-1", "a guess", "n2"}), ErrorCode::kDenied));
+  EXPECT_TRUE(fails_with(connect({"shard-2", "the secret", "n2"}), ErrorCode::kDenied));
+}
+
+TEST_F(Peers, RefuseAServerThatDoesNotKnowTheSecret) {
+  const auto listener = must(Listener::listen({"127.0.0.1", 0}));
+  const std::jthread impostor([&] {
+    PeerConnection connection(must(listener->accept()));
+    (void)echo(connection, {});  // Gives the client its own proof back.
+  });
+  EXPECT_TRUE(
+      fails_with(PeerConnection::connect(member("n2"), listener->address(), Purpose::kNode, generously()),
+                 ErrorCode::kDenied));
+}
+
+TEST_F(Peers, AWithdrawnServiceClosesItsConnections) {
+  EXPECT_TRUE(fails_with(connect(member("n2"), Purpose::kPages), ErrorCode::kUnavailable));
+  const auto peer = must(connect());
+  service.reset();
+  EXPECT_TRUE(fails_with(peer->receive(generously()), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(connect(), ErrorCode::kUnavailable));
+}
+
+TEST_F(Peers, SilentAndBabblingStrangersDoNotShutMembersOut) {
+  std::mt19937_64 random(1);
+  std::vector<std::unique_ptr<Stream>> strangers;
+  for (int i = 0; i < 250; ++i) {
+    strangers.push_back(must(Stream::connect(server->address(), generously())));
+    Bytes noise(random() % 100, '\0');
+    std::ranges::generate(noise, [&] { return static_cast<char>(random()); });
+    if (i % 3 == 0) (void)strangers.back()->write(i % 2 == 0 ? noise : frame_of(noise));
+  }
+  EXPECT_EQ(must(must(connect())->call(9, "still here", generously())), "still here");
+}
+
+TEST(PeersUnderTls, StreamTheLogAndRefusePlainConnections) {
+  const ScratchDir dir;
+  const Identity authority = must(make_authority("test authority"));
+  const Identity node = must(issue_certificate(authority, "n1", {"127.0.0.1"}));
+  const TlsFiles files{dir.path() / "authority", dir.path() / "certificate", dir.path() / "key"};
+  must(replace_file(files.authority, authority.certificate));
+  must(replace_file(files.certificate, node.certificate));
+  must(replace_file(files.key, node.key));
+  PeerIdentity self = member("n2");
+  self.tls = must(TlsContext::load(files));
+
+  LogNode primary;
+  LogNode standby;
+  must(primary.log->start_timeline({1, 11}));
+  const auto server = start_server(self);
+  const auto sender = LogSender::start(*server, *primary.log, {.silence_limit = 60s});
+  sender->count({"n2"});
+  EXPECT_FALSE(LogReceiver::connect(member("n2"), server->address(), {}, generously()));
+
+  const auto receiver =
+      must(LogReceiver::connect(self, server->address(), {.silence_limit = 60s}, generously()));
+  must(standby.log->adopt(receiver->greeting().history));
+  must(receiver->start(*standby.log, {}));
+  std::mt19937_64 random(2);
+  ASSERT_TRUE(primary.log->saved().wait(primary.write_random(5 * kMiB, random), generously()));
+  EXPECT_TRUE(standby.contents() == primary.contents());
+}
+
+}  // namespace
+}  // namespace tideline
