@@ -9,11 +9,12 @@ root=$work/debian/tideline
 docs=$root/usr/share/doc/tideline
 
 install -D -s build/bin/tideline "$root/usr/bin/tideline"
-install -D -m 644 -t "$root/lib/systemd/system" packaging/tideline.service
+install -D -m 644 -t "$root/lib/systemd/system" packaging/*.service
 install -D -m 644 -t "$root/etc/tideline" packaging/node.toml.example
 install -D -t "$root/DEBIAN" packaging/{postinst,prerm,postrm}
 echo /etc/tideline/node.toml.example >"$root/DEBIAN/conffiles"
-mkdir -p "$docs"
+mkdir -p "$docs" "$root/usr/share/bash-completion/completions"
+build/bin/tideline completion bash >"$root/usr/share/bash-completion/completions/tideline"
 for manual in README.md docs; do
   if [[ -e $manual ]]; then cp -r --no-preserve=mode "$manual" "$docs"; fi
 done

@@ -28,12 +28,13 @@ namespace tideline::cli {
 // The settings that all nodes of a shard share. Each node's own file includes it.
 inline constexpr std::string_view kShardFile = "shard.toml";
 
-// `--dir D` or `--config FILE`; else $TIDELINE_CONFIG, else /etc/tideline/tideline.toml.
+// `--dir D` or `--config FILE`; else $TIDELINE_CONFIG, else /etc/tideline/node.toml.
 struct ShardChoice {
   std::string dir;
   std::string config;
   std::vector<std::string> settings;  // From `--set KEY=VALUE`.
 
+  [[nodiscard]] Path file() const;
   [[nodiscard]] Result<Config> load() const;
   // For commands that work on `--repo URL` with no shard: `repo`, unless empty, replaces the shard's.
   [[nodiscard]] Result<Config> load_for_repo(const std::string& repo) const;
@@ -60,7 +61,7 @@ class Command {
     return *made;
   }
 
-  // `name` is "--flag VALUE", or "VALUE" alone for a required positional argument.
+  // `name` is "--flag VALUE", or "VALUE" or "[VALUE]" for a required or an optional positional argument.
   Command& option(const std::string& name, std::string& into, const std::string& help);
   Command& option(const std::string& name, std::vector<std::string>& into, const std::string& help);
   Command& option(const std::string& name, std::uint64_t& into, const std::string& help);

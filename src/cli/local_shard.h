@@ -16,6 +16,7 @@ namespace tideline::cli {
 class LocalShard {
  public:
   static constexpr std::uint64_t kPortCount = 100;
+  static constexpr std::string_view kLockFile = "cluster.lock";
 
   explicit LocalShard(const Path& dir) : dir_(absolute_path(dir)) {}
 
@@ -36,6 +37,7 @@ class LocalShard {
 
   // In the order n1, n2, ..., n10.
   [[nodiscard]] std::vector<std::string> node_names() const;
+  [[nodiscard]] Result<> check_node(const std::string& name) const;
   [[nodiscard]] Result<Config> node_config(const std::string& name) const;
   [[nodiscard]] Result<std::uint16_t> first_port() const;
   // "n6" after n5, past the names of retired nodes too.
@@ -45,11 +47,14 @@ class LocalShard {
   [[nodiscard]] DetachedProcess etcd() const { return process("etcd"); }
   [[nodiscard]] Result<> start_etcd() const;
   // `settings` hold for this run alone.
-  [[nodiscard]] Result<> start_node(const std::string& name, const std::vector<std::string>& settings = {}) const;
+  [[nodiscard]] Result<> start_node(const std::string& name,
+                                    const std::vector<std::string>& settings = {}) const;
 
  private:
   [[nodiscard]] Path node_file(const std::string& name) const { return dir_ / (name + ".toml"); }
-  [[nodiscard]] Result<> write_node(const std::string& name, std::uint16_t client_port) const;
+  [[nodiscard]] bool is_node_file(const Path& file) const;
+  [[nodiscard]] Result<> write_node(const std::string& name, std::uint64_t client_port,
+                                    const std::vector<std::string>& settings) const;
 
   Path dir_;
 };

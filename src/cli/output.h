@@ -19,6 +19,9 @@ void print_json(const nlohmann::json& value);
 void note(std::string_view text);
 // Users' text with control characters escaped, so that it cannot steer a terminal.
 [[nodiscard]] std::string printable(std::string_view text);
+// As one word for a shell.
+[[nodiscard]] std::string shell_quoted(std::string_view text);
+[[nodiscard]] bool can_ask();
 // Asks for "yes" on the terminal. Without one, it fails and names `--yes`.
 [[nodiscard]] Result<> confirm(std::string_view question);
 // From the first call on, SIGINT and SIGTERM request this stop instead of ending the process.

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <csignal>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,11 +21,13 @@ class DetachedProcess {
 
   // Empty for a process that is gone, a zombie or being killed. A frozen one counts as running.
   [[nodiscard]] std::optional<pid_t> pid() const;
+  [[nodiscard]] bool frozen() const;
 
   // Does nothing if it runs. It inherits the environment, less variables that start with `hidden_prefix`.
-  [[nodiscard]] Result<> start(const std::vector<std::string>& command, std::string_view hidden_prefix = {}) const;
-  // Asks it to end, also when it is frozen.
-  void terminate() const;
+  [[nodiscard]] Result<> start(const std::vector<std::string>& command,
+                               std::string_view hidden_prefix = {}) const;
+  // Sends the signal, and thaws the process so that it can act on it.
+  void ask_to_end(int signal) const;
   // Waits until it has released all that it held, and kills it at `patience`.
   [[nodiscard]] Result<> await_exit(Instant patience) const;
 

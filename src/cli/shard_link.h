@@ -14,6 +14,8 @@ namespace tideline::cli {
 
 using admin::Json;
 
+[[nodiscard]] Member member_of(const Config& node);
+
 struct NodeView {
   Member member;
   Json status;          // The node's own report; null if it gave none.
@@ -46,6 +48,7 @@ struct Survey {
 class ShardLink {
  public:
   static Result<ShardLink> open(const ShardChoice& choice);
+  static Result<ShardLink> open(Config config);
 
   [[nodiscard]] const Config& config() const { return config_; }
   // Empty unless the shard was made by `cluster up` and named by --dir.
@@ -60,16 +63,18 @@ class ShardLink {
   [[nodiscard]] Result<Json> call(const Member& node, std::string_view operation,
                                   const Json& arguments = Json::object(),
                                   const admin::CallOptions& options = {}) const;
-  // The same, with a progress line, until it ends or the user interrupts.
+  // The same, with a progress line.
   [[nodiscard]] Result<Json> call_with_progress(const Member& node, std::string_view operation,
                                                 const Json& arguments = Json::object()) const;
 
   // Shows progress until these nodes serve. Fails if a local one stops or one turns unusable.
-  [[nodiscard]] Result<Survey> await_serving(const std::vector<std::string>& names) const;
+  [[nodiscard]] Result<Survey> await_serving(const std::vector<std::string>& names,
+                                             Instant deadline = kNever) const;
 
  private:
   ShardLink() = default;
   [[nodiscard]] std::vector<Member> known_members() const;
+  [[nodiscard]] Result<ShardRecord> read_record_briefly() const;
 
   Config config_;
   std::optional<LocalShard> local_;

@@ -17,6 +17,9 @@ namespace tideline {
 struct Secret {
   Path file;
   std::string value;  // Empty when there is no file.
+
+  // Refuses a file that is empty or open to other users.
+  static Result<Secret> read(const Path& file);
 };
 
 // A time of day in UTC.
@@ -40,20 +43,24 @@ struct Config {
   Address admin_listen;
   // By node name: dial this instead of the peer address in the shard record.
   std::map<std::string, Address> peer_routes;
+  std::map<std::string, Address> admin_seeds;  // By node name: whom commands ask while etcd is away.
 
   // With a certificate, client, peer and admin traffic all use TLS. It is required off loopback.
   TlsFiles tls;
   Secret peer_secret;  // Shared by the nodes of one shard.
   Secret admin_token;
+  Secret monitor_token;  // Opens only metrics and health checks.
   std::string superuser = "tideline";
   Secret superuser_password;  // Gives the superuser's first password, when the catalog is created.
   std::string database = "tideline";
+  Path passfile;
 
   std::vector<std::string> etcd_endpoints;  // URLs.
   std::string etcd_prefix = "/tideline";
   TlsFiles etcd_tls;
   std::string etcd_user;
   Secret etcd_password;
+  std::map<std::string, Address> etcd_peers;  // By node name: the members that `serve-etcd` runs.
 
   std::string repo;  // A folder, or s3://BUCKET/PREFIX.
   Secret repo_key;   // With a key, every object is encrypted.
@@ -62,8 +69,9 @@ struct Config {
   std::string s3_access_key;
   Secret s3_secret_key;
   Path s3_ca_file;
+  std::uint64_t repo_compression = 1;
 
-  Duration archive_interval = 2s;
+  Duration archive_interval = 1s;
   std::optional<DailyTime> backup_at;
   Duration backup_interval = 24h;
   std::uint64_t backup_full_every = 7;  // Scheduled backups; those between are incremental.
@@ -94,6 +102,11 @@ struct Config {
 
 // "cache_size=8GiB" as a checked line of TOML.
 [[nodiscard]] Result<std::string> setting_as_toml(std::string_view assignment);
+
+[[nodiscard]] std::string toml_quoted(std::string_view text);
+
+// Normalised, with no trailing slash.
+[[nodiscard]] Path absolute_path(const Path& path);
 
 // Every setting with its default and meaning, as Markdown tables.
 [[nodiscard]] std::string settings_reference();

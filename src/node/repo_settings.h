@@ -11,6 +11,7 @@ namespace tideline {
   return {.url = config.repo,
           .shard_id = shard_id,
           .key = config.repo_key.value,
+          .compression_level = static_cast<int>(config.repo_compression),
           .s3 = {.endpoint = config.s3_endpoint,
                  .region = config.s3_region,
                  .access_key = config.s3_access_key,

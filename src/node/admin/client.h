@@ -1,18 +1,15 @@
 // Calls a node's admin API.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
 #include <functional>
 #include <memory>
 #include <stop_token>
 #include <string>
 
 #include "base/net.h"
+#include "node/admin/protocol.h"
 
 namespace tideline::admin {
-
-using Json = nlohmann::json;
 
 struct Credentials {
   std::string token;
@@ -22,12 +19,14 @@ struct Credentials {
 struct CallOptions {
   // A long operation reports progress several times a second, so this bounds only a dead node.
   Duration silence_limit = 10s;
-  std::function<void(std::string_view phase, std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+  std::function<void(std::string_view phase, std::uint64_t done_bytes, std::uint64_t total_bytes)>
+      on_progress;
   std::stop_token stop;  // Hangs up, which asks the operation to stop.
 };
 
 // Gives the operation's result or its own error. kUnavailable or kTimeout if the node did not answer.
-[[nodiscard]] Result<Json> call(const Address& node, const Credentials& credentials, std::string_view operation,
-                                const Json& arguments, const CallOptions& options = {});
+[[nodiscard]] Result<Json> call(const Address& node, const Credentials& credentials,
+                                std::string_view operation, const Json& arguments,
+                                const CallOptions& options = {});
 
 }  // namespace tideline::admin

@@ -1,0 +1,187 @@
+// `tideline node ...`. In a local shard these also start and stop the process.
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/shard_kit.h"
+#include "cli/shard_link.h"
+#include "node/admin/routes.h"
+
+namespace tideline::cli {
+namespace {
+
+struct Flags {
+  ShardChoice shard;
+  std::string old_name;
+  std::string place;
+  Settings node_settings;
+};
+
+class Membership {
+ public:
+  Membership(const Flags& flags, ShardLink link)
+      : flags_(flags), link_(std::move(link)), kit_(flags.shard.file().parent_path()) {}
+
+  Result<> add() {
+    const std::string name = TRY(admit(TRY(new_place(""))));
+    return link_.local() ? await(name) : Result<>();
+  }
+
+  Result<> remove() {
+    const Survey survey = link_.survey();
+    return release(TRY(survey.require_member(flags_.old_name))->member.name);
+  }
+
+  // A working node stays until its successor serves. Any other only pins the log, so it goes at once.
+  Result<> replace() {
+    const Survey survey = link_.survey();
+    const NodeView& old = *TRY(survey.require_member(flags_.old_name));
+    if (&old == survey.primary()) {
+      return fail(ErrorCode::kInvalid, "{} is the primary; run `tideline switchover` first", flags_.old_name);
+    }
+    const NodePlace place = TRY(new_place(old.member.zone));
+    const bool takes_its_place = place.name == flags_.old_name || place.client == old.member.client;
+    if (takes_its_place) TRY(release(flags_.old_name));
+    const std::string name = TRY(admit(place));
+    if (!takes_its_place && old.serves()) {
+      TRY(await(name));
+      return release(flags_.old_name);
+    }
+    if (!takes_its_place) TRY(release(flags_.old_name));
+    return link_.local() ? await(name) : Result<>();
+  }
+
+ private:
+  // Checks all that can be checked before anything changes.
+  [[nodiscard]] Result<NodePlace> new_place(const std::string& zone) const {
+    TRY(check_settings(flags_.node_settings, {}));
+    const auto& local = link_.local();
+    if (flags_.place.empty() && !local && !link_.config().name.empty())
+      return NodePlace{.name = link_.config().name};
+    NodePlace place;
+    if (local || !flags_.place.empty())
+      place = TRY(NodePlace::parse(flags_.place.empty() ? local->unused_name() : flags_.place));
+    if (place.zone.empty()) place.zone = zone;
+    if (local && !place.client.host.empty()) {
+      return fail(ErrorCode::kInvalid,
+                  "a local shard chooses its nodes' addresses; give only NAME or NAME@ZONE");
+    }
+    if (!local && place.client.host.empty())
+      return fail(ErrorCode::kInvalid, "name the new node and its machine: NAME=HOST");
+    if (!local && !kit_.has_authority()) {
+      return fail(
+          ErrorCode::kNotFound,
+          "a new node needs a certificate; use --config with the shard.toml that `init` left with you");
+    }
+    return place;
+  }
+
+  Result<Member> prepare(const NodePlace& place) {
+    const auto& local = link_.local();
+    if (!local)
+      return place.client.host.empty() ? member_of(link_.config())
+                                       : kit_.write_node(place, flags_.node_settings);
+    if (!local->check_node(place.name)) {
+      Settings settings = flags_.node_settings;
+      if (!place.zone.empty()) settings.push_back("zone=" + place.zone);
+      TRY(local->add_node(place.name, settings));
+    }
+    return member_of(TRY(local->node_config(place.name)));
+  }
+
+  Result<std::string> admit(const NodePlace& place) {
+    const File lock = link_.local() ? TRY(link_.local()->lock()) : File();
+    const Survey survey = link_.survey();
+    const Member primary = TRY(survey.require_primary())->member;
+    // Naming a member again at its own address carries on an interrupted command.
+    if (const auto present = survey.require_member(place.name);
+        present && !place.client.host.empty() && (*present)->member.client != place.client) {
+      return fail(ErrorCode::kExists, "{} is a member at another address; use `tideline node replace`",
+                  place.name);
+    }
+    const Member member = TRY(prepare(place));
+    TRY(link_.call_with_progress(primary, "member.add", admin::json_of(member)));
+    TRY(remember_members());
+    if (link_.local()) {
+      TRY(link_.local()->start_node(member.name));
+    } else if (place.client.host.empty()) {
+      fmt::print("{} is registered. Start it; it copies the data by itself.\n", member.name);
+    } else {
+      fmt::print(
+          "{} is registered. Install {}/ as /etc/tideline on {} and start it; it copies the data by "
+          "itself.\n",
+          member.name, kit_.node_folder(member.name).string(), member.client.host);
+    }
+    return member.name;
+  }
+
+  Result<> await(const std::string& name) {
+    std::fflush(stdout);  // NOLINT(cert-err33-c)
+    TRY(link_.await_serving({name}));
+    fmt::print("{} serves as a standby.\n", name);
+    return {};
+  }
+
+  Result<> release(const std::string& name) {
+    const Survey survey = link_.survey();
+    const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
+    if (answering == survey.nodes.end())
+      return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
+    const NodeView* via = survey.primary() != nullptr ? survey.primary() : &*answering;
+    TRY(link_.call_with_progress(via->member, "member.remove", {{"name", name}}));
+    TRY(remember_members());
+    const auto& local = link_.local();
+    if (!local || !local->check_node(name)) {
+      fmt::print("{} is removed, and holds no log back. Stop it, if it still runs.\n", name);
+      return {};
+    }
+    const File lock = TRY(local->lock());
+    local->process(name).ask_to_end(SIGINT);
+    TRY(local->process(name).await_exit(now() + 30s));
+    fmt::print("{} is removed and stopped. You may delete its data: {}\n", name,
+               TRY(local->retire_node(name)).string());
+    return {};
+  }
+
+  Result<> remember_members() {
+    if (link_.local() || !kit_.has_authority()) return {};
+    return kit_.remember_members(TRY(link_.store().read(link_.config().shard)).members);
+  }
+
+  const Flags& flags_;
+  ShardLink link_;
+  ShardKit kit_;
+};
+
+}  // namespace
+
+void add_member_commands(Command program) {
+  auto& flags = program.flags<Flags>();
+  const auto runs = [&flags](Result<> (Membership::*action)()) {
+    return [&flags, action]() -> Result<> {
+      return (Membership(flags, TRY(ShardLink::open(flags.shard))).*action)();
+    };
+  };
+  const std::string place_help = "NAME=HOST[:PORT][@ZONE]; in a local shard, NAME[@ZONE] or nothing";
+  const std::string setting_help = "A setting for the new node";
+  Command node = program.add("node", "Add, remove and replace replicas");
+  node.add("add", "Register a replica, which then copies the data by itself",
+           {"tideline node add --dir /var/tmp/shard",
+            "tideline node add n6=db6@west --config ledger-01/shard.toml"})
+      .option("[NEW]", flags.place, place_help)
+      .option("--node-set KEY=VALUE", flags.node_settings, setting_help)
+      .shard(flags.shard)
+      .run(runs(&Membership::add));
+  node.add("remove", "Release a replica, and the log that it holds back", {"tideline node remove n4"})
+      .option("NODE", flags.old_name, "The replica")
+      .shard(flags.shard)
+      .run(runs(&Membership::remove));
+  node.add("replace", "Swap a replica for a new one. A working replica stays until the new one serves",
+           {"tideline node replace n4 --dir /var/tmp/shard",
+            "tideline node replace n4 n6=db6 --config ledger-01/shard.toml"})
+      .option("NODE", flags.old_name, "The replica to go")
+      .option("[NEW]", flags.place, place_help)
+      .option("--node-set KEY=VALUE", flags.node_settings, setting_help)
+      .shard(flags.shard)
+      .run(runs(&Membership::replace));
+}
+
+}  // namespace tideline::cli

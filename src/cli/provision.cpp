@@ -1,0 +1,159 @@
+#include "cli/provision.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/ids.h"
+#include "node/repo_settings.h"
+#include "repo/repository.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr std::size_t kSecretBytes = 24;
+
+std::string_view key_of(std::string_view assignment) {
+  return assignment.substr(0, assignment.find_first_of(" \t="));
+}
+
+std::string_view node_of(std::string_view setting) {
+  const std::size_t dot = key_of(setting).find('.');
+  return setting.substr(0, dot == std::string_view::npos ? 0 : dot);
+}
+
+std::string passfile_field(std::string_view text) {
+  std::string escaped;
+  for (const char letter : text) {
+    if (letter == ':' || letter == '\\') escaped += '\\';
+    escaped += letter;
+  }
+  return escaped;
+}
+
+}  // namespace
+
+Result<> SettingsFile::set(const Settings& settings) {
+  for (const std::string& setting : settings) put(key_of(setting), TRY(setting_as_toml(setting)));
+  return {};
+}
+
+void SettingsFile::set_path(std::string_view key, const Path& path) {
+  put(key, fmt::format("{} = {}\n", key, toml_quoted(path.string())));
+}
+
+void SettingsFile::put(std::string_view key, const std::string& line) {
+  std::istringstream old(std::exchange(text_, {}));
+  bool replaced = false;
+  for (std::string present; std::getline(old, present);) {
+    const bool matches = key_of(present) == key;
+    text_ += matches ? line : present + "\n";
+    replaced = replaced || matches;
+  }
+  if (!replaced) text_ += line;
+}
+
+Settings settings_for(std::string_view node, const Settings& settings) {
+  Settings chosen;
+  for (const std::string& setting : settings) {
+    if (node_of(setting) == node) chosen.push_back(setting.substr(node.empty() ? 0 : node.size() + 1));
+  }
+  return chosen;
+}
+
+Result<> check_settings(const Settings& settings, const std::vector<std::string>& nodes) {
+  for (const std::string& setting : settings) {
+    const std::string_view node = node_of(setting);
+    if (!node.empty() && std::ranges::count(nodes, node) == 0) {
+      return fail(ErrorCode::kInvalid, "--set {}: there is no node {}", key_of(setting), node);
+    }
+    TRY(setting_as_toml(settings_for(node, {setting}).front()));
+  }
+  return {};
+}
+
+Result<> make_credentials(const Path& dir, SettingsFile& shard) {
+  TRY(make_directories(dir / kSecretsFolder));
+  for (const std::string name : {"peer_secret", "admin_token", "monitor_token", "superuser_password"}) {
+    const Path file = Path(kSecretsFolder) / name;
+    TRY(replace_file(dir / file, random_hex(kSecretBytes) + "\n"));
+    shard.set_path(name + "_file", file);
+  }
+  shard.set_path("passfile", Path(kSecretsFolder) / "pgpass");
+  return {};
+}
+
+Result<> write_passfile(const Config& config) {
+  if (config.passfile.empty() || path_exists(config.passfile)) return {};
+  return replace_file(config.passfile, fmt::format("*:*:*:{}:{}\n", passfile_field(config.superuser),
+                                                   passfile_field(config.superuser_password.value)));
+}
+
+Result<> check_repository_is_free(const Config& config) {
+  const auto connected = TRY(repo::Repository::open(repository_options(config)))->connect({});
+  if (!connected && connected.error().code == ErrorCode::kNotFound) return {};
+  if (!connected && connected.error().code != ErrorCode::kDenied) return connected;
+  return fail(ErrorCode::kExists, "{} cannot be a new shard's repository: {}", config.repo,
+              connected ? "another shard has it; choose an empty place" : connected.error().message);
+}
+
+Result<> write_identity(const Path& stem, const Identity& identity) {
+  TRY(replace_file(stem.string() + ".key", identity.key));
+  return replace_file(stem.string() + ".crt", identity.certificate);
+}
+
+Result<Identity> read_identity(const Path& stem) {
+  Identity identity;
+  identity.certificate = TRY(read_file(stem.string() + ".crt"));
+  identity.key = TRY(read_file(stem.string() + ".key"));
+  return identity;
+}
+
+std::string etcd_endpoint(Address peer) {
+  --peer.port;
+  return "https://" + peer.to_string();
+}
+
+Address listen_address(const Address& advertised) {
+  if (advertised.host.contains(':'))
+    return advertised.is_loopback() ? advertised : Address{"::", advertised.port};
+  if (advertised.host == "localhost") return {"127.0.0.1", advertised.port};
+  return advertised.is_loopback() ? advertised : Address{"0.0.0.0", advertised.port};
+}
+
+Result<std::vector<std::string>> etcd_command(const Config& config, const std::string& name,
+                                              const Path& data_dir) {
+  const auto self = config.etcd_peers.find(name);
+  if (self == config.etcd_peers.end()) {
+    return fail(ErrorCode::kInvalid, "{} is not in etcd_peers, so it runs no etcd", name);
+  }
+  std::vector<std::string> members;
+  for (const auto& [member, peer] : config.etcd_peers) {
+    members.push_back(fmt::format("{}=https://{}", member, peer.to_string()));
+  }
+  const Address bound = listen_address(self->second);
+  std::vector<std::string> command = {"etcd",
+                                      "--name=" + name,
+                                      "--data-dir=" + data_dir.string(),
+                                      "--listen-client-urls=" + etcd_endpoint(bound),
+                                      "--advertise-client-urls=" + etcd_endpoint(self->second),
+                                      "--listen-peer-urls=https://" + bound.to_string(),
+                                      "--initial-advertise-peer-urls=https://" + self->second.to_string(),
+                                      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+                                      "--auto-compaction-retention=1h",
+                                      "--logger=zap",
+                                      "--log-level=warn"};
+  for (const std::string side : {"--", "--peer-"}) {
+    command.insert(command.end(),
+                   {side + "client-cert-auth", side + "trusted-ca-file=" + config.etcd_tls.authority.string(),
+                    side + "cert-file=" + config.etcd_tls.certificate.string(),
+                    side + "key-file=" + config.etcd_tls.key.string()});
+  }
+  // A member that is alone still waits out one election timeout at each start.
+  if (members.size() == 1)
+    command.insert(command.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
+  return command;
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,164 @@
+// Commands that change, or stop changes of, who is primary.
+#include <fmt/format.h>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/shard_link.h"
+#include "node/units.h"
+
+namespace tideline::cli {
+namespace {
+
+struct Flags {
+  ShardChoice shard;
+  std::string to;
+  Names without;
+  bool accept_data_loss = false;
+  bool yes = false;
+  bool json = false;
+};
+
+Result<> report_new_primary(const Flags& flags, const ShardLink& link, const Survey& survey,
+                            const std::string& name, Instant began) {
+  const Member member = TRY(survey.require_member(name))->member;
+  for (const Instant deadline = now() + 60s;; sleep_for(10ms)) {
+    const NodeView node = link.look_at(member);
+    if (node.state() != "primary") {
+      if (now() < deadline) continue;
+      return fail(ErrorCode::kTimeout, "{} was elected, but {}; see `tideline status`", name,
+                  node.describe());
+    }
+    const Json& timeline = node.status.at("timeline");
+    if (flags.json) {
+      print_json({{"primary", name}, {"timeline", timeline}, {"seconds", to_seconds(now() - began)}});
+    } else {
+      fmt::print("{} is the primary, on timeline {}, after {}.\n", name, timeline.dump(),
+                 format_duration(now() - began));
+    }
+    return {};
+  }
+}
+
+Result<> switchover(const Flags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const Survey survey = link.survey();
+  const NodeView* primary = TRY(survey.require_primary());
+  if (!flags.to.empty()) TRY(survey.require_answering(flags.to));
+  const Instant began = now();
+  const Json result = TRY(link.call_with_progress(primary->member, "switchover", {{"to", flags.to}}));
+  return report_new_primary(flags, link, survey, result.at("primary"), began);
+}
+
+// The one with the best log, so that the least has to be fetched.
+Result<const NodeView*> choose_successor(const Survey& survey) {
+  const auto merit = [&](const NodeView& node) {
+    return std::tuple(node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
+                      node.serves());
+  };
+  const NodeView* best = nullptr;
+  for (const NodeView& node : survey.nodes) {
+    const bool able = node.state() == "standby" || node.state() == "catching_up";
+    if (able && (best == nullptr || merit(node) > merit(*best))) best = &node;
+  }
+  if (best != nullptr) return best;
+  return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
+}
+
+Result<> failover(const Flags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const Survey survey = link.survey();
+  const Member successor =
+      TRY(flags.to.empty() ? choose_successor(survey) : survey.require_answering(flags.to))->member;
+  const Json plan = TRY(link.call_with_progress(successor, "failover.plan"));
+  const bool may_lose = plan.at("may_lose");
+  if (may_lose) {
+    const std::string silent = fmt::format("{}", fmt::join(plan.at("silent").get<Names>(), ", "));
+    note(fmt::format(
+        "The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
+        "Making {} the primary loses those writes for good.",
+        plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(), silent,
+        successor.name));
+    if (!flags.accept_data_loss) {
+      return fail(ErrorCode::kConflict, "nothing was changed; bring back {}, or add --accept-data-loss",
+                  silent);
+    }
+  } else {
+    note(fmt::format("{} can take over with every saved write. Open transactions will be cut off.",
+                     successor.name));
+  }
+  // A script has said all that it can by its flags.
+  if (!flags.yes && can_ask()) TRY(confirm(may_lose ? "Accept the loss?" : "Fail over?"));
+  const Instant began = now();
+  TRY(link.call_with_progress(successor, "failover", {{"accept_data_loss", may_lose}}));
+  return report_new_primary(flags, link, survey, successor.name, began);
+}
+
+// Through every node, so that each has heard of it when this returns.
+Result<> set_paused(const Flags& flags, bool paused) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
+    record.paused = paused;
+    return {};
+  }));
+  for (const NodeView& node : link.survey().nodes) {
+    if (!node.answers()) continue;
+    const auto told = link.call(node.member, paused ? "pause" : "resume");
+    if (!told) note(fmt::format("{} will learn it from etcd: {}", node.member.name, told.error().message));
+  }
+  if (flags.json) {
+    print_json({{"paused", paused}});
+  } else {
+    fmt::print("Automatic failover is {}.\n", paused ? "off until `tideline resume`" : "on");
+  }
+  return {};
+}
+
+Result<> recover_etcd(const Flags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const Survey survey = link.survey();
+  const auto node = std::ranges::find_if(survey.nodes, &NodeView::answers);
+  if (node == survey.nodes.end()) {
+    return fail(ErrorCode::kUnavailable,
+                "no node answers; start the nodes, since the record is rebuilt from them");
+  }
+  const Json result =
+      TRY(link.call_with_progress(node->member, "record.recover", {{"without", flags.without}}));
+  if (flags.json) {
+    print_json(result);
+  } else {
+    fmt::print("etcd holds the shard's record again, with {} nodes.\n", result.at("members").dump());
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_role_commands(Command program) {
+  auto& flags = program.flags<Flags>();
+  const auto add = [&](const std::string& name, const std::string& summary,
+                       const std::vector<std::string>& examples) {
+    return program.add(name, summary, examples).shard(flags.shard).json(flags.json);
+  };
+  add("switchover", "Drain the primary and hand its role over. No commit is left in doubt",
+      {"tideline switchover", "tideline switchover --to n3"})
+      .option("--to NODE", flags.to, "The new primary; by default the best standby")
+      .run([&flags] { return switchover(flags); });
+  add("failover", "Force a new primary. Shows what may be lost, and asks",
+      {"tideline failover", "tideline failover --accept-data-loss"})
+      .option("--to NODE", flags.to, "The new primary; by default the one with the best log")
+      .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if saved writes may be lost")
+      .flag("--yes", flags.yes, "Do not ask")
+      .run([&flags] { return failover(flags); });
+  add("pause", "Turn automatic failover off", {"tideline pause"}).run([&flags] {
+    return set_paused(flags, true);
+  });
+  add("resume", "Turn automatic failover on", {"tideline resume"}).run([&flags] {
+    return set_paused(flags, false);
+  });
+  add("recover-etcd", "Rebuild the shard's record from the nodes, after etcd lost its data",
+      {"tideline recover-etcd", "tideline recover-etcd --without n4"})
+      .option("--without NODE", flags.without, "A node that is gone for good")
+      .run([&flags] { return recover_etcd(flags); });
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,179 @@
+#include "cli/shard_kit.h"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "cli/command.h"
+#include "cli/shard_link.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr std::uint16_t kDefaultPort = 5432;
+constexpr std::uint16_t kPeerOffset = 1;
+constexpr std::uint16_t kAdminOffset = 2;
+constexpr std::uint16_t kEtcdPeerOffset = 4;
+constexpr std::size_t kEtcdMembers = 3;
+constexpr std::size_t kRepoKeyBytes = 32;
+constexpr std::string_view kNodeFile = "node.toml";
+constexpr std::string_view kFoundersFile = "unregistered";
+
+Path secret_path(std::string_view name) { return Path(kSecretsFolder) / name; }
+
+void name_certificates(SettingsFile& file, const std::string& prefix) {
+  file.set_path(prefix + "_ca_file", secret_path("ca.crt"));
+  file.set_path(prefix + "_cert_file", secret_path("tls.crt"));
+  file.set_path(prefix + "_key_file", secret_path("tls.key"));
+}
+
+Result<> plan_etcd(SettingsFile& shard, std::span<const NodePlace> nodes) {
+  std::vector<std::string> peers;
+  std::vector<std::string> endpoints;
+  for (const NodePlace& node : nodes.first(nodes.size() >= kEtcdMembers ? kEtcdMembers : 1)) {
+    peers.push_back(node.name + "=" + node.address_after(kEtcdPeerOffset).to_string());
+    endpoints.push_back(etcd_endpoint(node.address_after(kEtcdPeerOffset)));
+  }
+  name_certificates(shard, "etcd");
+  return shard.set({fmt::format("etcd_peers={}", fmt::join(peers, ",")),
+                    fmt::format("etcd_endpoints={}", fmt::join(endpoints, ","))});
+}
+
+// Files that the settings name are copied in, so that a node's folder is all that it needs.
+Result<> adopt_settings(SettingsFile& file, const Path& dir, const Settings& settings) {
+  constexpr std::string_view kFileSuffix = "_file";
+  TRY(file.set(settings));
+  for (const std::string& setting : settings) {
+    const std::string key = setting.substr(0, setting.find('='));
+    const std::string source = setting.substr(key.size() + 1);
+    if (!key.ends_with(kFileSuffix) || source.empty()) continue;
+    const Path copy = secret_path(key.substr(0, key.size() - kFileSuffix.size()));
+    TRY(replace_file(dir / copy, TRY(read_file(source))));
+    file.set_path(key, copy);
+  }
+  return {};
+}
+
+std::string seeds_setting(const std::vector<Member>& members) {
+  std::vector<std::string> seeds;
+  seeds.reserve(members.size());
+  for (const Member& member : members) seeds.push_back(member.name + "=" + member.admin.to_string());
+  return fmt::format("admin_seeds={}", fmt::join(seeds, ","));
+}
+
+}  // namespace
+
+Result<NodePlace> NodePlace::parse(std::string_view text) {
+  NodePlace place;
+  if (const std::size_t at = text.find('@'); at != std::string_view::npos) {
+    place.zone = text.substr(at + 1);
+    TRY(check_name("the zone", place.zone));
+    text = text.substr(0, at);
+  }
+  const std::size_t equals = text.find('=');
+  place.name = text.substr(0, equals);
+  TRY(check_name("the node name", place.name));
+  if (equals == std::string_view::npos) return place;
+
+  const std::string_view host = text.substr(equals + 1);
+  const bool has_port = host.contains(':') && !host.ends_with(']');
+  place.client = TRY(Address::parse(has_port ? std::string(host) : fmt::format("{}:{}", host, kDefaultPort)));
+  const auto plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view(".-_:").contains(letter);
+  };
+  if (!std::ranges::all_of(place.client.host, plain) || place.client.port == 0 ||
+      place.client.port > std::numeric_limits<std::uint16_t>::max() - kEtcdPeerOffset) {
+    return fail(ErrorCode::kInvalid, "\"{}\" is not a host, with the first of five ports if any", host);
+  }
+  return place;
+}
+
+Address NodePlace::address_after(std::uint16_t ports) const {
+  return {client.host, static_cast<std::uint16_t>(client.port + ports)};
+}
+
+Path ShardKit::shard_file() const { return dir_ / kShardFile; }
+
+bool ShardKit::has_authority() const { return path_exists(dir_ / secret_path("ca.key")); }
+
+Result<> ShardKit::create(const std::vector<NodePlace>& nodes, const Settings& settings,
+                          bool make_repo_key) const {
+  const Settings shared = settings_for("", settings);
+  SettingsFile shard("# Settings of every node, and of commands. A node reads them when it starts.\n");
+  TRY(shard.set(shared));
+  TRY(make_credentials(dir_, shard));
+  const Identity authority = TRY(make_authority("Tideline shard " + random_hex(4)));
+  TRY(write_identity(dir_ / secret_path("ca"), authority));
+  TRY(write_identity(dir_ / secret_path("tls"),
+                     TRY(issue_certificate(authority, "operator", {"operator.invalid"}))));
+  name_certificates(shard, "tls");
+  if (make_repo_key) {
+    TRY(replace_file(dir_ / secret_path("repo_key"), random_hex(kRepoKeyBytes) + "\n"));
+    shard.set_path("repo_key_file", secret_path("repo_key"));
+  }
+  const auto names_etcd = [](const std::string& setting) { return setting.starts_with("etcd_endpoints="); };
+  if (std::ranges::none_of(shared, names_etcd)) TRY(plan_etcd(shard, nodes));
+  TRY(adopt_settings(shard, dir_, shared));
+
+  std::vector<Member> members;
+  std::string names;
+  for (const NodePlace& node : nodes) {
+    members.push_back({.name = node.name, .admin = node.address_after(kAdminOffset)});
+    names += node.name + "\n";
+  }
+  TRY(shard.set({seeds_setting(members)}));
+  TRY(shard.write(shard_file()));
+  TRY(write_passfile(TRY(Config::load(shard_file()))));
+  for (const NodePlace& node : nodes) TRY(write_node(node, settings_for(node.name, settings)));
+  return replace_file(dir_ / kFoundersFile, names);
+}
+
+Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& settings) const {
+  const Path folder = node_folder(node.name);
+  TRY(make_directories(folder / kSecretsFolder));
+  TRY(replace_file(folder / kShardFile, TRY(read_file(shard_file()))));
+  for (const std::string& name : TRY(list_directory(dir_ / kSecretsFolder))) {
+    if (name == "ca.key" || name == "tls.key") continue;
+    TRY(replace_file(folder / secret_path(name), TRY(read_file(dir_ / secret_path(name)))));
+  }
+  const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
+  TRY(write_identity(folder / secret_path("tls"),
+                     TRY(issue_certificate(authority, node.name, {node.client.host}))));
+
+  SettingsFile file(fmt::format("include = \"{}\"\n", kShardFile));
+  TRY(file.set({"name=" + node.name, "zone=" + node.zone}));
+  if (TRY(Config::load(shard_file())).data_dir.empty()) file.set_path("data_dir", "/var/lib/tideline/data");
+  for (const auto& [use, address] : {std::pair{"client", node.client},
+                                     {"peer", node.address_after(kPeerOffset)},
+                                     {"admin", node.address_after(kAdminOffset)}}) {
+    TRY(file.set({fmt::format("{}_address={}", use, address.to_string()),
+                  fmt::format("{}_listen={}", use, listen_address(address).to_string())}));
+  }
+  TRY(adopt_settings(file, folder, settings));
+  TRY(file.write(folder / kNodeFile));
+  const Config config = TRY(Config::load(folder / kNodeFile));
+  TRY(config.check_for_serving());
+  return member_of(config);
+}
+
+Result<std::vector<Member>> ShardKit::founders() const {
+  std::istringstream names(TRY(read_file(dir_ / kFoundersFile)));
+  std::vector<Member> members;
+  for (std::string name; names >> name;)
+    members.push_back(member_of(TRY(Config::load(node_folder(name) / kNodeFile))));
+  if (members.empty()) return fail(ErrorCode::kInvalid, "{} names no node", (dir_ / kFoundersFile).string());
+  return members;
+}
+
+Result<> ShardKit::forget_founders() const {
+  TRY(remove_file(dir_ / kFoundersFile));
+  return sync_directory(dir_);
+}
+
+Result<> ShardKit::remember_members(const std::vector<Member>& members) const {
+  SettingsFile shard(TRY(read_file(shard_file())));
+  TRY(shard.set({seeds_setting(members)}));
+  return shard.write(shard_file());
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,49 @@
+// The folder that `init` writes, and the operator keeps:
+//
+//   shard.toml, secrets/   settings and credentials for commands, with the authority's key
+//   nodes/n1/              what goes into /etc/tideline on n1: node.toml, shard.toml and secrets/
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/provision.h"
+#include "shard/record.h"
+
+namespace tideline::cli {
+
+// A node takes five ports in a row: clients, peers, admin, and two if it runs a member of etcd.
+struct NodePlace {
+  std::string name;
+  Address client;  // Without a host if only a name was given.
+  std::string zone;
+
+  static Result<NodePlace> parse(std::string_view text);  // NAME[=HOST[:PORT]][@ZONE]
+  [[nodiscard]] Address address_after(std::uint16_t ports) const;
+};
+
+class ShardKit {
+ public:
+  explicit ShardKit(const Path& dir) : dir_(absolute_path(dir)) {}
+
+  // Unless `settings` name an etcd, the first three nodes will run one.
+  [[nodiscard]] Result<> create(const std::vector<NodePlace>& nodes, const Settings& settings,
+                                bool make_repo_key) const;
+  [[nodiscard]] bool has_authority() const;
+  // Writes the node's folder, with a new certificate.
+  [[nodiscard]] Result<Member> write_node(const NodePlace& node, const Settings& settings) const;
+
+  // The nodes that the shard starts with. kNotFound once forget_founders() has said that etcd has them.
+  [[nodiscard]] Result<std::vector<Member>> founders() const;
+  [[nodiscard]] Result<> forget_founders() const;
+  // Keeps `admin_seeds` in step with the members.
+  [[nodiscard]] Result<> remember_members(const std::vector<Member>& members) const;
+
+  [[nodiscard]] Path shard_file() const;
+  [[nodiscard]] Path node_folder(const std::string& name) const { return dir_ / "nodes" / name; }
+
+ private:
+  Path dir_;
+};
+
+}  // namespace tideline::cli

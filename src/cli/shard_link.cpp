@@ -1,0 +1,233 @@
+#include "cli/shard_link.h"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <map>
+
+#include "cli/output.h"
+#include "node/node.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr Duration kNodePatience = 2s;
+constexpr Duration kEtcdPatience = 2s;
+
+// Each node is asked once, on a thread of its own, as soon as its address is known.
+class Inquiry {
+ public:
+  explicit Inquiry(const ShardLink& link) : link_(link) {}
+
+  void ask(const std::vector<Member>& members) {
+    for (const Member& member : members) {
+      auto& answer = answers_[key_of(member)];
+      if (!answer.valid())
+        answer = std::async(std::launch::async, [this, member] { return link_.look_at(member); });
+    }
+  }
+
+  [[nodiscard]] NodeView view_of(const Member& member) const {
+    NodeView view = answers_.at(key_of(member)).get();
+    view.member = member;
+    return view;
+  }
+
+ private:
+  static std::string key_of(const Member& member) { return member.name + " " + member.admin.to_string(); }
+
+  const ShardLink& link_;
+  std::map<std::string, std::shared_future<NodeView>> answers_;
+};
+
+std::optional<ShardRecord> remembered_record(const NodeView& node) {
+  if (!node.answers() || !node.status.at("record").is_string()) return std::nullopt;
+  auto record = ShardRecord::decode(node.status.at("record").get<std::string>());
+  if (!record) return std::nullopt;
+  record->revision = node.status.at("record_revision");
+  return *std::move(record);
+}
+
+void show_waiting(ProgressLine& progress, const NodeView& node, Lsn goal) {
+  if (node.answers() && node.status.at("copy").is_object()) {
+    const Json& copy = node.status.at("copy");
+    progress.show(node.describe(), copy.at("bytes_done"), copy.at("bytes_total"));
+  } else if (const Lsn replayed = node.position("replayed_lsn"); node.answers() && replayed < goal) {
+    progress.show(node.describe(), replayed.offset(), goal.offset());
+  } else {
+    progress.show(node.describe(), 0, 0);
+  }
+}
+
+}  // namespace
+
+Member member_of(const Config& node) {
+  return {node.name, node.zone, node.peer_address, node.client_address, node.admin_address};
+}
+
+Lsn NodeView::position(const char* field) const {
+  return answers() ? Lsn::parse(status.value(field, "")).value_or(Lsn()) : Lsn();
+}
+
+std::string NodeView::describe() const {
+  const std::string why = answers() ? status.value("reason", "") : silence;
+  return fmt::format("{} is {}{}{}", member.name, state(), why.empty() ? "" : ": ", why);
+}
+
+const NodeView* Survey::primary() const {
+  // One that is cut off may not know yet that it was replaced.
+  std::uint64_t newest = record ? record->timeline.number : 0;
+  const NodeView* found = nullptr;
+  for (const NodeView& node : nodes) {
+    if (node.state() != "primary" || node.status.at("timeline") < newest) continue;
+    newest = node.status.at("timeline");
+    found = &node;
+  }
+  return found;
+}
+
+Result<const NodeView*> Survey::require_primary() const {
+  if (const NodeView* found = primary()) return found;
+  return fail(ErrorCode::kUnavailable,
+              "the shard has no primary now; `tideline status` says what it waits for");
+}
+
+Result<const NodeView*> Survey::require_member(std::string_view name) const {
+  std::vector<std::string> names;
+  for (const NodeView& node : nodes) {
+    if (node.member.name == name) return &node;
+    names.push_back(node.member.name);
+  }
+  if (!record && etcd_error) return fail(etcd_error->context("finding the shard's nodes"));
+  return fail(ErrorCode::kNotFound, "the shard has no node {}; its nodes are {}", name,
+              fmt::join(names, ", "));
+}
+
+Result<const NodeView*> Survey::require_answering(std::string_view name) const {
+  const NodeView* node = TRY(require_member(name));
+  if (node->answers()) return node;
+  return fail(ErrorCode::kUnavailable, "{}; start it first", node->describe());
+}
+
+Result<ShardLink> ShardLink::open(const ShardChoice& choice) {
+  auto link = TRY(open(TRY(choice.load())));
+  if (!choice.dir.empty() && LocalShard(choice.dir).exists()) link.local_.emplace(choice.dir);
+  return link;
+}
+
+Result<ShardLink> ShardLink::open(Config config) {
+  if (config.etcd_endpoints.empty() || config.admin_token.value.empty()) {
+    return fail(
+        ErrorCode::kInvalid,
+        "the settings lack etcd_endpoints or admin_token_file; use a file that `tideline init` wrote");
+  }
+  ShardLink link;
+  link.credentials_.token = config.admin_token.value;
+  if (config.uses_tls()) link.credentials_.tls = TRY(TlsContext::load(config.tls));
+  link.store_ = std::make_shared<ShardStore>(etcd_options(config));
+  link.config_ = std::move(config);
+  return link;
+}
+
+std::vector<Member> ShardLink::known_members() const {
+  std::vector<Member> members;
+  if (local_) {
+    for (const std::string& name : local_->node_names()) {
+      if (const auto node = local_->node_config(name)) members.push_back(member_of(*node));
+    }
+    return members;
+  }
+  if (!config_.name.empty()) members.push_back(member_of(config_));
+  for (const auto& [name, address] : config_.admin_seeds) {
+    if (name != config_.name) members.push_back({.name = name, .admin = address});
+  }
+  return members;
+}
+
+NodeView ShardLink::look_at(const Member& member) const {
+  if (local_ && local_->check_node(member.name)) {
+    const DetachedProcess process = local_->process(member.name);
+    if (!process.pid()) return {.member = member, .silence = "its process is not running"};
+    if (process.frozen()) return {.member = member, .silence = "its process is frozen"};
+  }
+  auto status = call(member, "status", Json::object(), {.silence_limit = kNodePatience});
+  if (!status) return {.member = member, .silence = status.error().message};
+  if (status->value("name", "") != member.name)
+    return {.member = member, .silence = "another node has its address"};
+  return {.member = member, .status = *std::move(status)};
+}
+
+Result<ShardRecord> ShardLink::read_record_briefly() const {
+  if (local_ && local_->etcd().frozen()) return fail(ErrorCode::kUnavailable, "etcd's process is frozen");
+  std::stop_source impatience;
+  auto reading =
+      std::async(std::launch::async, [&] { return store_->read(config_.shard, impatience.get_token()); });
+  const auto endpoints = static_cast<std::int64_t>(std::min<std::size_t>(config_.etcd_endpoints.size(), 2));
+  if (reading.wait_for(kEtcdPatience * endpoints) == std::future_status::ready) return reading.get();
+  impatience.request_stop();
+  return fail(ErrorCode::kTimeout, "etcd at {} did not answer", fmt::join(config_.etcd_endpoints, ", "));
+}
+
+Survey ShardLink::survey() const {
+  Survey survey;
+  Inquiry inquiry(*this);
+  const std::vector<Member> known = known_members();
+  if (local_) inquiry.ask(known);
+
+  if (auto record = read_record_briefly()) {
+    survey.record = *std::move(record);
+  } else {
+    survey.etcd_error = record.error();
+    inquiry.ask(known);
+    for (const Member& member : known) {
+      auto remembered = remembered_record(inquiry.view_of(member));
+      if (remembered && (!survey.record || remembered->revision > survey.record->revision)) {
+        survey.record = std::move(remembered);
+      }
+    }
+  }
+  const std::vector<Member>& members = survey.record ? survey.record->members : known;
+  inquiry.ask(members);
+  for (const Member& member : members) survey.nodes.push_back(inquiry.view_of(member));
+  return survey;
+}
+
+Result<Json> ShardLink::call(const Member& node, std::string_view operation, const Json& arguments,
+                             const admin::CallOptions& options) const {
+  if (!credentials_.tls && !node.admin.is_loopback()) {
+    return fail(ErrorCode::kInvalid,
+                "{} is off loopback, so it needs TLS; set tls_ca_file, tls_cert_file and tls_key_file",
+                node.admin.to_string());
+  }
+  return admin::call(node.admin, credentials_, operation, arguments, options);
+}
+
+Result<Json> ShardLink::call_with_progress(const Member& node, std::string_view operation,
+                                           const Json& arguments) const {
+  ProgressLine progress;
+  return call(node, operation, arguments, {.on_progress = std::bind_front(&ProgressLine::show, &progress)});
+}
+
+Result<Survey> ShardLink::await_serving(const std::vector<std::string>& names, Instant deadline) const {
+  ProgressLine progress;
+  const Instant began = now();
+  while (true) {
+    Survey seen = survey();
+    const NodeView* awaited = nullptr;
+    for (const std::string& name : names) {
+      const NodeView* node = TRY(seen.require_member(name));
+      if (local_ && !local_->process(name).pid()) return fail(local_->process(name).obituary());
+      if (node->state() == "unusable") {
+        return fail(ErrorCode::kCorrupt, "{}; repair it with: tideline resync {}", node->describe(), name);
+      }
+      if (!node->serves() && awaited == nullptr) awaited = node;
+    }
+    if (awaited == nullptr) return seen;
+    if (now() > deadline) return fail(ErrorCode::kTimeout, "gave up waiting: {}", awaited->describe());
+    show_waiting(progress, *awaited,
+                 seen.primary() != nullptr ? seen.primary()->position("saved_lsn") : Lsn());
+    sleep_for(std::clamp<Duration>((now() - began) / 20, 10ms, 500ms));
+  }
+}
+
+}  // namespace tideline::cli

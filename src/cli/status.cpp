@@ -1,0 +1,236 @@
+#include "cli/status.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "base/thread.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "node/admin/routes.h"
+#include "node/repo_settings.h"
+#include "node/units.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr Duration kRepositoryPatience = 1500ms;
+constexpr std::size_t kShardsAtOnce = 16;
+
+std::string conninfo_value(const std::string& text) {
+  if (!text.empty() && text.find_first_of(" \t\r\n'\\") == std::string::npos) return text;
+  std::string quoted = "'";
+  for (const char letter : text) {
+    if (letter == '\'' || letter == '\\') quoted += '\\';
+    quoted += letter;
+  }
+  return quoted + "'";
+}
+
+std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
+  std::vector<std::string> hosts;
+  std::vector<std::uint16_t> ports;
+  for (const NodeView& node : nodes) {
+    hosts.push_back(node.member.client.host);
+    ports.push_back(node.member.client.port);
+  }
+  std::string text = fmt::format(
+      "host={} port={} user={} dbname={}", conninfo_value(fmt::format("{}", fmt::join(hosts, ","))),
+      fmt::join(ports, ","), conninfo_value(config.superuser), conninfo_value(config.database));
+  if (!config.passfile.empty()) text += " passfile=" + conninfo_value(config.passfile);
+  if (config.uses_tls()) text += " sslmode=verify-full sslrootcert=" + conninfo_value(config.tls.authority);
+  return text;
+}
+
+Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
+  Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
+  for (const char* inner : {"record", "record_revision", "timelines", "standbys"}) report.erase(inner);
+  for (const char* always : {"pid", "data_dir", "flushed_lsn", "replayed_lsn", "last_rejoin", "lag_bytes"}) {
+    report.emplace(always, nullptr);
+  }
+  report.update(admin::json_of(node.member));
+  report["conninfo"] = conninfo(link.config(), {&node, 1});
+  report["sync"] = survey.record && survey.record->is_sync(node.member.name);
+  if (const NodeView* primary = survey.primary(); primary != nullptr && primary != &node) {
+    for (const Json& standby : primary->status.at("standbys")) {
+      if (standby.at("name") == node.member.name) report["lag_bytes"] = standby.at("lag_bytes");
+    }
+  }
+  if (const auto& local = link.local()) {
+    if (const auto pid = local->process(node.member.name).pid()) report["pid"] = *pid;
+    if (const auto config = local->node_config(node.member.name)) report["data_dir"] = config->data_dir;
+  }
+  return report;
+}
+
+Result<repo::Overview> look_into_repository(const Config& config) {
+  const auto repository = TRY(repo::Repository::open(repository_options(config)));
+  std::stop_source impatience;
+  auto looking =
+      std::async(std::launch::async, [&] { return repo::overview(*repository, impatience.get_token()); });
+  if (looking.wait_for(kRepositoryPatience) == std::future_status::ready) return looking.get();
+  impatience.request_stop();
+  return fail(ErrorCode::kTimeout, "no answer within {}", format_duration(kRepositoryPatience));
+}
+
+void add_repository(Json& report, const Config& config) {
+  const auto overview = look_into_repository(config);
+  report["repo"] = config.repo;
+  report["repo_error"] = overview ? Json() : Json(overview.error().message);
+  report["restorable"] = nullptr;
+  report["backups"] = Json::array();
+  if (!overview) return;
+  if (report.at("timelines").empty()) report["timelines"] = admin::json_of(overview->history);
+  if (report.at("primary").is_null()) report["archived_lsn"] = overview->archive_end.to_string();
+  if (overview->restorable_from) {
+    report["restorable"] = {{"from_lsn", overview->restorable_from->to_string()},
+                            {"to_lsn", overview->archive_end.to_string()}};
+  }
+  for (const repo::BackupInfo& backup : overview->backups) {
+    report["backups"].push_back(
+        {{"id", backup.id},
+         {"state", repo::name_of(backup.state)},
+         {"incremental", !backup.parent.empty()},
+         {"end_lsn", backup.end ? Json(backup.end->to_string()) : Json()},
+         {"age_seconds", (wall_now() - backup.ended_at.value_or(backup.started_at)) / 1s},
+         {"bytes", backup.bytes}});
+  }
+}
+
+Json shard_report(const ShardLink& link, const Survey& survey) {
+  const NodeView* primary = survey.primary();
+  const auto highest = [&](const char* field) {
+    Lsn most;
+    for (const NodeView& node : survey.nodes) most = std::max(most, node.position(field));
+    return most.to_string();
+  };
+  const ShardRecord record = survey.record.value_or(ShardRecord{});
+  Json report = {
+      {"shard", link.config().shard},
+      {"primary", primary != nullptr ? Json(primary->member.name) : Json()},
+      {"timeline", primary != nullptr ? primary->status.at("timeline") : Json(record.timeline.number)},
+      {"timelines", primary != nullptr ? primary->status.at("timelines") : Json::array()},
+      {"sync_set", record.sync_set},
+      {"paused", record.paused},
+      {"durability", survey.nodes.size() == 1 ? "one node alone" : "the primary and one synchronous standby"},
+      {"conninfo",
+       conninfo(link.config(), survey.nodes) + " target_session_attrs=read-write connect_timeout=5"},
+      {"saved_lsn", highest("saved_lsn")},
+      {"archived_lsn", highest("archived_lsn")},
+      {"archive_delay_seconds", primary != nullptr ? primary->status.at("archive_delay_seconds") : Json()},
+      {"etcd_error", survey.etcd_error ? Json(survey.etcd_error->message) : Json()},
+      {"problems", problems_of(survey)},
+      {"nodes", Json::array()}};
+  for (const NodeView& node : survey.nodes) report["nodes"].push_back(node_report(link, survey, node));
+  return report;
+}
+
+// Other shards have other credentials, so their nodes are heard only if `--also` names them.
+Result<Json> all_shards(const ShardLink& own, const std::vector<std::string>& other_files) {
+  std::vector<ShardLink> links = {own};
+  for (const std::string& file : other_files)
+    links.push_back(TRY(ShardLink::open(ShardChoice{.config = file})));
+  const std::vector<ShardRecord> records = TRY(own.store().list());
+  std::vector<Json> lines(records.size());
+  TRY(parallel_for("status", kShardsAtOnce, records.size(), [&](std::size_t index) -> Result<> {
+    const ShardRecord& record = records[index];
+    Json& line = lines[index];
+    line = {
+        {"shard", record.name},           {"primary", record.primary},   {"timeline", record.timeline.number},
+        {"nodes", record.members.size()}, {"sync_set", record.sync_set}, {"paused", record.paused},
+        {"electing", record.electing()},  {"serving", nullptr},          {"problems", nullptr}};
+    const auto link =
+        std::ranges::find(links, record.name, [](const ShardLink& each) { return each.config().shard; });
+    if (link == links.end()) return {};
+    const Survey survey = link->survey();
+    line["serving"] = std::ranges::count_if(survey.nodes, &NodeView::serves);
+    line["problems"] = problems_of(survey);
+    return {};
+  }));
+  return Json(lines);
+}
+
+std::string draw_all_shards(const Json& lines) {
+  Table table({"SHARD", "PRIMARY", "TIMELINE", "SYNC SET", "SERVING", "NOTES"});
+  for (const Json& line : lines) {
+    std::vector<std::string> notes;
+    if (line.at("problems").is_array()) {
+      notes = line.at("problems");
+    } else {
+      if (line.at("electing")) notes.emplace_back("An election is under way.");
+      if (line.at("paused")) notes.emplace_back("Automatic failover is paused.");
+    }
+    const std::string more = notes.size() > 1 ? fmt::format(" (and {} more)", notes.size() - 1) : "";
+    table.add({printable(line.at("shard").get<std::string>()), line.at("primary"), line.at("timeline").dump(),
+               fmt::format("{}", fmt::join(line.at("sync_set").get<Names>(), ",")),
+               fmt::format("{}/{}", line.at("serving").is_null() ? "?" : line.at("serving").dump(),
+                           line.at("nodes").dump()),
+               notes.empty() ? "" : paint(Colour::kYellow, printable(notes.front()) + more)});
+  }
+  return table.to_string();
+}
+
+struct Flags {
+  ShardChoice shard;
+  std::vector<std::string> other_files;
+  Duration wait{};
+  bool json = false;
+  bool all = false;
+  bool watch = false;
+};
+
+Result<> status(const Flags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  if (flags.wait > Duration::zero()) {
+    const Instant deadline = now() + flags.wait;
+    std::vector<std::string> names;
+    for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
+    TRY(TRY(link.await_serving(names, deadline)).require_primary());
+  }
+  const bool redraws = flags.watch && !flags.json && isatty(STDOUT_FILENO) != 0;
+  do {
+    const auto report = flags.all ? all_shards(link, flags.other_files) : status_report(link, link.survey());
+    if (!report && !flags.watch) return fail(report.error());
+    if (redraws) std::fputs("\033[H\033[2J", stdout);
+    if (!report) {
+      note(report.error().message);
+    } else if (!flags.json) {
+      fmt::print("{}{}", flags.all ? draw_all_shards(*report) : draw_status(*report),
+                 flags.watch ? "\n" : "");
+    } else if (flags.watch) {
+      fmt::print("{}", admin::line_of(*report));
+    } else {
+      print_json(*report);
+    }
+    if (std::fflush(stdout) != 0) break;
+  } while (flags.watch && sleep_for(1s, interruption()));
+  return {};
+}
+
+}  // namespace
+
+Json status_report(const ShardLink& link, const Survey& survey) {
+  Json report = shard_report(link, survey);
+  add_repository(report, link.config());
+  return report;
+}
+
+void add_status_command(Command program) {
+  auto& flags = program.flags<Flags>();
+  program
+      .add("status", "Show roles, lag, timelines, backups and what needs attention",
+           {"tideline status --dir /var/tmp/shard", "tideline status --watch",
+            "tideline status --json | jq -r .conninfo",
+            "tideline status --all --also ledger-02/shard.toml --also ledger-03/shard.toml"})
+      .shard(flags.shard)
+      .json(flags.json)
+      .flag("--watch", flags.watch, "Refresh every second; with --json, one report a line")
+      .option("--wait DURATION", flags.wait, "First wait until every node serves; fail if that takes longer")
+      .flag("--all", flags.all, "A line for each shard in etcd")
+      .option("--also FILE", flags.other_files,
+              "With --all: another shard's settings, so that its nodes are asked too")
+      .run([&flags] { return status(flags); });
+}
+
+}  // namespace tideline::cli

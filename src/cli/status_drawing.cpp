@@ -1,0 +1,158 @@
+#include <fmt/format.h>
+
+#include "cli/output.h"
+#include "cli/status.h"
+#include "node/units.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr std::size_t kTimelinesShown = 6;
+constexpr std::size_t kBackupsShown = 8;
+
+std::string text_of(const Json& value) {
+  if (value.is_null()) return "-";
+  return value.is_string() ? printable(value.get<std::string>()) : value.dump();
+}
+
+std::string size_of(const Json& bytes) { return bytes.is_null() ? "-" : format_size(bytes); }
+
+std::string time_of(const Json& seconds) {
+  return format_duration(
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds.get<double>())));
+}
+
+Lsn position_of(const Json& text) { return Lsn::parse(text.get<std::string>()).value_or(Lsn()); }
+
+Colour colour_of(const Json& state) {
+  if (state == "primary") return Colour::kGreen;
+  if (state == "standby") return Colour::kPlain;
+  return state == "down" || state == "unusable" ? Colour::kRed : Colour::kYellow;
+}
+
+std::string state_cell(const Json& node) {
+  std::string cell = text_of(node.at("state"));
+  if (const Json copy = node.value("copy", Json()); copy.is_object() && copy.at("bytes_total") > 0) {
+    cell += fmt::format(" {:.0f}%",
+                        100 * copy.at("bytes_done").get<double>() / copy.at("bytes_total").get<double>());
+  }
+  return paint(colour_of(node.at("state")), cell + (node.at("sync") == true ? " (sync)" : ""));
+}
+
+std::string rejoin_cell(const Json& rejoin) {
+  if (rejoin.is_null()) return "";
+  const std::string cell =
+      fmt::format("{} in {}", text_of(rejoin.at("method")), time_of(rejoin.at("seconds")));
+  return rejoin.at("bytes_copied") == 0 ? cell
+                                        : fmt::format("{}, {}", cell, size_of(rejoin.at("bytes_copied")));
+}
+
+std::string draw_nodes(const Json& nodes) {
+  Table table({"NODE", "ADDRESS", "STATE", "FLUSHED", "LAG", "LOG", "DISK FREE", "LAST REJOIN"});
+  for (const Json& node : nodes) {
+    const std::string zone = node.at("zone");
+    table.add({text_of(node.at("name")) + (zone.empty() ? "" : paint(Colour::kFaint, "@" + printable(zone))),
+               text_of(node.at("client_address")), state_cell(node), text_of(node.at("flushed_lsn")),
+               size_of(node.at("lag_bytes")),
+               node.contains("log") ? size_of(node.at("log").at("bytes")) : "-",
+               size_of(node.value("disk_free_bytes", Json())), rejoin_cell(node.at("last_rejoin"))});
+  }
+  return table.to_string();
+}
+
+std::string describe_log(const Json& report) {
+  std::string line = "saved to " + text_of(report.at("saved_lsn"));
+  for (const Json& node : report.at("nodes")) {
+    if (node.at("name") != report.at("primary")) continue;
+    const Json& log = node.at("log");
+    if (log.at("bytes_per_second") > 0) line += fmt::format(", {}/s", size_of(log.at("bytes_per_second")));
+    if (!log.at("held_by").empty()) {
+      const Json& oldest = log.at("held_by").front();
+      line += fmt::format("; {} held by {}", size_of(oldest.at("bytes")), text_of(oldest.at("holder")));
+    }
+    if (!node.at("seconds_until_full").is_null())
+      line += "; disk full in " + time_of(node.at("seconds_until_full"));
+  }
+  return line;
+}
+
+std::string describe_backups(const Json& report) {
+  if (!report.at("repo_error").is_null()) return "unknown: " + text_of(report.at("repo_error"));
+  std::size_t complete = 0;
+  std::string newest;
+  std::string running;
+  for (const Json& backup : report.at("backups")) {
+    if (backup.at("state") == "running") running = fmt::format("; {} is running", text_of(backup.at("id")));
+    if (backup.at("state") != "complete") continue;
+    ++complete;
+    newest = fmt::format("{} ({}, {} ago)", text_of(backup.at("id")), size_of(backup.at("bytes")),
+                         time_of(backup.at("age_seconds")));
+  }
+  if (complete > 0) return fmt::format("{} complete, the newest {}{}", complete, newest, running);
+  return running.empty() ? "none; take one with: tideline backup create" : "none complete" + running;
+}
+
+std::string labelled(std::string_view label, const std::string& text) {
+  return fmt::format("{} {}\n", paint(Colour::kFaint, fmt::format("{:<10}", label)), text);
+}
+
+}  // namespace
+
+std::string draw_timelines(const Json& timelines, const Json& backups) {
+  std::vector<std::pair<Lsn, const char*>> marks;
+  for (const Json& backup : backups) {
+    if (backup.at("state") == "complete") {
+      marks.emplace_back(position_of(backup.at("end_lsn")), backup.at("incremental") == true ? "○" : "●");
+    }
+  }
+  marks.erase(marks.begin(),
+              marks.end() - static_cast<std::ptrdiff_t>(std::min(marks.size(), kBackupsShown)));
+
+  Table table({"TIMELINE", "BEGAN AT", marks.empty() ? "" : "● full backup  ○ incremental"});
+  const std::size_t first = timelines.size() - std::min(timelines.size(), kTimelinesShown);
+  std::size_t indent = 0;
+  for (std::size_t row = first; row < timelines.size(); ++row) {
+    const bool last = row + 1 == timelines.size();
+    const Lsn start = position_of(timelines[row].at("start_lsn"));
+    const Lsn end = last ? Lsn::max() : position_of(timelines[row + 1].at("start_lsn"));
+    std::string line = std::string(indent, ' ') + (row > first ? "╰" : first > 0 ? "┄" : "╶") + "───";
+    indent += 4;
+    for (const auto& [position, mark] : marks) {
+      if (position <= start || position > end) continue;
+      line += paint(Colour::kGreen, mark) + "──";
+      indent += 3;
+    }
+    table.add({text_of(timelines[row].at("timeline")), start.to_string(), line + (last ? "─▶" : "╮")});
+  }
+  return table.to_string();
+}
+
+std::string draw_status(const Json& report) {
+  const Json& problems = report.at("problems");
+  const bool led = !report.at("primary").is_null();
+  const std::string verdict = problems.empty() ? paint(Colour::kGreen, "healthy")
+                              : led            ? paint(Colour::kYellow, "needs attention")
+                                               : paint(Colour::kRed, "no primary");
+  std::string out =
+      fmt::format("Shard {}, timeline {}: {}\n\n{}\n", paint(Colour::kBold, text_of(report.at("shard"))),
+                  text_of(report.at("timeline")), verdict, draw_nodes(report.at("nodes")));
+  if (report.at("nodes").size() == 1) out += labelled("Writes", "are durable on this one node alone");
+  out += labelled("Log", describe_log(report));
+  const Json& delay = report.at("archive_delay_seconds");
+  out += labelled("Archive", fmt::format("to {}{} in {}", text_of(report.at("archived_lsn")),
+                                         delay > 0 ? ", " + time_of(delay) + " behind," : "",
+                                         text_of(report.at("repo"))));
+  out += labelled("Backups", describe_backups(report));
+  if (const Json& range = report.at("restorable"); !range.is_null()) {
+    out += labelled("Restorable",
+                    fmt::format("from {} to {}", text_of(range.at("from_lsn")), text_of(range.at("to_lsn"))));
+  }
+  if (!report.at("timelines").empty())
+    out += "\n" + draw_timelines(report.at("timelines"), report.at("backups"));
+  if (!problems.empty()) out += "\n";
+  for (const Json& problem : problems)
+    out += fmt::format("{} {}\n", paint(Colour::kYellow, "!"), text_of(problem));
+  return out;
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,111 @@
+#include <fmt/format.h>
+
+#include "cli/status.h"
+#include "node/units.h"
+
+namespace tideline::cli {
+namespace {
+
+constexpr double kLateArchiveSeconds = 60;
+constexpr double kNearlyFullSeconds = 3600;
+
+std::string text_at(const NodeView& node, const char* field) {
+  const Json& value = node.status.at(field);
+  return value.is_string() ? value.get<std::string>() : "";
+}
+
+std::string seconds_text(const Json& seconds) {
+  return format_duration(std::chrono::seconds(seconds.get<std::int64_t>()));
+}
+
+// What an absent member costs the primary.
+std::string pinned_log(const NodeView* primary, const std::string& name) {
+  if (primary == nullptr) return "";
+  for (const Json& hold : primary->status.at("log").at("held_by")) {
+    if (!hold.at("holder").get<std::string>().ends_with(" " + name)) continue;
+    const Json& left = primary->status.at("seconds_until_full");
+    return fmt::format(
+        " It holds {} of log, {}.", format_size(hold.at("bytes")),
+        left.is_null() ? "which is not growing now" : "and writes will be refused in " + seconds_text(left));
+  }
+  return "";
+}
+
+void add_space_problems(std::vector<std::string>& problems, const NodeView& node) {
+  const Json& holds = node.status.at("log").at("held_by");
+  const Json& left = node.status.at("seconds_until_full");
+  if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
+    problems.push_back(fmt::format("{} refuses writes: {}.", node.member.name, why));
+  } else if (left.is_number() && left < kNearlyFullSeconds && !holds.empty()) {
+    problems.push_back(fmt::format("At the present rate {} is full in {}. Its oldest log is held by: {}.",
+                                   node.member.name, seconds_text(left),
+                                   holds.front().at("holder").get<std::string>()));
+  }
+}
+
+void add_node_problems(std::vector<std::string>& problems, const Survey& survey, const NodeView& node) {
+  const std::string& name = node.member.name;
+  const NodeView* primary = survey.primary();
+  if (!node.answers() && primary != nullptr) {
+    problems.push_back(fmt::format("{}.{} Start it, or release it with: tideline node remove {}",
+                                   node.describe(), pinned_log(primary, name), name));
+  } else if (node.state() == "unusable") {
+    problems.push_back(fmt::format("{}.{} Repair it with: tideline resync {}", node.describe(),
+                                   pinned_log(primary, name), name));
+  } else if (!node.serves()) {
+    problems.push_back(node.describe() + ".");
+  } else if (node.state() == "primary" && &node != primary) {
+    problems.push_back(fmt::format("{} has not yet learnt that it was replaced. It can save nothing.", name));
+  } else if (node.state() == "standby" && text_at(node, "following").empty()) {
+    problems.push_back(fmt::format("{} follows no primary: {}.", name, text_at(node, "reason")));
+  }
+  if (!node.answers()) return;
+  add_space_problems(problems, node);
+  if (!survey.etcd_error && !text_at(node, "etcd_error").empty()) {
+    problems.push_back(fmt::format("{} cannot reach etcd: {}.", name, text_at(node, "etcd_error")));
+  }
+}
+
+void add_primary_problems(std::vector<std::string>& problems, const NodeView& primary,
+                          const ShardRecord& record) {
+  const auto saves_writes = [&](const Json& standby) {
+    return standby.at("connected") == true && record.is_sync(standby.at("name").get<std::string>());
+  };
+  if (!record.sync_set.empty() && std::ranges::none_of(primary.status.at("standbys"), saves_writes)) {
+    problems.push_back(fmt::format("Commits wait, because no synchronous standby is connected. Start {}.",
+                                   fmt::join(record.sync_set, " or ")));
+  }
+  const Json& delay = primary.status.at("archive_delay_seconds");
+  if (const std::string why = text_at(primary, "archive_error"); !why.empty()) {
+    problems.push_back(fmt::format("Archiving fails, and log piles up until it works: {}.", why));
+  } else if (delay > kLateArchiveSeconds) {
+    problems.push_back(
+        fmt::format("The archive is {} behind; check the repository's speed.", seconds_text(delay)));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> problems_of(const Survey& survey) {
+  std::vector<std::string> problems;
+  const NodeView* primary = survey.primary();
+  if (primary == nullptr) {
+    problems.emplace_back("There is no primary, so nothing can be written.");
+  } else if (survey.record) {
+    add_primary_problems(problems, *primary, *survey.record);
+  }
+  if (survey.etcd_error && survey.etcd_error->code == ErrorCode::kNotFound) {
+    problems.emplace_back(
+        "etcd has no record of this shard. If it lost its data, run: tideline recover-etcd");
+  } else if (survey.etcd_error) {
+    problems.push_back(
+        fmt::format("Roles cannot change while etcd is away: {}.", survey.etcd_error->message));
+  }
+  if (survey.record && survey.record->paused) {
+    problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");
+  }
+  for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
+  return problems;
+}
+
+}  // namespace tideline::cli

@@ -1,0 +1,136 @@
+#include <prometheus/text_serializer.h>
+
+#include <limits>
+
+#include "node/admin/routes.h"
+
+namespace tideline::admin {
+namespace {
+
+using Label = prometheus::ClientMetric::Label;
+
+class Metrics {
+ public:
+  explicit Metrics(std::vector<Label> common) : common_(std::move(common)) {}
+
+  // A name that ends in _total is a counter.
+  template <class Number>
+  void add(std::string_view name, const char* help, Number value, std::optional<Label> label = {}) {
+    const std::string full_name = fmt::format("tideline_{}", name);
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      using Type = prometheus::MetricType;
+      family = families_.insert(
+          family, {full_name, help, name.ends_with("_total") ? Type::Counter : Type::Gauge, {}});
+    }
+    prometheus::ClientMetric& sample = family->metric.emplace_back();
+    sample.label = common_;
+    if (label) sample.label.push_back(*label);
+    sample.gauge.value = sample.counter.value = static_cast<double>(value);
+  }
+
+  [[nodiscard]] std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<Label> common_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_role(Metrics& metrics, const NodeStatus& status) {
+  using enum NodeState;
+  for (const NodeState state : {kPrimary, kStandby, kCatchingUp, kRewinding, kResyncing, kUnusable}) {
+    metrics.add("state", "1 for the node's state.", status.state == state,
+                Label{"state", std::string(name_of(state))});
+  }
+  metrics.add("timeline", "The newest timeline in the node's log.", status.history.newest().number);
+  metrics.add("role_changes_total", "Changes of state since the process began.", status.role_changes);
+  metrics.add("etcd_reachable", "1 while etcd answers.", status.etcd_error.empty());
+  metrics.add("sessions", "Open SQL sessions.", status.sessions);
+  if (status.record)
+    metrics.add("failover_paused", "1 while automatic failover is off.", status.record->paused);
+  if (status.last_rejoin) {
+    metrics.add("last_rejoin_seconds", "How long the node last took to serve again.",
+                to_seconds(status.last_rejoin->took),
+                Label{"method", std::string(name_of(status.last_rejoin->method))});
+  }
+}
+
+void add_storage(Metrics& metrics, const NodeStatus& status) {
+  for (const auto& [name, position] : {std::pair{"flushed", status.flushed},
+                                       {"saved", status.saved},
+                                       {"replayed", status.replayed},
+                                       {"archived", status.archived},
+                                       {"redo", status.redo}}) {
+    metrics.add("log_position_bytes", "Positions in the log.", position.offset(), Label{"mark", name});
+  }
+  metrics.add("log_bytes", "Log kept on disk.", status.log_bytes);
+  std::map<std::string, std::uint64_t> held;
+  for (const Retention::Need& need : status.log_needs) {
+    held.emplace(need.owner, status.flushed.bytes_since(std::max(need.from, status.log_start)));
+  }
+  for (const auto& [holder, bytes] : held) {
+    metrics.add("log_held_bytes", "Log that each holder still needs.", bytes, Label{"holder", holder});
+  }
+  metrics.add("disk_free_bytes", "Free space under the data folder.", status.disk_free_bytes);
+  metrics.add(
+      "seconds_until_full", "Until writes are refused, at the recent growth.",
+      status.time_until_full ? to_seconds(*status.time_until_full) : std::numeric_limits<double>::infinity());
+  metrics.add("refusing_writes", "1 while writes are refused for lack of space.",
+              !status.refusing_writes.empty());
+  metrics.add("data_bytes", "The size of the page files.", status.pages.page_count * kPageBytes);
+  metrics.add("cache_pages", "Pages in the cache.", status.pages.cached_pages);
+  metrics.add("cache_dirty_pages", "Cached pages that are not yet written.", status.pages.dirty_pages);
+  metrics.add("pages_read_total", "Pages read from disk.", status.pages.pages_read);
+  metrics.add("pages_written_total", "Pages written to disk.", status.pages.pages_written);
+  metrics.add("checkpoints_total", "Finished checkpoints.", status.pages.checkpoints);
+}
+
+// Members that never connected count too: they are the ones that pin the log unseen.
+void add_standbys(Metrics& metrics, const NodeStatus& status, const ShardRecord& record) {
+  std::size_t synchronous = 0;
+  for (const Member& member : record.members) {
+    if (member.name == status.name) continue;
+    const auto seen = std::ranges::find(status.standbys, member.name, &StandbyProgress::name);
+    const StandbyProgress standby = seen == status.standbys.end() ? StandbyProgress{} : *seen;
+    const Label label{"standby", member.name};
+    metrics.add("standby_connected", "1 while the standby streams log.", standby.connected, label);
+    metrics.add("standby_lag_bytes", "Saved log that the standby has not replayed.",
+                status.saved.bytes_since(std::max(standby.replayed, status.log_start)), label);
+    if (standby.connected && record.is_sync(member.name)) ++synchronous;
+  }
+  metrics.add("members", "Registered nodes.", record.members.size());
+  metrics.add("sync_standbys_connected", "Connected members of the sync set.", synchronous);
+}
+
+void add_backups(Metrics& metrics, const repo::Overview& overview) {
+  WallTime newest;
+  std::size_t failed_since = 0;
+  for (const repo::BackupInfo& backup : overview.backups) {
+    if (backup.state == repo::BackupState::kComplete)
+      newest = std::max(newest, backup.ended_at.value_or(newest));
+  }
+  for (const repo::BackupInfo& backup : overview.backups) {
+    if (backup.state == repo::BackupState::kFailed && backup.started_at > newest) ++failed_since;
+  }
+  metrics.add("last_backup_timestamp_seconds", "When the newest complete backup ended; 0 if there is none.",
+              to_seconds(newest.time_since_epoch()));
+  metrics.add("backups_failed", "Backups that failed since the newest complete one.", failed_since);
+}
+
+}  // namespace
+
+std::string metrics_of(const NodeStatus& status) {
+  Metrics metrics({{"shard", status.record ? status.record->name : ""}, {"node", status.name}});
+  add_role(metrics, status);
+  add_storage(metrics, status);
+  if (status.state == NodeState::kPrimary) {
+    metrics.add("archive_delay_seconds", "The age of the oldest saved log that is not archived.",
+                to_seconds(status.archive_delay));
+    metrics.add("archive_failing", "1 while the repository refuses the log.", !status.archive_error.empty());
+    if (status.record) add_standbys(metrics, status, *status.record);
+    if (status.repository) add_backups(metrics, *status.repository);
+  }
+  return metrics.text();
+}
+
+}  // namespace tideline::admin

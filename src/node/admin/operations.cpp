@@ -1,0 +1,180 @@
+// The admin API: each operation turns JSON into one call of the node.
+#include "base/logging.h"
+#include "node/admin/routes.h"
+#include "node/units.h"
+
+namespace tideline::admin {
+namespace {
+
+using Stop = const std::stop_token&;
+
+Result<Json> nothing(const Result<>& outcome) {
+  TRY(outcome);
+  return Json::object();
+}
+
+Progress progress_of(const NodeStatus& status) {
+  const WorkProgress copy = status.copy.value_or(WorkProgress{});
+  return {fmt::format("{} {}: {}", status.name, name_of(status.state), status.reason), copy.bytes_done,
+          copy.bytes_total};
+}
+
+Result<Json> add_member(Node& node, const Json& given, Stop /*stop*/) {
+  Member member{.name = given.at("name"), .zone = given.at("zone")};
+  TRY(check_name("the node name", member.name));
+  member.client = TRY(Address::parse(given.at("client_address").get<std::string>()));
+  member.peer = TRY(Address::parse(given.at("peer_address").get<std::string>()));
+  member.admin = TRY(Address::parse(given.at("admin_address").get<std::string>()));
+  return nothing(node.add_member(member));
+}
+
+Result<Json> plan_failover(Node& node, const Json& /*given*/, Stop /*stop*/) {
+  const FailoverPlan plan = TRY(node.plan_failover());
+  return Json{{"silent", plan.silent},
+              {"may_lose", plan.may_lose},
+              {"log_end_lsn", plan.log_end.to_string()},
+              {"best_owner", plan.best_owner}};
+}
+
+Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
+  Names without = given.at("without");
+  std::ranges::sort(without);
+  const ShardRecord record = TRY(node.recover_record(without));
+  return Json{{"shard", record.name}, {"members", record.members.size()}};
+}
+
+Result<Json> discarded(Node& node, const Json& /*given*/, Stop /*stop*/) {
+  const DiscardedReport report = TRY(node.discarded());
+  Json transactions = Json::array();
+  for (const DiscardedTransaction& transaction : report.transactions) {
+    Json writes = Json::array();
+    for (const sql::DescribedWrite& write : transaction.writes) {
+      writes.push_back({{"action", write.action}, {"table", write.table}, {"key", write.key}});
+    }
+    transactions.push_back({{"lsn", transaction.position.to_string()},
+                            {"time", format_time(transaction.time)},
+                            {"transaction", transaction.transaction},
+                            {"writes", writes}});
+  }
+  return Json{{"fork_lsn", report.fork.to_string()},
+              {"timeline", report.timeline.number},
+              {"log_bytes", report.log_bytes},
+              {"transactions", transactions}};
+}
+
+Result<Json> list_sessions(Node& node, const Json& /*given*/, Stop /*stop*/) {
+  Json sessions = Json::array();
+  for (const sql::SessionInfo& session : node.sessions()) {
+    const auto& age = session.transaction_age;
+    sessions.push_back({{"id", session.id},
+                        {"user", session.user},
+                        {"application", session.application},
+                        {"client_address", session.client_address},
+                        {"state", session.state},
+                        {"statement", session.statement},
+                        {"connected_seconds", to_seconds(session.connected_for)},
+                        {"transaction_seconds", age ? Json(to_seconds(*age)) : Json()},
+                        {"waiting_for_lock", session.waiting_for_lock},
+                        {"holds_back_cleanup", session.holds_snapshot}});
+  }
+  return sessions;
+}
+
+Result<Json> kill_session(Node& node, const Json& given, Stop /*stop*/) {
+  const std::uint64_t id = given.at("id");
+  if (std::in_range<std::uint32_t>(id) && node.kill_session(static_cast<std::uint32_t>(id)))
+    return Json::object();
+  return fail(ErrorCode::kNotFound, "there is no session {}; `tideline sessions list` shows them", id);
+}
+
+// A read is only answered; a change is also logged; long work also streams progress.
+enum class Kind : std::uint8_t { kRead, kChange, kLongWork };
+
+struct Entry {
+  std::string_view name;
+  Kind kind;
+  Result<Json> (*run)(Node& node, const Json& given, Stop stop);
+};
+
+// clang-format off
+constexpr auto kOperations = std::to_array<Entry>({
+  {"status", Kind::kRead, [](Node& node, const Json&, Stop) -> Result<Json> { return json_of(node.status()); }},
+  {"switchover", Kind::kLongWork, [](Node& node, const Json& given, Stop) -> Result<Json> {
+     return Json{{"primary", TRY(node.switchover(given.value("to", "")))}};
+   }},
+  {"failover.plan", Kind::kLongWork, plan_failover},
+  {"failover", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
+     return nothing(node.failover(given.value("accept_data_loss", false)));
+   }},
+  {"pause", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(true)); }},
+  {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
+  {"member.add", Kind::kLongWork, add_member},
+  {"member.remove", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
+     return nothing(node.remove_member(given.at("name")));
+   }},
+  {"record.recover", Kind::kLongWork, recover_record},
+  {"backup.start", Kind::kChange, [](Node& node, const Json& given, Stop) -> Result<Json> {
+     return nothing(node.start_backup(TRY(repo::BackupRequest::from_json(given.dump()))));
+   }},
+  {"backup.progress", Kind::kRead, [](Node& node, const Json& given, Stop) -> Result<Json> {
+     return Json::parse(TRY(node.backup_progress(given.at("id"))).to_json());
+   }},
+  {"backup.cancel", Kind::kChange, [](Node& node, const Json& given, Stop) {
+     node.cancel_backup(given.at("id"));
+     return nothing({});
+   }},
+  {"checkpoint", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) {
+     return nothing(node.checkpoint(std::chrono::milliseconds(given.value("spread_ms", 0U)), stop));
+   }},
+  {"restore-point", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) -> Result<Json> {
+     return Json{{"lsn", TRY(node.restore_point(given.at("name"), stop)).to_string()}};
+   }},
+  {"rewind", Kind::kLongWork, [](Node& node, const Json& given, Stop stop) -> Result<Json> {
+     return json_of(TRY(node.rewind(given.value("dry_run", false), stop)));
+   }},
+  {"resync", Kind::kLongWork, [](Node& node, const Json&, Stop stop) -> Result<Json> {
+     return json_of(TRY(node.resync(stop)));
+   }},
+  {"discarded", Kind::kRead, discarded},
+  {"sessions.list", Kind::kRead, list_sessions},
+  {"sessions.kill", Kind::kChange, kill_session},
+});
+// clang-format on
+
+Operation operation_for(Node& node, const Entry& entry) {
+  Operation operation{[&node, &entry](const Json& given, Stop stop) {
+    if (entry.kind != Kind::kRead) report_info("admin.request", "{} {}", entry.name, given.dump());
+    return entry.run(node, given, stop);
+  }};
+  if (entry.kind == Kind::kLongWork) operation.progress = [&node] { return progress_of(node.status()); };
+  return operation;
+}
+
+// 200 in one of these states, and 503 in any other.
+std::function<Page()> health(Node& node, std::vector<NodeState> healthy) {
+  return [&node, healthy = std::move(healthy)] {
+    const NodeState state = node.status().state;
+    return Page{.status = std::ranges::count(healthy, state) > 0 ? 200 : 503,
+                .body = fmt::format("{}\n", name_of(state))};
+  };
+}
+
+}  // namespace
+
+Routes routes_for(Node& node) {
+  Routes routes;
+  for (const Entry& entry : kOperations) routes.operations.emplace(entry.name, operation_for(node, entry));
+  routes.pages = {
+      {"/health/primary", health(node, {NodeState::kPrimary})},
+      {"/health/standby", health(node, {NodeState::kStandby})},
+      {"/health/serving", health(node, {NodeState::kPrimary, NodeState::kStandby})},
+      {"/health/alive", [] { return Page{.body = "alive\n"}; }},
+      {"/metrics",
+       [&node] {
+         return Page{.content_type = "text/plain; version=0.0.4", .body = metrics_of(node.status())};
+       }},
+  };
+  return routes;
+}
+
+}  // namespace tideline::admin

@@ -1,0 +1,20 @@
+// An operation is `POST /v1/NAME` with a JSON object. Its answer is lines of JSON: any number of
+// {"progress": ...}, then one {"result": ...} or {"error": {"code": ..., "message": ...}}.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "base/result.h"
+
+namespace tideline::admin {
+
+using Json = nlohmann::json;
+
+inline constexpr std::string_view kOperationPrefix = "/v1/";
+
+[[nodiscard]] std::string line_of(const Json& value);
+[[nodiscard]] std::string last_line(const Result<Json>& outcome);
+[[nodiscard]] Result<Json> outcome_of(const Json& last_line);
+[[nodiscard]] int http_status_of(ErrorCode code);
+
+}  // namespace tideline::admin

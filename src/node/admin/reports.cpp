@@ -1,0 +1,102 @@
+// A node's reports as JSON. Positions are text, and durations are seconds.
+#include <cmath>
+
+#include "node/admin/routes.h"
+
+namespace tideline::admin {
+namespace {
+
+double seconds_of(Duration duration) { return std::round(to_seconds(duration) * 1000) / 1000; }
+
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+Json standbys_of(const NodeStatus& status) {
+  Json standbys = Json::array();
+  for (const StandbyProgress& standby : status.standbys) {
+    standbys.push_back({{"name", standby.name},
+                        {"connected", standby.connected},
+                        {"silent_seconds", seconds_of(now() - standby.last_heard)},
+                        {"flushed_lsn", standby.flushed.to_string()},
+                        {"replayed_lsn", standby.replayed.to_string()},
+                        {"lag_bytes", status.saved.bytes_since(standby.replayed)}});
+  }
+  return standbys;
+}
+
+Json log_of(const NodeStatus& status) {
+  Json holders = Json::array();
+  for (const Retention::Need& need : status.log_needs) {
+    holders.push_back({{"holder", need.owner},
+                       {"from_lsn", need.from.to_string()},
+                       {"bytes", status.flushed.bytes_since(std::max(need.from, status.log_start))}});
+  }
+  return {{"bytes", status.log_bytes},
+          {"bytes_per_second", status.log_bytes_per_second},
+          {"start_lsn", status.log_start.to_string()},
+          {"held_by", holders}};
+}
+
+}  // namespace
+
+Json json_of(const Rejoin& rejoin) {
+  return {{"method", name_of(rejoin.method)},
+          {"bytes_copied", rejoin.bytes_copied},
+          {"seconds", seconds_of(rejoin.took)}};
+}
+
+Json json_of(const RewindSummary& summary) {
+  return {{"diverged", summary.diverged},
+          {"source", summary.source},
+          {"fork_lsn", summary.diverged ? Json(summary.fork.to_string()) : Json()},
+          {"discarded_log_bytes", summary.discarded_log_bytes},
+          {"pages", summary.pages}};
+}
+
+Json json_of(const History& history) {
+  Json timelines = Json::array();
+  for (const History::Entry& entry : history.entries()) {
+    timelines.push_back({{"timeline", entry.timeline.number}, {"start_lsn", entry.start.to_string()}});
+  }
+  return timelines;
+}
+
+Json json_of(const Member& member) {
+  return {{"name", member.name},
+          {"zone", member.zone},
+          {"client_address", member.client.to_string()},
+          {"peer_address", member.peer.to_string()},
+          {"admin_address", member.admin.to_string()}};
+}
+
+Json json_of(const NodeStatus& status) {
+  const auto& copy = status.copy;
+  return {
+      {"name", status.name},
+      {"state", name_of(status.state)},
+      {"reason", status.reason},
+      {"timeline", status.history.newest().number},
+      {"following", text_or_null(status.following)},
+      {"trusted", status.trusted},
+      {"flushed_lsn", status.flushed.to_string()},
+      {"saved_lsn", status.saved.to_string()},
+      {"replayed_lsn", status.replayed.to_string()},
+      {"archived_lsn", status.archived.to_string()},
+      {"redo_lsn", status.redo.to_string()},
+      {"archive_delay_seconds", seconds_of(status.archive_delay)},
+      {"archive_error", text_or_null(status.archive_error)},
+      {"etcd_error", text_or_null(status.etcd_error)},
+      {"refusing_writes", text_or_null(status.refusing_writes)},
+      {"disk_free_bytes", status.disk_free_bytes},
+      {"seconds_until_full", status.time_until_full ? Json(seconds_of(*status.time_until_full)) : Json()},
+      {"data_bytes", status.pages.page_count * kPageBytes},
+      {"sessions", status.sessions},
+      {"log", log_of(status)},
+      {"standbys", standbys_of(status)},
+      {"copy", copy ? Json{{"bytes_done", copy->bytes_done}, {"bytes_total", copy->bytes_total}} : Json()},
+      {"last_rejoin", status.last_rejoin ? json_of(*status.last_rejoin) : Json()},
+      {"timelines", json_of(status.history)},
+      {"record", status.record ? Json(status.record->encode()) : Json()},
+      {"record_revision", status.record ? status.record->revision : 0}};
+}
+
+}  // namespace tideline::admin

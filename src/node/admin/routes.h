@@ -1,0 +1,21 @@
+// What a node serves on its admin port. docs/monitoring.md describes it for users.
+#pragma once
+
+#include "node/admin/server.h"
+#include "node/node.h"
+
+namespace tideline::admin {
+
+// The node must outlive the routes.
+[[nodiscard]] Routes routes_for(Node& node);
+
+[[nodiscard]] Json json_of(const NodeStatus& status);
+[[nodiscard]] Json json_of(const Rejoin& rejoin);
+[[nodiscard]] Json json_of(const RewindSummary& summary);
+[[nodiscard]] Json json_of(const History& history);
+[[nodiscard]] Json json_of(const Member& member);
+
+// In Prometheus's text format.
+[[nodiscard]] std::string metrics_of(const NodeStatus& status);
+
+}  // namespace tideline::admin

@@ -1,0 +1,80 @@
+import os
+import shutil
+import subprocess
+import tempfile
+import urllib.request
+from pathlib import Path
+
+import pytest
+from harness import LocalShard, eventually, free_ports, require_tool
+
+
+@pytest.fixture
+def folder():
+    """Scratch space on a real disk. What the processes in it logged is shown if the test fails."""
+    path = Path(tempfile.mkdtemp(prefix="tideline-test-", dir=os.environ.get("TMPDIR", "/var/tmp")))
+    yield path
+    for log in sorted([*path.glob("*.log"), *path.glob("*/*.log")]):
+        print(f"--- {log.relative_to(path)}\n{log.read_text(errors='replace')[-4000:]}")
+    shutil.rmtree(path)
+
+
+@pytest.fixture
+def new_shard(folder):
+    """Makes local shards that are not yet up, and stops them all afterwards."""
+    shards = []
+
+    def make(name="shard"):
+        shards.append(LocalShard(folder / name))
+        return shards[-1]
+
+    yield make
+    for shard in shards:
+        shard.down()
+
+
+@pytest.fixture
+def shard(new_shard):
+    """A primary and two standbys."""
+    return new_shard().up()
+
+
+@pytest.fixture
+def spawn(folder):
+    """Starts programs in the background, and kills them afterwards."""
+    processes = []
+
+    def start(name, *command, env=None):
+        with open(folder / f"{name}.log", "a") as log:
+            environment = os.environ | (env or {})
+            processes.append(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=environment))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+@pytest.fixture
+def s3(folder, spawn):
+    """A MinIO with the bucket `backups`. Gives the settings that reach it."""
+    address = f"127.0.0.1:{free_ports(1)}"
+    secret = folder / "s3-secret"
+    secret.touch(0o600)
+    secret.write_text("dummysecret123")
+    (folder / "minio/backups").mkdir(parents=True)
+    environment = {"MINIO_ROOT_USER": "dummykey", "MINIO_ROOT_PASSWORD": secret.read_text()}
+    environment |= dict.fromkeys(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"], "off")
+    flags = ["--address", address, "--certs-dir", folder / "minio-certs"]
+    spawn("minio", require_tool("minio"), "server", *flags, folder / "minio", env=environment)
+
+    def ready():
+        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        try:
+            return direct.open(f"http://{address}/minio/health/cluster").status == 200
+        except OSError:
+            return False
+
+    eventually("MinIO is ready", ready)
+    return [f"s3_endpoint=http://{address}", "s3_access_key=dummykey", f"s3_secret_key_file={secret}"]

@@ -1,0 +1,204 @@
+"""Drives the `tideline` program as an operator would. The fixtures are in tests/conftest.py."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import psycopg
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
+SMALL = ("cache_size=64MiB", "log_buffer=8MiB", "archive_interval=100ms")
+PATIENCE_S = 90  # Only a hang takes this long.
+
+
+def tideline(*words, check=True, env=None, timeout=2 * PATIENCE_S):
+    done = subprocess.run(
+        [PROGRAM, *map(str, words)],
+        stdin=subprocess.DEVNULL,
+        capture_output=True,
+        text=True,
+        env=os.environ | (env or {}),
+        timeout=timeout,
+    )
+    assert not check or done.returncode == 0, f"tideline {' '.join(map(str, words))}: {done.stderr}"
+    return done
+
+
+def set_flags(settings):
+    return [word for setting in settings for word in ("--set", setting)]
+
+
+def eventually(what, probe):
+    """Gives the first true result of `probe`."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := probe()):
+        assert time.monotonic() < deadline, f"never happened: {what}"
+        time.sleep(0.05)
+    return result
+
+
+def free_ports(count=100):
+    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
+    while True:
+        first = random.SystemRandom().randrange(16000, 32000, 100)
+        try:
+            with ExitStack() as sockets:
+                for port in range(first, first + count):
+                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+        except OSError:
+            continue
+
+
+def require_tool(name):
+    found = shutil.which(name, path=os.pathsep.join([os.environ["PATH"], "/usr/sbin"]))
+    if not found:
+        (pytest.fail if os.environ.get("TIDELINE_REQUIRE_TOOLS") else pytest.skip)(f"{name} is not installed")
+    return found
+
+
+def position(lsn):
+    high, low = lsn.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def sql(conninfo, statement, parameters=None):
+    with psycopg.connect(conninfo, autocommit=True) as connection:
+        cursor = connection.execute(statement, parameters)
+        return cursor.fetchall() if cursor.description else None
+
+
+class Shard:
+    """Any shard, named by the flags that commands take for it."""
+
+    def __init__(self, *flags):
+        self.flags = flags
+
+    def run(self, *words, **options):
+        return tideline(*words, *self.flags, **options)
+
+    def json(self, *words):
+        return json.loads(self.run(*words, "--json").stdout)
+
+    def refusal(self, *words):
+        """What a command that must fail says."""
+        done = self.run(*words, check=False)
+        assert done.returncode == 1, done
+        return done.stderr
+
+    def status(self):
+        return self.json("status")
+
+    def node(self, name):
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def primary(self, other_than=None):
+        def elected():
+            name = self.status()["primary"]
+            return name if name != other_than else None
+
+        return eventually("a primary", elected)
+
+    def standbys(self):
+        return [node["name"] for node in self.status()["nodes"] if node["state"] == "standby"]
+
+    def conninfo(self, node=None):
+        return (self.node(node) if node else self.status())["conninfo"]
+
+    def sql(self, statement, parameters=None, node=None):
+        return sql(self.conninfo(node), statement, parameters)
+
+    def await_state(self, name, state):
+        eventually(f"{name} is {state}", lambda: self.node(name)["state"] == state)
+
+    def await_replay(self):
+        goal = position(self.status()["saved_lsn"])
+        eventually(
+            "every node has replayed",
+            lambda: all(position(node["replayed_lsn"] or "0/0") >= goal for node in self.status()["nodes"]),
+        )
+
+    def await_archive(self):
+        goal = position(self.status()["saved_lsn"])
+        eventually("the archive has caught up", lambda: position(self.status()["archived_lsn"]) >= goal)
+
+
+class LocalShard(Shard):
+    def __init__(self, folder):
+        super().__init__("--dir", folder)
+        self.dir = Path(folder)
+
+    def up(self, *words, standbys=2, settings=()):
+        flags = set_flags([*SMALL, *settings])
+        self.run("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
+        return self
+
+    def signal(self, name, number):
+        os.kill(int((self.dir / f"{name}.pid").read_text().split()[0]), number)
+
+    def kill(self, *names):
+        for name in names:
+            self.signal(name, signal.SIGKILL)
+
+    def down(self):
+        self.run("cluster", "down", check=False)
+
+
+class Payments(threading.Thread):
+    """Inserts numbered rows through the primary, whichever it is, and remembers what it was told."""
+
+    TABLE = "CREATE TABLE payments (id bigint PRIMARY KEY, amount bigint NOT NULL)"
+
+    def __init__(self, conninfo, first_id=0):
+        super().__init__(daemon=True)
+        self.conninfo, self.next_id = conninfo, first_id
+        self.acknowledged, self.refused, self.in_doubt = set(), set(), set()
+        self.stopping = threading.Event()
+
+    def __enter__(self):
+        self.start()
+        self.await_more()
+        return self
+
+    def __exit__(self, *_):
+        self.stopping.set()
+        self.join(PATIENCE_S)
+
+    def await_more(self, count=20):
+        goal = len(self.acknowledged) + count
+        eventually("more payments", lambda: len(self.acknowledged) >= goal)
+
+    def run(self):
+        while not self.stopping.wait(0.01):
+            try:
+                with psycopg.connect(self.conninfo) as connection:
+                    while not self.stopping.wait(0.001):
+                        self.pay(connection)
+            except psycopg.Error:
+                continue
+
+    def pay(self, connection):
+        self.next_id += 1
+        outcome = self.refused
+        try:
+            connection.execute("INSERT INTO payments VALUES (%s, 1)", [self.next_id])
+            outcome = self.in_doubt
+            connection.commit()
+            outcome = self.acknowledged
+        finally:
+            outcome.add(self.next_id)
+
+    def check(self, conninfo):
+        stored = {row[0] for row in sql(conninfo, "SELECT id FROM payments")}
+        assert self.acknowledged <= stored
+        assert not self.refused & stored
