@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "node/config.h"
+#include "node/settings.h"
 #include "node/status.h"
-#include "replication/peer.h"
 #include "repo/backup.h"
 #include "rewind/rewind.h"
 #include "sql/engine.h"
@@ -95,9 +95,5 @@ class Node {
 // `tideline rewind` for a node that is not running: the same steps as at its start, without serving.
 [[nodiscard]] Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run,
                                                         CopyProgress& progress, const std::stop_token& stop);
-
-[[nodiscard]] EtcdOptions etcd_options(const Config& config);
-// With it, a tool can read any node's pages and their digests through RemotePages.
-[[nodiscard]] Result<PeerIdentity> peer_identity(const Config& config, const std::string& shard_id);
 
 }  // namespace tideline

@@ -1,5 +1,6 @@
-// Turns a node's settings into the options of the folders that it wires together.
-#include "node/node.h"
+#include "node/settings.h"
+
+#include <algorithm>
 
 namespace tideline {
 
@@ -15,6 +16,23 @@ Result<PeerIdentity> peer_identity(const Config& config, const std::string& shar
   PeerIdentity identity{.shard_id = shard_id, .secret = config.peer_secret.value, .name = config.name};
   if (config.uses_tls()) identity.tls = TRY(TlsContext::load(config.tls));
   return identity;
+}
+
+Address peer_route(const Config& config, const Member& member) {
+  const auto route = config.peer_routes.find(member.name);
+  return route == config.peer_routes.end() ? member.peer : route->second;
+}
+
+LogOptions log_options(const Config& config) {
+  return {.buffer_bytes = config.log_buffer, .limit_bytes = config.log_limit};
+}
+
+PageOptions page_options(const Config& config) {
+  PageOptions options{
+      .cache_bytes = config.cache_size, .redo_bytes = config.redo_distance, .redo_time = config.redo_time};
+  // Otherwise the checkpointer alone could hold the log at its limit.
+  if (config.log_limit != 0) options.redo_bytes = std::min(options.redo_bytes, config.log_limit / 4);
+  return options;
 }
 
 }  // namespace tideline

@@ -47,6 +47,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.timeline = timeline_of(json.at("timeline"));
   record.primary = json.at("primary");
   record.sync_set = json.at("sync_set").get<Names>();
+  record.generation = json.at("generation");
   record.paused = json.at("paused");
   record.lossy_timeline = json.at("lossy_timeline");
   return record;
@@ -118,11 +119,17 @@ Bytes ShardRecord::encode() const {
                       {"client", each.client.to_string()},
                       {"admin", each.admin.to_string()}});
   }
-  const Json json = {{"name", name},         {"id", id},
-                     {"members", listed},    {"claimed", to_json(claimed)},
-                     {"claimant", claimant}, {"timeline", to_json(timeline)},
-                     {"primary", primary},   {"sync_set", sync_set},
-                     {"paused", paused},     {"lossy_timeline", lossy_timeline}};
+  const Json json = {{"name", name},
+                     {"id", id},
+                     {"members", listed},
+                     {"claimed", to_json(claimed)},
+                     {"claimant", claimant},
+                     {"timeline", to_json(timeline)},
+                     {"primary", primary},
+                     {"sync_set", sync_set},
+                     {"paused", paused},
+                     {"lossy_timeline", lossy_timeline},
+                     {"generation", generation}};
   return text_of({{"version", kRecordVersion}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }
 
@@ -148,8 +155,7 @@ Result<ShardRecord> ShardStore::create(ShardRecord record) {
   auto created = swap(record);
   if (created || created.error().code != ErrorCode::kConflict) return created;
   ShardRecord present = TRY(read(record.name));
-  record.revision = present.revision;
-  if (present == record) return present;  // An earlier try of this call got through.
+  if (present.id == record.id) return present;  // An earlier try of this call got through.
   return fail(ErrorCode::kExists, "etcd already has a shard named {}; choose another name", record.name);
 }
 
@@ -171,6 +177,7 @@ Result<std::vector<ShardRecord>> ShardStore::list() {
 }
 
 Result<ShardRecord> ShardStore::swap(ShardRecord next, const std::stop_token& stop) {
+  ++next.generation;
   next.revision = TRY(etcd_->swap(key_of(next.name), next.revision, next.encode(), stop));
   return next;
 }

@@ -40,9 +40,11 @@ struct ShardRecord {
   Names sync_set;
 
   bool paused = false;  // No automatic failover.
-  // The number of the newest timeline that began with an operator's acceptance of data loss.
+  // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
   std::uint64_t lossy_timeline = 0;
 
+  // Counts swaps, so that a node notices an etcd that was restored from an older snapshot.
+  std::uint64_t generation = 0;
   std::int64_t revision = 0;  // etcd's; not stored in the value.
 
   // A new shard with a fresh id. The first member starts it, from an empty or a restored folder.

@@ -1,0 +1,135 @@
+#include "node/campaign.h"
+
+#include <fmt/format.h>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "base/memory.h"
+#include "node/repair.h"
+#include "repo/archive_reader.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kFetchBytes = 4 * kMiB;
+
+std::vector<NodeReport> with(std::vector<NodeReport> reports, NodeReport own) {
+  reports.push_back(std::move(own));
+  return reports;
+}
+
+// Makes this node's log that of `best` up to `end`.
+Result<> fetch_log(Context& node, const NodeReport& best, Lsn end, LogSource& source,
+                   const std::stop_token& stop) {
+  const Lsn fork = node.storage.log().history().fork_from(best.history);
+  if (node.storage.log().saved().get() > fork) {
+    node.close_runtime(NodeState::kCatchingUp, "an operator gave up log that this node has replayed");
+  }
+  if (!can_adopt(node.standing.report(), best.history)) {
+    return fail(ErrorCode::kConflict, "this node has diverged from the log of {}; another must lead",
+                best.name);
+  }
+  TRY(cut_log(node.storage, best.history, !node.standing.view().serving()));
+
+  Log& log = node.storage.log();
+  report_info("election.fetch", "fetching {} bytes of log from {}", end.bytes_since(log.end()), best.name);
+  const AlignedBuffer buffer(kFetchBytes);
+  while (log.end() < end) {
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "a newer claim ended this one");
+    const std::size_t size = TRY(source.read(log.end(), end, buffer.span()));
+    if (size == 0) return fail(ErrorCode::kUnavailable, "the log of {} ends at {}", best.name, log.end());
+    TRY(log.receive(log.end(), {buffer.data(), size}));
+    TRY(fault_point("election.fetching"));
+  }
+  return {};
+}
+
+// Whatever is archived must stay in the shard's history, or the archive and its backups would be
+// those of another database.
+Result<> fetch_archived_log(Context& node, const std::stop_token& stop) {
+  if (!node.repository) return {};
+  const auto overview = repo::overview(*node.repository, stop);
+  if (!overview && overview.error().code == ErrorCode::kNotFound) return {};
+  if (!overview) return fail(overview.error().context("reading the archive, which may hold the lost writes"));
+
+  const Log& log = node.storage.log();
+  const Lsn shared = std::min(log.end(), log.history().fork_from(overview->history));
+  const NodeReport archive{.name = "the archive", .history = overview->history, .end = overview->archive_end};
+  if (archive.end <= shared) return {};
+  return fetch_log(node, archive, archive.end, *repo::read_archive(node.repository, archive.history, stop),
+                   stop);
+}
+
+Result<std::vector<NodeReport>> fence_members(Context& node, const ShardRecord& record, const Turn& turn,
+                                              Mandate mandate) {
+  const NodeReport own = node.standing.report();
+  const auto enough = [&](const Canvass& answers) {
+    return !answers.reports.empty() && still_needed(record, with(answers.reports, own)).empty();
+  };
+  const Question fence{.request = Request::kFence,
+                       .payload = encode(Fence{turn.timeline, node.config.name}),
+                       .patience = node.config.failover_timeout * 2,
+                       .enough = enough};
+  std::vector<NodeReport> reports = with(node.peers->canvass(record.members, fence, turn.stop).reports, own);
+  for (const NodeReport& report : reports) {
+    if (report.promised != turn.timeline) {
+      return fail(ErrorCode::kConflict, "{} has promised timeline {}", report.name, report.promised.number);
+    }
+  }
+  if (const Names needed = still_needed(record, reports);
+      !needed.empty() && mandate != Mandate::kAcceptDataLoss) {
+    return fail(ErrorCode::kUnavailable, "{} did not answer the fence", fmt::join(needed, " and "));
+  }
+  return reports;
+}
+
+}  // namespace
+
+Canvass probe_members(Context& node, const ShardRecord& record, Mandate mandate, Duration patience,
+                      const std::stop_token& stop) {
+  const NodeReport own = node.standing.report();
+  const auto enough = [&](const Canvass& answers) {
+    const Candidacy candidacy = consider_claim(record, own.name, with(answers.reports, own), mandate);
+    if (candidacy.verdict != Candidacy::Verdict::kClaim)
+      return candidacy.verdict == Candidacy::Verdict::kFollow;
+    if (mandate != Mandate::kNone) return still_needed(record, with(answers.reports, own)).empty();
+    return record.claimant == own.name || answers.refused(record.claimant) ||
+           report_of(answers.reports, record.claimant) != nullptr;
+  };
+  Canvass answers = node.peers->canvass(record.members, {.patience = patience, .enough = enough}, stop);
+  answers.reports.push_back(node.standing.report());
+  return answers;
+}
+
+Result<Victory> campaign(Context& node, const ShardRecord& record, Reports probed, Mandate mandate) {
+  for (const NodeReport& report : probed) {
+    if (report.record_generation > record.generation) {
+      return fail(
+          ErrorCode::kConflict,
+          "{} has seen a newer shard record than etcd gave; if that lasts, run `tideline recover-etcd`",
+          report.name);
+    }
+  }
+  ShardRecord claim = with_claim(record, node.config.name, probed, random_id());
+  // It is part of the claim, since followers cut their logs before the timeline is recorded.
+  if (mandate == Mandate::kAcceptDataLoss) claim.lossy_timeline = claim.claimed.number;
+  TRY(fault_point("election.before_claim"));
+  claim = TRY(node.records.swap(claim, node.stopping.get_token()));
+  Victory victory{.turn = TRY(node.standing.begin_own_turn(claim.claimed)),
+                  .alone = starts_alone(claim, mandate)};
+  const std::stop_token& stop = victory.turn.stop;
+  report_info("election.claimed", "claimed timeline {}", claim.claimed.number);
+  TRY(fault_point("election.claimed"));
+
+  const std::vector<NodeReport> reports = TRY(fence_members(node, claim, victory.turn, mandate));
+  TRY(fault_point("election.fenced"));
+  if (const NodeReport& best = best_log(claim, reports, node.config.name); best.name != node.config.name) {
+    const Member* owner = claim.member(best.name);
+    CHECK(owner != nullptr);
+    TRY(fetch_log(node, best, tip_of(claim, best).end, *node.peers->log_of(*owner, stop), stop));
+  }
+  if (mandate == Mandate::kAcceptDataLoss) TRY(fetch_archived_log(node, stop));
+  return victory;
+}
+
+}  // namespace tideline

@@ -1,0 +1,23 @@
+// The steps of I10 that a candidate takes, around the decisions of shard/election.h.
+#pragma once
+
+#include "node/context.h"
+
+namespace tideline {
+
+// Asks every member how it stands, which binds nobody. The answers include this node's own. It stops
+// waiting for the silent ones once the rest make the course clear.
+[[nodiscard]] Canvass probe_members(Context& node, const ShardRecord& record, Mandate mandate,
+                                    Duration patience, const std::stop_token& stop);
+
+// A claim that this node won the right to lead: its log holds every saved byte.
+struct Victory {
+  Turn turn;
+  bool alone = false;  // See starts_alone().
+};
+
+// Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by.
+[[nodiscard]] Result<Victory> campaign(Context& node, const ShardRecord& record, Reports probed,
+                                       Mandate mandate);
+
+}  // namespace tideline

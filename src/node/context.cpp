@@ -1,0 +1,93 @@
+#include "node/context.h"
+
+#include "node/leader.h"
+#include "node/repair.h"
+#include "node/waiting.h"
+
+namespace tideline {
+
+Context::Context(Config settings, std::unique_ptr<Control> control,
+                 std::unique_ptr<pgwire::Server> client_port)
+    : config(std::move(settings)),
+      storage(config, std::move(control)),
+      standing(config.name, [this](NodeReport& report) { storage.describe(report); }),
+      records(config, storage.control().state().shard_id,
+              [this](const ShardRecord& record) { standing.read_from_etcd(record); }),
+      clients(std::move(client_port)) {
+  clients->detach(fmt::format("node {} is starting", config.name));
+}
+
+Result<> Context::open_runtime() {
+  if (!runtime_) runtime_ = TRY(Runtime::open(config, storage));
+  replaying.offer(*runtime_);
+  return {};
+}
+
+void Context::serve_copies() {
+  runtime_->serve_copies(*peer_server, repository, [this](const std::stop_token& stop) {
+    const auto leading = leader.borrow();
+    if (leading) (void)leading->drain_archive(now() + 5s, EitherStop(stop, leading.recalled()).token());
+  });
+}
+
+void Context::let_clients_in(NodeState state, std::string reason) {
+  serving.offer(*runtime_);
+  standing.set_state(state, std::move(reason));
+  if (!std::exchange(clients_in_, true)) clients->attach(runtime_->sql());
+}
+
+void Context::shut_clients_out(NodeState state, const std::string& reason) {
+  if (std::exchange(clients_in_, false)) {
+    rejoin_began_ = now();
+    rejoin_ = {};
+  }
+  standing.set_state(state, reason);
+  clients->detach(fmt::format("node {} is {}", config.name, name_of(state)));
+  serving.withdraw();
+}
+
+void Context::close_runtime(NodeState state, const std::string& reason) {
+  if (runtime_) runtime_->interrupt();
+  shut_clients_out(state, reason);
+  replaying.withdraw();
+  runtime_.reset();
+}
+
+Result<> Context::check_runtime() {
+  const std::optional<Error> failure = runtime_ ? runtime_->failure() : std::nullopt;
+  if (!failure) return {};
+  if (failure->code == ErrorCode::kCorrupt) {
+    give_up_on(*failure);
+  } else {
+    close_runtime(NodeState::kCatchingUp, failure->message);
+  }
+  return fail(*failure);
+}
+
+void Context::give_up_on(const Error& damage) {
+  standing.end_turn();
+  close_runtime(NodeState::kUnusable, damage.message);
+  mark_unusable(storage, damage);
+}
+
+void Context::note_repair(RejoinMethod method, std::uint64_t bytes_copied) {
+  rejoin_.method = std::max(rejoin_.method, method);
+  rejoin_.bytes_copied += bytes_copied;
+}
+
+void Context::finish_rejoin() {
+  rejoin_.took = now() - rejoin_began_;
+  standing.rejoined(rejoin_);
+}
+
+RewindSummary Context::last_rewind() const {
+  const std::scoped_lock lock(mutex_);
+  return last_rewind_;
+}
+
+void Context::set_last_rewind(RewindSummary summary) {
+  const std::scoped_lock lock(mutex_);
+  last_rewind_ = std::move(summary);
+}
+
+}  // namespace tideline

@@ -1,0 +1,72 @@
+// What a node's roles share.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "node/node.h"
+#include "node/peers.h"
+#include "node/record_cache.h"
+#include "node/runtime.h"
+#include "node/standing.h"
+
+namespace tideline {
+
+class Leader;
+
+// The members up to `leader` are thread-safe, or say how they are. The rest is the role thread's.
+class Context {
+ public:
+  Context(Config settings, std::unique_ptr<Control> control, std::unique_ptr<pgwire::Server> client_port);
+
+  const Config config;
+  Storage storage;
+  Standing standing;
+  RecordCache records;
+  const std::unique_ptr<pgwire::Server> clients;
+  std::stop_source stopping;
+  CopyProgress copy_progress;
+  std::atomic<bool> resync_wanted = false;
+
+  // Set once, by the role thread, when it knows the shard's id. Others must see `joined` first.
+  std::shared_ptr<repo::Repository> repository;  // Null without one.
+  std::unique_ptr<PeerServer> peer_server;
+  std::unique_ptr<Peers> peers;
+  std::atomic<bool> joined = false;
+
+  Lender<Runtime> replaying;  // While it is open; for its figures alone.
+  Lender<Runtime> serving;    // While clients are let in.
+  Lender<Leader> leader;      // While this node is the recorded primary.
+
+  [[nodiscard]] Runtime* runtime() const { return runtime_.get(); }
+  // Does nothing if it is open.
+  [[nodiscard]] Result<> open_runtime();
+  void serve_copies();
+  void let_clients_in(NodeState state, std::string reason);
+  void shut_clients_out(NodeState state, const std::string& reason);
+  // Ends every session and drops the cache.
+  void close_runtime(NodeState state, const std::string& reason);
+  // Closes the runtime if it has failed, and marks the node unusable if the cause is damage.
+  [[nodiscard]] Result<> check_runtime();
+  void give_up_on(const Error& damage);
+
+  // Keeps the costliest method since the node last served.
+  void note_repair(RejoinMethod method, std::uint64_t bytes_copied);
+  void finish_rejoin();
+
+  // From any thread.
+  [[nodiscard]] RewindSummary last_rewind() const;
+  void set_last_rewind(RewindSummary summary);
+
+ private:
+  std::unique_ptr<Runtime> runtime_;
+  bool clients_in_ = false;
+  Instant rejoin_began_ = now();
+  Rejoin rejoin_;
+
+  mutable std::mutex mutex_;
+  RewindSummary last_rewind_;  // Guarded by mutex_.
+};
+
+}  // namespace tideline

@@ -1,0 +1,118 @@
+#include "node/handover.h"
+
+#include <fmt/format.h>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "node/leader.h"
+#include "node/peer_service.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kDrainTime = 500ms;  // For open transactions to finish, before they are rolled back.
+constexpr Duration kCatchUpTime = 10s;
+constexpr Duration kTakeOverTime = 30s;
+constexpr Duration kLastArchiveTime = 3s;
+// Writes pause while the successor replays what it lacks, so it must first be this close.
+constexpr std::uint64_t kLargestReplayLagBytes = 64 * kMiB;
+
+Result<Member> choose_successor(Context& node, const Leader& leader, const std::string& wanted,
+                                const std::stop_token& stop) {
+  const ShardRecord record = TRY(node.records.refresh(stop));
+  if (wanted == node.config.name) return fail(ErrorCode::kInvalid, "{} is already the primary", wanted);
+  if (!wanted.empty() && record.member(wanted) == nullptr) {
+    return fail(ErrorCode::kNotFound, "shard {} has no node {}", record.name, wanted);
+  }
+  for (const Instant deadline = now() + kCatchUpTime;;) {
+    std::vector<StandbyProgress> fit = leader.sender().standbys();
+    std::erase_if(fit, [&](const StandbyProgress& standby) {
+      return !standby.connected || !standby.serving ||
+             now() - standby.last_heard > node.config.failover_timeout / 2 ||
+             record.member(standby.name) == nullptr || (!wanted.empty() && standby.name != wanted);
+    });
+    if (fit.empty()) {
+      return fail(ErrorCode::kUnavailable, "{} serves as a standby now; see `tideline status`",
+                  wanted.empty() ? "no node" : "no node named " + wanted);
+    }
+    const StandbyProgress& best = *std::ranges::max_element(fit, {}, &StandbyProgress::replayed);
+    const std::uint64_t lag = node.storage.log().saved().get().bytes_since(best.replayed);
+    if (lag <= kLargestReplayLagBytes) return *record.member(best.name);
+    if (now() > deadline || !sleep_for(20ms, stop)) {
+      return fail(ErrorCode::kTimeout, "{} is {} MiB behind; retry once it has caught up", best.name,
+                  lag / kMiB);
+    }
+  }
+}
+
+}  // namespace
+
+Error not_primary(const Context& node) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} is not the primary; see `tideline status`", node.config.name)};
+}
+
+// The successor holds an ordinary election, so nothing here bears on safety. Draining first only
+// means that no client is left unsure of a commit.
+Result<std::string> hand_over(Context& node, const std::string& to) {
+  Member successor;
+  Timeline timeline;
+  {
+    const auto leader = node.leader.borrow();
+    if (!leader || node.standing.view().state != NodeState::kPrimary) return fail(not_primary(node));
+    timeline = leader->timeline();
+    successor = TRY(choose_successor(node, *leader, to, leader.recalled()));
+    report_info("switchover.started", "handing over to {}", successor.name);
+    node.clients->drain(fmt::format("node {} is handing over to {}", node.config.name, successor.name),
+                        now() + kDrainTime);
+  }
+  auto taken = [&]() -> Result<Bytes> {
+    TRY(fault_point("switchover.drained"));
+    return node.peers->call(successor, Request::kTakeOver, {}, now() + kTakeOverTime,
+                            node.stopping.get_token());
+  }();
+  if (taken) return successor.name;
+
+  if (const auto leader = node.leader.borrow(); leader && leader->timeline() == timeline) {
+    if (const auto runtime = node.serving.borrow()) node.clients->attach(runtime->sql());
+  }
+  return fail(taken.error().context("handing over to " + successor.name));
+}
+
+void wind_down(Context& node) {
+  const auto leader = node.leader.borrow();
+  if (!leader) return;
+  node.clients->drain(fmt::format("node {} is stopping", node.config.name), now() + kDrainTime);
+  if (!leader->drain_archive(now() + kLastArchiveTime, leader.recalled())) {
+    report_warning("archive.behind", "stopping with log that is not archived; the next primary archives it");
+  }
+}
+
+Result<FailoverPlan> plan_forced_failover(Context& node) {
+  if (!node.joined) return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", node.config.name);
+  const std::stop_token stop = node.stopping.get_token();
+  const ShardRecord record = TRY(node.records.refresh(stop));
+  const Canvass answers = probe_members(node, record, Mandate::kTakeOver, node.config.failover_timeout, stop);
+  const NodeReport& best = best_log(record, answers.reports, node.config.name);
+  FailoverPlan plan{.silent = still_needed(record, answers.reports),
+                    .log_end = tip_of(record, best).end,
+                    .best_owner = best.name};
+  plan.may_lose = !plan.silent.empty();
+  return plan;
+}
+
+Result<> force_failover(Context& node, bool accept_data_loss) {
+  const FailoverPlan plan = TRY(plan_forced_failover(node));
+  if (!plan.may_lose) {
+    // Such a node still cannot lead if it is the last one left, which accepting the loss allows.
+    const Result<> taken = take_over(node, Mandate::kTakeOver);
+    if (taken || !accept_data_loss || taken.error().code != ErrorCode::kUnavailable) return taken;
+  } else if (!accept_data_loss) {
+    return fail(ErrorCode::kInvalid,
+                "saved writes past {} may exist only on {}; start that, or pass --accept-data-loss",
+                plan.log_end, fmt::join(plan.silent, " and "));
+  }
+  return take_over(node, Mandate::kAcceptDataLoss);
+}
+
+}  // namespace tideline

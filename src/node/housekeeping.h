@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "node/context.h"
+
+namespace tideline {
+
+// What a node does about once a second in every role: it reads the shard record, and watches its
+// disk. Nothing on the path of a failover or a rejoin waits for it.
+class Housekeeping {
+ public:
+  explicit Housekeeping(Context& node);
+
+  // Until writes are refused, at the rate at which room has lately been shrinking.
+  [[nodiscard]] std::optional<Duration> time_until_full() const;
+
+ private:
+  void watch_record(const std::stop_token& stop);
+  void watch_space(const std::stop_token& stop);
+  void free_log(const std::stop_token& stop);
+
+  Context& node_;
+  mutable std::mutex mutex_;
+  std::optional<Duration> time_until_full_;  // Guarded by mutex_.
+  std::jthread record_thread_;
+  std::jthread space_thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,218 @@
+#include "node/leader.h"
+
+#include <fmt/format.h>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "node/repair.h"
+#include "node/repo_settings.h"
+#include "repo/archive_reader.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kBusyTick = 5ms;
+constexpr Duration kIdleTick = 100ms;
+
+Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
+
+}  // namespace
+
+Leader::~Leader() {
+  node_.standing.end_turn();
+  node_.standing.set_activity(Standing::Activity::kIdle);
+  const bool promoted = node_.runtime() != nullptr && node_.runtime()->promoted();
+  if (promoted) node_.runtime()->interrupt();
+  node_.leader.withdraw();
+  scheduler_.reset();
+  if (promoted) node_.close_runtime(NodeState::kCatchingUp, ended_because_);
+  archiver_.reset();
+  sync_keeper_.reset();
+  close_sender_.reset();
+  sender_.reset();
+  node_.storage.keep_for_shard(floor_);
+}
+
+Result<> Leader::run(const std::string& why, Order* order) {
+  Log& log = node_.storage.log();
+  const Lsn started = TRY(log.start_timeline(turn_.timeline));
+  TRY(fault_point("promotion.timeline_started"));
+  SenderOptions options{.heartbeat = std::min<Duration>(100ms, node_.config.failover_timeout / 10),
+                        .silence_limit = node_.config.failover_timeout * 3,
+                        .on_change = [this] { standbys_changed_.ring(); }};
+  if (node_.repository) {
+    options.open_archive = [repository = node_.repository, history = log.history()](std::stop_token stop) {
+      return repo::read_archive(repository, history, std::move(stop));
+    };
+  }
+  sender_ = LogSender::start(*node_.peer_server, log, std::move(options));
+  close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
+  node_.standing.set_activity(Standing::Activity::kLeading);
+
+  const Names sync_set = TRY(record_timeline(started));
+  node_.standing.became_primary();
+  node_.resync_wanted = false;
+  TRY(fault_point("promotion.recorded"));
+  sync_keeper_ = std::make_unique<SyncKeeper>(node_, *sender_, turn_.timeline, sync_set, standbys_changed_);
+  if (node_.repository) {
+    archiver_ =
+        repo::Archiver::start(node_.repository, log, archive_options(node_.config), node_.storage.archived());
+  }
+  const std::string reason =
+      fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);
+  const bool lacks_standby = sync_set.empty() && node_.records.known()->members.size() > 1;
+  if (lacks_standby) node_.shut_clients_out(NodeState::kCatchingUp, reason);
+  TRY(finish_replay(started));
+
+  Runtime& runtime = *node_.runtime();
+  // A standby's sessions stay, and can write from here on.
+  if (node_.standing.view().serving()) node_.standing.set_state(NodeState::kPrimary, reason);
+  std::optional<std::stop_callback<std::function<void()>>> interrupt;
+  interrupt.emplace(turn_.stop, [&runtime] { runtime.interrupt(); });
+  TRY(runtime.promote(*sender_, node_.peers->self().shard_id));
+  interrupt.reset();
+  TRY(fault_point("promotion.writable"));
+  node_.serve_copies();
+  if (runtime.backups() != nullptr) {
+    scheduler_ = repo::Scheduler::start(node_.repository, *runtime.backups(), schedule_options(node_.config));
+  }
+  node_.leader.offer(*this);
+
+  const Result<> outcome = tend(reason, order);
+  ended_because_ = outcome.error().message;
+  return outcome;
+}
+
+Result<Names> Leader::record_timeline(Lsn started) {
+  Names sync_set = victory_.alone ? Names{} : TRY(first_sync_set(started));
+  TRY(fault_point("promotion.before_record"));
+  const auto record = [&](ShardRecord& shard) {
+    return record_leadership(shard, turn_.timeline, node_.config.name, sync_set);
+  };
+  // After a swap whose outcome is unknown, only the same swap is safe to try.
+  for (Backoff pause(10ms, 500ms);;) {
+    const auto recorded = node_.records.update(record, turn_.stop);
+    if (recorded) return sync_set;
+    if (recorded.error().code != ErrorCode::kUnavailable) return fail(recorded.error());
+    node_.standing.set_reason(recorded.error().message);
+    if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
+  }
+}
+
+Result<Names> Leader::first_sync_set(Lsn started) {
+  const ShardRecord record = *node_.records.known();
+  Names eligible;
+  for (const Member& member : record.members) {
+    if (may_be_sync(record, node_.config.name, member.name)) eligible.push_back(member.name);
+  }
+  // A standby that is far behind may need long, so only a lack of progress ends the wait.
+  for (Lsn furthest; !turn_.stop.stop_requested();) {
+    (void)sender_->wait_for_flush(eligible, started, now() + node_.config.failover_timeout * 3, turn_.stop);
+    std::vector<StandbyFitness> holders;
+    const Lsn before = furthest;
+    for (const StandbyProgress& standby : sender_->standbys()) {
+      if (!standby.connected) continue;
+      furthest = std::max(furthest, standby.flushed);
+      if (standby.flushed >= started) holders.push_back({standby.name, Fitness::kFitToJoin});
+    }
+    Names chosen = choose_sync_set(record, node_.config.name, {}, holders);
+    if (!chosen.empty()) return chosen;
+    if (furthest == before) break;
+  }
+  if (turn_.stop.stop_requested()) return fail(deposed());
+  return fail(ErrorCode::kTimeout, "no standby flushed the start of timeline {}", turn_.timeline.number);
+}
+
+Result<> Leader::finish_replay(Lsn started) {
+  if (!node_.standing.view().serving()) node_.standing.set_reason("replaying its log before it takes writes");
+  if (const Result<> opened = node_.open_runtime(); !opened) {
+    if (opened.error().code == ErrorCode::kCorrupt) node_.give_up_on(opened.error());
+    return opened;
+  }
+  const Replayer& replayer = node_.runtime()->replayer();
+  const bool replayed = replayer.replayed().wait(started, kNever, turn_.stop);
+  TRY(node_.check_runtime());
+  if (!replayed) return fail(deposed());
+  if (replayer.consistent()) return {};
+  const Error damage{ErrorCode::kCorrupt, "its pages are ahead of the shard's whole log; resync it"};
+  node_.give_up_on(damage);
+  return fail(damage);
+}
+
+Result<> Leader::tend(const std::string& reason, Order* order) {
+  Log& log = node_.storage.log();
+  Runtime& runtime = *node_.runtime();
+  for (bool open = false; !turn_.stop.stop_requested();) {
+    if (!open) {
+      // Alone among several members, it could not keep the promise that a write is on two nodes.
+      open = sync_keeper_->filled();
+      if (open) {
+        node_.let_clients_in(NodeState::kPrimary, reason);
+      } else {
+        node_.standing.set_reason(
+            "elected; it takes writes once a standby has caught up, or the others are removed");
+      }
+      if (order != nullptr) order->answer({});
+    }
+    if (const std::optional<Error> damage = runtime.failure()) {
+      node_.standing.end_turn();
+      mark_unusable(node_.storage, *damage);
+      return fail(*damage);
+    }
+
+    const std::vector<StandbyProgress> standbys = sender_->standbys();
+    Lsn horizon = Lsn::max();
+    for (const StandbyProgress& standby : standbys) {
+      if (standby.connected && standby.serving) horizon = std::min(horizon, standby.oldest_snapshot);
+    }
+    runtime.database().set_standby_horizon(horizon);
+    hold_log_for_members(standbys);
+
+    const Lsn written = log.written().get();
+    sleep_for(kBusyTick, turn_.stop);
+    if (open) (void)log.written().wait(written + 1, now() + kIdleTick, turn_.stop);
+  }
+  if (node_.stopping.stop_requested()) return fail(ErrorCode::kStopped, "the node is stopping");
+  const std::string successor = node_.standing.view().leader;
+  return fail(ErrorCode::kStopped, "deposed by {}", successor.empty() ? "a recovery of etcd" : successor);
+}
+
+// A member that has not reported on this timeline keeps all the log that is left.
+void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) {
+  const ShardRecord record = *node_.records.known();
+  std::erase_if(member_holds_, [&](const auto& hold) { return record.member(hold.first) == nullptr; });
+  const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
+  Lsn floor = node_.storage.log().saved().get();
+  for (const Member& member : record.members) {
+    if (member.name == node_.config.name) continue;
+    Retention::Hold& hold = member_holds_[member.name];
+    if (!hold) {
+      hold = node_.storage.log().retention().hold_all("standby " + member.name);
+      hold.move_to(floor_);
+    }
+    const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);
+    if (standby != standbys.end()) hold.move_to(standby->flushed);
+    floor = std::min(floor, hold.position());
+  }
+  floor_ = floor;
+  node_.storage.keep_for_shard(Lsn::max());  // The holds above say who needs it.
+  node_.storage.set_archived(archived);
+  sender_->announce(node_.storage.archived(), floor);
+}
+
+bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
+  return !archiver_ || archiver_->drain(deadline, stop);
+}
+
+void Leader::describe(NodeStatus& status) const {
+  status.standbys = sender_->standbys();
+  std::erase_if(status.log_needs, [](const Retention::Need& need) { return need.from == Lsn::max(); });
+  if (scheduler_) status.repository = scheduler_->overview();
+  if (!archiver_) return;
+  const repo::ArchiveStatus archive = archiver_->status();
+  status.archived = std::max(status.archived, archive.archived);
+  status.archive_delay = archive.delay;
+  if (archive.failure) status.archive_error = archive.failure->message;
+}
+
+}  // namespace tideline

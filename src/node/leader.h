@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/campaign.h"
+#include "node/sync_keeper.h"
+#include "repo/archiver.h"
+#include "repo/scheduler.h"
+
+namespace tideline {
+
+// One tenure as primary, from step 4 of I10 until the turn ends.
+class Leader {
+ public:
+  Leader(Context& node, Victory victory)
+      : node_(node),
+        victory_(std::move(victory)),
+        turn_(victory_.turn),
+        floor_(node.storage.kept_for_shard()) {}
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+  // Leaves nothing that was derived from unsaved log (I11).
+  ~Leader();
+
+  // On the role thread. Answers `order`, if there is one, on becoming primary. Ends only in an error.
+  [[nodiscard]] Result<> run(const std::string& why, Order* order);
+
+  // The rest is for other threads, through Context::leader.
+  [[nodiscard]] Timeline timeline() const { return turn_.timeline; }
+  [[nodiscard]] LogSender& sender() const { return *sender_; }
+  [[nodiscard]] SyncKeeper& sync_keeper() const { return *sync_keeper_; }
+  // Whether all that is saved now was archived in time.
+  [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
+  void describe(NodeStatus& status) const;
+
+ private:
+  [[nodiscard]] Result<Names> record_timeline(Lsn started);
+  [[nodiscard]] Result<Names> first_sync_set(Lsn started);
+  [[nodiscard]] Result<> finish_replay(Lsn started);
+  [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
+  void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
+
+  Context& node_;
+  const Victory victory_;
+  const Turn& turn_;
+  Lsn floor_;  // No member needs older log.
+  std::string ended_because_ = "its promotion failed";
+
+  Doorbell standbys_changed_;
+  std::unique_ptr<LogSender> sender_;
+  std::optional<std::stop_callback<std::function<void()>>> close_sender_;
+  std::unique_ptr<SyncKeeper> sync_keeper_;
+  std::unique_ptr<repo::Archiver> archiver_;
+  std::unique_ptr<repo::Scheduler> scheduler_;
+  std::map<std::string, Retention::Hold> member_holds_;
+};
+
+}  // namespace tideline

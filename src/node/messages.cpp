@@ -1,0 +1,64 @@
+#include "node/messages.h"
+
+#include <array>
+
+namespace tideline {
+namespace {
+
+constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
+                                     &NodeReport::hears_primary, &NodeReport::serving};
+
+Result<> finish(const Decoder& in) {
+  if (in.finished()) return {};
+  return fail(ErrorCode::kCorrupt, "a peer sent a malformed message");
+}
+
+}  // namespace
+
+Bytes encode(const NodeReport& report) {
+  Bytes bytes;
+  Encoder out(bytes);
+  out.put_sized(report.name).put(report.promised).put_sized(report.history.encode());
+  out.put(report.end).put(report.ceiling).put(report.archived).put(report.record_generation);
+  for (const auto flag : kReportFlags) out.put(static_cast<std::uint8_t>(report.*flag));
+  return bytes;
+}
+
+Result<NodeReport> decode_report(ByteView bytes) {
+  Decoder in(bytes);
+  NodeReport report;
+  report.name = in.get_sized();
+  report.promised = in.get<Timeline>();
+  report.history = TRY(History::decode(in.get_sized()));
+  report.end = in.get<Lsn>();
+  report.ceiling = in.get<Lsn>();
+  report.archived = in.get<Lsn>();
+  report.record_generation = in.get<std::uint64_t>();
+  for (const auto flag : kReportFlags) report.*flag = in.get<std::uint8_t>() != 0;
+  TRY(finish(in));
+  return report;
+}
+
+Bytes encode(const Fence& fence) {
+  Bytes bytes;
+  Encoder(bytes).put(fence.timeline).put_sized(fence.claimant);
+  return bytes;
+}
+
+Result<Fence> decode_fence(ByteView bytes) {
+  Decoder in(bytes);
+  Fence fence{.timeline = in.get<Timeline>(), .claimant = std::string(in.get_sized())};
+  TRY(finish(in));
+  return fence;
+}
+
+Bytes encode(const LogRange& range) { return Bytes(bytes_of(range)); }
+
+Result<LogRange> decode_log_range(ByteView bytes) {
+  Decoder in(bytes);
+  const auto range = in.get<LogRange>();
+  TRY(finish(in));
+  return range;
+}
+
+}  // namespace tideline

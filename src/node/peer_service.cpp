@@ -1,0 +1,63 @@
+#include "node/peer_service.h"
+
+#include "base/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kLargestLogRead = 8 * kMiB;
+
+Result<Bytes> read_log(Context& node, ByteView payload) {
+  const LogRange range = TRY(decode_log_range(payload));
+  const auto log = node.storage.borrow_log();
+  if (!log) return fail(ErrorCode::kUnavailable, "the log of {} is closed", node.config.name);
+  Bytes records(
+      std::clamp<std::uint64_t>(range.limit.bytes_since(range.from), kMaxRecordBytes, kLargestLogRead), '\0');
+  records.resize(TRY(log->read(range.from, range.limit, records)));
+  return records;
+}
+
+Result<Bytes> answer(Context& node, const Message& message, const std::stop_token& stop) {
+  switch (static_cast<Request>(message.type)) {
+    case Request::kProbe:
+      return encode(node.standing.report());
+    case Request::kFence: {
+      const Fence fence = TRY(decode_fence(message.payload));
+      node.standing.promise(fence.timeline, fence.claimant);
+      TRY(fault_point("fence.promised"));
+      return encode(node.standing.report());
+    }
+    case Request::kAwaitLeader:
+      node.standing.wait(
+          [](const Standing::View& view) { return view.activity != Standing::Activity::kCampaigning; },
+          now() + node.config.failover_timeout / 2, stop);
+      return encode(node.standing.report());
+    case Request::kReadLog:
+      return read_log(node, message.payload);
+    case Request::kTakeOver:
+      TRY(take_over(node, Mandate::kTakeOver));
+      return Bytes();
+  }
+  return fail(ErrorCode::kUnsupported, "{} does not know request {}; upgrade it", node.config.name,
+              message.type);
+}
+
+}  // namespace
+
+std::unique_ptr<PeerService> serve_members(Context& node) {
+  return node.peer_server->serve(Purpose::kNode,
+                                 [&node](PeerConnection& peer, const std::stop_token& stop) -> Result<> {
+                                   while (true) {
+                                     const Message message = TRY(peer.receive());
+                                     const Bytes reply = TRY(answer(node, message, stop));
+                                     TRY(peer.send(message.type, reply, now() + 10s));
+                                   }
+                                 });
+}
+
+Result<> take_over(Context& node, Mandate mandate) {
+  if (!node.joined) return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", node.config.name);
+  return TRY(node.standing.order(mandate)).get();
+}
+
+}  // namespace tideline

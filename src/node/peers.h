@@ -1,0 +1,67 @@
+// The asking side of node/messages.h.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "log/source.h"
+#include "node/config.h"
+#include "node/messages.h"
+
+namespace tideline {
+
+// The answers so far to one question that was put to several nodes.
+struct Canvass {
+  std::vector<NodeReport> reports;
+  std::map<std::string, Error> failures;
+
+  // Whether the node's port refused or reset the connection, as opposed to staying silent.
+  [[nodiscard]] bool refused(const std::string& name) const;
+};
+
+struct Question {
+  Request request = Request::kProbe;
+  Bytes payload;
+  Duration patience{};
+  // Once this holds, the others get only a moment more. Optional.
+  std::function<bool(const Canvass&)> enough;
+};
+
+// Thread-safe. It keeps a connection to each member open between calls.
+class Peers {
+ public:
+  Peers(const Config& config, PeerIdentity self) : config_(config), self_(std::move(self)) {}
+
+  [[nodiscard]] const PeerIdentity& self() const { return self_; }
+
+  // Asks all but this node at once. A stop request ends the wait at once, however a peer hangs.
+  [[nodiscard]] Canvass canvass(const std::vector<Member>& members, const Question& question,
+                                const std::stop_token& stop);
+  [[nodiscard]] Result<NodeReport> ask(const Member& member, const Question& question,
+                                       const std::stop_token& stop);
+  [[nodiscard]] Result<Bytes> call(const Member& member, Request request, ByteView payload, Instant deadline,
+                                   const std::stop_token& stop);
+  // The member's log, unverified.
+  [[nodiscard]] std::unique_ptr<LogSource> log_of(Member member, std::stop_token stop);
+
+ private:
+  struct Errand {
+    std::atomic<bool> done = false;
+    std::jthread thread;
+  };
+  void run_errand(std::function<void(const std::stop_token&)> errand);
+
+  const Config& config_;
+  const PeerIdentity self_;
+  std::mutex mutex_;
+  std::map<std::string, std::unique_ptr<PeerConnection>> idle_;  // By address. Guarded by mutex_.
+  std::mutex errands_mutex_;
+  std::list<Errand> errands_;  // They may outlive their canvass. Guarded by errands_mutex_.
+};
+
+}  // namespace tideline

@@ -1,0 +1,207 @@
+#include "node/roles.h"
+
+#include <set>
+
+#include "base/logging.h"
+#include "node/follower.h"
+#include "node/leader.h"
+#include "node/peer_service.h"
+#include "node/repo_settings.h"
+#include "node/waiting.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kRetryAfterError = 500ms;
+
+// Once the claim is made, this returns only when the node has lost or been deposed.
+Result<> stand_for_election(Context& node, const ShardRecord& record, Reports probed, Order* order,
+                            const std::string& why) {
+  node.standing.set_activity(Standing::Activity::kCampaigning);
+  auto victory = campaign(node, record, probed, order != nullptr ? order->mandate() : Mandate::kNone);
+  const Result<> outcome =
+      victory ? Leader(node, *std::move(victory)).run(why, order) : fail(victory.error());
+  node.standing.set_activity(Standing::Activity::kIdle);
+  if (outcome.error().code == ErrorCode::kStopped) return outcome;
+  report_info("election.ended", "{}", outcome.error().message);
+  // Its own claim began a new turn, so without this a failure that repeats would claim without pause.
+  const Standing::View view = node.standing.view();
+  if (view.leader == node.config.name && order == nullptr) {
+    (void)node.standing.wait([&](const Standing::View& later) { return later.leader != view.leader; },
+                             now() + node.config.failover_timeout * 3 / 4, {});
+  }
+  return outcome;
+}
+
+// The search for a primary within one turn.
+class Search {
+ public:
+  Search(Context& node, const Turn& turn)
+      : node_(node), turn_(turn), timeout_(node.config.failover_timeout) {}
+
+  void run() {
+    bool leader_answers = !turn_.leader.empty() && turn_.leader != node_.config.name;
+    while (!turn_.stop.stop_requested()) {
+      if (leader_answers) follow_leader();
+      if (turn_.stop.stop_requested()) return;
+      const Result<bool> found = look_around();
+      leader_answers = found.value_or(false);
+      if (turn_.stop.stop_requested()) return;
+      if (!found) explain(found.error().message);
+      if (!leader_answers || failed_to_follow_) sleep_for(pause_.next(), turn_.stop);
+    }
+  }
+
+ private:
+  void follow_leader() {
+    const Parting parting = follow(node_, turn_);
+    if (turn_.stop.stop_requested()) return;
+    last_heard_ = parting.last_heard.value_or(last_heard_);
+    failed_to_follow_ = !parting.streamed || parting.why.code == ErrorCode::kCorrupt;
+    if (!failed_to_follow_) pause_ = fresh_pause();
+    claimable_since_.reset();
+    why_ = fmt::format("{} {} ({})", parting.streamed ? "lost" : "cannot follow", turn_.leader,
+                       parting.why.message);
+    explain(why_);
+  }
+
+  // True if the leader answers. Otherwise it waits, or campaigns and leads, which ends the turn.
+  Result<bool> look_around() {
+    // etcd comes second, so that a standby finds its primary again while etcd is down.
+    ShardRecord record = *node_.records.known();
+    record.claimant = turn_.leader;
+    const Canvass answers = probe_members(node_, record, Mandate::kNone, patience_, turn_.stop);
+    const NodeReport* leader = report_of(answers.reports, turn_.leader);
+    if (leader != nullptr && leader->leading) return true;
+
+    record = TRY(node_.records.refresh(turn_.stop));
+    if (record.member(node_.config.name) == nullptr) node_.standing.end_turn();
+    if (turn_.stop.stop_requested()) return false;
+    const Candidacy candidacy = consider_claim(record, node_.config.name, answers.reports, Mandate::kNone);
+    if (candidacy.verdict != Candidacy::Verdict::kClaim) {
+      claimable_since_.reset();
+      if (answers.reports.size() < record.members.size()) patience_ = std::min(patience_ * 2, timeout_);
+      if (candidacy.verdict == Candidacy::Verdict::kWait) explain(candidacy.reason);
+      return false;
+    }
+
+    const bool leader_gone = leader != nullptr || turn_.leader.empty() || answers.refused(turn_.leader);
+    if (!leader_gone && now() < last_heard_ + timeout_ * 9 / 10) return false;
+    if (!claimable_since_) claimable_since_ = now();
+    if (now() < *claimable_since_ + timeout_ / 2 * candidacy.rank) return false;
+    TRY(stand_for_election(node_, record, answers.reports, nullptr, why_));
+    return false;
+  }
+
+  // Reasons alternate while a node waits, so each is logged once a turn.
+  void explain(const std::string& reason) {
+    node_.standing.set_reason(reason,
+                              explained_.size() < kMostExplanations && explained_.insert(reason).second);
+  }
+
+  static Backoff fresh_pause() { return {2ms, 100ms}; }
+  static constexpr std::size_t kMostExplanations = 100;
+
+  Context& node_;
+  const Turn& turn_;
+  const Duration timeout_;
+  Duration patience_ = timeout_ / 5;
+  Backoff pause_ = fresh_pause();
+  Instant last_heard_ = now();
+  std::optional<Instant> claimable_since_;
+  bool failed_to_follow_ = false;
+  std::string why_ = "the shard had no primary";
+  std::set<std::string> explained_;
+};
+
+Result<> obey(Context& node, const Turn& turn) {
+  Order& order = *turn.order;
+  const ShardRecord known = *node.records.known();
+  const Canvass answers =
+      probe_members(node, known, order.mandate(), node.config.failover_timeout, turn.stop);
+  const ShardRecord record = TRY(node.records.refresh(turn.stop));
+  const Candidacy candidacy = consider_claim(record, node.config.name, answers.reports, order.mandate());
+  if (candidacy.verdict != Candidacy::Verdict::kClaim) {
+    return fail(ErrorCode::kUnavailable, "{} cannot lead: {}", node.config.name, candidacy.reason);
+  }
+  const bool lossy = order.mandate() == Mandate::kAcceptDataLoss;
+  return stand_for_election(node, record, answers.reports, &order,
+                            lossy ? "an operator accepted the loss of data" : "it was asked to take over");
+}
+
+// Opens the log in every state, since even an unusable node reports and hands out what it has.
+Result<> get_ready(Context& node) {
+  const Result<> opened = node.storage.open_log();
+  const ControlState state = node.storage.control().state();
+  if (!node.resync_wanted && state.condition == Condition::kUnusable) {
+    node.close_runtime(NodeState::kUnusable, fmt::format("{}; repair it with `tideline resync {}`",
+                                                         state.unusable_because, node.config.name));
+    return fail(ErrorCode::kCorrupt, "{} is unusable: {}", node.config.name, state.unusable_because);
+  }
+  if (!opened && !node.resync_wanted && state.condition != Condition::kResyncing) {
+    if (opened.error().code == ErrorCode::kCorrupt) {
+      node.give_up_on(opened.error());
+    } else {
+      node.standing.set_reason(opened.error().message);
+    }
+    return opened;
+  }
+  if (!node.standing.informed()) {
+    if (const auto read = node.records.refresh(node.stopping.get_token()); !read) {
+      node.standing.set_reason(read.error().message);
+      return fail(read.error());
+    }
+    node.standing.end_turn();  // It began before the claimed timeline was known.
+  }
+  if (node.records.known()->member(node.config.name) == nullptr) {
+    const std::string reason = fmt::format("{} is not a member of shard {}; see `tideline node add`",
+                                           node.config.name, node.config.shard);
+    node.close_runtime(NodeState::kCatchingUp, reason);
+    return fail(ErrorCode::kDenied, "{}", reason);
+  }
+  return {};
+}
+
+// A folder that knows its shard answers its peers without etcd, which lets them recover etcd.
+Result<> join_shard(Context& node) {
+  if (!node.records.known()) TRY(node.records.refresh(node.stopping.get_token()));
+  const std::string shard_id = node.records.known()->id;
+  if (node.storage.control().state().shard_id.empty()) {
+    TRY(node.storage.control().update([&](ControlState& state) { state.shard_id = shard_id; }));
+  }
+  const PeerIdentity identity = TRY(peer_identity(node.config, shard_id));
+  if (!node.config.repo.empty())
+    node.repository = TRY(repo::Repository::open(repository_options(node.config, shard_id)));
+  node.peer_server = TRY(PeerServer::start(identity, node.config.peer_listen));
+  node.peers = std::make_unique<Peers>(node.config, identity);
+  node.joined = true;
+  return {};
+}
+
+}  // namespace
+
+void run_roles(Context& node) {
+  const std::stop_token stopping = node.stopping.get_token();
+  for (Backoff pause(10ms, kRetryAfterError); !node.joined;) {
+    const Result<> joined = join_shard(node);
+    if (joined) break;
+    node.standing.set_reason(joined.error().message);
+    if (!sleep_for(pause.next(), stopping)) return;
+  }
+  (void)node.storage.open_log();  // So that the first report is whole. get_ready() handles a failure.
+  const std::unique_ptr<PeerService> service = serve_members(node);
+
+  while (const std::optional<Turn> turn = node.standing.begin_turn()) {
+    const Result<> ready = get_ready(node);
+    if (turn->order) {
+      turn->order->answer(ready ? obey(node, *turn) : ready);
+    } else if (ready) {
+      Search(node, *turn).run();
+    } else {
+      sleep_for(kRetryAfterError, turn->stop);
+    }
+  }
+  node.close_runtime(NodeState::kCatchingUp, "the node is stopping");
+}
+
+}  // namespace tideline

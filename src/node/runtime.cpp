@@ -1,0 +1,87 @@
+#include "node/runtime.h"
+
+#include "base/scram.h"
+#include "node/settings.h"
+#include "replication/page_service.h"
+
+namespace tideline {
+
+Result<std::unique_ptr<Runtime>> Runtime::open(const Config& config, Storage& storage) {
+  return std::make_unique<Runtime>(
+      config, TRY(PageCache::open(storage.control(), storage.log(), page_options(config))));
+}
+
+Runtime::Runtime(const Config& config, std::unique_ptr<PageCache> cache)
+    : config_(config),
+      cache_(std::move(cache)),
+      replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
+      database_(*cache_, {.admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
+
+Runtime::~Runtime() { interrupt(); }
+
+void Runtime::interrupt() {
+  database_.interrupt();
+  cache_->interrupt();
+}
+
+std::optional<Error> Runtime::failure() const {
+  if (auto damage = cache_->damage()) return damage;
+  return replayer_ ? replayer_->failure() : std::nullopt;
+}
+
+// Deleting rows makes room in the pages, but costs log like any write. It may use the first half of
+// the reserve, so that an operator can clean up, and no more, so that the log can always be written.
+Result<> Runtime::admit_write(bool frees_space) const {
+  Result<> admitted = cache_->log().admit();
+  if (admitted || !frees_space) return admitted;
+  const LogOptions options = log_options(config_);
+  const DiskSpace disk = TRY(disk_space(config_.data_dir));
+  const std::uint64_t kept = cache_->log().end().bytes_since(cache_->log().start());
+  const bool within_limit = options.limit_bytes == 0 || kept < options.limit_bytes;
+  if (within_limit && disk.free_bytes > std::min(options.reserve_bytes, disk.total_bytes / 8) / 2) return {};
+  return admitted;
+}
+
+Result<> Runtime::open_sql() {
+  if (sql_) return {};
+  sql::EngineOptions options{.temporary_dir = config_.data_dir / "temporary"};
+  options.confirm_leadership = [this](Instant /*since*/, const std::stop_token& stop) -> Result<> {
+    LogSender* sender = sender_.load();
+    return sender == nullptr ? Result<>() : sender->confirm_leadership(kNever, stop);
+  };
+  sql_ = TRY(sql::Engine::open(database_, std::move(options)));
+  return {};
+}
+
+Result<bool> Runtime::ready_for_clients() {
+  if (!TRY(database_.formatted())) return false;
+  TRY(open_sql());
+  const auto role = sql_->find_role(config_.superuser);
+  if (!role && role.error().code != ErrorCode::kUnavailable) return fail(role.error());
+  return role.has_value();
+}
+
+void Runtime::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repository>& repository,
+                           std::function<void(const std::stop_token&)> hurry_archive) {
+  if (page_service_) return;
+  page_service_ = serve_pages(server, cache_->source());
+  if (!repository) return;
+  repo::BackupSource source{
+      .pages = &cache_->source(),
+      .checkpoint = [this](Duration spread,
+                           const std::stop_token& stop) { return cache_->checkpoint(spread, stop); },
+      .hurry_archive = std::move(hurry_archive)};
+  backups_ = repo::BackupRunner::create(repository, std::move(source), {});
+}
+
+Result<> Runtime::promote(LogSender& sender, const std::string& shard_id) {
+  sender_ = &sender;
+  replayer_.reset();
+  cache_->start_writing();
+  TRY(database_.start_writing());
+  TRY(open_sql());
+  const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
+  return sql_->bootstrap(config_.superuser, verifier, shard_id);
+}
+
+}  // namespace tideline

@@ -1,0 +1,121 @@
+// Where a node stands in its shard: what it has promised, and the turn that its role thread is in.
+//
+// A turn is all the work done under one promise. Whatever acknowledges, saves or confirms for a turn
+// registers a callback on the turn's stop token. A newer promise requests that stop under the lock, so
+// by the time a fence is answered, the node can acknowledge nothing older (I10).
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+
+#include "base/watermark.h"
+#include "node/status.h"
+#include "shard/allegiance.h"
+#include "shard/election.h"
+
+namespace tideline {
+
+// An operator's or a primary's request that this node lead.
+class Order {
+ public:
+  explicit Order(Mandate mandate) : mandate_(mandate) {}
+  [[nodiscard]] Mandate mandate() const { return mandate_; }
+  [[nodiscard]] std::future<Result<>> outcome() { return outcome_.get_future(); }
+  // Only the first answer counts.
+  void answer(Result<> outcome) {
+    if (!std::exchange(answered_, true)) outcome_.set_value(std::move(outcome));
+  }
+
+ private:
+  Mandate mandate_;
+  std::promise<Result<>> outcome_;
+  bool answered_ = false;
+};
+
+struct Turn {
+  Timeline timeline;
+  std::string leader;  // Who claimed it. Empty when nobody did.
+  std::stop_token stop;
+  std::shared_ptr<Order> order;
+};
+
+// Thread-safe.
+class Standing {
+ public:
+  enum class Activity : std::uint8_t { kIdle, kFollowing, kCampaigning, kLeading };
+
+  struct View {
+    NodeState state = NodeState::kCatchingUp;
+    std::string reason = "starting";
+    std::uint64_t role_changes = 0;
+    Activity activity = Activity::kIdle;
+    std::string leader;
+    std::optional<Rejoin> last_rejoin;
+    std::uint64_t rejoins = 0;
+
+    [[nodiscard]] bool serving() const {
+      return state == NodeState::kPrimary || state == NodeState::kStandby;
+    }
+  };
+
+  // `describe_log` fills in a report's facts about the disk. It runs under the lock.
+  Standing(std::string name, std::function<void(NodeReport&)> describe_log)
+      : name_(std::move(name)), describe_log_(std::move(describe_log)) {}
+
+  // Empty after close().
+  [[nodiscard]] std::optional<Turn> begin_turn();
+  // The turn of this node's own claim. kConflict if a newer one is promised.
+  [[nodiscard]] Result<Turn> begin_own_turn(Timeline claimed);
+  void end_turn();
+  // Ends the turn, unless this node campaigns or leads.
+  [[nodiscard]] bool end_turn_unless_leading();
+  [[nodiscard]] Result<std::future<Result<>>> order(Mandate mandate);
+  void close();
+
+  void promise(Timeline timeline, const std::string& leader);
+  void read_from_etcd(const ShardRecord& record);
+  [[nodiscard]] bool informed() const;
+  [[nodiscard]] bool may_follow(Timeline timeline) const;
+  [[nodiscard]] NodeReport report();
+
+  // `flushed` must live until the next set_activity().
+  void set_following(const Watermark& flushed, Lsn primary_log_end);
+  void set_activity(Activity activity);
+  void became_primary();
+  void giving_up_log();
+
+  // Logs a new state or reason.
+  void set_state(NodeState state, std::string reason);
+  void set_reason(std::string reason, bool worth_logging = true);
+  void rejoined(const Rejoin& rejoin);
+
+  [[nodiscard]] View view() const;
+  // Gives the view as it is when `holds`, the deadline, the stop or close() ends the wait.
+  View wait(const std::function<bool(const View&)>& holds, Instant deadline,
+            const std::stop_token& stop) const;
+
+ private:
+  void promise_locked(Timeline timeline, const std::string& leader);
+  void set_activity_locked(Activity activity);
+  Turn next_turn_locked();
+
+  const std::string name_;
+  const std::function<void(NodeReport&)> describe_log_;
+
+  mutable std::mutex mutex_;  // Guards all below.
+  mutable std::condition_variable_any changed_;
+  Allegiance allegiance_;
+  const Watermark* flushed_ = nullptr;  // While following.
+  std::stop_source turn_;
+  std::shared_ptr<Order> order_;
+  std::uint64_t record_generation_ = 0;
+  bool closed_ = false;
+  View view_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,69 @@
+#include "node/storage.h"
+
+#include "node/settings.h"
+
+namespace tideline {
+
+Result<> Storage::open_log() {
+  if (log_) return {};
+  log_ = TRY(Log::open(*control_, log_options(config_)));
+  shard_hold_ = log_->retention().hold_all("the other members");
+  log_lender_.offer(*log_);
+  return {};
+}
+
+void Storage::close_log() {
+  log_lender_.withdraw();
+  shard_hold_ = {};
+  log_.reset();
+}
+
+Result<> Storage::reopen_log_saved_past(Lsn cut) {
+  if (log_->saved().get() <= cut) return {};
+  return reshaping([&] {
+    close_log();
+    return open_log();
+  });
+}
+
+Result<> Storage::reshaping(const std::function<Result<>()>& work) {
+  std::unique_lock lock(mutex_);
+  NodeReport before{.trusted = true};
+  describe_locked(before);
+  frozen_ = std::move(before);
+  lock.unlock();
+  Result<> outcome = work();
+  lock.lock();
+  frozen_.reset();
+  return outcome;
+}
+
+void Storage::set_archived(Lsn archived) {
+  archived_.raise(archived);
+  log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : archived);
+}
+
+void Storage::describe(NodeReport& report) {
+  const std::scoped_lock lock(mutex_);
+  describe_locked(report);
+}
+
+void Storage::describe_locked(NodeReport& report) {
+  report.archived = archived();
+  if (frozen_) {
+    report.history = frozen_->history;
+    report.end = frozen_->end;
+    report.trusted = report.trusted && frozen_->trusted;
+  } else if (const auto log = borrow_log()) {
+    // The end comes first. A timeline that starts in between begins at or past it, and so does not count.
+    report.end = log->flushed().get();
+    report.history = log->history();
+    const ControlState state = control_->state();
+    report.ceiling = std::max(state.ceiling, state.redo);
+    report.sound = state.condition == Condition::kSound;
+  } else {
+    report.trusted = false;
+  }
+}
+
+}  // namespace tideline

@@ -1,0 +1,133 @@
+#include "node/sync_keeper.h"
+
+#include <fmt/format.h>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "base/thread.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kTick = 100ms;
+constexpr Duration kLeavingPatience = 10s;
+
+bool contains(const Names& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+}  // namespace
+
+SyncKeeper::SyncKeeper(Context& node, LogSender& sender, Timeline timeline, Names recorded, Doorbell& bell)
+    : node_(node),
+      sender_(sender),
+      timeline_(timeline),
+      bell_(bell),
+      set_(recorded),
+      flushed_(node.config.failover_timeout),
+      recorded_(std::move(recorded)) {
+  count();
+  thread_ = start_thread("sync-keeper", [this](const std::stop_token& stop) { run(stop); });
+}
+
+void SyncKeeper::run(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    if (!step(stop)) bell_.sleep(kTick, stop);
+  }
+}
+
+bool SyncKeeper::step(const std::stop_token& stop) {
+  if (set_.steady() && choose(*node_.records.known()) == set_.recorded()) return false;
+
+  // Reading first means that nobody stops being counted while etcd is known to be down.
+  const auto read = node_.records.refresh(stop);
+  if (!read || read->claimed != timeline_) {
+    set_.aim_for(set_.recorded());
+    count();
+    return false;
+  }
+  ShardRecord record = *read;
+  if (set_.in_doubt() && record.revision != swapped_revision_) {
+    settle(record.sync_set);
+    return true;
+  }
+
+  set_.aim_for(choose(record));
+  count();
+  if (set_.steady()) return false;
+  if (!set_.in_doubt() && !set_.wanted().empty() &&
+      !sender_.wait_for_flush(set_.wanted(), node_.storage.log().saved().get(), now() + kTick, stop)) {
+    return false;
+  }
+  if (!record_leadership(record, timeline_, node_.config.name, set_.wanted())) return false;
+  set_.begin_swap();
+  swapped_revision_ = record.revision;
+  if (!fault_point("sync_set.before_swap")) return false;
+  const auto swapped = node_.records.swap(record, stop);
+  if (!swapped || !fault_point("sync_set.after_swap")) return false;
+  settle(swapped->sync_set);
+  return true;
+}
+
+Names SyncKeeper::choose(ShardRecord record) {
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(record.members, [&](const Member& member) { return contains(leaving_, member.name); });
+  }
+  const Instant at = now();
+  const Duration timeout = node_.config.failover_timeout;
+  const Log& log = node_.storage.log();
+  const Lsn timeline_start = log.history().entries().back().start;
+  flushed_.note(at, log.flushed().get());
+
+  std::vector<StandbyFitness> standbys;
+  for (const StandbyProgress& standby : sender_.standbys()) {
+    const auto keeps_up = [&](Duration silence, Duration lag) {
+      return standby.connected && at - standby.last_heard < silence && standby.flushed > timeline_start &&
+             standby.flushed >= flushed_.since(at - lag);
+    };
+    Fitness fitness = Fitness::kLost;
+    if (keeps_up(timeout / 2, timeout)) fitness = Fitness::kFitToStay;
+    if (keeps_up(timeout / 4, timeout / 4)) fitness = Fitness::kFitToJoin;
+    standbys.push_back({standby.name, fitness});
+  }
+  return choose_sync_set(record, node_.config.name, set_.recorded(), standbys);
+}
+
+void SyncKeeper::count() { set_.alone() ? sender_.count_only_self() : sender_.count(set_.counted()); }
+
+void SyncKeeper::settle(const Names& recorded) {
+  if (recorded != set_.recorded()) {
+    report_info("sync_set.changed", "[{}] -> [{}]", fmt::join(set_.recorded(), " "),
+                fmt::join(recorded, " "));
+  }
+  set_.settle(recorded);
+  count();
+  const std::scoped_lock lock(mutex_);
+  recorded_ = recorded;
+  changed_.notify_all();
+}
+
+bool SyncKeeper::filled() {
+  const std::scoped_lock lock(mutex_);
+  return !recorded_.empty() || node_.records.known()->members.size() == 1;
+}
+
+Result<> SyncKeeper::without(const std::string& name, const std::function<Result<>()>& then,
+                             const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  leaving_.push_back(name);
+  bell_.ring();
+  const bool left =
+      changed_.wait_for(lock, stop, kLeavingPatience, [&] { return !contains(recorded_, name); });
+  lock.unlock();
+  const Result<> outcome =
+      left ? then()
+           : fail(ErrorCode::kUnavailable,
+                  "no other standby can take the place of {} in the sync set; start one first", name);
+  lock.lock();
+  leaving_.erase(std::ranges::find(leaving_, name));
+  return outcome;
+}
+
+}  // namespace tideline

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "node/context.h"
+#include "node/waiting.h"
+#include "shard/sync_set.h"
+
+namespace tideline {
+
+// Keeps a primary's sync set filled with standbys that answer, by the steps of shard/sync_set.h. It
+// alone tells the sender whom to count. Thread-safe.
+class SyncKeeper {
+ public:
+  // `recorded` is in etcd for this timeline. `bell` rings when a standby comes or goes.
+  SyncKeeper(Context& node, LogSender& sender, Timeline timeline, Names recorded, Doorbell& bell);
+
+  // Whether the set has a member, or the shard no other node.
+  [[nodiscard]] bool filled();
+  // Takes `name` out of the set, and keeps it out while `then` runs.
+  [[nodiscard]] Result<> without(const std::string& name, const std::function<Result<>()>& then,
+                                 const std::stop_token& stop);
+
+ private:
+  void run(const std::stop_token& stop);
+  // False when there is nothing to do until something changes.
+  bool step(const std::stop_token& stop);
+  [[nodiscard]] Names choose(ShardRecord record);
+  void count();
+  void settle(const Names& recorded);
+
+  Context& node_;
+  LogSender& sender_;
+  const Timeline timeline_;
+  Doorbell& bell_;
+
+  SyncSet set_;  // This and the next two are the thread's.
+  std::int64_t swapped_revision_ = 0;
+  PositionTrail flushed_;
+
+  std::mutex mutex_;  // Guards the next three.
+  std::condition_variable_any changed_;
+  Names recorded_;
+  Names leaving_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,87 @@
+// Small tools for waiting on events instead of polling.
+#pragma once
+
+#include <algorithm>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <stop_token>
+#include <utility>
+
+#include "base/clock.h"
+#include "base/ids.h"
+
+namespace tideline {
+
+// A stop that follows two others, and can also be requested by itself.
+class EitherStop {
+ public:
+  explicit EitherStop(const std::stop_token& first, const std::stop_token& second = {})
+      : first_(first, Forward{source_}), second_(second, Forward{source_}) {}
+
+  [[nodiscard]] std::stop_token token() const { return source_.get_token(); }
+  [[nodiscard]] std::stop_source source() const { return source_; }
+
+ private:
+  struct Forward {
+    std::stop_source to;
+    void operator()() const { to.request_stop(); }
+  };
+  std::stop_source source_;
+  std::stop_callback<Forward> first_;
+  std::stop_callback<Forward> second_;
+};
+
+// Wakes one sleeping thread early. A ring while nobody sleeps is kept for the next sleep.
+class Doorbell {
+ public:
+  void ring() {
+    const std::scoped_lock lock(mutex_);
+    rung_ = true;
+    changed_.notify_one();
+  }
+  void sleep(Duration at_most, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop, at_most, [&] { return rung_; });
+    rung_ = false;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool rung_ = false;  // Guarded by mutex_.
+};
+
+// Pauses that start short and double.
+class Backoff {
+ public:
+  Backoff(Duration shortest, Duration longest) : next_(shortest), longest_(longest) {}
+  Duration next() { return std::exchange(next_, std::min(next_ * 2, longest_)); }
+
+ private:
+  Duration next_;
+  Duration longest_;
+};
+
+// Where a rising position stood a moment ago, to judge lag in time without comparing clocks.
+class PositionTrail {
+ public:
+  explicit PositionTrail(Duration memory) : memory_(memory) {}
+
+  void note(Instant when, Lsn position) {
+    samples_.emplace_back(when, position);
+    while (samples_.front().first < when - memory_) samples_.pop_front();
+  }
+  // The first position noted from `when` on, or else the last.
+  [[nodiscard]] Lsn since(Instant when) const {
+    const auto found =
+        std::ranges::find_if(samples_, [&](const auto& sample) { return sample.first >= when; });
+    return found != samples_.end() ? found->second : samples_.back().second;
+  }
+
+ private:
+  Duration memory_;
+  std::deque<std::pair<Instant, Lsn>> samples_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,162 @@
+#include "shard/election.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "shard/sync_set.h"
+
+namespace tideline {
+namespace {
+
+// The start record of the recorded timeline is saved, and every recorded holder has flushed it. One
+// that lacks it has therefore lost its log.
+bool kept_its_log(const ShardRecord& record, const NodeReport& report) {
+  return tip_of(record, report).timeline >= record.timeline;
+}
+
+bool vouches_alone(const NodeReport* report) { return report != nullptr && report->trusted; }
+
+// Whether `node` could take over the best log, and then get a timeline start flushed on another node.
+bool could_lead(const ShardRecord& record, const NodeReport& node, Reports reports) {
+  const NodeReport& best = best_log(record, reports, node.name);
+  if (!can_adopt(node, best.history)) return false;
+  if (record.sync_set.empty()) return node.name == record.primary;
+  return std::ranges::any_of(reports, [&](const NodeReport& other) {
+    return may_be_sync(record, node.name, other.name) && other.sound;
+  });
+}
+
+// A warm cache comes first: fetching a log's tail is quicker than replaying from the redo pointer.
+std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
+  const auto merit = [&](const NodeReport& node) {
+    return std::tuple(node.serving, tip_of(record, node), node.name == record.primary);
+  };
+  return static_cast<std::size_t>(std::ranges::count_if(reports, [&](const NodeReport& other) {
+    const bool ahead = merit(other) > merit(self) || (merit(other) == merit(self) && other.name < self.name);
+    return ahead && !other.hears_primary && could_lead(record, other, reports);
+  }));
+}
+
+Candidacy wait_because(std::string reason) { return {.reason = std::move(reason)}; }
+
+}  // namespace
+
+const NodeReport* report_of(Reports reports, std::string_view name) {
+  const auto found = std::ranges::find(reports, name, &NodeReport::name);
+  return found == reports.end() ? nullptr : &*found;
+}
+
+LogTip tip_of(const ShardRecord& record, const NodeReport& report) {
+  Lsn end = report.end;
+  // Before the first election, a restored folder's timelines are not this shard's, and all count.
+  if (record.timeline != Timeline{}) {
+    for (const History::Entry& entry : report.history.entries()) {
+      if (entry.timeline.number > record.timeline.number) end = std::min(end, entry.start);
+    }
+  }
+  return {report.history.timeline_until(end), end};
+}
+
+Names still_needed(const ShardRecord& record, Reports reports) {
+  const NodeReport* primary = report_of(reports, record.primary);
+  if (vouches_alone(primary)) return {};
+  const bool primary_kept = primary != nullptr && kept_its_log(record, *primary);
+  if (record.sync_set.empty()) return primary_kept ? Names{} : Names{record.primary};
+
+  Names needed;
+  for (const std::string& name : record.sync_set) {
+    const NodeReport* standby = report_of(reports, name);
+    if (vouches_alone(standby)) continue;
+    if (standby == nullptr) {
+      needed.push_back(name);
+    } else if (primary == nullptr) {
+      needed.push_back(record.primary);
+    } else if (!primary_kept && !kept_its_log(record, *standby)) {
+      needed.insert(needed.end(), {name, record.primary});
+    }
+  }
+  std::ranges::sort(needed);
+  needed.erase(std::unique(needed.begin(), needed.end()), needed.end());
+  return needed;
+}
+
+const NodeReport& best_log(const ShardRecord& record, Reports reports, std::string_view preferred) {
+  CHECK(!reports.empty());
+  return *std::ranges::max_element(reports, {}, [&](const NodeReport& node) {
+    return std::pair(tip_of(record, node), node.name == preferred);
+  });
+}
+
+bool can_adopt(const NodeReport& node, const History& history) {
+  return node.sound && node.ceiling <= node.history.fork_from(history);
+}
+
+ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports reports, std::uint64_t id) {
+  std::uint64_t newest = record.claimed.number;
+  for (const NodeReport& report : reports) newest = std::max(newest, report.history.newest().number);
+  record.claimed = {newest + 1, id};
+  record.claimant = claimant;
+  return record;
+}
+
+Result<> record_leadership(ShardRecord& record, Timeline timeline, const std::string& primary,
+                           Names sync_set) {
+  if (record.claimed != timeline) {
+    return fail(ErrorCode::kConflict, "{} claimed timeline {}", record.claimant, record.claimed.number);
+  }
+  for (const std::string& name : sync_set) {
+    if (record.member(name) == nullptr)
+      return fail(ErrorCode::kNotFound, "{} was removed from the shard", name);
+  }
+  record.timeline = timeline;
+  record.primary = primary;
+  record.sync_set = std::move(sync_set);
+  return {};
+}
+
+bool starts_alone(const ShardRecord& record, Mandate mandate) {
+  return record.sync_set.empty() || mandate == Mandate::kAcceptDataLoss;
+}
+
+Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,
+                         Mandate mandate) {
+  const NodeReport* own = report_of(reports, self);
+  CHECK(own != nullptr);
+  if (mandate == Mandate::kNone) {
+    const NodeReport* claimant = report_of(reports, record.claimant);
+    if (claimant != nullptr && claimant != own && claimant->leading)
+      return {.verdict = Candidacy::Verdict::kFollow};
+    for (const NodeReport& report : reports) {
+      if (report.hears_primary && report.promised == record.claimed && record.is_sync(report.name)) {
+        return wait_because(fmt::format("the sync standby {} still hears {}", report.name, record.claimant));
+      }
+    }
+    if (record.paused && self != record.primary && self != record.claimant) {
+      return wait_because("automatic failover is paused; run `tideline resume` or `tideline failover`");
+    }
+  }
+  if (record.timeline == Timeline{} && self != record.primary && mandate != Mandate::kAcceptDataLoss) {
+    return wait_because(fmt::format("waiting for {} to start the shard", record.primary));
+  }
+  if (const Names needed = still_needed(record, reports);
+      !needed.empty() && mandate != Mandate::kAcceptDataLoss) {
+    return wait_because(
+        fmt::format("waiting for the log of {}, which may hold saved writes; if it is lost for good, run "
+                    "`tideline failover "
+                    "--accept-data-loss`",
+                    fmt::join(needed, " and ")));
+  }
+  if (!can_adopt(*own, best_log(record, reports, self).history)) {
+    return wait_because("this node must be rewound or resynced before it can lead");
+  }
+  if (mandate != Mandate::kAcceptDataLoss && !could_lead(record, *own, reports)) {
+    if (record.sync_set.empty()) return wait_because(fmt::format("waiting for {} to lead", record.primary));
+    return wait_because("waiting for another node, in another zone if there is one, to save writes with");
+  }
+  const bool unrivalled = mandate != Mandate::kNone || record.paused;
+  return {.verdict = Candidacy::Verdict::kClaim, .rank = unrivalled ? 0 : rank_of(record, *own, reports)};
+}
+
+}  // namespace tideline

@@ -1,0 +1,88 @@
+// The decisions of a failover (I10), as pure functions. README.md argues why they are safe.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "shard/record.h"
+
+namespace tideline {
+
+// A node's answer to a probe or a fence.
+struct NodeReport {
+  std::string name;
+  Timeline promised;
+  History history;
+  Lsn end;      // Of its intact, durable log.
+  Lsn ceiling;  // Its log cannot be cut below here without a rewind.
+  bool trusted = false;
+  bool sound = false;  // Replay alone makes its pages usable.
+
+  // These decide only when to try, and who.
+  bool leading = false;  // It is primary on `promised`, or campaigns for it.
+  bool hears_primary = false;
+  bool serving = false;
+
+  Lsn archived;                         // As far as it has heard.
+  std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
+};
+
+using Reports = std::span<const NodeReport>;
+
+// The better log compares greater.
+struct LogTip {
+  Timeline timeline;  // Of the last record.
+  Lsn end;
+  auto operator<=>(const LogTip&) const = default;
+};
+
+[[nodiscard]] const NodeReport* report_of(Reports reports, std::string_view name);
+
+// Leaves out timelines newer than the recorded one, which hold nothing but their start records.
+[[nodiscard]] LogTip tip_of(const ShardRecord& record, const NodeReport& report);
+
+// Step 3: the nodes that must still answer before the best of `reports` is known to hold every saved
+// byte. Empty when it is.
+[[nodiscard]] Names still_needed(const ShardRecord& record, Reports reports);
+
+// Step 4. Among equal logs it gives that of `preferred`.
+[[nodiscard]] const NodeReport& best_log(const ShardRecord& record, Reports reports,
+                                         std::string_view preferred);
+
+// Whether a node can take on `history` by cutting its log alone.
+[[nodiscard]] bool can_adopt(const NodeReport& node, const History& history);
+
+// Step 1. `id` is random.
+[[nodiscard]] ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports reports,
+                                     std::uint64_t id);
+
+// The end of step 4, and every later change of the sync set. kConflict once a newer claim exists.
+[[nodiscard]] Result<> record_leadership(ShardRecord& record, Timeline timeline, const std::string& primary,
+                                         Names sync_set);
+
+// Whether a node that has no primary should claim, judged from a probe, which binds nobody. A claim
+// stops all writes, so this is a rehearsal of the election, and says no unless that would succeed.
+struct Candidacy {
+  enum class Verdict : std::uint8_t { kFollow, kWait, kClaim };
+  Verdict verdict = Verdict::kWait;
+  std::size_t rank = 0;  // With kClaim: how many nodes should get their chance first.
+  std::string reason;    // With kWait.
+};
+
+// What an operator's command overrides.
+enum class Mandate : std::uint8_t {
+  kNone,
+  kTakeOver,        // A live primary, a pause, and the order of the candidates.
+  kAcceptDataLoss,  // Step 3 as well.
+};
+
+// Whether the winner records itself with an empty sync set: where the other members must copy pages
+// before they can flush anything. It lets no client in until one of them has joined the set.
+[[nodiscard]] bool starts_alone(const ShardRecord& record, Mandate mandate);
+
+// `reports` includes that of `self`.
+[[nodiscard]] Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,
+                                       Mandate mandate);
+
+}  // namespace tideline

@@ -1,0 +1,56 @@
+#include "shard/sync_set.h"
+
+#include <algorithm>
+#include <iterator>
+
+namespace tideline {
+
+bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby) {
+  const Member* leader = record.member(primary);
+  const Member* other = record.member(standby);
+  if (leader == nullptr || other == nullptr || leader == other) return false;
+  return other->zone != leader->zone ||
+         std::ranges::all_of(record.members, [&](const Member& each) { return each.zone == leader->zone; });
+}
+
+Names choose_sync_set(const ShardRecord& record, const std::string& primary, const Names& current,
+                      std::span<const StandbyFitness> standbys) {
+  if (record.members.size() == 1) return {};
+  Names chosen;
+  Names spare;
+  bool any_prompt = false;
+  for (const StandbyFitness& standby : standbys) {
+    if (standby.fitness == Fitness::kLost || !may_be_sync(record, primary, standby.name)) continue;
+    any_prompt = any_prompt || standby.fitness == Fitness::kFitToJoin;
+    if (std::ranges::find(current, standby.name) != current.end()) {
+      chosen.push_back(standby.name);
+    } else if (standby.fitness == Fitness::kFitToJoin) {
+      spare.push_back(standby.name);
+    }
+  }
+  if (!any_prompt) return current;  // When every standby is slow, no other set is better.
+
+  const auto in_new_zone = [&](const std::string& name) {
+    return std::ranges::none_of(chosen, [&](const std::string& taken) {
+      return record.member(taken)->zone == record.member(name)->zone;
+    });
+  };
+  std::ranges::sort(spare);
+  while (chosen.size() < kSyncSetSize && !spare.empty()) {
+    auto next = std::ranges::find_if(spare, in_new_zone);
+    if (next == spare.end()) next = spare.begin();
+    chosen.push_back(*next);
+    spare.erase(next);
+  }
+  chosen.resize(std::min(chosen.size(), kSyncSetSize));
+  std::ranges::sort(chosen);
+  return chosen;
+}
+
+Names SyncSet::counted() const {
+  Names both;
+  std::ranges::set_intersection(recorded_, wanted_, std::back_inserter(both));
+  return both;
+}
+
+}  // namespace tideline

@@ -1,0 +1,63 @@
+// Which standbys save a primary's writes, and how it changes them without a gap (I9). No I/O.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "shard/record.h"
+
+namespace tideline {
+
+inline constexpr std::size_t kSyncSetSize = 2;
+
+// Where the members span zones, only another zone may save the primary's writes.
+[[nodiscard]] bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby);
+
+// The gap between the last two keeps the set from flapping.
+enum class Fitness : std::uint8_t { kLost, kFitToStay, kFitToJoin };
+
+struct StandbyFitness {
+  std::string name;
+  Fitness fitness;
+};
+
+// The set to aim for. Standbys that are not listed are lost. It is empty only if `current` is, or the
+// primary is the only member.
+[[nodiscard]] Names choose_sync_set(const ShardRecord& record, const std::string& primary,
+                                    const Names& current, std::span<const StandbyFitness> standbys);
+
+// One change at a time:
+//
+//   steady --aim_for--> aiming --begin_swap--> in doubt --settle--> steady
+//
+// After each step, count exactly counted(). Call begin_swap() only after that, and once a member of
+// the wanted set holds all that is saved.
+class SyncSet {
+ public:
+  explicit SyncSet(Names recorded) : recorded_(recorded), wanted_(std::move(recorded)) {}
+
+  // The members of both sets: whichever etcd holds, their flushes count under it.
+  [[nodiscard]] Names counted() const;
+  // Whether the primary's own flush saves a write.
+  [[nodiscard]] bool alone() const { return recorded_.empty() && wanted_.empty(); }
+
+  [[nodiscard]] const Names& recorded() const { return recorded_; }
+  [[nodiscard]] const Names& wanted() const { return wanted_; }
+  [[nodiscard]] bool steady() const { return recorded_ == wanted_; }
+  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+
+  // Ignored in doubt: the swap that was sent may yet take effect.
+  void aim_for(Names wanted) {
+    if (!in_doubt_) wanted_ = std::move(wanted);
+  }
+  void begin_swap() { in_doubt_ = true; }
+  // Requires that no swap which was sent can take effect any more.
+  void settle(Names recorded) { *this = SyncSet(std::move(recorded)); }
+
+ private:
+  Names recorded_;
+  Names wanted_;
+  bool in_doubt_ = false;
+};
+
+}  // namespace tideline
