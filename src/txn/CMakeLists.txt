@@ -1,1 +1,1 @@
-tideline_module(txn USES base)
+tideline_module(txn USES tree TEST_USES redo)

@@ -23,6 +23,9 @@ inline constexpr std::size_t kMaxWriters = 4096;  // Open transactions that have
 // Trees that exist from the start. A commit that wrote to one changes the catalog version.
 inline constexpr std::uint32_t kCatalogTrees = 16;
 constexpr TreeId catalog_tree(std::uint32_t index) { return make_tree_id(16 + index, 16 + index); }
+constexpr bool is_catalog_tree(TreeId tree) {
+  return serial_of(tree) - serial_of(catalog_tree(0)) < kCatalogTrees;
+}
 
 struct DatabaseOptions {
   // Standbys hold clean-up back by at most this much time and log. Past either, their older queries
@@ -30,7 +33,7 @@ struct DatabaseOptions {
   Duration standby_hold_time = 10min;
   std::uint64_t standby_hold_bytes = 16 * kGiB;
   // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits,
-  // rollbacks and clean-up never ask. `frees_space` marks erasing a row or dropping a tree.
+  // rollbacks and clean-up never ask. `frees_space` marks dropping a tree or erasing a catalog row.
   std::function<Result<>(bool frees_space)> admit_write;
   // Off, only clean_up() does the work.
   bool background_clean_up = true;

@@ -59,6 +59,7 @@ struct SequenceRules {
   std::int64_t min = 1;
   std::int64_t max = INT64_MAX;
   bool cycle = false;
+  bool operator==(const SequenceRules&) const = default;
 };
 
 struct SequenceState {

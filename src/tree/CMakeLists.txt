@@ -1,0 +1,1 @@
+tideline_module(tree USES pages TEST_USES redo)

@@ -1,0 +1,249 @@
+#include "tree/node.h"
+
+#include <algorithm>
+#include <bit>
+#include <numeric>
+
+namespace tideline {
+namespace {
+
+// The first eight bytes, padded with zeros, as a number that orders as they do.
+std::uint64_t head_of(ByteView key) {
+  std::uint64_t head = 0;
+  if (key.size() >= sizeof head) return std::byteswap(load<std::uint64_t>(key.data()));
+  for (std::size_t i = 0; i < key.size(); ++i)
+    head |= std::uint64_t{static_cast<std::uint8_t>(key[i])} << 8 * i;
+  return std::byteswap(head);
+}
+
+// Most keys differ early, and then this saves a call.
+bool before(ByteView left, ByteView right) {
+  const std::uint64_t left_head = head_of(left);
+  const std::uint64_t right_head = head_of(right);
+  return left_head != right_head ? left_head < right_head : left < right;
+}
+
+// Part of the page format.
+std::uint16_t hash_of(ByteView key) {
+  constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
+  std::uint64_t hash = key.size();
+  for (std::size_t at = 0; at < key.size(); at += sizeof hash) {
+    hash = (hash ^ hash >> 32 ^ head_of(key.substr(at))) * kGoldenRatio;
+  }
+  return static_cast<std::uint16_t>(hash >> 48);
+}
+
+std::size_t total_size(std::initializer_list<ByteView> parts) {
+  std::size_t size = 0;
+  for (const ByteView part : parts) size += part.size();
+  return size;
+}
+
+// The offsets at which used and unused bytes meet. Marking both ends of each used stretch cancels
+// the marks between neighbours, so finding gaps needs neither a sort nor a stored free list.
+class Boundaries {
+ public:
+  void flip(std::size_t offset) { words_[offset / 64] ^= std::uint64_t{1} << offset % 64; }
+
+  // Takes the lowest that is left.
+  std::optional<std::size_t> take() {
+    while (word_ < words_.size() && words_[word_] == 0) ++word_;
+    if (word_ == words_.size()) return std::nullopt;
+    const std::size_t offset = word_ * 64 + std::countr_zero(words_[word_]);
+    flip(offset);
+    return offset;
+  }
+
+ private:
+  std::array<std::uint64_t, kPageBodyBytes / 64 + 1> words_{};
+  std::size_t word_ = 0;
+};
+
+}  // namespace
+
+bool Node::covers(Target target) const {
+  const ByteView upper = high();
+  if (!target.just_before) return !before(target.key, low()) && (upper.empty() || before(target.key, upper));
+  if (target.key.empty()) return upper.empty();
+  return before(low(), target.key) && (upper.empty() || !before(upper, target.key));
+}
+
+std::size_t Node::used_bytes() const {
+  const std::size_t slots = kFenceSlots + count();
+  std::size_t used = slot_offset(slots);
+  for (std::size_t number = 0; number < slots; ++number) used += slot(number).size;
+  return used;
+}
+
+std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, ByteView until) const {
+  if (from <= low()) from = {};
+  if (!high().empty() && high() <= until) until = {};
+  std::size_t size = 0;
+  for (std::size_t index = 0, entries = count(); index < entries; ++index) {
+    if (!from.empty() && before(key(index), from)) continue;
+    if (!until.empty() && !before(key(index), until)) continue;
+    order[size++] = static_cast<std::uint16_t>(index);
+  }
+  // A split leaves its halves in order, so only what came later needs sorting.
+  const std::span chosen(order.data(), size);
+  const auto by_key = [this](std::uint16_t left, std::uint16_t right) {
+    return before(key(left), key(right));
+  };
+  for (auto next = std::ranges::is_sorted_until(chosen, by_key); next != chosen.end(); ++next) {
+    const std::uint16_t entry = *next;
+    const auto place = std::upper_bound(chosen.begin(), next, entry, by_key);
+    std::move_backward(place, next, next + 1);
+    *place = entry;
+  }
+  return chosen;
+}
+
+std::optional<std::size_t> Node::find(ByteView wanted) const {
+  const std::uint16_t hash = hash_of(wanted);
+  for (std::size_t index = 0, entries = count(); index < entries; ++index) {
+    if (slot(kFenceSlots + index).hash == hash && key(index) == wanted) return index;
+  }
+  return std::nullopt;
+}
+
+std::size_t Node::child_index(Target target) const {
+  std::size_t first = 0;
+  std::size_t past = count();
+  if (target.just_before && target.key.empty()) return past - 1;
+  while (past - first > 1) {
+    const std::size_t middle = (first + past) / 2;
+    const bool reached =
+        target.just_before ? before(key(middle), target.key) : !before(target.key, key(middle));
+    (reached ? first : past) = middle;
+  }
+  return first;
+}
+
+void NodeEditor::put(std::size_t offset, ByteView bytes) {
+  if (bytes.empty()) return;
+  if (image_ != nullptr) {
+    std::memmove(image_ + offset, bytes.data(), bytes.size());
+  } else {
+    change_->write(*page_, offset, bytes);
+  }
+}
+
+void NodeEditor::put_cell(std::size_t offset, Parts parts) {
+  std::array<char, entry_bytes(kMaxKeyBytes, kMaxInlineBytes)> whole;  // NOLINT(*-member-init)
+  CHECK(total_size(parts) <= whole.size());
+  char* end = whole.data();
+  for (const ByteView part : parts) end = std::ranges::copy(part, end).out;
+  put(offset, {whole.data(), end});
+}
+
+void NodeEditor::set_count(std::size_t count) {
+  put(offsetof(NodeHeader, count), bytes_of(static_cast<std::uint16_t>(count)));
+}
+
+void NodeEditor::start(TreeId tree, unsigned level) {
+  put(0, bytes_of(NodeHeader{.level = static_cast<std::uint8_t>(level), .tree_serial = serial_of(tree)}));
+}
+
+void NodeEditor::insert(std::size_t index, ByteView key, ByteView value) {
+  const auto key_size = static_cast<std::uint16_t>(key.size());
+  const Parts parts = {bytes_of(key_size), key, value};
+  const std::size_t size = total_size(parts);
+  const Slot added{static_cast<std::uint16_t>(place(size, kNoSlot)), static_cast<std::uint16_t>(size),
+                   level() == 0 ? hash_of(key) : std::uint16_t{0}};
+  const std::size_t at = slot_offset(kFenceSlots + index);
+  const std::size_t entries = count();
+  set_count(entries + 1);
+  put(at + sizeof(Slot), {body() + at, (entries - index) * sizeof(Slot)});
+  put(at, bytes_of(added));
+  put_cell(added.offset, parts);
+}
+
+void NodeEditor::replace(std::size_t index, ByteView value) {
+  const ByteView old = this->value(index);
+  if (value.size() == old.size()) {
+    put(old.data() - body(), value);
+    return;
+  }
+  std::array<char, sizeof(std::uint16_t) + kMaxKeyBytes> sized_key;  // NOLINT(*-member-init)
+  char* end = std::copy(cell(kFenceSlots + index).data(), old.data(), sized_key.data());
+  rewrite(kFenceSlots + index, {{sized_key.data(), end}, value});
+}
+
+void NodeEditor::rewrite(std::size_t number, Parts parts) {
+  const std::size_t size = total_size(parts);
+  Slot changed = slot(number);
+  if (size > changed.size) changed.offset = static_cast<std::uint16_t>(place(size, number));
+  changed.size = static_cast<std::uint16_t>(size);
+  put(slot_offset(number), bytes_of(changed));
+  put_cell(changed.offset, parts);
+}
+
+void NodeEditor::erase(std::size_t index) {
+  const std::size_t last = count() - 1;
+  const std::size_t moved = level() == 0 ? std::min<std::size_t>(last - index, 1) : last - index;
+  set_count(last);
+  put(slot_offset(kFenceSlots + index),
+      {body() + slot_offset(kFenceSlots + last + 1 - moved), moved * sizeof(Slot)});
+}
+
+void NodeEditor::keep(std::span<const std::uint16_t> entries) {
+  std::array<Slot, kMaxEntries> slots;  // NOLINT(*-member-init)
+  std::ranges::transform(entries, slots.begin(),
+                         [this](std::uint16_t index) { return slot(kFenceSlots + index); });
+  set_count(entries.size());
+  put(slot_offset(kFenceSlots), bytes_of(slots).substr(0, entries.size() * sizeof(Slot)));
+}
+
+std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
+  if (const auto offset = find_gap(size, replaced)) return *offset;
+  compact(replaced);
+  const auto offset = find_gap(size, replaced);
+  CHECK(offset.has_value());
+  return *offset;
+}
+
+std::optional<std::size_t> NodeEditor::find_gap(std::size_t size, std::size_t replaced) const {
+  const std::size_t slots = kFenceSlots + count();
+  const std::size_t floor = slot_offset(replaced == kNoSlot ? slots + 1 : slots);
+  Boundaries boundaries;
+  for (std::size_t number = 0; number < slots; ++number) {
+    const Slot used = slot(number);
+    if (number == replaced || used.size == 0) continue;
+    if (used.offset < floor) return std::nullopt;
+    boundaries.flip(used.offset);
+    boundaries.flip(used.offset + used.size);
+  }
+  boundaries.flip(floor);
+  boundaries.flip(kPageBodyBytes);
+
+  // Staying put logs least. Failing that, the highest gap leaves the slots room to grow.
+  const std::size_t present = replaced == kNoSlot ? 0 : slot(replaced).offset;
+  std::optional<std::size_t> highest;
+  while (const auto start = boundaries.take()) {
+    const std::size_t end = boundaries.take().value_or(*start);
+    if (*start <= present && present + size <= end) return present;
+    if (end - *start >= size) highest = end - size;
+  }
+  return highest;
+}
+
+void NodeEditor::compact(std::size_t replaced) {
+  std::array<std::uint16_t, kFenceSlots + kMaxEntries> order;  // NOLINT(*-member-init)
+  const std::span numbers(order.data(), kFenceSlots + count());
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::ranges::sort(numbers, std::greater(), [this](std::uint16_t number) { return slot(number).offset; });
+
+  auto image = load<NodeImage>(body());
+  std::size_t top = kPageBodyBytes;
+  for (const std::uint16_t number : numbers) {
+    Slot moved = slot(number);
+    if (number == replaced) continue;
+    top -= moved.size;
+    std::ranges::copy(cell(number), image.data() + top);
+    moved.offset = static_cast<std::uint16_t>(top);
+    store(image.data() + slot_offset(number), moved);
+  }
+  put(0, view_of(image));
+}
+
+}  // namespace tideline

@@ -1,0 +1,219 @@
+#include "tree/space.h"
+
+#include <bit>
+#include <limits>
+
+#include "base/fault.h"
+
+namespace tideline {
+namespace {
+
+struct MapHeader {
+  PageKind kind = PageKind::kSpaceMap;
+  std::array<std::uint8_t, 3> unused{};
+  std::uint32_t extents = 0;  // In all groups. Kept by the first map alone.
+};
+
+struct MapEntry {
+  Owner owner = 0;
+  std::uint32_t used = 0;
+};
+
+static_assert(sizeof(MapHeader) + Space::kGroupExtents * sizeof(MapEntry) <= kPageBodyBytes);
+static_assert(Space::kExtentPages == std::numeric_limits<std::uint32_t>::digits);
+
+constexpr std::uint32_t kWholeExtent = ~0U;
+constexpr std::uint32_t kMaxExtents = std::numeric_limits<PageNumber>::max() / Space::kExtentPages - 1;
+
+constexpr std::uint32_t extent_of(PageNumber page) { return page / Space::kExtentPages; }
+constexpr std::uint32_t bit_of(PageNumber page) { return 1U << (page % Space::kExtentPages); }
+constexpr PageNumber first_page(std::uint32_t extent) { return extent * Space::kExtentPages; }
+constexpr std::size_t entry_offset(std::uint32_t extent) {
+  return sizeof(MapHeader) + extent % Space::kGroupExtents * sizeof(MapEntry);
+}
+MapEntry entry_of(const char* map, std::uint32_t extent) {
+  return load<MapEntry>(map + entry_offset(extent));
+}
+
+Result<> start_map(PageCache& cache, std::uint32_t extent, const MapHeader& header) {
+  const PagePin pin = TRY(cache.pin_new(page_id(first_page(extent))));
+  const WriteLatch map(pin);
+  Change change(cache);
+  change.clear(map);
+  change.set(map, 0, header);
+  change.commit();
+  return {};
+}
+
+}  // namespace
+
+Space::Claim::Claim(Space& space, Owner owner, PageNumber number, PagePin page, PagePin map)
+    : space_(&space), owner_(owner), number_(number), page_(std::move(page)), map_(std::move(map)) {}
+
+Space::Claim::Claim(Claim&& other) noexcept
+    : space_(std::exchange(other.space_, nullptr)),
+      owner_(other.owner_),
+      number_(other.number_),
+      page_(std::move(other.page_)),
+      map_(std::move(other.map_)) {}
+
+Space::Claim::~Claim() {
+  if (space_ != nullptr) space_->give_back(owner_, number_);
+}
+
+void Space::Claim::record(Change& change, const WriteLatch& map) {
+  const MapEntry entry = entry_of(map.body(), extent_of(number_));
+  CHECK(entry.used == 0 || (entry.owner == owner_ && (entry.used & bit_of(number_)) == 0));
+  change.set(map, entry_offset(extent_of(number_)), MapEntry{owner_, entry.used | bit_of(number_)});
+  space_ = nullptr;
+}
+
+Result<> Space::format(PageCache& cache) { return start_map(cache, 0, {.extents = 1}); }
+
+Result<std::unique_ptr<Space>> Space::open(PageCache& cache) {
+  const PagePin pin = TRY(cache.pin(map_of(0)));
+  const auto header = load<MapHeader>(ReadLatch(pin).body());
+  if (header.kind != PageKind::kSpaceMap) return fail(ErrorCode::kCorrupt, "page 0 is not a space map");
+  return std::unique_ptr<Space>(new Space(cache, header.extents));
+}
+
+Space::Space(PageCache& cache, Extent extents)
+    : cache_(cache), extents_at_open_(extents), extents_(extents) {}
+
+Result<Space::Claim> Space::reserve(Owner owner) {
+  const PageNumber number = TRY(choose(owner));
+  auto map = cache_.pin(map_of(number));
+  auto page = map ? cache_.pin_new(page_id(number)) : fail(map.error());
+  if (!page) {
+    give_back(owner, number);
+    return fail(page.error());
+  }
+  return Claim(*this, owner, number, std::move(*page), std::move(*map));
+}
+
+Result<PageNumber> Space::choose(Owner owner) {
+  for (bool looked = false;; looked = true) {
+    if (const auto page = take_known(owner)) return *page;
+    const std::lock_guard growing(grow_mutex_);
+    if (const auto page = take_known(owner)) return *page;
+    // One map a call, so that no writer waits for a survey of the whole database.
+    if (!looked && TRY(survey())) continue;
+    TRY(grow());
+  }
+}
+
+std::optional<PageNumber> Space::take_known(Owner owner) {
+  const std::lock_guard lock(memory_);
+  auto& extents = free_pages_[owner];
+  if (extents.empty()) {
+    if (free_extents_.empty()) return std::nullopt;
+    extents.emplace(free_extents_.extract(free_extents_.begin()).value(), kWholeExtent);
+  }
+  auto& [extent, free] = *extents.begin();
+  const PageNumber page = first_page(extent) + std::countr_zero(free);
+  free &= ~bit_of(page);
+  if (free == 0) extents.erase(extents.begin());
+  return page;
+}
+
+Result<> Space::grow() {
+  Extent extent = extents_.load();
+  if (extent >= kMaxExtents)
+    return fail(ErrorCode::kDiskFull, "the database has reached its limit of 32 TiB");
+  if (extent % kGroupExtents == 0) TRY(start_map(cache_, extent++, {}));
+  TRY(fault_point("space.grow"));
+
+  const PagePin pin = TRY(cache_.pin(map_of(0)));
+  const WriteLatch map(pin);
+  Change change(cache_);
+  change.set(map, 0, MapHeader{.extents = extent + 1});
+  change.commit();
+  extents_.store(extent + 1);
+  const std::lock_guard lock(memory_);
+  free_extents_.insert(extent);
+  return {};
+}
+
+void Space::offer(Owner owner, Extent extent, PageMask free) {
+  auto& extents = free_pages_[owner];
+  if ((extents[extent] |= free) != kWholeExtent) return;
+  extents.erase(extent);
+  free_extents_.insert(extent);
+}
+
+void Space::give_back(Owner owner, PageNumber page) {
+  const std::lock_guard lock(memory_);
+  offer(owner, extent_of(page), bit_of(page));
+}
+
+bool Space::surveyed(Extent extent) const {
+  return extent >= extents_at_open_ || extent / kGroupExtents < surveyed_groups_;
+}
+
+void Space::release(Change& change, const WriteLatch& map, Owner owner, PageNumber page) {
+  const Extent extent = extent_of(page);
+  const MapEntry entry = entry_of(map.body(), extent);
+  if (entry.owner != owner || (entry.used & bit_of(page)) == 0) return;
+  change.set(map, entry_offset(extent), MapEntry{owner, entry.used & ~bit_of(page)});
+  // Whoever takes it next needs this map's latch, and so logs later.
+  const std::lock_guard lock(memory_);
+  if (surveyed(extent)) offer(owner, extent, bit_of(page));
+}
+
+Result<> Space::release_all(Owner owner) {
+  for (Extent first = 0; first < extents_.load(); first += kGroupExtents) {
+    const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+    const WriteLatch map(pin);
+    Change change(cache_);
+    bool changed = false;
+    for (Extent extent = first; extent < first + kGroupExtents; ++extent) {
+      const MapEntry entry = entry_of(map.body(), extent);
+      if (entry.owner != owner || entry.used == 0) continue;
+      changed = true;
+      change.set(map, entry_offset(extent), MapEntry{});
+      const std::lock_guard lock(memory_);
+      if (surveyed(extent)) offer(owner, extent, kWholeExtent);
+    }
+    if (changed) change.commit();
+  }
+  const std::lock_guard lock(memory_);
+  free_pages_.erase(owner);
+  return {};
+}
+
+Result<bool> Space::survey() {
+  std::unique_lock lock(memory_);
+  const std::uint32_t group = surveyed_groups_;
+  lock.unlock();
+  const Extent first = group * kGroupExtents;
+  if (first >= extents_at_open_) return false;
+
+  const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+  const ReadLatch map(pin);
+  lock.lock();
+  if (surveyed_groups_ != group) return true;
+  for (Extent extent = first + 1; extent < std::min(first + kGroupExtents, extents_at_open_); ++extent) {
+    const MapEntry entry = entry_of(map.body(), extent);
+    if (entry.used == 0) {
+      free_extents_.insert(extent);
+    } else if (entry.used != kWholeExtent) {
+      offer(entry.owner, extent, ~entry.used);
+    }
+  }
+  ++surveyed_groups_;
+  return true;
+}
+
+Result<std::uint64_t> Space::used_pages() {
+  std::uint64_t used = 0;
+  for (Extent first = 0; first < extents_.load(); first += kGroupExtents) {
+    const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+    const ReadLatch map(pin);
+    for (Extent extent = first; extent < first + kGroupExtents; ++extent) {
+      used += std::popcount(entry_of(map.body(), extent).used);
+    }
+  }
+  return used;
+}
+
+}  // namespace tideline

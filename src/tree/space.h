@@ -1,0 +1,97 @@
+// Who owns which page.
+//
+// Pages come in extents, and extents in groups. A group's first page is its map: for each extent,
+// an owner and a bit for each page in use. An extent with no bit set is free. The maps are the
+// truth. Memory only says what may be handed out, and is rebuilt from them, a map at a time.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <unordered_map>
+
+#include "base/latch.h"
+#include "pages/pages.h"
+#include "tree/page_kind.h"
+
+namespace tideline {
+
+// A tree's serial number, or another that no tree has.
+using Owner = std::uint32_t;
+
+// Only a primary has one. Thread-safe. Maps come last in the latch order.
+class Space {
+ public:
+  // The first extent of each group is never handed out. That of group 0 holds well-known pages.
+  static constexpr std::uint32_t kExtentPages = 32;
+  static constexpr std::uint32_t kGroupExtents = 1000;
+
+  // A page that nobody else will be given, but that is still free in the log.
+  class Claim {
+   public:
+    Claim(Space& space, Owner owner, PageNumber number, PagePin page, PagePin map);
+    Claim(Claim&& other) noexcept;
+    Claim& operator=(Claim&&) = delete;
+    ~Claim();
+
+    [[nodiscard]] PageNumber number() const { return number_; }
+    // Its first edit must be Change::clear().
+    [[nodiscard]] const PagePin& page() const { return page_; }
+    [[nodiscard]] const PagePin& map() const { return map_; }
+    // Marks the page as used. The same Change must make it reachable, or a crash would leak it.
+    void record(Change& change, const WriteLatch& map);
+    [[nodiscard]] PagePin take_page() { return std::move(page_); }
+
+   private:
+    Space* space_;  // Null once recorded.
+    Owner owner_;
+    PageNumber number_;
+    PagePin page_;
+    PagePin map_;
+  };
+
+  [[nodiscard]] static Result<> format(PageCache& cache);
+  [[nodiscard]] static Result<std::unique_ptr<Space>> open(PageCache& cache);
+  static constexpr PageId map_of(PageNumber page) {
+    return page_id(page - page % (kGroupExtents * kExtentPages));
+  }
+
+  // Prefers the owner's lowest free page, then the lowest free extent. Hold no latch.
+  [[nodiscard]] Result<Claim> reserve(Owner owner);
+  // Does nothing if release_all() has already taken the page from this owner.
+  void release(Change& change, const WriteLatch& map, Owner owner, PageNumber page);
+  // Reads every map, and none of the pages. The owner must have no Claim. May be repeated.
+  [[nodiscard]] Result<> release_all(Owner owner);
+
+  // Learns what is free in one more of the maps that existed at open(). False when none was left.
+  [[nodiscard]] Result<bool> survey();
+  // Reads every map.
+  [[nodiscard]] Result<std::uint64_t> used_pages();
+  [[nodiscard]] PageCache& cache() const { return cache_; }
+
+ private:
+  using Extent = std::uint32_t;
+  using PageMask = std::uint32_t;
+
+  Space(PageCache& cache, Extent extents);
+  Result<PageNumber> choose(Owner owner);
+  std::optional<PageNumber> take_known(Owner owner);
+  Result<> grow();
+  void offer(Owner owner, Extent extent, PageMask free);
+  void give_back(Owner owner, PageNumber page);
+  [[nodiscard]] bool surveyed(Extent extent) const;
+
+  PageCache& cache_;
+  const Extent extents_at_open_;
+  std::mutex grow_mutex_;  // Held across pins, so never taken under a latch.
+  std::atomic<Extent> extents_;
+
+  Latch memory_;  // Guards the rest. Taken under a map's latch, never the other way round.
+  std::uint32_t surveyed_groups_ = 0;
+  std::set<Extent> free_extents_;
+  std::unordered_map<Owner, std::map<Extent, PageMask>> free_pages_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,77 @@
+#include "tree/tree.h"
+
+#include "base/fault.h"
+
+namespace tideline {
+
+void Tree::format(Change& change, const WriteLatch& root, TreeId id) {
+  change.clear(root);
+  NodeEditor(change, root).start(id, 0);
+}
+
+template <bool kExclusive>
+Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsigned level) const {
+  // The node that gave a pointer, as it was then. Without a latch between the two, the pointer may
+  // be stale; but whatever makes it so also changes that node.
+  struct Referrer {
+    PageNumber page = 0;
+    Lsn position;
+    bool operator==(const Referrer&) const = default;
+  };
+  const PageNumber root = root_of(id_);
+  Referrer referrer;
+  Referrer misled_by;
+  PageNumber page = hint != 0 ? hint : root;
+  std::optional<unsigned> expected = hint != 0 ? std::optional(level) : std::nullopt;
+
+  while (true) {
+    PagePin pin = TRY(cache_.pin(page_id(page)));
+    if (expected == level) {
+      PageLatch<kExclusive> latch(pin);
+      if (is_at(Node(latch.body()), target, level)) {
+        return LatchedNode<kExclusive>{std::move(pin), std::move(latch)};
+      }
+    } else {
+      const ReadLatch latch(pin);
+      const Node node(latch.body());
+      if (!expected) {
+        if (!node.belongs_to(id_)) return fail(ErrorCode::kNotFound, "tree {} was dropped", serial_of(id_));
+        if (node.level() < level) return LatchedNode<kExclusive>{};
+      }
+      if (!expected || is_at(node, target, *expected)) {
+        referrer = {page, latch.position()};
+        if (node.level() > level) page = node.child(node.child_index(target));
+        expected = std::max(node.level(), level + 1) - 1;
+        continue;
+      }
+    }
+    if (referrer.page != 0 && referrer == misled_by) {
+      return fail(ErrorCode::kCorrupt,
+                  "page {} of tree {} points to page {}, which is not its child; resync this node",
+                  referrer.page, serial_of(id_), page);
+    }
+    misled_by = referrer;
+    page = root;
+    expected.reset();
+  }
+}
+
+template Result<ReadNode> Tree::find<false>(Target, PageNumber, unsigned) const;
+template Result<WriteNode> Tree::find<true>(Target, PageNumber, unsigned) const;
+
+Result<> Tree::destroy(Space& space) const {
+  {
+    // The other pages stay as they are, but no descent reaches them any more.
+    const PagePin pin = TRY(cache_.pin(page_id(root_of(id_))));
+    const WriteLatch root(pin);
+    if (Node(root.body()).belongs_to(id_)) {
+      Change change(cache_);
+      change.set(root, 0, PageKind::kBlank);
+      change.commit();
+    }
+  }
+  TRY(fault_point("tree.destroy.after_root"));
+  return space.release_all(serial_of(id_));
+}
+
+}  // namespace tideline

@@ -1,0 +1,230 @@
+#include "txn/cleaner.h"
+
+#include <algorithm>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "base/thread.h"
+#include "txn/parts.h"
+
+namespace tideline::txn {
+namespace {
+
+constexpr Duration kShortestPause = 10ms;
+constexpr Duration kLongestPause = 320ms;
+constexpr Duration kPauseAfterFailure = 5s;
+// So that one huge transaction does not keep the other lanes' pages from being reused.
+constexpr std::size_t kPagesPerTurn = 64;
+
+}  // namespace
+
+Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
+    : database_(database),
+      primary_(primary),
+      recorded_horizon_(meta.horizon),
+      announcements_{{database.cache.applied(), meta.settled}},
+      logged_settled_(meta.settled),
+      remover_(*primary.space),
+      reader_(database.cache) {
+  reader_.recent = &primary.lanes->recent();
+  if (!database.options.background_clean_up) return;
+  thread_ = start_thread("cleaner", [this](const std::stop_token& stop) { run_in_background(stop); });
+}
+
+void Cleaner::run_in_background(const std::stop_token& stop) {
+  for (Duration pause = kShortestPause; sleep_for(pause, stop);) {
+    const auto progressed = run_round();
+    if (!progressed) {
+      if (progressed.error().code == ErrorCode::kStopped) return;
+      report_warning("cleanup.failed", "{}", progressed.error().message);
+      pause = kPauseAfterFailure;
+    } else if (*progressed) {
+      const std::lock_guard lock(mutex_);
+      pause = has_backlog_ ? Duration() : kShortestPause;
+    } else {
+      pause = std::clamp(2 * pause, kShortestPause, kLongestPause);
+    }
+  }
+}
+
+Result<bool> Cleaner::run_round() {
+  const std::lock_guard lock(mutex_);
+  progressed_ = has_backlog_ = TRY(primary_.space->survey());
+  horizon_ = choose_horizon();
+
+  Lanes& lanes = *primary_.lanes;
+  TransactionId first_unsettled = lanes.next_id();
+  lanes_.resize(lanes.count());
+  spent_.resize(lanes_.size());
+  for (std::size_t index = 0; index < lanes_.size(); ++index) {
+    // In this order: a transaction that is no longer active has moved the end.
+    const TransactionId active = lanes[index].active.load();
+    const VersionRef end = lanes[index].finished();
+    if (active != TransactionId{}) first_unsettled = std::min(first_unsettled, active);
+    if (end.page == 0) continue;
+    if (const auto stopped_at = TRY(clean_lane(index, end)))
+      first_unsettled = std::min(first_unsettled, *stopped_at);
+  }
+  TRY(remover_.finish());
+  TRY(settle(first_unsettled));
+  TRY(free_spent_pages());
+  return progressed_;
+}
+
+Lsn Cleaner::choose_horizon() {
+  const DatabaseOptions& options = database_.options;
+  const Instant time = now();
+  const Lsn end = database_.cache.applied();
+  if (log_ends_.empty() || time - log_ends_.back().first >= options.standby_hold_time / 64) {
+    log_ends_.emplace_back(time, end);
+  }
+  const auto expired = [&](std::size_t index) {
+    return time - log_ends_[index].first >= options.standby_hold_time;
+  };
+  while (log_ends_.size() > 1 && expired(1)) log_ends_.pop_front();
+  const Lsn standbys =
+      std::max({database_.standby_horizon.load(), expired(0) ? log_ends_.front().second : Lsn(),
+                Lsn(end.bytes_since(Lsn(options.standby_hold_bytes)))});
+
+  const Lsn local = database_.waits.oldest_snapshot(database_.cache.log().saved().get());
+  return std::max(recorded_horizon_.load(), std::min(local, standbys));
+}
+
+// Only before work that needs it, or an idle primary would log for ever.
+Result<> Cleaner::record_horizon() {
+  if (horizon_ == recorded_horizon_.load()) return {};
+  TRY(update_meta(database_.cache, [&](Meta& meta) { meta.horizon = horizon_; }));
+  recorded_horizon_.store(horizon_);
+  return fault_point("txn.clean.after_horizon");
+}
+
+Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, VersionRef end) {
+  Progress& progress = lanes_[lane];
+  if (progress.at.page == 0) progress.at = {(*primary_.lanes)[lane].first_page.load(), kFirstRecordOffset};
+  for (std::size_t pages = 0; progress.at != end; ++pages) {
+    if (pages == kPagesPerTurn) {
+      has_backlog_ = true;
+      return progress.newest;
+    }
+    TRY(batch_.read(database_.cache, progress.at, end));
+    to_free_.clear();
+    // A failure leaves `progress` as it was, to go over the batch again.
+    Progress reached = progress;
+    reached.at = batch_.following();
+    std::optional<TransactionId> too_new;
+    while (const auto entry = batch_.next()) {
+      if (type_of(entry->record) != RecordType::kStatus) {
+        TRY(clean_record(reached, *entry));
+        continue;
+      }
+      const auto status = Decoder(entry->record).get<StatusRecord>();
+      const TransactionId transaction = status.transaction;
+      if (Lsn(status.commit) > horizon_) {
+        too_new = transaction;
+        reached.at = entry->at;
+        break;
+      }
+      reached.newest = transaction;
+      reached.transaction = transaction < logged_settled_ ? TransactionId{} : transaction;
+      reached.committed = status.commit != 0;
+    }
+    TRY(free_listed_pages(progress.at.page));
+
+    if (reached.at.page != progress.at.page)
+      spent_[lane].push_back({progress.at.page, reached.at.page, reached.newest});
+    progressed_ = progressed_ || reached.at != progress.at;
+    progress = reached;
+    if (too_new) return too_new;
+  }
+  return std::nullopt;
+}
+
+Result<> Cleaner::clean_record(const Progress& progress, const RecordBatch::Entry& entry) {
+  if (progress.transaction == TransactionId{}) return {};
+  const RecordType type = type_of(entry.record);
+  if (type == RecordType::kRow) return progress.committed ? Result<>() : clean_row(progress, entry);
+  if (type == RecordType::kRowWithTombstone) return clean_row(progress, entry);
+  const RecordType due = progress.committed ? RecordType::kFreeIfCommitted : RecordType::kFreeIfAborted;
+  if (type != due && type != RecordType::kFreeAlways) return {};
+
+  TRY(record_horizon());
+  const auto record = Decoder(entry.record).get<SpaceRecord>();
+  const TreeId tree = record.tree;
+  if (record.page != 0) {
+    to_free_.push_back({entry.at.offset, serial_of(tree), record.page});
+    return {};
+  }
+  TRY(remover_.finish());
+  primary_.sequences.forget(tree);
+  return Tree(database_.cache, tree).destroy(*primary_.space);
+}
+
+Result<> Cleaner::clean_row(const Progress& progress, const RecordBatch::Entry& entry) {
+  TRY(record_horizon());
+  const RowRecord row = TRY(RowRecord::decode(entry.record));
+  const auto erased_by_it = [&](const RowHeader& header) {
+    return header.writer == progress.transaction && header.has(RowHeader::kErased);
+  };
+  const std::optional<RowHeader> left =
+      TRY(progress.committed ? remover_.remove_if(row.tree, row.key, erased_by_it)
+                             : remover_.undo(row.tree, row.key, progress.transaction, 0, &row, entry.at));
+
+  // An undone insertion brings back a tombstone, whose own turn may have come while it was covered.
+  if (!left || !left->has(RowHeader::kErased)) return {};
+  if (left->writer >= logged_settled_ && TRY(reader_.commit_of({}, *left)) > horizon_) return {};
+  TRY(remover_.remove_if(row.tree, row.key, [&](const RowHeader& header) { return header == *left; }));
+  return {};
+}
+
+// A page can be freed only once, so the same Change strikes its record out.
+Result<> Cleaner::free_listed_pages(PageNumber version_page) {
+  if (to_free_.empty()) return {};
+  std::ranges::sort(to_free_, {}, &PageToFree::page);
+  const PagePin records_pin = TRY(database_.cache.pin(page_id(version_page)));
+  for (auto next = to_free_.begin(); next != to_free_.end();) {
+    TRY(fault_point("txn.clean.before_free"));
+    const PagePin map_pin = TRY(database_.cache.pin(Space::map_of(next->page)));
+    const WriteLatch records(records_pin);
+    const WriteLatch map(map_pin);
+    Change change(database_.cache);
+    for (; next != to_free_.end() && Space::map_of(next->page) == map.id(); ++next) {
+      change.set(records, next->record_offset + offsetof(RecordHead, type), RecordType::kFreeNothing);
+      primary_.space->release(change, map, next->owner, next->page);
+    }
+    change.commit();
+  }
+  return {};
+}
+
+Result<> Cleaner::settle(TransactionId first_unsettled) {
+  if (first_unsettled <= logged_settled_) return {};
+  TRY(fault_point("txn.clean.before_settling"));
+  // In memory first, so that every snapshot at or past the record knows.
+  primary_.settled.store(first_unsettled);
+  const Lsn position = TRY(update_meta(database_.cache, [&](Meta& meta) {
+    meta.settled = first_unsettled;
+    meta.horizon = horizon_;
+  }));
+  recorded_horizon_.store(horizon_);
+  logged_settled_ = first_unsettled;
+  announcements_.emplace_back(position, first_unsettled);
+  progressed_ = true;
+  return {};
+}
+
+Result<> Cleaner::free_spent_pages() {
+  for (; !announcements_.empty() && announcements_.front().first <= horizon_; announcements_.pop_front()) {
+    settled_for_all_ = announcements_.front().second;
+  }
+  for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+    for (auto& spent = spent_[lane]; !spent.empty() && spent.front().last_writer < settled_for_all_;
+         spent.pop_front()) {
+      TRY(record_horizon());
+      TRY(primary_.lanes->free_first(lane, spent.front().page, spent.front().next));
+      progressed_ = true;
+    }
+  }
+  return {};
+}
+
+}  // namespace tideline::txn

@@ -1,0 +1,80 @@
+// Clean-up: follows each lane behind its writers, and never looks at a row that nobody wrote.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "txn/database.h"
+#include "txn/meta.h"
+#include "txn/reader.h"
+#include "txn/undo.h"
+
+namespace tideline::txn {
+
+struct Primary;
+
+// Every step may be repeated, so after a restart it starts again at each lane's first page.
+class Cleaner {
+ public:
+  Cleaner(Database::Parts& database, Primary& primary, const Meta& meta);
+
+  // Takes a turn at each lane. True if that achieved anything. Thread-safe.
+  [[nodiscard]] Result<bool> run_round();
+  [[nodiscard]] Lsn horizon() const { return recorded_horizon_.load(); }
+
+ private:
+  // A page whose records have all been carried out, but that readers may still consult.
+  struct SpentPage {
+    PageNumber page;
+    PageNumber next;
+    TransactionId last_writer;
+  };
+  struct Progress {
+    VersionRef at;
+    TransactionId transaction{};  // Whose records `at` is among; zero if they need nothing.
+    TransactionId newest{};       // The last whose status was passed.
+    bool committed = false;
+  };
+  struct PageToFree {
+    std::uint16_t record_offset;
+    Owner owner;
+    PageNumber page;
+  };
+
+  void run_in_background(const std::stop_token& stop);
+  Lsn choose_horizon();
+  Result<> record_horizon();
+  // Gives the first transaction that is not done with, if it stopped before the lane's end.
+  Result<std::optional<TransactionId>> clean_lane(std::size_t lane, VersionRef end);
+  Result<> clean_record(const Progress& progress, const RecordBatch::Entry& entry);
+  Result<> clean_row(const Progress& progress, const RecordBatch::Entry& entry);
+  Result<> free_listed_pages(PageNumber version_page);
+  Result<> settle(TransactionId first_unsettled);
+  Result<> free_spent_pages();
+
+  Database::Parts& database_;
+  Primary& primary_;
+  std::atomic<Lsn> recorded_horizon_;
+
+  std::mutex mutex_;  // Guards the rest, for a whole round.
+  Lsn horizon_;
+  bool progressed_ = false;
+  bool has_backlog_ = false;
+  std::vector<Progress> lanes_;
+  std::vector<std::deque<SpentPage>> spent_;  // By lane.
+  // Each raising of `settled`, until every snapshot is new enough to know of it.
+  std::deque<std::pair<Lsn, TransactionId>> announcements_;
+  TransactionId logged_settled_;
+  TransactionId settled_for_all_{};
+  std::deque<std::pair<Instant, Lsn>> log_ends_;  // Sampled, to bound the standbys' hold in time.
+  std::vector<PageToFree> to_free_;
+  RecordBatch batch_;
+  RowRemover remover_;
+  VersionReader reader_;
+
+  std::jthread thread_;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,69 @@
+#include "txn/database.h"
+
+#include "txn/meta.h"
+#include "txn/parts.h"
+
+namespace tideline::txn {
+
+Database::Database(PageCache& cache, DatabaseOptions options)
+    : parts_(std::make_unique<Parts>(cache, std::move(options))) {}
+
+Database::~Database() = default;
+
+Result<> Database::start_writing() {
+  PageCache& cache = parts_->cache;
+  CHECK(cache.writable() && !writable());
+  if (!TRY(formatted())) TRY(format_store(cache));
+  const Meta meta = TRY(read_meta(cache)).meta;
+
+  auto primary = std::make_unique<Primary>();
+  primary->space = TRY(Space::open(cache));
+  primary->lanes = TRY(Lanes::open(*primary->space, meta.transaction_count));
+  primary->settled = meta.settled;
+  primary->catalog_state = 2 * meta.catalog_version;
+  primary->catalog_commit = cache.applied();
+  parts_->owned_primary = std::move(primary);
+  parts_->cleaner = std::make_unique<Cleaner>(*parts_, *parts_->owned_primary, meta);
+  parts_->primary = parts_->owned_primary.get();
+  return {};
+}
+
+bool Database::writable() const { return parts_->primary.load() != nullptr; }
+
+Result<bool> Database::formatted() const {
+  const auto meta = read_meta(parts_->cache);
+  if (meta || meta.error().code == ErrorCode::kUnavailable) return meta.has_value();
+  return fail(meta.error());
+}
+
+void Database::interrupt() { parts_->waits.stop(); }
+
+Lsn Database::oldest_snapshot() const { return parts_->waits.oldest_snapshot(parts_->cache.applied()); }
+
+void Database::set_standby_horizon(Lsn oldest) { parts_->standby_horizon.store(oldest); }
+
+Result<> Database::clean_up() {
+  if (!writable()) return {};
+  while (TRY(parts_->cleaner->run_round())) {
+  }
+  return {};
+}
+
+std::vector<Activity> Database::activity() const { return parts_->waits.activity(); }
+
+DatabaseStatistics Database::statistics() const {
+  DatabaseStatistics total{.commits = 0,
+                           .rollbacks = 0,
+                           .lock_waits = parts_->waits.wait_count(),
+                           .deadlocks = parts_->waits.deadlock_count(),
+                           .horizon = writable() ? parts_->cleaner->horizon() : Lsn()};
+  for (const Parts::Counters& counters : parts_->counters) {
+    total.commits += counters.commits.load();
+    total.rollbacks += counters.rollbacks.load();
+  }
+  return total;
+}
+
+PageCache& Database::cache() const { return parts_->cache; }
+
+}  // namespace tideline::txn

@@ -1,0 +1,56 @@
+#include "txn/meta.h"
+
+#include "base/fault.h"
+#include "tree/tree.h"
+#include "txn/database.h"
+#include "txn/lanes.h"
+
+namespace tideline::txn {
+namespace {
+
+static_assert(number_of(kFirstLanePage) + Lanes::kDirectoryPages <= root_of(catalog_tree(0)));
+static_assert(root_of(catalog_tree(kCatalogTrees - 1)) < Space::kExtentPages);
+static_assert(serial_of(catalog_tree(kCatalogTrees - 1)) < Meta{}.next_tree_serial);
+
+template <Plain T>
+Result<> start_page(PageCache& cache, PageId id, const T& contents) {
+  const PagePin pin = TRY(cache.pin_new(id));
+  const WriteLatch page(pin);
+  Change change(cache);
+  change.clear(page);
+  change.set(page, 0, contents);
+  change.commit();
+  return {};
+}
+
+}  // namespace
+
+Result<MetaReading> read_meta(PageCache& cache) {
+  const PagePin pin = TRY(cache.pin(kMetaPage));
+  const ReadLatch page(pin);
+  const auto meta = load<Meta>(page.body());
+  if (meta.kind == PageKind::kBlank) {
+    return fail(ErrorCode::kUnavailable, "this node has no data from a primary yet; try again shortly");
+  }
+  if (meta.kind != PageKind::kMeta || meta.format != Meta::kFormat) {
+    return fail(ErrorCode::kUnsupported,
+                "the data has format {} and this program reads format {}; run the release that wrote it",
+                meta.format, Meta::kFormat);
+  }
+  return MetaReading{meta, page.position()};
+}
+
+Result<> format_store(PageCache& cache) {
+  TRY(Space::format(cache));
+  for (std::size_t page = 0; page < Lanes::kDirectoryPages; ++page) {
+    TRY(start_page(cache, kFirstLanePage + page, PageKind::kLanes));
+  }
+  for (std::uint32_t index = 0; index < kCatalogTrees; ++index) {
+    const TreeId tree = catalog_tree(index);
+    TRY(start_page(cache, page_id(root_of(tree)), NodeHeader{.tree_serial = serial_of(tree)}));
+  }
+  TRY(fault_point("txn.format.before_meta"));
+  return start_page(cache, kMetaPage, Meta{});
+}
+
+}  // namespace tideline::txn

@@ -1,0 +1,51 @@
+// What a Database is made of.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "txn/cleaner.h"
+#include "txn/database.h"
+#include "txn/lanes.h"
+#include "txn/sequences.h"
+#include "txn/waits.h"
+
+namespace tideline::txn {
+
+// What only a primary has. Its snapshots take these values from here instead of the meta page.
+struct Primary {
+  std::unique_ptr<Space> space;
+  std::unique_ptr<Lanes> lanes;
+  Sequences sequences;
+  std::atomic<TransactionId> settled{};
+  // Twice the catalog version, plus one while a commit that changes it is being logged.
+  std::atomic<std::uint64_t> catalog_state = 0;
+  std::atomic<Lsn> catalog_commit;
+};
+
+struct Database::Parts {
+  // Split up, so that sessions do not fight over one cache line.
+  struct alignas(64) Counters {
+    std::atomic<std::uint64_t> commits = 0;
+    std::atomic<std::uint64_t> rollbacks = 0;
+  };
+
+  Parts(PageCache& its_cache, DatabaseOptions its_options)
+      : cache(its_cache), options(std::move(its_options)) {}
+
+  [[nodiscard]] Result<> admit(bool frees_space) const {
+    return options.admit_write ? options.admit_write(frees_space) : Result<>();
+  }
+
+  PageCache& cache;
+  const DatabaseOptions options;
+  std::atomic<Primary*> primary = nullptr;  // Set once.
+  std::atomic<Lsn> standby_horizon = Lsn::max();
+  Waits waits;
+  std::array<Counters, 64> counters;
+
+  std::unique_ptr<Primary> owned_primary;
+  std::unique_ptr<Cleaner> cleaner;  // Set before `primary`. Last, as it runs a thread.
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,102 @@
+#include "txn/sequences.h"
+
+#include <shared_mutex>
+
+#include "tree/tree.h"
+
+namespace tideline::txn {
+namespace {
+
+constexpr std::uint64_t kValuesPerRange = 1024;
+
+std::optional<std::int64_t> value_after(const SequenceState& state, const SequenceRules& rules) {
+  if (!state.called) return state.last;
+  std::int64_t next = 0;
+  const bool overflows = __builtin_add_overflow(state.last, rules.increment, &next);
+  if (!overflows && next >= rules.min && next <= rules.max) return next;
+  if (!rules.cycle) return std::nullopt;
+  return rules.increment > 0 ? rules.min : rules.max;
+}
+
+Result<Lsn> write_state(PageCache& cache, TreeId sequence, const SequenceState& state) {
+  Bytes value;
+  Encoder(value).put(state.last).put(static_cast<std::uint8_t>(state.called));
+  const WriteNode root = TRY(Tree(cache, sequence).find<true>({}));
+  Change change(cache);
+  NodeEditor node(change, root.latch);
+  node.count() == 0 ? node.append({}, value) : node.replace(0, value);
+  return change.commit();
+}
+
+}  // namespace
+
+std::shared_ptr<Sequences::Entry> Sequences::entry_of(TreeId sequence) {
+  {
+    const std::shared_lock lock(latch_);
+    if (const auto found = entries_.find(sequence); found != entries_.end()) return found->second;
+  }
+  const std::lock_guard lock(latch_);
+  return entries_.try_emplace(sequence, std::make_shared<Entry>()).first->second;
+}
+
+void Sequences::forget(TreeId sequence) {
+  const std::lock_guard lock(latch_);
+  entries_.erase(sequence);
+}
+
+Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId sequence,
+                                                    const SequenceRules& rules, Lsn& dependency) {
+  const auto entry = entry_of(sequence);
+  const std::lock_guard lock(entry->mutex);
+  if (!entry->state) {
+    entry->state = TRY(read_logged(cache, sequence, entry->logged_at)).value_or(SequenceState{rules.start});
+  }
+  const std::optional<std::int64_t> value = value_after(*entry->state, rules);
+  if (value && (entry->logged_values == 0 || entry->rules != rules)) {
+    SequenceState end{*value, true};
+    std::uint64_t count = 1;
+    for (; count < kValuesPerRange; ++count) {
+      const auto further = value_after(end, rules);
+      if (!further) break;
+      end.last = *further;
+    }
+    entry->logged_at = TRY(write_state(cache, sequence, end));
+    entry->logged_values = count;
+    entry->rules = rules;
+  }
+  dependency = std::max(dependency, entry->logged_at);
+  if (value) {
+    --entry->logged_values;
+    entry->state = {*value, true};
+  }
+  return value;
+}
+
+Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, Lsn& dependency) {
+  const auto entry = entry_of(sequence);
+  const std::lock_guard lock(entry->mutex);
+  entry->logged_at = TRY(write_state(cache, sequence, state));
+  entry->logged_values = 0;
+  entry->state = state;
+  dependency = std::max(dependency, entry->logged_at);
+  return {};
+}
+
+Result<std::optional<SequenceState>> Sequences::read(PageCache& cache, TreeId sequence, Lsn& dependency) {
+  const auto entry = entry_of(sequence);
+  const std::lock_guard lock(entry->mutex);
+  if (!entry->state) return read_logged(cache, sequence, dependency);
+  dependency = std::max(dependency, entry->logged_at);
+  return entry->state;
+}
+
+Result<std::optional<SequenceState>> Sequences::read_logged(PageCache& cache, TreeId sequence,
+                                                            Lsn& dependency) {
+  const ReadNode root = TRY(Tree(cache, sequence).find<false>({}));
+  if (root.node().count() == 0) return std::nullopt;
+  dependency = std::max(dependency, root.latch.position());
+  Decoder in(root.node().value(0));
+  return SequenceState{in.get<std::int64_t>(), in.get<std::uint8_t>() != 0};
+}
+
+}  // namespace tideline::txn

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/latch.h"
+#include "tree/space.h"
+#include "txn/transaction.h"
+
+namespace tideline::txn {
+
+// A sequence's tree holds one entry, without versions: a state that no value given out is past.
+// Each call raises `dependency` to the record that its answer relies on. Thread-safe.
+class Sequences {
+ public:
+  [[nodiscard]] Result<std::optional<std::int64_t>> next(PageCache& cache, TreeId sequence,
+                                                         const SequenceRules& rules, Lsn& dependency);
+  [[nodiscard]] Result<> set(PageCache& cache, TreeId sequence, SequenceState state, Lsn& dependency);
+  [[nodiscard]] Result<std::optional<SequenceState>> read(PageCache& cache, TreeId sequence, Lsn& dependency);
+  void forget(TreeId sequence);
+
+  // What a standby, or the next primary, would go by.
+  [[nodiscard]] static Result<std::optional<SequenceState>> read_logged(PageCache& cache, TreeId sequence,
+                                                                        Lsn& dependency);
+
+ private:
+  struct Entry {
+    std::mutex mutex;
+    std::optional<SequenceState> state;  // Empty until this primary has used it.
+    SequenceRules rules;                 // Those that the range was logged under.
+    std::uint64_t logged_values = 0;     // Left in the range.
+    Lsn logged_at;
+  };
+
+  std::shared_ptr<Entry> entry_of(TreeId sequence);
+
+  Latch latch_;
+  std::unordered_map<TreeId, std::shared_ptr<Entry>> entries_;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,103 @@
+// Taking and holding snapshots.
+#include <algorithm>
+#include <thread>
+
+#include "txn/meta.h"
+#include "txn/state.h"
+
+namespace tideline::txn {
+namespace {
+
+Snapshot::View view_on_primary(PageCache& cache, const Primary& primary) {
+  for (;; std::this_thread::yield()) {
+    const std::uint64_t catalog_state = primary.catalog_state.load();
+    const Lsn position = cache.applied();
+    if (catalog_state % 2 == 0 && primary.catalog_state.load() == catalog_state) {
+      return {.position = position, .settled = primary.settled.load(), .catalog_version = catalog_state / 2};
+    }
+  }
+}
+
+// The meta page may be ahead of the replayed prefix. The snapshot is then of that page's moment,
+// which the second pin waits for.
+Result<Snapshot::View> view_on_standby(PageCache& cache) {
+  const Lsn applied = cache.applied();
+  const auto [meta, position] = TRY(read_meta(cache));
+  if (position > applied) TRY(cache.pin(kMetaPage));
+  return Snapshot::View{.position = std::max(applied, position),
+                        .settled = meta.settled,
+                        .catalog_version = meta.catalog_version,
+                        .may_be_overtaken = true};
+}
+
+}  // namespace
+
+Result<Snapshot::View> TransactionState::view_of_now() {
+  // Clean-up reads the log's position and then the sessions'. If it misses this store, the position
+  // that is read below is no older than its horizon.
+  if (held_positions.empty()) waiter.oldest_snapshot.store(database.cache.applied());
+  Primary* primary = database.primary.load();
+  if (primary == nullptr) {
+    auto view = view_on_standby(database.cache);
+    if (!view) publish_oldest_snapshot();
+    return view;
+  }
+  const Snapshot::View view = view_on_primary(database.cache, *primary);
+  reader.recent = &primary->lanes->recent();
+  reader.depend_on(primary->catalog_commit.load());
+  return view;
+}
+
+void TransactionState::hold(Lsn position) { held_positions.push_back(position); }
+
+void TransactionState::let_go(Lsn position) {
+  held_positions.erase(std::ranges::find(held_positions, position));
+  publish_oldest_snapshot();
+}
+
+void TransactionState::publish_oldest_snapshot() {
+  waiter.oldest_snapshot.store(held_positions.empty() ? Lsn::max() : std::ranges::min(held_positions),
+                               std::memory_order_release);
+}
+
+Snapshot::Snapshot(TransactionState& owner, const View& view) : owner_(&owner), view_(view) {
+  view_.own_writes = owner.reader.own.writes;
+  owner.hold(view.position);
+}
+
+Snapshot::Snapshot(Snapshot&& other) noexcept
+    : owner_(std::exchange(other.owner_, nullptr)), view_(other.view_) {}
+
+Snapshot& Snapshot::operator=(Snapshot&& other) noexcept {
+  Snapshot taken(std::move(other));
+  std::swap(owner_, taken.owner_);
+  std::swap(view_, taken.view_);
+  return *this;
+}
+
+Snapshot::~Snapshot() {
+  if (owner_ != nullptr) owner_->let_go(view_.position);
+}
+
+Result<Snapshot> Transaction::snapshot() {
+  TransactionState& state = *state_;
+  if (state.isolation == Isolation::kReadCommitted || !state.open) return latest_snapshot();
+  if (!state.first_view) {
+    state.first_view = TRY(state.view_of_now());
+    state.hold(state.first_view->position);
+  }
+  return Snapshot(state, *state.first_view);
+}
+
+Result<Snapshot> Transaction::latest_snapshot() { return Snapshot(*state_, TRY(state_->view_of_now())); }
+
+Result<std::uint64_t> Transaction::catalog_version() {
+  const Primary* primary = state_->database.primary.load();
+  if (primary == nullptr) return TRY(view_on_standby(state_->database.cache)).catalog_version;
+  std::uint64_t catalog_state = 0;
+  while ((catalog_state = primary->catalog_state.load()) % 2 != 0) std::this_thread::yield();
+  state_->reader.depend_on(primary->catalog_commit.load());
+  return catalog_state / 2;
+}
+
+}  // namespace tideline::txn

@@ -1,0 +1,80 @@
+// What a Transaction is made of.
+#pragma once
+
+#include "txn/parts.h"
+#include "txn/reader.h"
+#include "txn/transaction.h"
+
+namespace tideline::txn {
+
+// Remembers where a tree's last descents ended, for keys that come in order.
+class LeafHints {
+ public:
+  [[nodiscard]] PageNumber of(TreeId tree) const {
+    const Hint& hint = hints_[serial_of(tree) % hints_.size()];
+    return hint.tree == tree && hint.repeated ? hint.leaf : 0;
+  }
+  void note(TreeId tree, PageNumber leaf) {
+    Hint& hint = hints_[serial_of(tree) % hints_.size()];
+    hint = {tree, leaf, hint.tree == tree && hint.leaf == leaf};
+  }
+
+ private:
+  struct Hint {
+    TreeId tree{};
+    PageNumber leaf = 0;
+    bool repeated = false;
+  };
+  std::array<Hint, 16> hints_;
+};
+
+class TransactionState {
+ public:
+  explicit TransactionState(Database::Parts& its_database)
+      : database(its_database), reader(its_database.cache) {}
+
+  // Snapshots.
+  [[nodiscard]] Result<Snapshot::View> view_of_now();
+  void hold(Lsn position);
+  void let_go(Lsn position);
+  void publish_oldest_snapshot();
+
+  // Writing.
+  [[nodiscard]] Result<Primary*> primary() const;
+  // Admits a write to the tree, and takes a lane for the first.
+  [[nodiscard]] Result<> prepare_write(TreeId tree, bool frees_space);
+  // Logs the claim, if any, in the same Change; as an empty root, if the record is for a whole tree.
+  [[nodiscard]] Result<> append(const SpaceRecord& space_record, Space::Claim* claim = nullptr);
+  [[nodiscard]] Savepoint savepoint() const;
+  [[nodiscard]] Result<> undo_since(const Savepoint& since);
+  // Bars a commit, until a rollback to this savepoint or an earlier one.
+  void spoil_since(const Savepoint& savepoint) { spoiled_since = std::min(spoiled_since, savepoint.writes); }
+  Lsn log_commit();
+  void end(Lsn commit_or_aborted);
+
+  static constexpr std::uint64_t kUnspoiled = UINT64_MAX;
+
+  Database::Parts& database;
+  Waiter waiter;
+  VersionReader reader;
+  LeafHints hints;
+
+  bool open = false;
+  Isolation isolation = Isolation::kReadCommitted;
+  std::optional<Snapshot::View> first_view;  // REPEATABLE READ's, and held.
+  std::vector<Lsn> held_positions;
+
+  LaneWriter lane;
+  PagePin meta_page;  // Pinned once the catalog has been written, so that the commit cannot fail.
+  SummaryBuilder summary;
+  std::uint64_t spoiled_since = kUnspoiled;
+  unsigned lost_races = 0;  // Outcome::kChanged in a row.
+
+  // Kept only so that they are not allocated again.
+  Bytes record;
+  Bytes stored;
+  Bytes large_reference;
+  std::vector<PageNumber> large_pages;
+};
+
+}  // namespace tideline::txn

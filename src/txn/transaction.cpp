@@ -1,0 +1,232 @@
+// Beginning, ending and partly undoing a transaction, and what it does besides rows.
+#include "txn/transaction.h"
+
+#include "base/fault.h"
+#include "txn/meta.h"
+#include "txn/state.h"
+#include "txn/undo.h"
+
+namespace tideline::txn {
+namespace {
+
+Result<> retype(PageCache& cache, VersionRef record, RecordType type) {
+  const PagePin pin = TRY(cache.pin(page_id(record.page)));
+  const WriteLatch page(pin);
+  Change change(cache);
+  change.set(page, record.offset + offsetof(RecordHead, type), type);
+  change.commit();
+  return {};
+}
+
+}  // namespace
+
+Result<Primary*> TransactionState::primary() const {
+  if (Primary* found = database.primary.load()) return found;
+  return fail(ErrorCode::kReadOnly, "cannot write on a standby; connect to the primary");
+}
+
+Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
+  CHECK(open);
+  Primary& writable = *TRY(primary());
+  TRY(database.admit(frees_space));
+  if (is_catalog_tree(tree) && !meta_page) meta_page = TRY(database.cache.pin(kMetaPage));
+  if (lane.started()) return {};
+  TRY(lane.start(*writable.lanes, database.cache, waiter));
+  reader.own.id = lane.id();
+  waiter.transaction.store(lane.id(), std::memory_order_relaxed);
+  return {};
+}
+
+Result<> TransactionState::append(const SpaceRecord& space_record, Space::Claim* claim) {
+  TRY(lane.make_room(sizeof space_record));
+  const bool starts_tree = claim != nullptr && space_record.page == 0;
+  const WriteLatch root = starts_tree ? WriteLatch(claim->page()) : WriteLatch();
+  const WriteLatch versions(lane.last_page());
+  Change change(database.cache);
+  if (starts_tree) Tree::format(change, root, space_record.tree);
+  lane.append(change, versions, bytes_of(space_record));
+  const WriteLatch map = claim != nullptr ? WriteLatch(claim->map()) : WriteLatch();
+  if (claim != nullptr) claim->record(change, map);
+  change.commit();
+  ++reader.own.writes;
+  return {};
+}
+
+Savepoint TransactionState::savepoint() const {
+  return {reader.own.writes, lane.has_records() ? lane.next() : VersionRef(), waiter.table_locks.size(),
+          summary.mark()};
+}
+
+Result<> TransactionState::undo_since(const Savepoint& since) {
+  if (reader.own.writes == since.writes) return {};
+  spoil_since(since);
+  RowRemover remover(*TRY(primary())->space);
+  RecordBatch batch;
+  const VersionRef end = lane.next();
+  for (VersionRef at = since.next_version.page != 0 ? since.next_version : lane.status(); at != end;
+       at = batch.following()) {
+    TRY(fault_point("txn.savepoint.undo"));
+    TRY(batch.read(database.cache, at, end));
+    while (const auto entry = batch.next()) {
+      const RecordType type = type_of(entry->record);
+      if (type == RecordType::kRow || type == RecordType::kRowWithTombstone) {
+        const RowRecord row = TRY(RowRecord::decode(entry->record));
+        TRY(remover.undo(row.tree, row.key, lane.id(), since.writes, &row, entry->at));
+      } else if (type == RecordType::kFreeIfAborted) {
+        TRY(retype(database.cache, entry->at, RecordType::kFreeAlways));
+      } else if (type == RecordType::kFreeIfCommitted) {
+        TRY(retype(database.cache, entry->at, RecordType::kFreeNothing));
+      }
+    }
+  }
+  TRY(remover.finish());
+  if (spoiled_since >= since.writes) spoiled_since = kUnspoiled;
+  summary.rewind(since.summary);
+  ++lane.lane().releases;
+  database.waits.rows_released(lane.lane());
+  return {};
+}
+
+Lsn TransactionState::log_commit() {
+  record.clear();
+  CommitNote{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(record);
+  const WriteLatch status(lane.status_page());
+  Change change(database.cache);
+  change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
+  if (!meta_page) return change.commit(RecordKind::kCommit, record);
+
+  Primary& writable = *database.primary.load();
+  const WriteLatch meta(meta_page);
+  const std::uint64_t version = load<Meta>(meta.body()).catalog_version + 1;
+  change.set(meta, offsetof(Meta, catalog_version), version);
+  writable.catalog_state.store(2 * version - 1);
+  const Lsn position = change.commit(RecordKind::kCommit, record);
+  writable.catalog_commit.store(position);
+  writable.catalog_state.store(2 * version);
+  return position;
+}
+
+void TransactionState::end(Lsn commit_or_aborted) {
+  if (lane.started()) {
+    Lane& given_up = lane.lane();
+    auto& counters = database.counters[lane_of(lane.id()) % database.counters.size()];
+    lane.finish(commit_or_aborted);
+    database.waits.rows_released(given_up);
+    waiter.transaction.store({}, std::memory_order_relaxed);
+    ++(commit_or_aborted == RecentCommits::kAborted ? counters.rollbacks : counters.commits);
+  }
+  database.waits.release_tables(waiter, 0);
+  if (first_view) let_go(first_view->position);
+  first_view.reset();
+  reader.own = {};
+  meta_page = {};
+  summary.rewind({});
+  spoiled_since = kUnspoiled;
+  open = false;
+}
+
+Transaction::Transaction(Database& database, std::uint64_t session)
+    : state_(std::make_unique<TransactionState>(database.parts())) {
+  state_->waiter.session = session;
+  state_->database.waits.add(state_->waiter);
+}
+
+Transaction::~Transaction() {
+  rollback();
+  state_->database.waits.remove(state_->waiter);
+}
+
+void Transaction::begin(Isolation isolation) {
+  CHECK(!state_->open);
+  state_->open = true;
+  state_->isolation = isolation;
+}
+
+void Transaction::set_isolation(Isolation isolation) { state_->isolation = isolation; }
+bool Transaction::open() const { return state_->open; }
+Lsn Transaction::dependency() const { return state_->reader.dependency; }
+bool Transaction::has_written() const { return state_->lane.has_records(); }
+bool Transaction::changed_catalog() const { return static_cast<bool>(state_->meta_page); }
+
+Result<Lsn> Transaction::commit() {
+  TransactionState& state = *state_;
+  if (state.spoiled_since != TransactionState::kUnspoiled) {
+    rollback();
+    return fail(ErrorCode::kConflict,
+                "the transaction was rolled back, because one of its writes failed halfway");
+  }
+  const Lsn position = state.lane.has_records() ? state.log_commit() : Lsn();
+  state.end(position);
+  state.reader.depend_on(position);
+  return dependency();
+}
+
+void Transaction::rollback() { state_->end(RecentCommits::kAborted); }
+
+Savepoint Transaction::savepoint() const { return state_->savepoint(); }
+
+Result<> Transaction::rollback_to(const Savepoint& savepoint) {
+  TRY(state_->undo_since(savepoint));
+  state_->database.waits.release_tables(state_->waiter, savepoint.table_locks);
+  return {};
+}
+
+Result<TreeId> Transaction::create_tree() {
+  TransactionState& state = *state_;
+  TRY(state.prepare_write({}, false));
+  std::uint32_t serial = 0;
+  TRY(update_meta(state.database.cache, [&](Meta& meta) {
+    if (meta.next_tree_serial != UINT32_MAX) serial = meta.next_tree_serial++;
+  }));
+  if (serial == 0)
+    return fail(ErrorCode::kTooLarge, "this shard has created its limit of {} tables and indexes",
+                UINT32_MAX);
+  Space::Claim root = TRY(TRY(state.primary())->space->reserve(serial));
+  const TreeId tree = make_tree_id(serial, root.number());
+  TRY(state.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree, 0), &root));
+  state.summary.add(tree, Operation::kCreateTree, {});
+  return tree;
+}
+
+Result<> Transaction::drop_tree(TreeId tree) {
+  CHECK(!is_catalog_tree(tree));
+  TRY(state_->prepare_write(tree, true));
+  TRY(state_->append(SpaceRecord::of(RecordType::kFreeIfCommitted, tree, 0)));
+  state_->summary.add(tree, Operation::kDropTree, {});
+  return {};
+}
+
+Result<> Transaction::lock_table(std::uint64_t table, LockMode mode) {
+  return state_->database.waits.lock_table(state_->waiter, {table, mode});
+}
+
+Result<std::optional<std::int64_t>> Transaction::next_value(TreeId sequence, const SequenceRules& rules) {
+  Primary& primary = *TRY(state_->primary());
+  TRY(state_->database.admit(false));
+  return primary.sequences.next(state_->database.cache, sequence, rules, state_->reader.dependency);
+}
+
+Result<> Transaction::set_sequence(TreeId sequence, SequenceState state) {
+  Primary& primary = *TRY(state_->primary());
+  TRY(state_->database.admit(false));
+  return primary.sequences.set(state_->database.cache, sequence, state, state_->reader.dependency);
+}
+
+Result<std::optional<SequenceState>> Transaction::read_sequence(TreeId sequence) {
+  PageCache& cache = state_->database.cache;
+  Primary* primary = state_->database.primary.load();
+  if (primary == nullptr) return Sequences::read_logged(cache, sequence, state_->reader.dependency);
+  return primary->sequences.read(cache, sequence, state_->reader.dependency);
+}
+
+void Transaction::set_limits(const WaitLimits& limits) {
+  state_->waiter.limits = limits;
+  state_->waiter.cancelled.store(false, std::memory_order_relaxed);
+}
+
+void Transaction::cancel() { state_->database.waits.cancel(state_->waiter); }
+Result<> Transaction::check_interrupt() const {
+  return state_->database.waits.check_interrupt(state_->waiter);
+}
+
+}  // namespace tideline::txn

@@ -1,0 +1,119 @@
+// All waiting for other transactions: row locks, table locks and the search for deadlocks.
+//
+// A row's lock is its header, so taking and releasing one costs nothing here. A weak table lock is
+// only noted by its holder, unless a strong one is about. The mutex is for those that must wait.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "base/latch.h"
+#include "txn/lanes.h"
+#include "txn/transaction.h"
+
+namespace tideline::txn {
+
+struct TableLock {
+  std::uint64_t table;
+  LockMode mode;
+  bool operator==(const TableLock&) const = default;
+};
+
+// A transaction that was seen to hold a row.
+struct RowHolder {
+  RowHolder() = default;
+  // Call this under the leaf's latch.
+  RowHolder(Lane& its_lane, TransactionId its_id)
+      : lane(&its_lane), id(its_id), releases(its_lane.releases) {}
+
+  [[nodiscard]] bool may_still_hold() const {
+    return lane->active.load() == id && lane->releases.load() == releases;
+  }
+
+  Lane* lane = nullptr;
+  TransactionId id{};
+  std::uint32_t releases = 0;
+};
+
+struct Waiter;
+
+// Only the first waits for the holder; the others wait to be first. So a release wakes one thread.
+struct RowQueue {
+  TreeId tree;
+  Bytes key;
+  RowHolder holder;
+  std::deque<Waiter*> waiters;
+};
+
+// A session, as others see it.
+struct Waiter {
+  std::uint64_t session = 0;
+  std::atomic<Lsn> oldest_snapshot = Lsn::max();
+  std::atomic<TransactionId> transaction{};
+  std::atomic<bool> cancelled = false;
+  WaitLimits limits;  // Its own thread's.
+
+  mutable Latch table_latch;
+  std::vector<TableLock> table_locks;  // Changed by its own thread, under table_latch.
+
+  // Its own thread sets these, under the mutex of Waits.
+  std::optional<std::list<RowQueue>::iterator> queue;
+  std::optional<TableLock> wanted;
+  std::condition_variable wake;
+};
+
+class Waits {
+ public:
+  void add(Waiter& waiter);
+  void remove(Waiter& waiter);
+
+  // Returns when the row is worth another look. The waiter may then be first in the row's queue,
+  // and keeps that place for another call, until leave_queue().
+  [[nodiscard]] Result<> wait_for_row(Waiter& waiter, TreeId tree, ByteView key, RowHolder holder);
+  void leave_queue(Waiter& waiter);
+  // Call after the lane's `active` or `releases` has changed.
+  void rows_released(Lane& lane);
+
+  [[nodiscard]] Result<> lock_table(Waiter& waiter, TableLock lock);
+  void release_tables(Waiter& waiter, std::size_t keep);
+
+  void cancel(Waiter& waiter);
+  void stop();
+  [[nodiscard]] Result<> check_interrupt(const Waiter& waiter) const;
+
+  // The least of `now` and every session's snapshots.
+  [[nodiscard]] Lsn oldest_snapshot(Lsn now) const;
+  [[nodiscard]] std::vector<Activity> activity() const;
+  [[nodiscard]] std::uint64_t wait_count() const { return waits_.load(); }
+  [[nodiscard]] std::uint64_t deadlock_count() const { return deadlocks_.load(); }
+
+ private:
+  // Whether those who are merely earlier in a table's queue count as being in the way.
+  enum class Courtesy : bool { kNone, kToEarlier };
+
+  // Sleeps until `ready(bool overdue)`, with the checks that every wait needs.
+  template <class Ready>
+  Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, Ready ready);
+  Result<> wait_for_table(Waiter& waiter, TableLock lock);
+  void wake_table_waiters(TableLock released);
+  [[nodiscard]] std::vector<const Waiter*> blockers(const Waiter& waiter, Courtesy courtesy) const;
+  [[nodiscard]] bool waits_for_itself(const Waiter& waiter, Courtesy courtesy) const;
+  std::atomic<std::uint32_t>& strong_locks(std::uint64_t table) const;
+
+  std::atomic<bool> stopped_ = false;
+  mutable std::array<std::atomic<std::uint32_t>, 1024> strong_locks_{};  // Held or wanted, by hash.
+
+  alignas(64) mutable std::mutex mutex_;
+  std::vector<Waiter*> sessions_;
+  std::list<RowQueue> row_queues_;
+  std::vector<Waiter*> table_queue_;
+  std::atomic<std::uint64_t> waits_ = 0;
+  std::atomic<std::uint64_t> deadlocks_ = 0;
+};
+
+}  // namespace tideline::txn

@@ -1,0 +1,379 @@
+// Inserting, updating, erasing and locking rows.
+#include "tree/large.h"
+#include "txn/state.h"
+#include "txn/undo.h"
+
+namespace tideline::txn {
+namespace {
+
+constexpr std::size_t kMaxInlineValueBytes = kMaxInlineBytes - sizeof(RowHeader);
+static_assert(kMaxKeyBytes <= kMaxInlineValueBytes, "a moved row's value is its new key");
+
+// After so many, the row is locked before it is handed back, so that a slow writer cannot starve.
+constexpr unsigned kMaxLostRaces = 3;
+
+Result<> check_key(ByteView key) {
+  if (key.size() <= kMaxKeyBytes) return {};
+  return fail(ErrorCode::kTooLarge, "a key of {} bytes exceeds the limit of {}", key.size(), kMaxKeyBytes);
+}
+
+// A key's latched leaf, at a moment when its row is absent, committed or this transaction's.
+struct Newest {
+  WriteNode leaf;
+  std::optional<std::size_t> index;
+  RowHeader header;
+  ByteView stored;
+
+  [[nodiscard]] bool exists() const { return index && !header.has(RowHeader::kErased); }
+};
+
+struct NewVersion {
+  std::optional<Operation> operation;  // Empty for a lock.
+  std::uint8_t flags = 0;
+  std::optional<ByteView> value;  // Empty keeps the present one.
+};
+
+// What happened to a row after the version that the caller saw.
+struct Aftermath {
+  bool changed = false;
+  bool changed_by_us = false;
+  bool erased = false;
+  std::optional<Bytes> moved_to;
+};
+
+// One write to one tree.
+class RowWriter {
+ public:
+  RowWriter(TransactionState& state, const Snapshot& snapshot, TreeId tree)
+      : state_(state),
+        reader_(state.reader),
+        view_(snapshot.view()),
+        tree_(state.database.cache, tree),
+        start_(state.savepoint()) {}
+  RowWriter(const RowWriter&) = delete;
+  RowWriter& operator=(const RowWriter&) = delete;
+  ~RowWriter() { state_.database.waits.leave_queue(state_.waiter); }
+
+  // Runs `body`, which gives `done` if it wrote, between what every write needs before and after.
+  template <class T, class Body>
+  Result<T> run(NewVersion& version, T done, Body body) {
+    if (view_.may_be_overtaken)
+      return fail(ErrorCode::kReadOnly, "cannot write in a transaction on a standby");
+    TRY(state_.prepare_write(tree_.id(),
+                             is_catalog_tree(tree_.id()) && version.operation == Operation::kErase));
+    primary_ = state_.database.primary.load();
+    auto result = [&]() -> Result<T> {
+      TRY(store_if_large(version));
+      const T outcome = TRY(body());
+      state_.database.waits.leave_queue(state_.waiter);
+      if (outcome == done) {
+        TRY(give_up_replaced_pages());
+      } else if ((version.flags & RowHeader::kLarge) != 0) {
+        TRY(state_.undo_since(start_));
+      }
+      return outcome;
+    }();
+    if (!result && reader_.own.writes != start_.writes) state_.spoil_since(start_);
+    return result;
+  }
+
+  Result<bool> insert(ByteView key, const NewVersion& version, Row* existing);
+  Result<bool> erase_key(ByteView key, const NewVersion& version);
+  Result<Outcome> replace(Row& row, const NewVersion& version);
+
+ private:
+  Result<> store_if_large(NewVersion& version);
+  Result<> give_up_replaced_pages();
+  Result<Newest> latch_newest(ByteView key, PageNumber hint);
+  // Releases the latch. Empty if room had to be made first, so that the caller must look again.
+  Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
+  Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
+  Result<Outcome> follow(Bytes key, Row& row);
+  // Releases the latch.
+  Result<> hand_back(Newest& newest, Row& row);
+
+  TransactionState& state_;
+  VersionReader& reader_;
+  const Snapshot::View& view_;
+  Tree tree_;
+  Savepoint start_;
+  Primary* primary_ = nullptr;
+  Bytes replaced_reference_;
+};
+
+Result<> RowWriter::store_if_large(NewVersion& version) {
+  if (!version.value || version.value->size() <= kMaxInlineValueBytes) return {};
+  if (version.value->size() > kMaxValueBytes) {
+    return fail(ErrorCode::kTooLarge, "a row of {} bytes exceeds the limit of {}", version.value->size(),
+                kMaxValueBytes);
+  }
+  TRY(write_large_value(
+      *primary_->space, serial_of(tree_.id()), *version.value, state_.large_reference,
+      [this](Space::Claim& claim) -> Result<> {
+        TRY(state_.prepare_write(tree_.id(), false));
+        return state_.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree_.id(), claim.number()), &claim);
+      }));
+  version.value = state_.large_reference;
+  version.flags |= RowHeader::kLarge;
+  return {};
+}
+
+Result<> RowWriter::give_up_replaced_pages() {
+  if (replaced_reference_.empty()) return {};
+  TRY(list_large_value(tree_.cache(), replaced_reference_, state_.large_pages));
+  for (const PageNumber page : state_.large_pages) {
+    TRY(state_.append(SpaceRecord::of(RecordType::kFreeIfCommitted, tree_.id(), page)));
+  }
+  return {};
+}
+
+Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint) {
+  while (true) {
+    Newest newest{.leaf = TRY(tree_.find<true>({key}, hint))};
+    hint = newest.leaf.number();
+    newest.index = newest.leaf.node().find(key);
+    if (!newest.index) return newest;
+    newest.stored = newest.leaf.node().value(*newest.index);
+    newest.header = header_of(newest.stored);
+    const TransactionId writer = newest.header.writer;
+    if (writer < view_.settled || writer == reader_.own.id) return newest;
+
+    const RowHolder holder(primary_->lanes->of(writer), writer);
+    if (holder.lane->active.load() == writer) {
+      newest.leaf.latch.release();
+      TRY(state_.database.waits.wait_for_row(state_.waiter, tree_.id(), key, holder));
+      continue;
+    }
+    const std::optional<Lsn> fate = reader_.known_fate(writer);
+    if (fate && *fate != RecentCommits::kAborted) {
+      reader_.depend_on(*fate);
+      return newest;
+    }
+    newest.leaf.latch.release();
+    if (fate) {
+      RowRemover remover(*primary_->space);
+      TRY(remover.undo(tree_.id(), key, writer, 0));
+    } else {
+      reader_.remember_fate(writer, TRY(reader_.commit_of(view_, newest.header)));
+    }
+  }
+}
+
+Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, const NewVersion& version) {
+  LaneWriter& lane = state_.lane;
+  const ByteView old_value = newest.index ? value_of(newest.stored) : ByteView();
+  const ByteView new_value = version.value.value_or(old_value);
+  const bool revives = newest.index && !newest.exists();
+  RowHeader header{lane.id(), lane.next(), version.flags,
+                   static_cast<std::uint8_t>(newest.header.life + (revives ? 1 : 0))};
+  if (!version.value) header.flags |= newest.header.flags & RowHeader::kLarge;
+
+  RowRecord record{
+      .status = lane.status(), .write_number = reader_.own.writes + 1, .tree = tree_.id(), .key = key};
+  if (newest.index) record.set_previous(newest.header, old_value, new_value);
+  record.encode(revives || header.has(RowHeader::kErased) ? RecordType::kRowWithTombstone : RecordType::kRow,
+                state_.record);
+  state_.stored.assign(bytes_of(header)).append(new_value);
+
+  const std::size_t growth = newest.index ? new_value.size() - std::min(new_value.size(), old_value.size())
+                                          : entry_bytes(key.size(), state_.stored.size());
+  const bool leaf_is_full = growth > 0 && !newest.leaf.node().has_room(growth);
+  if (leaf_is_full || !lane.has_room(state_.record.size())) {
+    newest.leaf.latch.release();
+    TRY(leaf_is_full ? tree_.make_room(*primary_->space, key, growth) : lane.make_room(state_.record.size()));
+    return std::nullopt;
+  }
+  if (version.operation && newest.exists() && newest.header.has(RowHeader::kLarge))
+    replaced_reference_ = old_value;
+
+  const WriteLatch versions(lane.last_page());
+  Change change(tree_.cache());
+  NodeEditor leaf(change, newest.leaf.latch);
+  newest.index ? leaf.replace(*newest.index, state_.stored) : leaf.append(key, state_.stored);
+  lane.append(change, versions, state_.record);
+  change.commit();
+  newest.leaf.latch.release();
+  ++reader_.own.writes;
+  if (version.operation) state_.summary.add(tree_.id(), *version.operation, key);
+  return header;
+}
+
+Result<> RowWriter::hand_back(Newest& newest, Row& row) {
+  row.stored = newest.stored;
+  row.leaf = newest.leaf.number();
+  newest.leaf.latch.release();
+  return reader_.fill(view_, row.stored, row);
+}
+
+Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing) {
+  for (PageNumber hint = state_.hints.of(tree_.id());;) {
+    Newest newest = TRY(latch_newest(key, hint));
+    hint = newest.leaf.number();
+    if (!newest.exists()) {
+      if (!TRY(put(newest, key, version))) continue;
+      state_.hints.note(tree_.id(), hint);
+      return true;
+    }
+    if (existing == nullptr) return false;
+    existing->key = existing->key_storage.assign(key);
+    existing->keys_only = false;
+    TRY(hand_back(newest, *existing));
+
+    // Locks do not count as changes, so look past them.
+    existing->committed_since_snapshot = existing->written_since_snapshot = false;
+    for (RowHeader header = newest.header; header.writer >= view_.settled;) {
+      const bool own = header.writer == reader_.own.id;
+      if (!header.has(RowHeader::kLockOnly)) {
+        existing->written_since_snapshot =
+            own && TRY(reader_.record_of(view_, header)).write_number > view_.own_writes;
+        existing->committed_since_snapshot = !own && TRY(reader_.commit_of(view_, header)) > view_.position;
+        break;
+      }
+      header = TRY(reader_.record_of(view_, header)).previous.value_or(RowHeader());
+    }
+    return false;
+  }
+}
+
+Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
+  for (PageNumber hint = state_.hints.of(tree_.id());;) {
+    Newest newest = TRY(latch_newest(key, hint));
+    hint = newest.leaf.number();
+    state_.hints.note(tree_.id(), hint);
+    if (!newest.exists()) return false;
+    if (TRY(put(newest, key, version))) return true;
+  }
+}
+
+Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
+  Aftermath after;
+  for (RowHeader header = header_of(stored); header != seen; header = header_of(stored)) {
+    if (!header.has(RowHeader::kLockOnly)) {
+      after.changed = true;
+      after.changed_by_us = after.changed_by_us || header.writer == reader_.own.id;
+    }
+    // The earliest erasure is the one that ended the row that was seen.
+    if (header.has(RowHeader::kErased)) {
+      after.erased = true;
+      after.moved_to = header.has(RowHeader::kMoved) ? std::optional<Bytes>(value_of(stored)) : std::nullopt;
+    }
+    if (header.writer < view_.settled) break;
+    const RowRecord record = TRY(reader_.record_of(view_, header));
+    if (!record.previous) break;
+    TRY(record.undo(stored));
+  }
+  return after;
+}
+
+Result<Outcome> RowWriter::follow(Bytes key, Row& row) {
+  while (true) {
+    state_.database.waits.leave_queue(state_.waiter);
+    TRY(state_.database.waits.check_interrupt(state_.waiter));
+    Newest newest = TRY(latch_newest(key, 0));
+    if (newest.index && newest.header.has(RowHeader::kMoved)) {
+      key = value_of(newest.stored);
+      continue;
+    }
+    if (!newest.exists()) return Outcome::kGone;
+    if (newest.header.writer == reader_.own.id && !newest.header.has(RowHeader::kLockOnly))
+      return Outcome::kOwnWrite;
+    row.key = row.key_storage = std::move(key);
+    TRY(hand_back(newest, row));
+    return Outcome::kChanged;
+  }
+}
+
+Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
+  const auto unless_repeatable = [&]() -> Result<> {
+    if (state_.isolation == Isolation::kReadCommitted) return {};
+    return fail(ErrorCode::kConflict, "could not serialize access due to concurrent update");
+  };
+  for (RowHeader expected = row.header;;) {
+    Newest newest = TRY(latch_newest(row.key, row.leaf));
+    row.leaf = newest.leaf.number();
+    if (!newest.index) {
+      TRY(unless_repeatable());
+      return Outcome::kGone;
+    }
+    const bool own = newest.header.writer == reader_.own.id;
+    if (newest.header == expected) {
+      const bool locking = !version.operation;
+      const auto header = locking && own ? newest.header : TRY(put(newest, row.key, version));
+      if (!header) continue;
+      if (locking) row.header = *header;
+      return Outcome::kDone;
+    }
+
+    const bool plainly_updated = !own && newest.header.life == expected.life &&
+                                 !newest.header.has(RowHeader::kErased | RowHeader::kLockOnly);
+    if (!plainly_updated) {
+      Bytes stored(newest.stored);
+      newest.leaf.latch.release();
+      const Aftermath after = TRY(trace_back(stored, expected));
+      if (!after.changed) {
+        expected = newest.header;
+        continue;
+      }
+      if (after.changed_by_us) return Outcome::kOwnWrite;
+      TRY(unless_repeatable());
+      if (after.moved_to) return follow(*after.moved_to, row);
+      if (after.erased) return Outcome::kGone;
+      row.stored = std::move(stored);
+      TRY(reader_.fill(view_, row.stored, row));
+      return Outcome::kChanged;
+    }
+    TRY(unless_repeatable());
+    TRY(hand_back(newest, row));
+    return Outcome::kChanged;
+  }
+}
+
+Result<Outcome> replace_once(TransactionState& state, const Snapshot& snapshot, TreeId tree, Row& row,
+                             NewVersion version) {
+  RowWriter writer(state, snapshot, tree);
+  return writer.run(version, Outcome::kDone, [&] { return writer.replace(row, version); });
+}
+
+constexpr NewVersion kLock{.flags = RowHeader::kLockOnly};
+
+Result<Outcome> replace_row(TransactionState& state, const Snapshot& snapshot, TreeId tree, Row& row,
+                            const NewVersion& version) {
+  Outcome outcome = TRY(replace_once(state, snapshot, tree, row, version));
+  state.lost_races = outcome == Outcome::kChanged ? state.lost_races + 1 : 0;
+  if (state.lost_races < kMaxLostRaces) return outcome;
+  while (outcome == Outcome::kChanged) outcome = TRY(replace_once(state, snapshot, tree, row, kLock));
+  return outcome == Outcome::kDone ? Outcome::kChanged : outcome;
+}
+
+}  // namespace
+
+Result<bool> Transaction::insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
+                                 Row* existing) {
+  TRY(check_key(key));
+  NewVersion version{.operation = Operation::kInsert, .value = value};
+  RowWriter writer(*state_, snapshot, tree);
+  return writer.run(version, true, [&] { return writer.insert(key, version, existing); });
+}
+
+Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value) {
+  return replace_row(*state_, snapshot, tree, row, {.operation = Operation::kUpdate, .value = value});
+}
+
+Result<Outcome> Transaction::lock(const Snapshot& snapshot, TreeId tree, Row& row) {
+  return replace_row(*state_, snapshot, tree, row, kLock);
+}
+
+Result<Outcome> Transaction::erase(const Snapshot& snapshot, TreeId tree, Row& row,
+                                   std::optional<ByteView> moved_to) {
+  if (moved_to) TRY(check_key(*moved_to));
+  const auto flags = static_cast<std::uint8_t>(RowHeader::kErased | (moved_to ? RowHeader::kMoved : 0));
+  return replace_row(*state_, snapshot, tree, row, {Operation::kErase, flags, moved_to});
+}
+
+Result<bool> Transaction::erase_key(const Snapshot& snapshot, TreeId tree, ByteView key) {
+  NewVersion version{.operation = Operation::kErase, .flags = RowHeader::kErased};
+  RowWriter writer(*state_, snapshot, tree);
+  return writer.run(version, true, [&] { return writer.erase_key(key, version); });
+}
+
+}  // namespace tideline::txn
