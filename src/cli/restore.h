@@ -1,7 +1,10 @@
-// What `restore` and `cluster up --from-repo` share.
+// What `restore`, `backup verify` and `cluster up --from-repo` share.
 #pragma once
 
+#include <functional>
+
 #include "cli/command.h"
+#include "repo/restore.h"
 
 namespace tideline::cli {
 
@@ -9,12 +12,31 @@ struct TargetFlags {
   std::optional<Lsn> lsn;
   std::optional<WallTime> time;
   std::string name;
+  std::string backup;
+  std::uint64_t timeline = 0;
+
+  [[nodiscard]] repo::RestoreTarget target() const;
+};
+void add_target_options(Command& command, TargetFlags& flags);
+
+// `--repo URL`, or else the repository of the shard that --dir or --config names.
+struct RepoChoice {
+  ShardChoice shard;
+  std::string url;
+  std::string key_file;
+
+  void add_options(Command& command);
+  [[nodiscard]] Result<Config> load() const;
 };
 
-// --to-lsn, --to-time and --to-name.
-void add_target_options(Command& command, TargetFlags& target);
+[[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config);
+[[nodiscard]] repo::RestoreOptions restore_options(const Config& config);
 
-// Restores from `source.repo`, showing the plan and the progress on standard error.
+// Runs `work` while a progress line follows it.
+[[nodiscard]] Result<> with_progress(std::string_view phase,
+                                     const std::function<Result<>(repo::Progress&)>& work);
+
+// Restores from the repository of `source`, and tells the plan and the progress on standard error.
 [[nodiscard]] Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir);
 
 }  // namespace tideline::cli

@@ -47,7 +47,8 @@ Result<CopyStart> LocalSource::begin(Lsn at_least) {
 
 Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
   const std::uint64_t count = page_count();
-  if (since < parts_.position.opened_at) return std::vector<PageRange>{{PageId{0}, count}};
+  // Pages that were already on disk when the cache opened are in no map, even if replay passed over them.
+  if (since < parts_.position.consistent_at) return std::vector<PageRange>{{PageId{0}, count}};
 
   constexpr std::uint64_t kGroup = ChangeMap::kGroupPages;
   std::vector<bool> changed((count + kGroup - 1) / kGroup);

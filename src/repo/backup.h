@@ -45,6 +45,8 @@ struct BackupProgress {
   static Result<BackupProgress> from_json(std::string_view text);
 };
 
+[[nodiscard]] std::string_view name_of(BackupProgress::Phase phase);
+
 // What a backup needs of a node.
 struct BackupSource {
   PageSource* pages = nullptr;

@@ -18,7 +18,7 @@ struct BackupInfo {
   BackupState state = BackupState::kFailed;
   std::string parent;        // Empty for a full backup.
   std::optional<Lsn> start;  // Where replay begins. Absent in a backup's first moments.
-  std::optional<Lsn> end;    // The end mark: the earliest position that it restores to.
+  Lsn end;                   // The end mark, once it is complete: the earliest position that it restores to.
   Timeline timeline;         // Of the end mark, or else of the start.
   WallTime started_at;
   std::optional<WallTime> ended_at;
@@ -26,11 +26,20 @@ struct BackupInfo {
   std::uint64_t bytes_read = 0;  // Of pages, from the nodes.
   std::string failure;
   bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
+
+  // Whether it is complete, and its end mark is part of that history (H21).
+  [[nodiscard]] bool restorable_on(const History& history) const {
+    return state == BackupState::kComplete && history.timeline_until(end) == timeline;
+  }
 };
 
 // Oldest first, in log order.
 [[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
                                                            const std::stop_token& stop);
+
+// Every id that has a folder, with those that expiry has removed only in part.
+[[nodiscard]] Result<std::vector<std::string>> list_backup_ids(Repository& repository,
+                                                               const std::stop_token& stop);
 
 struct Overview {
   History history;  // The newest that was archived.

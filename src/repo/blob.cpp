@@ -9,17 +9,24 @@ std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit -
 
 }  // namespace
 
-Blob::Blob(ByteView contents) {
-  resize(contents.size());
-  std::ranges::copy(contents, data());
+Blob::Blob(ByteView contents) { append(contents); }
+
+void Blob::reserve(std::size_t capacity) {
+  if (memory_ && memory_->size() >= capacity) return;
+  // Spare room costs nothing until it is touched, and saves mapping anew for a slightly larger object.
+  auto larger = std::make_shared<AlignedBuffer>(round_up(capacity + capacity / 4 + 1, kDirectAlignment));
+  std::ranges::copy(view(), larger->data());
+  memory_ = std::move(larger);
 }
 
 void Blob::resize(std::size_t size) {
-  if (!memory_ || memory_->size() < size) {
-    // Spare room costs nothing until it is touched, and saves mapping anew for a slightly larger object.
-    memory_ = std::make_shared<AlignedBuffer>(round_up(size + size / 4 + 1, kDirectAlignment));
-  }
+  reserve(size);
   size_ = size;
+}
+
+void Blob::append(ByteView bytes) {
+  resize(size_ + bytes.size());
+  std::ranges::copy(bytes, data() + size_ - bytes.size());
 }
 
 ByteSpan Blob::padded_span() const { return {data(), round_up(size_, kDirectAlignment)}; }

@@ -11,11 +11,13 @@
 namespace tideline::repo {
 
 struct S3Options {
-  std::string endpoint;  // "https://host[:port]". There is no default host.
-  std::string region = "us-east-1";
+  std::string endpoint;  // "https://host[:port]". Falls back on AWS_ENDPOINT_URL; there is no default host.
+  std::string region;    // Falls back on AWS_REGION, then on us-east-1.
   // When empty: AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN from the environment.
   std::string access_key;
   std::string secret_key;
+  std::string session_token;
+  bool virtual_hosted = false;           // Put the bucket in the host name instead of the path.
   Path ca_file;                          // Empty: the system's authorities.
   std::uint64_t part_bytes = 16 * kMiB;  // Larger objects go up in parallel parts. At least 5 MiB.
   Duration timeout = 20s;                // For connecting, and for a transfer that makes no progress.
@@ -35,12 +37,14 @@ struct ArchiveOptions {
   std::uint64_t chunk_bytes = 8 * kMiB;
   Duration max_delay = 1s;  // Saved log waits at most this long for its chunk to fill.
   std::size_t threads = 8;
+  std::size_t chunks_in_batch = 2048;  // Each batch is a folder.
 };
 
 struct BackupOptions {
   std::size_t threads = 0;  // 0 suits the machine.
   std::uint64_t piece_bytes = 8 * kMiB;
-  Duration lease = 15s;  // A backup that is silent for this long lists as failed.
+  Duration lease = 15s;             // A backup that is silent for this long lists as failed.
+  Duration archive_patience = 30s;  // How long it waits for an archive that makes no progress.
 };
 
 // Backups fall due at `at` past midnight UTC, and at each multiple of `every` from there.

@@ -19,16 +19,17 @@ class Codec;
 // Absent (kNotFound), unreachable (kUnavailable, kIo) and damaged (kCorrupt) are never confused.
 class Repository {
  public:
-  // Checks the options and reads the key and credentials, but does not touch the store: a node must
-  // start while its repository is away.
+  // Checks the options, but does not touch the store: a node must start while its repository is away.
   static Result<std::shared_ptr<Repository>> open(const RepositoryOptions& options);
-  Repository(RepositoryOptions options, std::unique_ptr<Store> store, Bytes user_key);
+  Repository(RepositoryOptions options, std::unique_ptr<Store> store);
   ~Repository();
 
   // Makes the place this shard's repository, unless it already is. kDenied if it is another's.
   [[nodiscard]] Result<> create(const std::stop_token& stop);
   // kNotFound if there is no repository; kDenied for a wrong key or another shard.
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
+  // The same, and makes the store ready for put().
+  [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
   [[nodiscard]] const std::string& url() const { return options_.url; }
 
   // Durable on return. Finding the same contents there is success (H18); other contents are kExists.
@@ -48,12 +49,15 @@ class Repository {
 
  private:
   Result<const Codec*> codec(const std::stop_token& stop);
+  Result<> accept_identity(ByteView identity);
+  Result<> confirm_present(const std::stop_token& stop);
 
   const RepositoryOptions options_;
   const std::unique_ptr<Store> store_;
-  const Bytes user_key_;
   std::mutex mutex_;
-  std::unique_ptr<const Codec> codec_;  // Set once. Guarded by mutex_.
+  // Both are set once, and guarded by mutex_.
+  Bytes identity_;
+  std::unique_ptr<const Codec> codec_;
 };
 
 }  // namespace tideline::repo

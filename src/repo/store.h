@@ -18,8 +18,10 @@ class Blob {
   Blob() = default;
   explicit Blob(ByteView contents);
 
-  // Contents survive only within the capacity of an earlier call.
+  void reserve(std::size_t capacity);
+  // New bytes have no particular value.
   void resize(std::size_t size);
+  void append(ByteView bytes);
   [[nodiscard]] char* data() const { return memory_ ? memory_->data() : nullptr; }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] ByteView view() const { return {data(), size_}; }

@@ -1,0 +1,249 @@
+// `tideline backup ...`
+#include <algorithm>
+
+#include "cli/backup_driver.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/restore.h"
+#include "cli/sql_check.h"
+#include "node/repo_settings.h"
+#include "node/units.h"
+#include "repo/expire.h"
+#include "repo/verify.h"
+
+namespace tideline::cli {
+namespace {
+
+using repo::BackupInfo;
+using repo::BackupState;
+
+struct BackupFlags {
+  RepoChoice repo;
+  bool json = false;
+  std::string from;
+  repo::BackupRequest request;
+  std::uint64_t keep = 0;
+  bool dry_run = false;
+  TargetFlags target;
+  std::string sql_file;
+  std::string work_dir;
+};
+
+Json json_of(const BackupInfo& backup) {
+  const bool complete = backup.state == BackupState::kComplete;
+  return {{"id", backup.id},
+          {"state", name_of(backup.state)},
+          {"start_lsn", backup.start ? Json(backup.start->to_string()) : Json()},
+          {"end_lsn", complete ? Json(backup.end.to_string()) : Json()},
+          {"started_at", format_time(backup.started_at)},
+          {"ended_at", backup.ended_at ? Json(format_time(*backup.ended_at)) : Json()},
+          {"bytes", backup.bytes},
+          {"bytes_read", backup.bytes_read},
+          {"kind", backup.parent.empty() ? "full" : "incremental"},
+          {"parent", backup.parent.empty() ? Json() : Json(backup.parent)},
+          {"timeline", backup.timeline.number},
+          {"failure", backup.failure.empty() ? Json() : Json(backup.failure)}};
+}
+
+Json json_of(const std::vector<BackupInfo>& backups) {
+  Json all = Json::array();
+  for (const BackupInfo& backup : backups) all.push_back(json_of(backup));
+  return all;
+}
+
+void print_table(const std::vector<BackupInfo>& backups) {
+  Table table({"ID", "STATE", "KIND", "STARTED", "TOOK", "TIMELINE", "START", "END", "SIZE"});
+  for (const BackupInfo& backup : backups) {
+    const bool complete = backup.state == BackupState::kComplete;
+    const Colour colour = complete                               ? Colour::kGreen
+                          : backup.state == BackupState::kFailed ? Colour::kRed
+                                                                 : Colour::kYellow;
+    table.add({backup.id, paint(colour, name_of(backup.state)),
+               backup.parent.empty() ? "full" : "incremental", format_time_briefly(backup.started_at),
+               backup.ended_at
+                   ? format_duration(std::max(*backup.ended_at, backup.started_at) - backup.started_at)
+                   : "-",
+               std::to_string(backup.timeline.number), backup.start ? backup.start->to_string() : "-",
+               complete ? backup.end.to_string() : "-", format_size(backup.bytes)});
+  }
+  fmt::print("{}", table.to_string());
+  for (const BackupInfo& backup : backups) {
+    if (!backup.failure.empty()) fmt::print("{}: {}\n", backup.id, printable(backup.failure));
+  }
+}
+
+Result<std::vector<BackupInfo>> backups_in(const Config& config) {
+  const auto repository = TRY(open_repository(config));
+  TRY(repository->connect({}));
+  return repo::list_backups(*repository, {});
+}
+
+Result<> create(const BackupFlags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
+  repo::BackupRequest request = flags.request;
+  request.id = repo::new_backup_id();
+  const Instant began = now();
+  TRY(drive_backup(link, request, flags.from));
+
+  // The repository may be out of this machine's reach; the node's word is enough.
+  const std::vector<BackupInfo> backups = backups_in(link.config()).value_or(std::vector<BackupInfo>());
+  const auto made = std::ranges::find(backups, request.id, &BackupInfo::id);
+  if (flags.json) {
+    print_json(made != backups.end() ? json_of(*made) : Json{{"id", request.id}, {"state", "complete"}});
+    return {};
+  }
+  fmt::print("Backup {} is complete, after {}.\n", request.id, format_duration(now() - began));
+  if (made == backups.end()) return {};
+  fmt::print("It is {}: {} read, {} stored. It restores to any point from {} on.\n",
+             made->parent.empty() ? "a full one" : "built on " + made->parent, format_size(made->bytes_read),
+             format_size(made->bytes), made->end);
+  return {};
+}
+
+Result<> list(const BackupFlags& flags) {
+  const std::vector<BackupInfo> backups = TRY(backups_in(TRY(flags.repo.load())));
+  if (flags.json) {
+    print_json(json_of(backups));
+  } else if (backups.empty()) {
+    fmt::print("There are no backups yet. Take one with `tideline backup create`.\n");
+  } else {
+    print_table(backups);
+  }
+  return {};
+}
+
+Result<> expire(const BackupFlags& flags) {
+  const auto repository = TRY(open_repository(TRY(flags.repo.load())));
+  const repo::Expiry expiry = TRY(repo::expire(*repository, flags.keep, flags.dry_run, {}));
+  if (flags.json) {
+    print_json({{"dry_run", flags.dry_run},
+                {"kept", json_of(expiry.kept)},
+                {"removed", json_of(expiry.removed)},
+                {"log_kept_from_lsn", expiry.log_kept_from.to_string()},
+                {"log_objects_removed", expiry.log_objects_removed},
+                {"bytes_removed", expiry.bytes_removed}});
+    return {};
+  }
+  const std::string_view verb = flags.dry_run ? "Would remove" : "Removed";
+  for (const BackupInfo& backup : expiry.removed) {
+    fmt::print("{} backup {} ({})\n", verb, backup.id, name_of(backup.state));
+  }
+  for (const BackupInfo& backup : expiry.kept)
+    fmt::print("Keeping backup {} ({})\n", backup.id, name_of(backup.state));
+  fmt::print("{} {} in all. The log stays from {} on.\n", verb, format_size(expiry.bytes_removed),
+             expiry.log_kept_from);
+  return {};
+}
+
+void print_report(const repo::VerifyReport& report, const BackupFlags& flags) {
+  const auto& plan = report.restored;
+  const std::string backup = plan && !plan->backups.empty() ? plan->backups.back().id : "";
+  if (flags.json) {
+    print_json({{"passed", report.problems.empty()},
+                {"time", format_time(report.time)},
+                {"objects_checked", report.objects_checked},
+                {"bytes_checked", report.bytes_checked},
+                {"restored_backup", backup.empty() ? Json() : Json(backup)},
+                {"restored_to_lsn", plan ? Json(plan->target.to_string()) : Json()},
+                {"problems", report.problems},
+                {"report", report.stored_as}});
+    return;
+  }
+  fmt::print("Read {} objects ({}).\n", report.objects_checked, format_size(report.bytes_checked));
+  if (plan)
+    fmt::print("Restored {} to {}.\n", backup.empty() ? "the archive alone" : "backup " + backup,
+               plan->target);
+  if (report.problems.empty()) {
+    fmt::print("{}\n",
+               paint(Colour::kGreen, flags.sql_file.empty() ? "Passed." : "Passed, with your checks."));
+  }
+  if (!report.stored_as.empty()) fmt::print("The report is {} in the repository.\n", report.stored_as);
+}
+
+Result<> verify(const BackupFlags& flags) {
+  const Config config = TRY(flags.repo.load());
+  const auto repository = TRY(open_repository(config));
+  const Path parent = flags.work_dir.empty() ? "/var/tmp" : flags.work_dir;
+  repo::VerifyRequest request{.target = flags.target.target(),
+                              .restore = restore_options(config),
+                              .work_dir = parent / ("tideline-verify-" + random_hex(4))};
+  if (!flags.sql_file.empty()) {
+    request.check = [&config, sql = TRY(read_file(flags.sql_file))](const Path& data_dir) {
+      return run_sql_checks(config, data_dir, sql, interruption());
+    };
+  }
+  repo::VerifyReport report;
+  TRY(with_progress("Verifying", [&](repo::Progress& progress) -> Result<> {
+    report = TRY(repo::verify(repository, request, progress, interruption()));
+    return {};
+  }));
+  print_report(report, flags);
+  if (report.stored_as.empty())
+    note("The report could not be stored: the repository cannot be written from here.");
+  if (report.problems.empty()) return {};
+  std::string problems;
+  for (const std::string& problem : report.problems) problems += "\n  " + printable(problem);
+  return fail(ErrorCode::kCorrupt,
+              "verification failed:{}\nPut right what is named, or take a new full backup", problems);
+}
+
+Result<> init(const BackupFlags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
+  const ShardRecord record = TRY(link.store().read(link.config().shard));
+  TRY(TRY(repo::Repository::open(repository_options(link.config(), record.id)))->create({}));
+  fmt::print("{} is this shard's repository. If it is new, take a backup now.\n", link.config().repo);
+  return {};
+}
+
+}  // namespace
+
+void add_backup_commands(Command program) {
+  auto& flags = program.flags<BackupFlags>();
+  Command backup = program.add("backup", "Take, list, verify and expire backups");
+
+  backup
+      .add("create", "Take a backup under load. Exits with 0 only when it is complete",
+           {"tideline backup create --dir /var/tmp/shard",
+            "tideline backup create --from n3 --incremental --max-rate 200MB/s"})
+      .option("--from NODE", flags.from, "Read this node's pages, not the primary's")
+      .flag("--incremental", flags.request.incremental,
+            "Store only what changed since the last complete backup")
+      .size("--max-rate RATE", flags.request.max_rate, "Read at most this much a second, such as 200MB/s")
+      .option("--checkpoint-spread DURATION", flags.request.checkpoint_spread,
+              "Run a checkpoint this slow beside it; no backup needs one")
+      .shard(flags.repo.shard)
+      .json(flags.json)
+      .run([&flags] { return create(flags); });
+
+  Command listing =
+      backup.add("list", "List backups, oldest first", {"tideline backup list --repo /mnt/backups/ledger"});
+  flags.repo.add_options(listing);
+  listing.json(flags.json).run([&flags] { return list(flags); });
+
+  Command verifying =
+      backup.add("verify", "Read every object, really restore, run your checks and leave a report",
+                 {"tideline backup verify --dir /var/tmp/shard --sql checks.sql"});
+  verifying
+      .option("--sql FILE", flags.sql_file,
+              "Statements for the restored copy; an error or a false value fails")
+      .option("--work-dir DIR", flags.work_dir, "Where the copy goes meanwhile; /var/tmp by default");
+  add_target_options(verifying, flags.target);
+  flags.repo.add_options(verifying);
+  verifying.json(flags.json).run([&flags] { return verify(flags); });
+
+  Command expiring = backup.add("expire", "Remove old backups, and the log that only they need",
+                                {"tideline backup expire --keep 7 --dry-run --dir /var/tmp/shard"});
+  expiring.option("--keep N", flags.keep, "How many complete backups stay, with all that they build on")
+      .required()
+      .flag("--dry-run", flags.dry_run, "Say what would go, and remove nothing");
+  flags.repo.add_options(expiring);
+  expiring.json(flags.json).run([&flags] { return expire(flags); });
+
+  backup
+      .add("init", "Begin an empty repository for a shard whose old one is lost or left behind",
+           {"tideline backup init"})
+      .shard(flags.repo.shard)
+      .run([&flags] { return init(flags); });
+}
+
+}  // namespace tideline::cli

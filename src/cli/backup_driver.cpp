@@ -1,0 +1,121 @@
+#include "cli/backup_driver.h"
+
+#include <algorithm>
+
+#include "cli/output.h"
+
+namespace tideline::cli {
+namespace {
+
+using Phase = repo::BackupProgress::Phase;
+
+// How long a backup may go without getting further, across all the nodes that it tries.
+constexpr Duration kPatience = 30s;
+constexpr Duration kCancelPatience = 5s;
+
+std::string_view title_of(Phase phase) {
+  switch (phase) {
+    case Phase::kCopying:
+      return "Copying pages";
+    case Phase::kCheckpointing:
+      return "Waiting for the spread checkpoint";
+    case Phase::kAwaitingArchive:
+      return "Waiting for the archive";
+    default:
+      return "Starting";
+  }
+}
+
+class BackupDriver {
+ public:
+  BackupDriver(const ShardLink& link, const repo::BackupRequest& request) : link_(link), request_(request) {}
+
+  Result<> run(Member node) {
+    TRY(start_on(node));
+    while (true) {
+      const auto ended = follow(node);
+      line_.clear();
+      if (ended && ended->phase == Phase::kComplete) return {};
+      if (ended && ended->phase == Phase::kFailed) {
+        return fail(ErrorCode::kUnavailable, "backup {} failed: {}", request_.id, ended->failure);
+      }
+      const std::string why =
+          fmt::format("on {}: {}", node.name, ended ? ended->failure : ended.error().message);
+      const auto next = find_successor();
+      if (!next) return fail(ErrorCode::kUnavailable, "backup {} did not complete {}", request_.id, why);
+      if (next->name != node.name)
+        note(fmt::format("Interrupted {}. Carrying on from {}.", printable(why), next->name));
+      node = *next;
+    }
+  }
+
+ private:
+  Result<Json> call(const Member& node, std::string_view operation, const Json& arguments) const {
+    return link_.call(node, operation, arguments, {.silence_limit = 5s});
+  }
+
+  Result<> start_on(const Member& node) const {
+    TRY(call(node, "backup.start", Json::parse(request_.to_json())));
+    return {};
+  }
+
+  // Until the node's run has ended, or the node is lost.
+  Result<repo::BackupProgress> follow(const Member& node) {
+    const Json id = {{"id", request_.id}};
+    std::optional<Instant> cancelled_at;
+    for (Duration pause = 5ms;; pause = std::min<Duration>(pause + 2ms, 100ms)) {
+      const auto progress =
+          TRY(repo::BackupProgress::from_json(TRY(call(node, "backup.progress", id)).dump()));
+      if (progress.bytes_done > furthest_) stuck_since_.reset();
+      furthest_ = std::max(furthest_, progress.bytes_done);
+      if (progress.finished()) return progress;
+      const bool copying = progress.phase == Phase::kCopying;
+      line_.show(title_of(progress.phase), copying ? progress.bytes_done : 0,
+                 copying ? progress.bytes_total : 0);
+      if (stop_.stop_requested() && !cancelled_at) {
+        cancelled_at = now();
+        TRY(call(node, "backup.cancel", id));
+      }
+      if (cancelled_at && now() > *cancelled_at + kCancelPatience)
+        return fail(ErrorCode::kCancelled, "cancelled");
+      sleep_for(pause);
+    }
+  }
+
+  // A node on which the backup runs again. A standby comes first, since the primary has just had work enough.
+  std::optional<Member> find_successor() {
+    if (!stuck_since_) stuck_since_ = now();
+    while (sleep_for(200ms, stop_) && now() < *stuck_since_ + kPatience) {
+      Survey survey = link_.survey();
+      std::erase_if(survey.nodes, [](const NodeView& node) { return !node.serves(); });
+      if (survey.nodes.empty()) continue;
+      std::ranges::stable_partition(survey.nodes,
+                                    [](const NodeView& node) { return node.state() == "standby"; });
+      // Each in turn, in case the trouble is one node's own.
+      const Member& node = survey.nodes[turn_++ % survey.nodes.size()].member;
+      if (start_on(node)) return node;
+    }
+    return std::nullopt;
+  }
+
+  const ShardLink& link_;
+  const repo::BackupRequest& request_;
+  const std::stop_token stop_ = interruption();
+  ProgressLine line_;
+  std::uint64_t furthest_ = 0;
+  std::optional<Instant> stuck_since_;
+  std::size_t turn_ = 0;
+};
+
+}  // namespace
+
+Result<> drive_backup(const ShardLink& link, const repo::BackupRequest& request, const std::string& from) {
+  const Survey survey = link.survey();
+  const NodeView* node = TRY(from.empty() ? survey.require_primary() : survey.require_answering(from));
+  if (!node->serves()) {
+    return fail(ErrorCode::kUnavailable, "{}; back up from a primary or a standby", node->describe());
+  }
+  return BackupDriver(link, request).run(node->member);
+}
+
+}  // namespace tideline::cli

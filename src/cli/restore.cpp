@@ -1,0 +1,202 @@
+// `tideline restore` and `tideline restore-point`.
+#include "cli/restore.h"
+
+#include "base/thread.h"
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/shard_link.h"
+#include "node/repo_settings.h"
+#include "node/units.h"
+
+namespace tideline::cli {
+namespace {
+
+struct RestoreFlags {
+  RepoChoice repo;
+  TargetFlags target;
+  std::string into;
+  bool dry_run = false;
+  bool json = false;
+};
+
+// The timelines that replay passes through.
+std::span<const History::Entry> replayed_timelines(const repo::RestorePlan& plan) {
+  std::span<const History::Entry> entries = plan.history.entries();
+  while (entries.size() > 1 && entries[1].start <= plan.replay_start) entries = entries.subspan(1);
+  return entries;
+}
+
+std::string describe(const repo::RestorePlan& plan) {
+  std::string text;
+  const auto line = [&](std::string_view label, std::string_view value) {
+    text += fmt::format("  {:<12} {}\n", label, value);
+  };
+  if (plan.backups.empty()) line("Backup", "none: the archive goes back to the shard's beginning");
+  for (const repo::BackupInfo& backup : plan.backups) {
+    line("Backup",
+         fmt::format("{} ({}, {}, end mark {})", backup.id, backup.parent.empty() ? "full" : "incremental",
+                     format_size(backup.bytes), backup.end));
+  }
+  for (const auto& [timeline, start] : replayed_timelines(plan)) {
+    line("Timeline", fmt::format("{} from {}", timeline.number, std::max(start, plan.replay_start)));
+  }
+  line("Target", fmt::format("{}, after replaying {} of log", plan.target,
+                             format_size(plan.target.bytes_since(plan.replay_start))));
+  const auto& commit = plan.last_commit;
+  line("Last commit", commit ? fmt::format("transaction {} at {}, {}", commit->transaction, commit->position,
+                                           format_time(commit->time))
+                             : "none in the archived log");
+  for (const std::string& warning : plan.warnings) line("Warning", printable(warning));
+  return "Restore plan\n" + text;
+}
+
+Json json_of(const repo::RestorePlan& plan) {
+  Json json = {{"backup", plan.backups.empty() ? Json() : Json(plan.backups.back().id)},
+               {"backups", Json::array()},
+               {"timelines", Json::array()},
+               {"replay_from_lsn", plan.replay_start.to_string()},
+               {"target_lsn", plan.target.to_string()},
+               {"page_bytes", plan.page_bytes},
+               {"log_bytes", plan.target.bytes_since(plan.replay_start)},
+               {"last_commit", nullptr},
+               {"warnings", plan.warnings}};
+  for (const repo::BackupInfo& backup : plan.backups) json["backups"].push_back(backup.id);
+  for (const auto& [timeline, start] : replayed_timelines(plan)) {
+    json["timelines"].push_back({{"timeline", timeline.number}, {"start_lsn", start.to_string()}});
+  }
+  if (const auto& commit = plan.last_commit) {
+    json["last_commit"] = {{"lsn", commit->position.to_string()},
+                           {"time", format_time(commit->time)},
+                           {"transaction", commit->transaction}};
+  }
+  return json;
+}
+
+Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
+                   const Config& config, const Path& data_dir) {
+  const Instant began = now();
+  const auto restored = with_progress("Restoring", [&](repo::Progress& progress) {
+    return repo::restore(repository, plan, data_dir, restore_options(config), progress, interruption());
+  });
+  if (interruption().stop_requested()) {
+    return fail(ErrorCode::kCancelled, "interrupted; no node will serve {} until a restore into it finishes",
+                data_dir.string());
+  }
+  TRY(restored);
+  note(fmt::format("Restored to {} in {}.", plan.target, format_duration(now() - began)));
+  return {};
+}
+
+Result<> restore(const RestoreFlags& flags) {
+  if (flags.into.empty() && !flags.dry_run) {
+    return fail(ErrorCode::kInvalid, "name the new data folder with --into DIR, or add --dry-run");
+  }
+  const Config config = TRY(flags.repo.load());
+  const auto repository = TRY(open_repository(config));
+  const repo::RestorePlan plan = TRY(repo::plan_restore(*repository, flags.target.target(), {}));
+  if (!flags.json) {
+    fmt::print("{}", describe(plan));
+    (void)std::fflush(stdout);
+  }
+  if (!flags.dry_run) {
+    TRY(carry_out(repository, plan, config, flags.into));
+    note(fmt::format("Make {} the data_dir of the first node of a new shard, with a repository of its own.",
+                     flags.into));
+  }
+  if (flags.json) print_json(json_of(plan));
+  return {};
+}
+
+Result<> create_restore_point(const ShardChoice& shard, const std::string& name, bool json) {
+  TRY(repo::check_restore_point_name(name));
+  const ShardLink link = TRY(ShardLink::open(shard));
+  const Survey survey = link.survey();
+  const Json point =
+      TRY(link.call_with_progress(TRY(survey.require_primary())->member, "restore-point", {{"name", name}}));
+  if (json) {
+    print_json({{"name", name}, {"lsn", point.at("lsn")}});
+  } else {
+    fmt::print("Restore point \"{}\" is at {}.\n", printable(name), point.at("lsn").get<std::string>());
+  }
+  return {};
+}
+
+}  // namespace
+
+repo::RestoreTarget TargetFlags::target() const {
+  return {lsn, time, name.empty() ? std::nullopt : std::optional(name), backup, timeline};
+}
+
+void add_target_options(Command& command, TargetFlags& flags) {
+  command.option("--to-lsn LSN", flags.lsn, "Restore through this log position, not to the archive's end")
+      .option("--to-time TIME", flags.time, "Restore every commit up to this time, which needs its zone")
+      .option("--to-name NAME", flags.name, "Restore to this restore point")
+      .option("--backup ID", flags.backup, "Start from this backup, not the newest that reaches the target")
+      .option("--timeline N", flags.timeline, "Follow this timeline's history, not the newest");
+}
+
+void RepoChoice::add_options(Command& command) {
+  command.option("--repo URL", url, "A repository, with no shard needed")
+      .option("--key-file FILE", key_file, "The key of an encrypted repository")
+      .shard(shard);
+}
+
+Result<Config> RepoChoice::load() const {
+  ShardChoice choice = shard;
+  if (!key_file.empty()) choice.settings.push_back("repo_key_file=" + key_file);
+  return choice.load_for_repo(url);
+}
+
+Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config) {
+  return repo::Repository::open(repository_options(config, {}));
+}
+
+repo::RestoreOptions restore_options(const Config& config) { return {.cache_bytes = config.cache_size}; }
+
+Result<> with_progress(std::string_view phase, const std::function<Result<>(repo::Progress&)>& work) {
+  repo::Progress progress;
+  ProgressLine line;
+  const std::jthread watcher = start_thread("progress", [&](const std::stop_token& stop) {
+    while (sleep_for(100ms, stop)) line.show(phase, progress.done, progress.total);
+  });
+  return work(progress);
+}
+
+Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir) {
+  const auto repository = TRY(open_repository(source));
+  const repo::RestorePlan plan = TRY(repo::plan_restore(*repository, target.target(), {}));
+  std::string text = describe(plan);
+  text.pop_back();
+  note(text);
+  return carry_out(repository, plan, source, data_dir);
+}
+
+void add_restore_commands(Command program) {
+  auto& flags = program.flags<RestoreFlags>();
+  Command command = program.add(
+      "restore", "Make a data folder from a backup and the archived log",
+      {"tideline restore --repo /mnt/backups/ledger --into /var/lib/tideline/data",
+       "tideline restore --repo /mnt/backups/ledger --to-time '2027-01-04 21:00:00+01:00' --dry-run"});
+  command.option("--into DIR", flags.into, "The data folder to make; it must be new or empty");
+  add_target_options(command, flags.target);
+  flags.repo.add_options(command);
+  command.flag("--dry-run", flags.dry_run, "Print the plan, and write nothing")
+      .json(flags.json)
+      .run([&flags] { return restore(flags); });
+
+  struct PointFlags {
+    ShardChoice shard;
+    std::string name;
+    bool json = false;
+  };
+  auto& point = program.flags<PointFlags>();
+  program
+      .add("restore-point", "Name the present moment, as a target for --to-name",
+           {"tideline restore-point before-migration --dir /var/tmp/shard"})
+      .option("NAME", point.name, "Up to 200 bytes")
+      .shard(point.shard)
+      .json(point.json)
+      .run([&point] { return create_restore_point(point.shard, point.name, point.json); });
+}
+
+}  // namespace tideline::cli

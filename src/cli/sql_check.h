@@ -1,0 +1,15 @@
+#pragma once
+
+#include <stop_token>
+#include <string>
+
+#include "node/config.h"
+
+namespace tideline::cli {
+
+// Runs `sql` on a restored data folder, inside this process and read-only.
+// It fails at the first error or boolean value that is not true, and shows other results on standard error.
+[[nodiscard]] Result<> run_sql_checks(const Config& config, const Path& data_dir, const std::string& sql,
+                                      const std::stop_token& stop);
+
+}  // namespace tideline::cli

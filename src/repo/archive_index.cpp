@@ -1,0 +1,181 @@
+#include "repo/archive_index.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kRememberedBatches = 16;
+
+// Newest first.
+Result<std::vector<StreamName>> list_streams(Repository& repository, const std::stop_token& stop) {
+  std::vector<StreamName> streams;
+  for (const std::string& name : TRY(repository.list(kLogFolder, stop)).folders) {
+    if (const auto stream = StreamName::parse(name)) streams.push_back(*stream);
+  }
+  std::ranges::reverse(streams);
+  return streams;
+}
+
+Result<History> load_history(Repository& repository, const StreamName& stream, const std::stop_token& stop) {
+  auto history = History::decode(TRY(repository.get(stream.history_key(), stop)));
+  if (history && history->newest() == stream.timeline) return history;
+  return fail(ErrorCode::kCorrupt, "{} is damaged: it is not that timeline's history", stream.history_key());
+}
+
+}  // namespace
+
+Result<ArchiveIndex> ArchiveIndex::open(Repository& repository, History history,
+                                        const std::stop_token& stop) {
+  ArchiveIndex index(repository, std::move(history), stop);
+  for (const StreamName& name : TRY(list_streams(repository, stop))) {
+    const Lsn usable_end = TRY(index.usable_end_of(name));
+    index.streams_.push_back({name, usable_end, std::nullopt});
+  }
+  return index;
+}
+
+Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::uint64_t number,
+                                                 const std::stop_token& stop) {
+  for (const StreamName& stream : TRY(list_streams(repository, stop))) {
+    if (number != 0 && stream.timeline.number != number) continue;
+    auto history = load_history(repository, stream, stop);
+    // A crash can leave a bare folder. But chunks without their history must not make an older
+    // timeline pass for the newest.
+    if (!history && history.error().code == ErrorCode::kNotFound) {
+      if (TRY(repository.list(stream.folder(), stop)).folders.empty()) continue;
+      history = load_history(repository, stream, stop);
+    }
+    return open(repository, TRY(std::move(history)), stop);
+  }
+  if (number != 0) return fail(ErrorCode::kNotFound, "the archive has no timeline {}", number);
+  return ArchiveIndex(repository, {}, stop);
+}
+
+Result<Lsn> ArchiveIndex::usable_end_of(const StreamName& name) {
+  const auto& entries = history_.entries();
+  auto entry = std::ranges::find(entries, name.timeline, &History::Entry::timeline);
+  if (entry != entries.end()) return ++entry == entries.end() ? Lsn::max() : entry->start;
+  const auto theirs = load_history(*repository_, name, stop_);
+  if (theirs) return theirs->fork_from(history_);
+  // Doing without this stream can only show as a gap.
+  const ErrorCode code = theirs.error().code;
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt) return Lsn();
+  return fail(theirs.error());
+}
+
+Result<std::vector<Lsn>> ArchiveIndex::batches(const StreamName& stream) {
+  std::vector<Lsn> starts;
+  for (const std::string& name : TRY(repository_->list(stream.folder(), stop_)).folders) {
+    if (const auto start = numbers_in<1>(name)) starts.emplace_back(start->front());
+  }
+  return starts;
+}
+
+Result<const std::vector<Lsn>*> ArchiveIndex::batches_of(Stream& stream) {
+  if (!stream.batches) stream.batches = TRY(batches(stream.name));
+  return &*stream.batches;
+}
+
+Result<const std::vector<Chunk>*> ArchiveIndex::chunks(const StreamName& stream, Lsn batch) {
+  const std::string folder = stream.batch_folder(batch);
+  if (const auto known = listed_.find(folder); known != listed_.end()) return &known->second;
+  std::vector<Chunk> found;
+  for (const auto& object : TRY(repository_->list(folder, stop_)).objects) {
+    if (const auto name = ChunkName::parse(object.name)) {
+      found.push_back({*name, folder + '/' + object.name, object.bytes, name->end});
+    }
+  }
+  if (listed_.size() >= kRememberedBatches) listed_.clear();
+  return &(listed_[folder] = std::move(found));
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::first_past(Stream& stream, Lsn position) {
+  if (stream.usable_end <= position) return std::nullopt;
+  const std::vector<Lsn>& starts = *TRY(batches_of(stream));
+  auto batch = std::ranges::upper_bound(starts, position);
+  if (batch != starts.begin()) --batch;
+  for (; batch != starts.end(); ++batch) {
+    const std::vector<Chunk>& listed = *TRY(chunks(stream.name, *batch));
+    const auto found = std::ranges::upper_bound(listed, position, {}, &Chunk::end);
+    if (found == listed.end()) continue;
+    if (found->start >= stream.usable_end) break;
+    Chunk chunk = *found;
+    chunk.usable_end = std::min(chunk.end, stream.usable_end);
+    return chunk;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
+  for (Stream& stream : streams_) {
+    if (stream.name.first > position) continue;
+    auto chunk = TRY(first_past(stream, position));
+    if (chunk && chunk->start <= position) return chunk;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position) {
+  std::optional<Chunk> best = TRY(covering(position));
+  if (best) return best;
+  for (Stream& stream : std::views::reverse(streams_)) {
+    if (best && stream.name.first >= best->start) continue;
+    auto chunk = TRY(first_past(stream, position));
+    if (chunk && (!best || chunk->start < best->start)) best = std::move(chunk);
+  }
+  return best;
+}
+
+Result<Lsn> ArchiveIndex::confirmed() {
+  Lsn highest;
+  for (Stream& stream : streams_) {
+    if (stream.usable_end <= highest) continue;
+    for (const Lsn batch : std::views::reverse(*TRY(batches_of(stream)))) {
+      const std::vector<Chunk>& listed = *TRY(chunks(stream.name, batch));
+      if (listed.empty()) continue;
+      highest = std::max(highest, std::min(listed.back().confirmed, stream.usable_end));
+      break;
+    }
+  }
+  return highest;
+}
+
+Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {
+  while (from < until) {
+    auto chunk = TRY(covering(from));
+    if (!chunk && TRY(at_or_after(from))) {
+      // A listing taken during uploads may show a later chunk and miss an earlier one. Look once more.
+      listed_.clear();
+      for (Stream& stream : streams_) stream.batches.reset();
+      chunk = TRY(covering(from));
+    }
+    if (!chunk) break;
+    from = chunk->usable_end;
+  }
+  return from;
+}
+
+Result<> ArchiveIndex::require(Lsn from, Lsn to) {
+  const Lsn reached = TRY(reach(from, to));
+  if (reached >= to) return {};
+  const auto next = TRY(at_or_after(reached));
+  const auto writer = std::ranges::find_if(streams_, [&](const Stream& stream) {
+    return stream.name.first <= reached && reached < stream.usable_end;
+  });
+  std::string object = "an object";
+  if (writer != streams_.end()) {
+    const std::vector<Lsn>& starts = *TRY(batches_of(*writer));
+    const auto batch = std::ranges::upper_bound(starts, reached);
+    object = fmt::format("{}/{:016x}-*",
+                         writer->name.batch_folder(batch == starts.begin() ? writer->name.first : batch[-1]),
+                         reached.offset());
+  }
+  return fail(ErrorCode::kCorrupt, "the archive has a gap from {} to {}: {} is missing", reached,
+              next ? next->start : to, object);
+}
+
+}  // namespace tideline::repo

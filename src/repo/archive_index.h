@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "repo/chunk.h"
+
+namespace tideline::repo {
+
+// Which chunk holds each position of one history. It lists folders only as it needs them and remembers
+// few, so neither time nor memory grows with the archive. Open another to see newer chunks. For one thread.
+class ArchiveIndex {
+ public:
+  struct Stream {
+    StreamName name;
+    Lsn usable_end;                           // Its log is this history's up to here.
+    std::optional<std::vector<Lsn>> batches;  // Sorted, once listed.
+  };
+
+  static Result<ArchiveIndex> open(Repository& repository, History history, const std::stop_token& stop);
+  // Under the archived history of that timeline; 0 is the newest, or the empty history if there is none.
+  static Result<ArchiveIndex> open_timeline(Repository& repository, std::uint64_t number,
+                                            const std::stop_token& stop);
+
+  [[nodiscard]] const History& history() const { return history_; }
+  // Newest first.
+  [[nodiscard]] const std::vector<Stream>& streams() const { return streams_; }
+
+  // A chunk that holds the byte at `position`.
+  [[nodiscard]] Result<std::optional<Chunk>> covering(Lsn position);
+  // That, or else the first chunk past a hole.
+  [[nodiscard]] Result<std::optional<Chunk>> at_or_after(Lsn position);
+  // The highest position that any chunk confirms.
+  [[nodiscard]] Result<Lsn> confirmed();
+  // Where the unbroken log from `from` ends, looking no further than `until`.
+  [[nodiscard]] Result<Lsn> reach(Lsn from, Lsn until = Lsn::max());
+  // Zero for an empty archive. Chunks past it belong to uploads that never finished.
+  [[nodiscard]] Result<Lsn> end() { return reach(TRY(confirmed())); }
+  // kCorrupt, naming the gap, unless all log from `from` to `to` is there.
+  [[nodiscard]] Result<> require(Lsn from, Lsn to);
+
+  [[nodiscard]] Result<std::vector<Lsn>> batches(const StreamName& stream);
+  // Sorted, and not yet cut to their usable ends. Valid until the next call on this index.
+  [[nodiscard]] Result<const std::vector<Chunk>*> chunks(const StreamName& stream, Lsn batch);
+
+ private:
+  ArchiveIndex(Repository& repository, History history, std::stop_token stop)
+      : repository_(&repository), history_(std::move(history)), stop_(std::move(stop)) {}
+
+  Result<Lsn> usable_end_of(const StreamName& name);
+  Result<const std::vector<Lsn>*> batches_of(Stream& stream);
+  // The first chunk of the stream that ends past `position`.
+  Result<std::optional<Chunk>> first_past(Stream& stream, Lsn position);
+
+  Repository* repository_;
+  History history_;
+  std::stop_token stop_;
+  std::vector<Stream> streams_;
+  std::map<std::string, std::vector<Chunk>> listed_;  // By batch folder.
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,233 @@
+#include "repo/backup_job.h"
+
+#include <algorithm>
+
+#include "base/fault.h"
+#include "base/logging.h"
+#include "base/thread.h"
+#include "repo/archive_index.h"
+#include "repo/page_copy.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kMaxThreads = 8;
+constexpr int kRenewalsPerLease = 5;
+
+// Whether the same backup might succeed later, or on another node.
+bool is_passing(ErrorCode code) {
+  return code == ErrorCode::kStopped || code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
+}
+
+std::unexpected<Error> abandoned() {
+  return fail(ErrorCode::kConflict, "a forced failover discarded log that it needs; take a new backup");
+}
+
+}  // namespace
+
+BackupJob::BackupJob(std::shared_ptr<Repository> repository, BackupSource source,
+                     const BackupOptions& options, BackupRequest request)
+    : repository_(std::move(repository)),
+      source_(std::move(source)),
+      options_(options),
+      request_(std::move(request)),
+      folder_(*repository_, request_.id, stop_),
+      thread_(start_thread("backup", [this](const std::stop_token& shutdown) { run(shutdown); })) {}
+
+BackupProgress BackupJob::progress() const {
+  const std::lock_guard lock(mutex_);
+  BackupProgress progress = progress_;
+  progress.bytes_done = bytes_done_;
+  progress.bytes_total = bytes_total_;
+  return progress;
+}
+
+Result<BackupProgress> BackupJob::wait(const std::stop_token& stop) const {
+  if (std::unique_lock lock(mutex_); !changed_.wait(lock, stop, [&] { return progress_.finished(); })) {
+    return fail(ErrorCode::kStopped, "stopped");
+  }
+  return progress();
+}
+
+void BackupJob::cancel() {
+  cancelled_ = true;
+  ending_.request_stop();
+}
+
+void BackupJob::enter(Phase phase, std::string failure) {
+  const std::lock_guard lock(mutex_);
+  progress_.phase = phase;
+  progress_.failure = std::move(failure);
+  changed_.notify_all();
+}
+
+void BackupJob::run(const std::stop_token& shutdown) {
+  const std::stop_callback on_shutdown(shutdown, [this] { ending_.request_stop(); });
+  report_info("backup.started", "backup {} runs on this node", request_.id);
+  Result<Outcome> outcome = attempt();
+
+  const BackupFolder folder(*repository_, request_.id, shutdown);
+  const bool for_good = !outcome && (cancelled_ || !is_passing(outcome.error().code));
+  if (for_good) {
+    // The manifest may have landed after all; then it stands.
+    const Outcome failed{.failure = cancelled_ ? "it was cancelled" : outcome.error().message};
+    outcome = folder.propose_failure(failed.failure).value_or(failed);
+  } else if (!outcome) {
+    if (const auto decided = folder.outcome(); decided && *decided) outcome = **decided;
+  }
+
+  if (!outcome) {
+    const std::string why = stop_.stop_requested() ? "its node stopped serving" : outcome.error().message;
+    report_warning("backup.interrupted", "backup {} was interrupted: {}", request_.id, why);
+    enter(Phase::kInterrupted, why);
+  } else if (outcome->complete()) {
+    (void)folder.remove_leases();
+    report_info("backup.complete", "backup {} is complete, from {} to {}", request_.id,
+                outcome->plan.start.position, outcome->end.position);
+    enter(Phase::kComplete);
+  } else {
+    report_warning("backup.failed", "backup {} failed: {}", request_.id, outcome->failure);
+    enter(Phase::kFailed, outcome->failure);
+  }
+}
+
+Result<Outcome> BackupJob::attempt() {
+  if (auto connected = repository_->connect_to_write(stop_); !connected) {
+    // The archiver may be about to create it.
+    if (connected.error().code == ErrorCode::kNotFound) connected.error().code = ErrorCode::kUnavailable;
+    return fail(connected.error());
+  }
+  if (auto decided = TRY(folder_.outcome())) return *std::move(decided);
+  // The lease comes before the choice of a start and a parent, so expiry cannot take them (H14).
+  TRY(renew_lease(stop_));
+  const std::jthread keeper = start_thread("backup-lease", [this](const auto& stop) { keep_lease(stop); });
+  TRY(fault_point("backup.after_lease"));
+  const auto earlier = TRY(folder_.plan());
+  const BackupPlan plan = earlier ? *earlier : TRY(folder_.propose(TRY(make_plan())));
+  TRY(fault_point("backup.after_plan"));
+  const Outcome manifest = TRY(copy(plan));
+  TRY(fault_point("backup.before_manifest"));
+  Outcome standing = TRY(folder_.propose(manifest));
+  TRY(fault_point("backup.after_manifest"));
+  if (standing.complete() && !TRY(folder_.plan())) standing.failure = "it expired while its node was stalled";
+  return standing;
+}
+
+Result<BackupPlan> BackupJob::make_plan() {
+  const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
+  const History archived = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop_)).history();
+  const BackupInfo* newest = nullptr;
+  Lsn at_least;
+  for (const BackupInfo& backup : backups) {
+    if (!backup.restorable_on(archived)) continue;
+    newest = &backup;
+    // A lagging standby must not start in log that expiry may already be removing.
+    at_least = std::max(at_least, backup.end);
+  }
+  const CopyStart start = TRY(source_.pages->begin(at_least));
+  BackupPlan plan{
+      .started_at = began_,
+      .start = Mark::on(start.history, start.replay_start),
+      .page_count = start.page_count,
+      .slice_pages = std::clamp<std::uint64_t>(options_.piece_bytes / kPageBytes, 1, kMaxSlicePages)};
+  if (request_.incremental && newest != nullptr && newest->restorable_on(start.history)) {
+    const BackupPlan parent = TRY(BackupFolder(*repository_, newest->id, stop_).manifest()).plan;
+    plan.parent = newest->id;
+    plan.since = parent.start.position;
+    plan.page_count = std::max(plan.page_count, parent.page_count);
+    plan.slice_pages = parent.slice_pages;
+  }
+  return plan;
+}
+
+Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
+  const History first_history = TRY(source_.pages->begin(plan.start.position)).history;
+  if (!plan.start.lies_on(first_history)) return abandoned();
+
+  Result<> checkpointed;
+  std::jthread checkpoint;
+  if (request_.checkpoint_spread > 0s) {
+    checkpoint = start_thread("backup-spread", [&](const std::stop_token& stop) {
+      checkpointed = source_.checkpoint(request_.checkpoint_spread, stop);
+    });
+  }
+  const std::stop_callback end_checkpoint(stop_,
+                                          [source = checkpoint.get_stop_source()] { source.request_stop(); });
+
+  enter(Phase::kCopying);
+  const std::size_t threads =
+      options_.threads != 0 ? options_.threads : std::clamp<std::size_t>(cpu_count() / 2, 2, kMaxThreads);
+  const std::vector<Piece> pieces = TRY(PageCopy{*repository_, folder_, *source_.pages, plan, threads,
+                                                 request_.max_rate, bytes_total_, bytes_done_}
+                                            .run(first_history, stop_));
+  Lsn end = plan.start.position;
+  if (checkpoint.joinable()) {
+    enter(Phase::kCheckpointing);
+    checkpoint.join();
+    TRY(checkpointed);
+  }
+
+  enter(Phase::kAwaitingArchive);
+  Outcome manifest{.plan = plan, .pieces_nonce = random_id(), .bytes_read = bytes_done_};
+  for (const Piece& piece : pieces) {
+    end = std::max(end, piece.mark);
+    manifest.stored_bytes += piece.stored_bytes;
+  }
+  const History history = TRY(source_.pages->begin(end)).history;
+  const auto off_history = [&](const Piece& piece) {
+    return history.timeline_until(piece.mark).id != piece.timeline_id;
+  };
+  if (!plan.start.lies_on(history) || std::ranges::any_of(pieces, off_history)) return abandoned();
+  manifest.end = Mark::on(history, end);
+  TRY(fault_point("backup.after_pieces"));
+  TRY(await_archive(history, plan.start.position, end));
+  TRY(folder_.require_stored(pieces));
+  if (!plan.parent.empty()) TRY(BackupFolder(*repository_, plan.parent, stop_).manifest());
+  TRY(repository_->put(folder_.pieces_key(manifest.pieces_nonce), encode_pieces(pieces), stop_));
+  manifest.ended_at = wall_now();
+  return manifest;
+}
+
+// Asks the repository itself, not an archiver, whether it has the log (I13).
+Result<> BackupJob::await_archive(const History& history, Lsn from, Lsn to) {
+  Lsn reached;
+  Instant patience_ends = now() + options_.archive_patience;
+  // Where the archiver is at hand, it need not wait for its chunk to fill.
+  const std::jthread hurry = start_thread("backup-hurry", [this](const std::stop_token& stop) {
+    if (source_.hurry_archive) source_.hurry_archive(stop);
+  });
+  for (Duration pause = 2ms;; pause = std::min<Duration>(2 * pause, 200ms)) {
+    ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history, stop_));
+    const Lsn end = TRY(archive.end());
+    if (end >= to) return archive.require(from, to);
+    if (end > std::exchange(reached, end)) patience_ends = now() + options_.archive_patience;
+    if (now() > patience_ends) {
+      return fail(ErrorCode::kTimeout,
+                  "the archive stays at {}, short of the end mark {}; see `tideline status`", end, to);
+    }
+    if (!sleep_for(pause, stop_)) return fail(ErrorCode::kStopped, "stopped");
+  }
+}
+
+Result<> BackupJob::renew_lease(const std::stop_token& stop) {
+  const LeaseName lease{wall_now() + std::chrono::ceil<WallTime::duration>(options_.lease), began_};
+  TRY(repository_->put(folder_.key(lease.to_string()), {}, stop));
+  leases_.push_back(folder_.key(lease.to_string()));
+  // Two stay, so that a listing which overlaps a renewal sees one.
+  for (; leases_.size() > 2; leases_.erase(leases_.begin())) TRY(repository_->remove(leases_.front(), stop));
+  return {};
+}
+
+void BackupJob::keep_lease(const std::stop_token& stop) {
+  const BackupFolder folder(*repository_, request_.id, stop);
+  while (sleep_for(options_.lease / kRenewalsPerLease, stop)) {
+    if (const auto decided = folder.outcome(); decided && *decided) {
+      ending_.request_stop();
+      return;
+    }
+    // A lapse is safe: expiry writes the backup's outcome before it takes anything from it.
+    (void)renew_lease(stop);
+  }
+}
+
+}  // namespace tideline::repo

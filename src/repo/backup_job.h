@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "repo/backup.h"
+#include "repo/manifest.h"
+
+namespace tideline::repo {
+
+// One run of one backup, in the background:
+//
+//   lease -> plan -> pieces -> the log is archived through the end mark -> manifest
+//
+// Thread-safe. Destruction stops it promptly and writes nothing, so that another run can carry on.
+class BackupJob {
+ public:
+  BackupJob(std::shared_ptr<Repository> repository, BackupSource source, const BackupOptions& options,
+            BackupRequest request);
+
+  [[nodiscard]] BackupProgress progress() const;
+  [[nodiscard]] Result<BackupProgress> wait(const std::stop_token& stop) const;
+  void cancel();
+
+ private:
+  using Phase = BackupProgress::Phase;
+
+  void run(const std::stop_token& shutdown);
+  Result<Outcome> attempt();
+  Result<BackupPlan> make_plan();
+  Result<Outcome> copy(const BackupPlan& plan);
+  Result<> await_archive(const History& history, Lsn from, Lsn to);
+  Result<> renew_lease(const std::stop_token& stop);
+  void keep_lease(const std::stop_token& stop);
+  void enter(Phase phase, std::string failure = {});
+
+  const std::shared_ptr<Repository> repository_;
+  const BackupSource source_;
+  const BackupOptions options_;
+  const BackupRequest request_;
+  const WallTime began_ = wall_now();
+  std::stop_source ending_;  // On a shutdown, a cancel, or an outcome that someone else wrote.
+  const std::stop_token stop_ = ending_.get_token();
+  const BackupFolder folder_;
+  std::vector<std::string> leases_;  // The keys of this run's; only the renewing thread uses it.
+  std::atomic<bool> cancelled_ = false;
+  std::atomic<std::uint64_t> bytes_total_ = 0;
+  std::atomic<std::uint64_t> bytes_done_ = 0;
+
+  mutable std::mutex mutex_;
+  mutable std::condition_variable_any changed_;
+  BackupProgress progress_;  // Guarded by mutex_.
+
+  std::jthread thread_;
+};
+
+}  // namespace tideline::repo

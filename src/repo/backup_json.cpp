@@ -1,0 +1,74 @@
+// What the command line and a node say to each other about a backup.
+#include <nlohmann/json.hpp>
+
+#include "repo/backup.h"
+#include "repo/manifest.h"
+
+namespace tideline::repo {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::array<std::string_view, 7> kPhaseNames = {
+    "starting", "copying", "checkpointing", "awaiting_archive", "complete", "failed", "interrupted"};
+constexpr std::chrono::hours kMaxSpread(24);
+
+template <class T, class Read>
+Result<T> parse(std::string_view text, Read read) {
+  try {
+    return read(json::parse(text));
+  } catch (const json::exception& error) {
+    return fail(ErrorCode::kInvalid, "malformed message about a backup: {}", error.what());
+  }
+}
+
+std::string dump(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
+
+}  // namespace
+
+std::string_view name_of(BackupProgress::Phase phase) { return kPhaseNames.at(std::to_underlying(phase)); }
+
+std::string BackupRequest::to_json() const {
+  return dump({{"id", id},
+               {"incremental", incremental},
+               {"max_rate", max_rate},
+               {"checkpoint_spread_ns", checkpoint_spread.count()}});
+}
+
+Result<BackupRequest> BackupRequest::from_json(std::string_view text) {
+  return parse<BackupRequest>(text, [](const json& in) -> Result<BackupRequest> {
+    BackupRequest request;
+    request.id = in.at("id");
+    request.incremental = in.value("incremental", false);
+    request.max_rate = in.value("max_rate", std::uint64_t{0});
+    request.checkpoint_spread = Duration(in.value("checkpoint_spread_ns", std::int64_t{0}));
+    TRY(check_backup_id(request.id));
+    if (request.checkpoint_spread < 0s || request.checkpoint_spread > kMaxSpread) {
+      return fail(ErrorCode::kInvalid, "a checkpoint can be spread over {} hours at most",
+                  kMaxSpread.count());
+    }
+    return request;
+  });
+}
+
+std::string BackupProgress::to_json() const {
+  return dump({{"phase", name_of(phase)},
+               {"bytes_total", bytes_total},
+               {"bytes_done", bytes_done},
+               {"failure", failure}});
+}
+
+Result<BackupProgress> BackupProgress::from_json(std::string_view text) {
+  return parse<BackupProgress>(text, [](const json& in) -> Result<BackupProgress> {
+    BackupProgress progress;
+    const auto* const phase = std::ranges::find(kPhaseNames, in.at("phase").get<std::string>());
+    if (phase == kPhaseNames.end()) return fail(ErrorCode::kUnsupported, "unknown phase of a backup");
+    progress.phase = static_cast<Phase>(phase - kPhaseNames.begin());
+    progress.bytes_total = in.at("bytes_total");
+    progress.bytes_done = in.at("bytes_done");
+    progress.failure = in.at("failure");
+    return progress;
+  });
+}
+
+}  // namespace tideline::repo

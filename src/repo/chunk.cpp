@@ -1,0 +1,79 @@
+#include "repo/chunk.h"
+
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::uint64_t kHasCommit = 1;
+constexpr std::uint64_t kHasRestorePoint = 2;
+
+}  // namespace
+
+std::optional<StreamName> StreamName::parse(std::string_view name) {
+  const auto numbers = numbers_in<4>(name);
+  if (!numbers) return std::nullopt;
+  const auto [number, id, first, nonce] = *numbers;
+  return StreamName{{number, id}, Lsn(first), nonce};
+}
+
+std::string StreamName::folder() const {
+  return fmt::format("{}/{}", kLogFolder,
+                     numbered_name<4>({timeline.number, timeline.id, first.offset(), nonce}));
+}
+
+std::string StreamName::batch_folder(Lsn batch_start) const {
+  return folder() + '/' + numbered_name<1>({batch_start.offset()});
+}
+
+ChunkName ChunkName::describe(ByteView records, Lsn start, Lsn confirmed) {
+  ChunkName name{start, start + records.size(), confirmed};
+  for (RecordCursor cursor(records, start); const auto record = cursor.next();) {
+    if (record->kind == RecordKind::kPages) continue;
+    name.has_commit |= record->kind == RecordKind::kCommit;
+    name.has_restore_point |= record->kind == RecordKind::kRestorePoint;
+    name.latest = std::max(name.latest, logged_at(*record).value_or(WallTime()));
+  }
+  return name;
+}
+
+std::optional<ChunkName> ChunkName::parse(std::string_view name) {
+  const auto numbers = numbers_in<5>(name);
+  if (!numbers) return std::nullopt;
+  const auto [start, end, confirmed, latest, flags] = *numbers;
+  if (confirmed > start || start >= end) return std::nullopt;
+  return ChunkName{Lsn(start),
+                   Lsn(end),
+                   Lsn(confirmed),
+                   time_of(latest),
+                   (flags & kHasCommit) != 0,
+                   (flags & kHasRestorePoint) != 0};
+}
+
+std::string ChunkName::to_string() const {
+  const std::uint64_t flags = (has_commit ? kHasCommit : 0) | (has_restore_point ? kHasRestorePoint : 0);
+  return numbered_name<5>({start.offset(), end.offset(), confirmed.offset(), micros_of(latest), flags});
+}
+
+std::optional<WallTime> logged_at(const Record& record) {
+  if (record.kind == RecordKind::kTimelineStart && record.note.size() == sizeof(WallTime)) {
+    return load<WallTime>(record.note.data());
+  }
+  if (record.kind != RecordKind::kCommit) return std::nullopt;
+  const auto note = CommitNote::decode(record.note);
+  return note ? std::optional(note->time) : std::nullopt;
+}
+
+Result<> load_chunk(Repository& repository, const Chunk& chunk, const History& history, Blob& records,
+                    Blob& scratch, const std::stop_token& stop) {
+  TRY(repository.get(chunk.key, records, scratch, stop));
+  const std::size_t usable = chunk.usable_end.bytes_since(chunk.start);
+  if (records.size() != chunk.end.bytes_since(chunk.start) ||
+      intact_prefix(records.view().substr(0, usable), chunk.start, history) != usable) {
+    return fail(ErrorCode::kCorrupt, "{} is damaged: it does not hold the log that its name says", chunk.key);
+  }
+  records.resize(usable);
+  return {};
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,59 @@
+// The archive's layout. Each archiver writes a stream of its own, so no folder has two writers:
+//
+//   log/<timeline>-<timeline id>-<first position>-<nonce>/history
+//   log/<stream>/<batch's first position>/<start>-<end>-<confirmed>-<latest time>-<flags>
+//
+// A chunk holds whole records, just as the log does. Batches keep listings short.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "log/record.h"
+#include "repo/repository.h"
+
+namespace tideline::repo {
+
+inline constexpr const char* kLogFolder = "log";
+
+struct StreamName {
+  Timeline timeline;
+  Lsn first;
+  std::uint64_t nonce = 0;
+
+  static std::optional<StreamName> parse(std::string_view name);
+  [[nodiscard]] std::string folder() const;
+  [[nodiscard]] std::string history_key() const { return folder() + "/history"; }
+  [[nodiscard]] std::string batch_folder(Lsn batch_start) const;
+};
+
+struct ChunkName {
+  Lsn start;
+  Lsn end;
+  // When it was cut, the archive had all log before here. Uploads run in parallel, so a hole past every
+  // confirmed position is an unfinished upload, and a hole before one is a lost object.
+  Lsn confirmed;
+  WallTime latest{};  // Of its commits and timeline starts; zero if it has none.
+  bool has_commit = false;
+  bool has_restore_point = false;
+
+  static ChunkName describe(ByteView records, Lsn start, Lsn confirmed);
+  static std::optional<ChunkName> parse(std::string_view name);
+  [[nodiscard]] std::string to_string() const;
+};
+
+// A stored chunk, as seen from one history.
+struct Chunk : ChunkName {
+  std::string key;
+  std::uint64_t stored_bytes = 0;
+  Lsn usable_end;  // Below `end` where its writer's history parts from the reader's (H19).
+};
+
+// When a commit or a timeline start was logged.
+[[nodiscard]] std::optional<WallTime> logged_at(const Record& record);
+
+// Leaves in `records` the verified records from the chunk's start to its usable end.
+[[nodiscard]] Result<> load_chunk(Repository& repository, const Chunk& chunk, const History& history,
+                                  Blob& records, Blob& scratch, const std::stop_token& stop);
+
+}  // namespace tideline::repo

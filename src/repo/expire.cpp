@@ -1,0 +1,189 @@
+#include "repo/expire.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/fault.h"
+#include "base/thread.h"
+#include "repo/archive_index.h"
+#include "repo/manifest.h"
+#include "repo/restore.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kRemovalThreads = 16;
+constexpr Duration kPatienceForStarters = 5s;
+constexpr std::chrono::hours kAbandonedUploadAge(6);
+
+class Expirer {
+ public:
+  Expirer(Repository& repository, bool dry_run, std::stop_token stop)
+      : repository_(repository), dry_run_(dry_run), stop_(std::move(stop)) {}
+
+  Result<Expiry> run(std::size_t keep) {
+    const std::vector<std::string> ids = TRY(list_backup_ids(repository_, stop_));
+    TRY(decide(keep));
+    // Children go first, so that no complete backup ever lacks its parent.
+    std::vector<std::string> doomed;
+    for (const BackupInfo& backup : std::views::reverse(expiry_.removed)) doomed.push_back(backup.id);
+    for (const std::string& id : ids) {
+      if (!listed_.contains(id) && TRY(is_leftover(id))) doomed.push_back(id);
+    }
+    for (const std::string& id : doomed) TRY(mark(id));
+    TRY(fault_point("expire.after_marks"));
+    TRY(remove_log());
+    TRY(fault_point("expire.after_log"));
+    for (const std::string& id : doomed) TRY(remove_backup(id));
+    if (!dry_run_) TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
+    return std::move(expiry_);
+  }
+
+ private:
+  // A backup that has lost an object must not push out one that is whole.
+  Result<bool> counts(const BackupInfo& backup, const History& history) {
+    if (!backup.restorable_on(history)) return false;
+    const auto plan = plan_restore(repository_, {.lsn = backup.end, .backup = backup.id}, stop_);
+    if (!plan && (plan.error().code == ErrorCode::kCorrupt || plan.error().code == ErrorCode::kNotFound ||
+                  plan.error().code == ErrorCode::kInvalid)) {
+      return false;
+    }
+    TRY(plan);
+    return true;
+  }
+
+  // Until every running backup has said what it needs.
+  Result<std::vector<BackupInfo>> list_settled() {
+    for (const Instant deadline = now() + kPatienceForStarters; now() < deadline; sleep_for(50ms, stop_)) {
+      std::vector<BackupInfo> backups = TRY(list_backups(repository_, stop_));
+      const auto starting = [](const BackupInfo& b) { return b.state == BackupState::kRunning && !b.start; };
+      if (std::ranges::none_of(backups, starting)) return backups;
+    }
+    return fail(ErrorCode::kConflict, "a backup is just starting; try again in a moment");
+  }
+
+  // Makes a backup that lists as failed stay so: its node may only have been stalled. False if it won.
+  Result<bool> fence(const std::string& id) {
+    if (dry_run_) return true;
+    const auto standing = BackupFolder(repository_, id, stop_).propose_failure("its lease ran out");
+    return !TRY(standing).complete();
+  }
+
+  Result<> decide(std::size_t keep) {
+    const std::vector<BackupInfo> earlier = TRY(list_backups(repository_, stop_));
+    const History history = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).history();
+    auto oldest_kept = earlier.end();
+    for (auto backup = earlier.end(); backup != earlier.begin() && keep > 0;) {
+      if (!TRY(counts(*--backup, history))) continue;
+      oldest_kept = backup;
+      --keep;
+    }
+    std::set<std::string> outdated;
+    for (auto backup = earlier.begin(); oldest_kept != earlier.end() && backup != oldest_kept; ++backup) {
+      if (backup->state == BackupState::kComplete || backup->damaged) outdated.insert(backup->id);
+    }
+
+    // A backup that this second listing misses will see those that the first one showed. It then
+    // starts after them, and builds on none that is older.
+    const std::vector<BackupInfo> backups = TRY(list_settled());
+    std::set<std::string> needed;
+    for (const BackupInfo& backup : backups) {
+      listed_.insert(backup.id);
+      const bool failed = backup.state == BackupState::kFailed && !backup.damaged;
+      if (failed && !TRY(fence(backup.id))) {
+        return fail(ErrorCode::kConflict, "backup {} has just completed; try again", backup.id);
+      }
+      if (failed || outdated.contains(backup.id)) continue;
+      for (auto link = std::ranges::find(backups, backup.id, &BackupInfo::id);
+           link != backups.end() && needed.insert(link->id).second;) {
+        link = std::ranges::find(backups, link->parent, &BackupInfo::id);
+      }
+    }
+    expiry_.log_kept_from = oldest_kept == earlier.end() ? Lsn() : oldest_kept->start.value_or(Lsn());
+    for (const BackupInfo& backup : backups) {
+      const bool kept = needed.contains(backup.id);
+      (kept ? expiry_.kept : expiry_.removed).push_back(backup);
+      if (kept) expiry_.log_kept_from = std::min(expiry_.log_kept_from, backup.start.value_or(Lsn::max()));
+    }
+    return {};
+  }
+
+  Result<bool> is_leftover(const std::string& id) {
+    const auto contents = TRY(BackupFolder(repository_, id, stop_).contents());
+    if (contents.expired) return true;
+    if (contents.lease || contents.has_plan) return false;
+    return fence(id);
+  }
+
+  Result<> mark(const std::string& id) {
+    if (dry_run_) return {};
+    return repository_.put(BackupFolder(repository_, id, stop_).key(BackupFolder::kExpired), {}, stop_);
+  }
+
+  Result<> remove_all(const std::vector<std::string>& keys) {
+    if (dry_run_) return {};
+    return parallel_for("expire", kRemovalThreads, keys.size(), [&](std::size_t index) -> Result<> {
+      TRY(fault_point("expire.object"));
+      return repository_.remove(keys[index], stop_);
+    });
+  }
+
+  Result<> remove_backup(const std::string& id) {
+    const BackupFolder folder(repository_, id, stop_);
+    std::vector<std::string> keys;
+    for (const std::string& path : {folder.key(BackupFolder::kPages), folder.path()}) {
+      for (const auto& [name, bytes] : TRY(repository_.list(path, stop_)).objects) {
+        if (name == BackupFolder::kExpired) continue;
+        expiry_.bytes_removed += bytes;
+        if (name != BackupFolder::kOutcome) keys.push_back(fmt::format("{}/{}", path, name));
+      }
+    }
+    TRY(remove_all(keys));
+    TRY(remove_all({folder.key(BackupFolder::kOutcome)}));
+    return remove_all({folder.key(BackupFolder::kExpired)});
+  }
+
+  Result<> remove_log() {
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    // The chunks from the confirmed position on are what the archive's end is found by.
+    const Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
+    for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
+      bool emptied = true;
+      for (const Lsn batch : TRY(archive.batches(stream.name))) {
+        emptied = emptied && batch < cut;
+        if (batch >= cut) break;
+        std::vector<std::string> keys;
+        for (const Chunk& chunk : *TRY(archive.chunks(stream.name, batch))) {
+          emptied = emptied && chunk.end < cut;
+          if (chunk.end >= cut) break;
+          keys.push_back(chunk.key);
+          expiry_.bytes_removed += chunk.stored_bytes;
+        }
+        expiry_.log_objects_removed += keys.size();
+        TRY(remove_all(keys));
+      }
+      if (emptied && stream.usable_end < cut && stream.name.timeline < archive.history().newest()) {
+        TRY(remove_all({stream.name.history_key()}));
+      }
+    }
+    return {};
+  }
+
+  Repository& repository_;
+  const bool dry_run_;
+  const std::stop_token stop_;
+  std::set<std::string> listed_;
+  Expiry expiry_;
+};
+
+}  // namespace
+
+Result<Expiry> expire(Repository& repository, std::size_t keep, bool dry_run, const std::stop_token& stop) {
+  if (keep == 0)
+    return fail(ErrorCode::kInvalid, "the last complete backup is never expired; keep 1 or more");
+  TRY(dry_run ? repository.connect(stop) : repository.connect_to_write(stop));
+  return Expirer(repository, dry_run, stop).run(keep);
+}
+
+}  // namespace tideline::repo

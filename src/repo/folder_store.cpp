@@ -1,0 +1,215 @@
+// Objects as files. They are written in `incoming/` and renamed into place, with direct I/O, so that a
+// backup neither floods the kernel's cache nor leaves dirty pages for someone else's sync to wait on.
+#include "repo/folder_store.h"
+
+#include <charconv>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/fault.h"
+#include "base/ids.h"
+#include "base/thread.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kIncoming = "incoming";
+// A log flush on the same disk queues behind one such write for each thread, at most.
+constexpr std::size_t kWriteBytes = kMiB;
+constexpr std::size_t kMaxRememberedFolders = 1024;
+
+// A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
+// can walk away from. `work` must own all that it uses.
+template <class Work>
+std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
+  struct Call {
+    std::mutex mutex;
+    std::condition_variable_any finished;
+    std::optional<std::invoke_result_t<Work>> outcome;
+  };
+  if (!stop.stop_possible()) return work();
+  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  const auto call = std::make_shared<Call>();
+  start_thread("repo-io", [call, work = std::move(work)](const std::stop_token&) mutable {
+    auto outcome = work();
+    const std::lock_guard lock(call->mutex);
+    call->outcome.emplace(std::move(outcome));
+    call->finished.notify_one();
+  }).detach();
+  std::unique_lock lock(call->mutex);
+  if (!call->finished.wait(lock, stop, [&] { return call->outcome.has_value(); })) {
+    return fail(ErrorCode::kStopped, "stopped");
+  }
+  return *std::move(call->outcome);
+}
+
+// The blocking calls.
+class Folder {
+ public:
+  explicit Folder(Path root) : root_(std::move(root)) {}
+
+  Result<> prepare() {
+    TRY(fault_point("repo.store"));
+    return make_directories(root_ / kIncoming);
+  }
+
+  Result<> put(const std::string& key, const Blob& contents) {
+    TRY(fault_point("repo.store"));
+    const Path temporary =
+        root_ / kIncoming / fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(8));
+    auto stored = write(temporary, contents);
+    if (stored) stored = publish(temporary, key);
+    if (stored) return fault_point("repo.store.after_put");
+    (void)remove_file(temporary);
+    if (stored.error().code != ErrorCode::kNotFound) return stored;
+    return fail(ErrorCode::kUnavailable, "{}; is the repository's disk mounted?", stored.error().message);
+  }
+
+  Result<Blob> get(const std::string& key, Blob into) {
+    TRY(fault_point("repo.store"));
+    const File file = TRY(File::open(root_ / key, {.direct = true}));
+    const std::uint64_t size = TRY(file.size());
+    if (size > kMaxObjectBytes) return fail(ErrorCode::kCorrupt, "{} is damaged: it is too large", key);
+    into.resize(size);
+    if (TRY(file.read_at(0, into.padded_span())) != size) {
+      return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
+    }
+    return into;
+  }
+
+  Result<Listing> list(const std::string& folder) {
+    TRY(fault_point("repo.store"));
+    Listing listing;
+    for (std::string& name : TRY(names_in(root_ / folder))) {
+      if (folder.empty() && name == kIncoming) continue;
+      const Path path = root_ / folder / name;
+      std::error_code error;
+      const std::uint64_t bytes = std::filesystem::file_size(path, error);
+      if (!error) {
+        listing.objects.push_back({std::move(name), bytes});
+      } else if (error == std::errc::is_a_directory) {
+        listing.folders.push_back(std::move(name));
+      } else if (error != std::errc::no_such_file_or_directory) {
+        return fail(file_error(error.value(), "examining", path));
+      }
+    }
+    return listing;
+  }
+
+  Result<> remove(const std::string& key) {
+    TRY(fault_point("repo.store"));
+    TRY(remove_file(root_ / key));
+    // As in S3, a folder goes with its last object.
+    Path folder = Path(key).parent_path();
+    for (std::error_code not_empty; !folder.empty() && std::filesystem::remove(root_ / folder, not_empty);) {
+      folder = folder.parent_path();
+    }
+    auto synced = sync_directory(root_ / folder);
+    return !synced && synced.error().code == ErrorCode::kNotFound ? Result<>() : synced;
+  }
+
+  Result<> sweep(WallTime before) {
+    for (const std::string& name : TRY(names_in(root_ / kIncoming))) {
+      WallTime::rep began = 0;
+      if (std::from_chars(name.data(), name.data() + name.size(), began).ec != std::errc()) continue;
+      if (began < before.time_since_epoch().count()) TRY(remove_file(root_ / kIncoming / name));
+    }
+    return {};
+  }
+
+ private:
+  static Result<std::vector<std::string>> names_in(const Path& folder) {
+    auto names = list_directory(folder);
+    if (!names && names.error().code == ErrorCode::kNotFound) return {};
+    return names;
+  }
+
+  static Result<> write(const Path& path, const Blob& contents) {
+    const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
+    const ByteView padded = view_of(contents.padded_span());
+    if (padded.size() > kWriteBytes) TRY(file.allocate(0, padded.size()));
+    for (std::size_t at = 0; at < padded.size(); at += kWriteBytes) {
+      TRY(file.write_at(at, padded.substr(at, kWriteBytes)));
+    }
+    TRY(file.truncate(contents.size()));
+    return file.sync();
+  }
+
+  Result<> publish(const Path& temporary, const std::string& key) {
+    TRY(fault_point("repo.store.before_rename"));
+    const Path folder = Path(key).parent_path();
+    Result<> renamed;
+    // Expiry may remove an empty folder at any moment.
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      renamed = attempt == 0 && remembers(folder) ? Result<>() : make_folder(folder);
+      if (renamed) renamed = rename_file_if_absent(temporary, root_ / key);
+      if (renamed || renamed.error().code != ErrorCode::kNotFound) break;
+    }
+    // The caller may rely on an object that it found there, whose writer has not synced it yet.
+    if (renamed || renamed.error().code == ErrorCode::kExists) TRY(sync_directory(root_ / folder));
+    return renamed;
+  }
+
+  bool remembers(const Path& folder) {
+    const std::lock_guard lock(mutex_);
+    return durable_folders_.contains(folder);
+  }
+
+  // Syncs each level even if it exists: its maker may not have done so yet.
+  Result<> make_folder(const Path& folder) {
+    Path path = root_;
+    for (const Path& name : folder) {
+      std::error_code error;
+      std::filesystem::create_directory(path / name, root_, error);
+      if (error) return fail(file_error(error.value(), "creating folder", path / name));
+      TRY(sync_directory(path));
+      path /= name;
+    }
+    const std::lock_guard lock(mutex_);
+    if (durable_folders_.size() >= kMaxRememberedFolders) durable_folders_.clear();
+    durable_folders_.insert(folder);
+    return {};
+  }
+
+  const Path root_;
+  std::mutex mutex_;
+  std::set<Path> durable_folders_;  // Guarded by mutex_.
+};
+
+class FolderStore final : public Store {
+ public:
+  explicit FolderStore(const Path& root) : folder_(std::make_shared<Folder>(root)) {}
+
+  Result<> prepare(const std::stop_token& stop) override {
+    return abandonable(stop, [folder = folder_] { return folder->prepare(); });
+  }
+  Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop) override {
+    return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents); });
+  }
+  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
+    into = TRY(abandonable(stop, [key, memory = std::exchange(into, {}), folder = folder_] {
+      return folder->get(key, memory);
+    }));
+    return {};
+  }
+  Result<Listing> list(const std::string& name, const std::stop_token& stop) override {
+    return abandonable(stop, [name, folder = folder_] { return folder->list(name); });
+  }
+  Result<> remove(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->remove(key); });
+  }
+  Result<> sweep(WallTime before, const std::stop_token& stop) override {
+    return abandonable(stop, [before, folder = folder_] { return folder->sweep(before); });
+  }
+
+ private:
+  std::shared_ptr<Folder> folder_;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_folder_store(const Path& root) { return std::make_unique<FolderStore>(root); }
+
+}  // namespace tideline::repo

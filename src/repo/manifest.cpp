@@ -1,0 +1,191 @@
+#include "repo/manifest.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::string_view kLeasePrefix = "lease-";
+constexpr std::string_view kPieceListPrefix = "pieces-";
+constexpr std::size_t kMaxIdLength = 64;
+constexpr std::uint64_t kMaxPages = std::uint64_t{1} << 40;
+
+std::unexpected<Error> malformed() { return fail(ErrorCode::kCorrupt, "it is malformed"); }
+
+}  // namespace
+
+Result<> check_backup_id(std::string_view id) {
+  const auto allowed = [](unsigned char c) { return std::isalnum(c) != 0 || c == '-'; };
+  if (!id.empty() && id.size() <= kMaxIdLength && std::ranges::all_of(id, allowed)) return {};
+  return fail(ErrorCode::kInvalid, "a backup's id has up to {} letters, digits and dashes; see `backup list`",
+              kMaxIdLength);
+}
+
+Bytes BackupPlan::encode() const {
+  Bytes bytes;
+  Encoder(bytes).put(started_at).put_sized(parent).put(since).put(start).put(page_count).put(slice_pages);
+  return bytes;
+}
+
+Result<BackupPlan> BackupPlan::decode(ByteView bytes) {
+  Decoder in(bytes);
+  BackupPlan plan{in.get<WallTime>(), std::string(in.get_sized()), in.get<Lsn>(),
+                  in.get<Mark>(),     in.get<std::uint64_t>(),     in.get<std::uint64_t>()};
+  if (!in.finished() || plan.slice_pages == 0 || plan.slice_pages > kMaxSlicePages ||
+      plan.page_count > kMaxPages || plan.since > plan.start.position ||
+      (!plan.parent.empty() && !check_backup_id(plan.parent))) {
+    return malformed();
+  }
+  return plan;
+}
+
+std::string Piece::name() const { return numbered_name<3>({slice, mark.offset(), timeline_id}); }
+
+std::optional<Piece> Piece::parse(const Listing::Object& object) {
+  const auto numbers = numbers_in<3>(object.name);
+  if (!numbers) return std::nullopt;
+  const auto [slice, mark, timeline_id] = *numbers;
+  return Piece{slice, Lsn(mark), timeline_id, object.bytes};
+}
+
+Bytes Outcome::encode() const {
+  Bytes bytes;
+  Encoder out(bytes);
+  out.put(ended_at).put_sized(failure).put_sized(plan.encode()).put(end);
+  out.put(pieces_nonce).put(stored_bytes).put(bytes_read);
+  return bytes;
+}
+
+Result<Outcome> Outcome::decode(ByteView bytes) {
+  Decoder in(bytes);
+  Outcome outcome;
+  outcome.ended_at = in.get<WallTime>();
+  outcome.failure = in.get_sized();
+  outcome.plan = TRY(BackupPlan::decode(in.get_sized()));
+  outcome.end = in.get<Mark>();
+  outcome.pieces_nonce = in.get<std::uint64_t>();
+  outcome.stored_bytes = in.get<std::uint64_t>();
+  outcome.bytes_read = in.get<std::uint64_t>();
+  if (!in.finished() || outcome.end.position < outcome.plan.start.position) return malformed();
+  return outcome;
+}
+
+Bytes encode_pieces(const std::vector<Piece>& pieces) {
+  Bytes bytes;
+  for (const Piece& piece : pieces) Encoder(bytes).put(piece);
+  return bytes;
+}
+
+Result<std::vector<Piece>> decode_pieces(ByteView bytes, const BackupPlan& plan) {
+  std::vector<Piece> pieces;
+  for (Decoder in(bytes); !in.finished();) {
+    const auto piece = in.get<Piece>();
+    if (!in.ok() || piece.slice >= plan.slice_count() ||
+        (!pieces.empty() && piece.slice <= pieces.back().slice)) {
+      return malformed();
+    }
+    pieces.push_back(piece);
+  }
+  return pieces;
+}
+
+std::string LeaseName::to_string() const {
+  return fmt::format("{}{}", kLeasePrefix, numbered_name<2>({micros_of(until), micros_of(began)}));
+}
+
+std::optional<LeaseName> LeaseName::parse(std::string_view name) {
+  if (!name.starts_with(kLeasePrefix)) return std::nullopt;
+  const auto numbers = numbers_in<2>(name.substr(kLeasePrefix.size()));
+  if (!numbers) return std::nullopt;
+  return LeaseName{time_of(numbers->front()), time_of(numbers->back())};
+}
+
+template <class T>
+Result<std::optional<T>> BackupFolder::read(std::string_view name) const {
+  const auto bytes = repository_.get(key(name), stop_);
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) return std::nullopt;
+  auto value = T::decode(TRY(bytes));
+  if (!value) return fail(value.error().context(key(name) + " is damaged"));
+  return *std::move(value);
+}
+
+template <class T>
+Result<T> BackupFolder::write_once(std::string_view name, const T& value) const {
+  const auto stored = repository_.put(key(name), value.encode(), stop_);
+  if (stored) return value;
+  if (stored.error().code != ErrorCode::kExists) return fail(stored.error());
+  auto standing = TRY(read<T>(name));
+  if (!standing) return fail(ErrorCode::kConflict, "{} was expired meanwhile", path_);
+  return *std::move(standing);
+}
+
+std::string BackupFolder::pieces_key(std::uint64_t nonce) const {
+  return key(kPieceListPrefix) + numbered_name<1>({nonce});
+}
+
+Result<BackupFolder::Contents> BackupFolder::contents() const {
+  Contents contents;
+  for (const auto& object : TRY(repository_.list(path_, stop_)).objects) {
+    if (const auto lease = LeaseName::parse(object.name)) contents.lease = lease;
+    contents.has_plan |= object.name == kPlan;
+    contents.has_piece_list |= object.name.starts_with(kPieceListPrefix);
+    contents.has_outcome |= object.name == kOutcome;
+    contents.expired |= object.name == kExpired;
+  }
+  return contents;
+}
+
+Result<std::optional<BackupPlan>> BackupFolder::plan() const { return read<BackupPlan>(kPlan); }
+Result<std::optional<Outcome>> BackupFolder::outcome() const { return read<Outcome>(kOutcome); }
+Result<BackupPlan> BackupFolder::propose(const BackupPlan& plan) const { return write_once(kPlan, plan); }
+Result<Outcome> BackupFolder::propose(const Outcome& outcome) const { return write_once(kOutcome, outcome); }
+
+Result<Outcome> BackupFolder::propose_failure(std::string why) const {
+  CHECK(!why.empty());
+  return propose(Outcome{.ended_at = wall_now(), .failure = std::move(why)});
+}
+
+Result<Outcome> BackupFolder::manifest() const {
+  auto found = TRY(outcome());
+  if (!found) return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(kOutcome));
+  if (!found->complete()) return fail(ErrorCode::kCorrupt, "{} says that the backup failed", key(kOutcome));
+  return *std::move(found);
+}
+
+Result<std::vector<Piece>> BackupFolder::stored_pieces() const {
+  std::vector<Piece> pieces;
+  for (const auto& object : TRY(repository_.list(key(kPages), stop_)).objects) {
+    if (const auto piece = Piece::parse(object)) pieces.push_back(*piece);
+  }
+  return pieces;
+}
+
+Result<std::vector<Piece>> BackupFolder::listed_pieces(const Outcome& manifest) const {
+  const std::string list = pieces_key(manifest.pieces_nonce);
+  auto pieces = decode_pieces(TRY(repository_.get(list, stop_)), manifest.plan);
+  if (!pieces) return fail(pieces.error().context(list + " is damaged"));
+  return pieces;
+}
+
+Result<> BackupFolder::require_stored(const std::vector<Piece>& pieces) const {
+  const std::vector<Piece> stored = TRY(stored_pieces());
+  for (const Piece& piece : pieces) {
+    const auto same_slice = std::ranges::equal_range(stored, piece.slice, {}, &Piece::slice);
+    if (std::ranges::none_of(same_slice, [&](const Piece& found) { return found.name() == piece.name(); })) {
+      return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(piece));
+    }
+  }
+  return {};
+}
+
+Result<> BackupFolder::remove_leases() const {
+  for (const auto& object : TRY(repository_.list(path_, stop_)).objects) {
+    if (LeaseName::parse(object.name)) TRY(repository_.remove(key(object.name), stop_));
+  }
+  return {};
+}
+
+}  // namespace tideline::repo

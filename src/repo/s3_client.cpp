@@ -1,0 +1,285 @@
+#include "repo/s3_client.h"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cstdlib>
+#include <pugixml.hpp>
+
+#include "base/checksum.h"
+#include "base/fault.h"
+#include "base/ids.h"
+#include "repo/crypto.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr Duration kFirstRetry = 100ms;
+constexpr long kSocketBufferBytes = 512 * kKiB;
+constexpr std::size_t kMaxIdleConnections = 64;
+
+std::string from_environment(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr ? value : "";
+}
+
+bool is_plain(std::string_view text, std::string_view punctuation) {
+  return std::ranges::all_of(text, [&](unsigned char c) {
+    return std::isalnum(c) != 0 || punctuation.contains(static_cast<char>(c));
+  });
+}
+
+std::string percent_encode(std::string_view text, std::string_view kept) {
+  std::string encoded;
+  for (const char c : text) {
+    const bool plain = is_plain({&c, 1}, "-._~") || kept.contains(c);
+    encoded += plain ? std::string(1, c) : fmt::format("%{:02X}", static_cast<unsigned char>(c));
+  }
+  return encoded;
+}
+
+Result<> complete_credentials(S3Options& options) {
+  if (options.access_key.empty() && options.secret_key.empty()) {
+    options.access_key = from_environment("AWS_ACCESS_KEY_ID");
+    options.secret_key = from_environment("AWS_SECRET_ACCESS_KEY");
+    options.session_token = from_environment("AWS_SESSION_TOKEN");
+  }
+  if (options.access_key.empty() || options.secret_key.empty()) {
+    return fail(ErrorCode::kInvalid,
+                "S3 needs credentials: set s3_access_key and s3_secret_key_file, or "
+                "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment");
+  }
+  if (!is_plain(options.access_key + options.session_token, "+/=-_.@")) {
+    return fail(ErrorCode::kInvalid,
+                "the S3 access key or session token holds a character that it cannot have");
+  }
+  return {};
+}
+
+// S3 checks the body against this, at a fraction of the cost of SHA-256.
+std::string checksum_header(ByteView body) {
+  constexpr std::string_view kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  const std::uint64_t bits = std::uint64_t{crc32c(body)} << 4;
+  std::string header = "x-amz-checksum-crc32c: ";
+  for (int shift = 30; shift >= 0; shift -= 6) header += kDigits[(bits >> shift) & 63];
+  return header + "==";
+}
+
+// Nothing for success. kUnavailable is worth another attempt.
+Result<> judge(long status, const S3Request& request, ByteView reply) {
+  pugi::xml_document document;
+  // Completing a multipart upload can fail after the status line has gone out.
+  if (status >= 300 || std::string_view(request.method) == "POST")
+    document.load_buffer(reply.data(), reply.size());
+  const pugi::xml_node error = document.child("Error");
+  if (status / 100 == 2 && !error) return {};
+  const std::string_view name = error.child_value("Code");
+  const std::string said = fmt::format("HTTP {} {} {}", status, name, error.child_value("Message"));
+  if (status == 412) return fail(ErrorCode::kExists, "{}", said);
+  if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
+  if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
+  if (status == 401 || status == 403) {
+    return fail(ErrorCode::kDenied, "{}; check the S3 credentials, their rights and this machine's clock",
+                said);
+  }
+  if (status == 507) return fail(ErrorCode::kDiskFull, "{}", said);
+  const bool passing = status / 100 == 2 || (status >= 500 && status != 501) || status == 408 ||
+                       status == 409 || status == 429 || name == "RequestTimeout" || name == "BadDigest" ||
+                       name == "NoSuchUpload";
+  if (passing) return fail(ErrorCode::kUnavailable, "{}", said);
+  return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
+}
+
+}  // namespace
+
+// One kept-alive connection. It runs on libcurl's multi interface, whose wait a stop request can wake.
+class S3Client::Connection {
+ public:
+  Connection() { CHECK(easy_ && multi_); }
+
+  // Gives the HTTP status.
+  Result<long> exchange(const std::string& url, const S3Request& request, const S3Options& options,
+                        Blob& reply, const std::stop_token& stop) {
+    curl_easy_reset(easy_.get());
+    set_connection_options(url, options);
+    set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options.region).c_str());
+    set(CURLOPT_USERNAME, options.access_key.c_str());
+    set(CURLOPT_PASSWORD, options.secret_key.c_str());
+    const Headers headers = headers_for(request, options);
+    set(CURLOPT_HTTPHEADER, headers.get());
+
+    unsent_ = request.body;
+    const std::string_view method = request.method;
+    if (method == "PUT" || method == "POST") {
+      set(CURLOPT_UPLOAD, 1L);
+      set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+      set(CURLOPT_READFUNCTION, &send_part);
+      set(CURLOPT_READDATA, this);
+    }
+    set(CURLOPT_CUSTOMREQUEST, request.method);
+    reply_ = &reply;
+    reply.resize(0);
+    set(CURLOPT_WRITEFUNCTION, &receive_part);
+    set(CURLOPT_WRITEDATA, this);
+
+    TRY(perform(stop));
+    long status = 0;
+    curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
+    return status;
+  }
+
+  [[nodiscard]] std::string etag() const {
+    curl_header* header = nullptr;
+    return curl_easy_header(easy_.get(), "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
+                                                                                            : "";
+  }
+
+ private:
+  using Headers = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+  template <class T>
+  void set(CURLoption option, T value) {
+    curl_easy_setopt(easy_.get(), option, value);
+  }
+
+  void set_connection_options(const std::string& url, const S3Options& options) {
+    const long seconds = std::chrono::ceil<std::chrono::seconds>(options.timeout).count();
+    set(CURLOPT_URL, url.c_str());
+    set(CURLOPT_PROTOCOLS_STR, "http,https");
+    set(CURLOPT_PROXY, "");
+    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+    set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_QUICK_EXIT, 1L);  // Do not wait for a hung name lookup.
+    set(CURLOPT_CONNECTTIMEOUT, seconds);
+    set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    set(CURLOPT_LOW_SPEED_TIME, seconds);
+    set(CURLOPT_BUFFERSIZE, kSocketBufferBytes);
+    set(CURLOPT_UPLOAD_BUFFERSIZE, kSocketBufferBytes);
+    set(CURLOPT_ERRORBUFFER, error_.data());
+    error_.front() = '\0';
+    if (!options.ca_file.empty()) set(CURLOPT_CAINFO, options.ca_file.c_str());
+  }
+
+  static Headers headers_for(const S3Request& request, const S3Options& options) {
+    const bool whole_object = std::string_view(request.method) == "PUT" && request.query.empty();
+    std::vector<std::string> lines = {"x-amz-content-sha256: " +
+                                      (whole_object ? "UNSIGNED-PAYLOAD" : sha256_hex(request.body))};
+    if (whole_object) lines.push_back(checksum_header(request.body));
+    if (request.only_if_absent) lines.emplace_back("If-None-Match: *");
+    if (!options.session_token.empty()) lines.push_back("x-amz-security-token: " + options.session_token);
+    curl_slist* list = nullptr;
+    for (const std::string& line : lines) list = curl_slist_append(list, line.c_str());
+    return {list, curl_slist_free_all};
+  }
+
+  Result<> perform(const std::stop_token& stop) {
+    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(multi_.get()); });
+    curl_multi_add_handle(multi_.get(), easy_.get());
+    for (int running = 1; !stop.stop_requested();) {
+      if (curl_multi_perform(multi_.get(), &running) != CURLM_OK || running == 0) break;
+      curl_multi_poll(multi_.get(), nullptr, 0, 500, nullptr);
+    }
+    int left = 0;
+    const CURLMsg* done = curl_multi_info_read(multi_.get(), &left);
+    const CURLcode code = done != nullptr ? done->data.result : CURLE_ABORTED_BY_CALLBACK;
+    curl_multi_remove_handle(multi_.get(), easy_.get());
+    if (code == CURLE_OK) return {};
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    const char* why = error_.front() != '\0' ? error_.data() : curl_easy_strerror(code);
+    if (code == CURLE_PEER_FAILED_VERIFICATION || code == CURLE_SSL_CACERT_BADFILE) {
+      return fail(ErrorCode::kDenied, "{}; name the server's authority in s3_ca_file", why);
+    }
+    return fail(ErrorCode::kUnavailable, "{}", why);
+  }
+
+  static std::size_t send_part(char* into, std::size_t size, std::size_t count, void* self) {
+    ByteView& unsent = static_cast<Connection*>(self)->unsent_;
+    const std::size_t taken = unsent.copy(into, size * count);
+    unsent.remove_prefix(taken);
+    return taken;
+  }
+
+  static std::size_t receive_part(char* from, std::size_t size, std::size_t count, void* self) {
+    const auto& connection = *static_cast<Connection*>(self);
+    Blob& reply = *connection.reply_;
+    curl_off_t promised = 0;
+    curl_easy_getinfo(connection.easy_.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &promised);
+    const std::uint64_t expected = std::max<curl_off_t>(promised, 0);
+    if (std::max<std::uint64_t>(expected, reply.size() + size * count) > kMaxObjectBytes) return 0;
+    if (reply.size() == 0) reply.reserve(expected);
+    reply.append({from, size * count});
+    return size * count;
+  }
+
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{curl_easy_init(), curl_easy_cleanup};
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), curl_multi_cleanup};
+  std::array<char, CURL_ERROR_SIZE> error_{};
+  ByteView unsent_;
+  Blob* reply_ = nullptr;
+};
+
+Result<std::unique_ptr<S3Client>> S3Client::open(std::string bucket, S3Options options) {
+  if (options.endpoint.empty()) options.endpoint = from_environment("AWS_ENDPOINT_URL");
+  if (options.region.empty()) options.region = from_environment("AWS_REGION");
+  if (options.region.empty()) options.region = "us-east-1";
+  while (options.endpoint.ends_with('/')) options.endpoint.pop_back();
+  const std::string scheme = options.endpoint.starts_with("http://") ? "http://" : "https://";
+  const std::string host = options.endpoint.starts_with(scheme) ? options.endpoint.substr(scheme.size()) : "";
+  if (host.empty() || !is_plain(host, ".-_:[]")) {
+    return fail(ErrorCode::kInvalid,
+                "an S3 repository needs s3_endpoint, as https://HOST or https://HOST:PORT");
+  }
+  if (bucket.empty() || !is_plain(bucket, ".-_") || !is_plain(options.region, "-_")) {
+    return fail(ErrorCode::kInvalid, "the S3 bucket's name or s3_region is malformed");
+  }
+  TRY(complete_credentials(options));
+  static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
+  CHECK(kInitialised == CURLE_OK);
+  std::string base_url = options.virtual_hosted ? fmt::format("{}{}.{}/", scheme, bucket, host)
+                                                : fmt::format("{}{}/{}/", scheme, host, bucket);
+  return std::make_unique<S3Client>(std::move(bucket), std::move(options), std::move(base_url));
+}
+
+S3Client::S3Client(std::string bucket, S3Options options, std::string base_url)
+    : bucket_(std::move(bucket)), options_(std::move(options)), base_url_(std::move(base_url)) {}
+
+S3Client::~S3Client() = default;
+
+Result<std::string> S3Client::send(const S3Request& request, Blob& reply, const std::stop_token& stop) {
+  // libcurl signs the query as it stands, so it must be sorted and encoded already.
+  std::string url = base_url_ + percent_encode(request.key, "/");
+  char separator = '?';
+  for (const auto& [name, value] : request.query) {
+    url += fmt::format("{}{}={}", std::exchange(separator, '&'), name, percent_encode(value, ""));
+  }
+  std::unique_ptr<Connection> connection;
+  if (const std::lock_guard lock(mutex_); !idle_.empty()) {
+    connection = std::move(idle_.back());
+    idle_.pop_back();
+  }
+  if (!connection) connection = std::make_unique<Connection>();
+  const auto attempt = [&]() -> Result<std::string> {
+    TRY(fault_point("repo.s3.request"));
+    const long status = TRY(connection->exchange(url, request, options_, reply, stop));
+    TRY(judge(status, request, reply.view()));
+    return connection->etag();
+  };
+
+  auto outcome = attempt();
+  for (int retry = 0; retry + 1 < options_.attempts; ++retry) {
+    if (outcome || outcome.error().code != ErrorCode::kUnavailable) break;
+    const Duration pause = kFirstRetry * (1 << std::min(retry, 6));
+    if (!sleep_for(pause / 2 + Duration(random_id() % pause.count()), stop)) {
+      return fail(ErrorCode::kStopped, "stopped");
+    }
+    outcome = attempt();
+  }
+  if (const std::lock_guard lock(mutex_); idle_.size() < kMaxIdleConnections)
+    idle_.push_back(std::move(connection));
+  if (outcome) return outcome;
+  return fail(outcome.error().context(fmt::format("{} s3://{}/{}", request.method, bucket_, request.key)));
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,43 @@
+// Signed requests to one bucket, with time-outs and retries.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "repo/store.h"
+
+namespace tideline::repo {
+
+struct S3Request {
+  const char* method;
+  std::string key;  // Empty for the bucket itself.
+  std::map<std::string, std::string> query;
+  ByteView body;
+  bool only_if_absent = false;
+};
+
+// Thread-safe.
+class S3Client {
+ public:
+  static Result<std::unique_ptr<S3Client>> open(std::string bucket, S3Options options);
+  S3Client(std::string bucket, S3Options options, std::string base_url);
+  ~S3Client();
+
+  // Gives the reply's ETag. A missing key is kNotFound, a failed condition kExists, and a server that
+  // has not answered by the last attempt kUnavailable.
+  [[nodiscard]] Result<std::string> send(const S3Request& request, Blob& reply, const std::stop_token& stop);
+
+ private:
+  class Connection;
+
+  const std::string bucket_;
+  const S3Options options_;
+  const std::string base_url_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_;  // Guarded by mutex_.
+};
+
+}  // namespace tideline::repo

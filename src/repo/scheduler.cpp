@@ -1,0 +1,122 @@
+#include "repo/scheduler.h"
+
+#include <algorithm>
+#include <mutex>
+#include <ranges>
+
+#include "base/logging.h"
+#include "base/thread.h"
+#include "repo/expire.h"
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr Duration kLookEvery = 1min;
+constexpr Duration kFirstRetry = 200ms;
+// A backup that fails for good is taken anew this often; then it waits for its next turn.
+constexpr int kAttemptsPerTurn = 3;
+
+class PrimaryScheduler final : public Scheduler {
+ public:
+  PrimaryScheduler(std::shared_ptr<Repository> repository, BackupRunner& runner,
+                   const ScheduleOptions& options)
+      : repository_(std::move(repository)),
+        runner_(runner),
+        options_(options),
+        every_(options.every > 0s ? std::chrono::ceil<std::chrono::seconds>(options.every) : 0s),
+        thread_(start_thread("scheduler", [this](const std::stop_token& stop) { run(stop); })) {}
+
+  std::optional<Overview> overview() const override {
+    const std::lock_guard lock(mutex_);
+    return overview_;
+  }
+
+ private:
+  void run(const std::stop_token& stop) {
+    for (Duration retry = kFirstRetry; !stop.stop_requested();) {
+      const WallTime turn = current_turn();
+      const auto done = take_turn(turn, stop);
+      Duration pause = done ? kLookEvery : retry;
+      retry = done ? kFirstRetry : std::min(2 * retry, kLookEvery);
+      if (!done && every_ > 0s && retry > 5s && !stop.stop_requested()) {
+        report_warning("schedule.delayed", "{}", done.error().message);
+      }
+      if (done && every_ > 0s) pause = std::min<Duration>(pause, turn + every_ - wall_now());
+      sleep_for(pause, stop);
+    }
+  }
+
+  // When the latest backup fell due.
+  WallTime current_turn() const {
+    if (every_ == 0s) return {};
+    const WallTime first(std::chrono::floor<std::chrono::seconds>(options_.at));
+    return first + (wall_now() - first) / every_ * every_;
+  }
+
+  Result<Overview> look(const std::stop_token& stop) {
+    Overview seen = TRY(repo::overview(*repository_, stop));
+    const std::lock_guard lock(mutex_);
+    overview_ = seen;
+    return seen;
+  }
+
+  Result<> take_turn(WallTime turn, const std::stop_token& stop) {
+    const Overview seen = TRY(look(stop));
+    if (every_ == 0s || turn <= finished_turn_) return {};
+    const std::string prefix = time_name(turn) + "-scheduled";
+    const auto is_complete = [&](const BackupInfo& backup) {
+      return backup.id.starts_with(prefix) && backup.state == BackupState::kComplete;
+    };
+    bool complete = std::ranges::any_of(seen.backups, is_complete);
+    for (int attempt = 1; attempt <= kAttemptsPerTurn && !complete; ++attempt) {
+      const BackupRequest request{.id = attempt == 1 ? prefix : fmt::format("{}-{}", prefix, attempt),
+                                  .incremental = chain_length(seen) < options_.full_every,
+                                  .max_rate = options_.max_rate};
+      TRY(runner_.start(request));
+      const BackupProgress progress = TRY(runner_.wait(request.id, stop));
+      if (progress.phase == BackupProgress::Phase::kInterrupted) {
+        return fail(ErrorCode::kUnavailable, "backup {} is interrupted: {}", request.id, progress.failure);
+      }
+      complete = progress.phase == BackupProgress::Phase::kComplete;
+    }
+    if (complete && options_.keep > 0) {
+      const Expiry expiry = TRY(expire(*repository_, options_.keep, false, stop));
+      report_info("backup.expired", "expired {} backups, and the log before {}", expiry.removed.size(),
+                  expiry.log_kept_from);
+    }
+    finished_turn_ = turn;
+    TRY(look(stop));
+    return {};
+  }
+
+  // How many backups a restore from the newest would read.
+  static std::size_t chain_length(const Overview& seen) {
+    std::size_t length = 0;
+    std::optional<std::string> wanted;
+    for (const BackupInfo& backup : std::views::reverse(seen.backups)) {
+      if (!backup.restorable_on(seen.history) || wanted.value_or(backup.id) != backup.id) continue;
+      wanted = backup.parent;
+      ++length;
+    }
+    return length;
+  }
+
+  const std::shared_ptr<Repository> repository_;
+  BackupRunner& runner_;
+  const ScheduleOptions options_;
+  const std::chrono::seconds every_;
+  WallTime finished_turn_;
+  mutable std::mutex mutex_;
+  std::optional<Overview> overview_;  // Guarded by mutex_.
+  std::jthread thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Scheduler> Scheduler::start(std::shared_ptr<Repository> repository, BackupRunner& runner,
+                                            const ScheduleOptions& options) {
+  return std::make_unique<PrimaryScheduler>(std::move(repository), runner, options);
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,23 @@
+#include "repo/store.h"
+
+#include "repo/folder_store.h"
+#include "repo/s3_store.h"
+
+namespace tideline::repo {
+
+Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
+  constexpr std::string_view kFile = "file://";
+  constexpr std::string_view kS3 = "s3://";
+  std::string_view url = options.url;
+  if (url.starts_with(kS3)) return open_s3_store(url.substr(kS3.size()), options.s3);
+  if (url.starts_with("file:///")) url.remove_prefix(kFile.size());
+  if (url.empty() || url.contains("://")) {
+    return fail(ErrorCode::kInvalid, "\"{}\" is no repository; give a folder or s3://BUCKET/PREFIX", url);
+  }
+  std::error_code error;
+  const Path root = std::filesystem::absolute(url, error);
+  if (error) return fail(file_error(error.value(), "finding", url));
+  return open_folder_store(root);
+}
+
+}  // namespace tideline::repo

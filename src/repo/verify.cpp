@@ -1,0 +1,199 @@
+#include "repo/verify.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "base/checksum.h"
+#include "base/thread.h"
+#include "repo/archive_index.h"
+#include "repo/manifest.h"
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kReportsFolder = "reports";
+constexpr std::size_t kMaxThreads = 16;
+constexpr std::size_t kMaxProblems = 1000;
+
+// Reports are plain text, for auditors without the key, and so hold nothing of the data.
+std::string with_checksum(std::string_view text) {
+  return fmt::format("{}crc32c: {:08x}\n", text, crc32c(text));
+}
+
+bool report_is_intact(std::string_view report) {
+  const std::size_t last_line = with_checksum({}).size();
+  return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
+}
+
+bool is_about_contents(const Error& error) {
+  return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kUnsupported;
+}
+
+class Verifier {
+ public:
+  Verifier(std::shared_ptr<Repository> repository, const VerifyRequest& request, Progress& progress,
+           std::stop_token stop)
+      : repository_(std::move(repository)), request_(request), progress_(progress), stop_(std::move(stop)) {}
+
+  Result<VerifyReport> run() {
+    report_.time = wall_now();
+    TRY(repository_->connect(stop_));
+    TRY(read_every_object());
+    TRY(note(check_structure()));
+    const auto restored = restore_and_check();
+    TRY(remove_tree(request_.work_dir));
+    TRY(note(restored));
+    store_report();
+    if (check_failure_) report_.problems.push_back(*check_failure_);
+    return std::move(report_);
+  }
+
+ private:
+  // Damage goes into the report, and any other error to the caller.
+  template <class T>
+  Result<> note(const Result<T>& outcome) {
+    if (outcome) return {};
+    if (!is_about_contents(outcome.error())) return fail(outcome.error());
+    const std::string& problem = outcome.error().message;
+    const std::lock_guard lock(mutex_);
+    const auto known = [&](const std::string& other) { return problem.starts_with(other); };
+    if (report_.problems.size() < kMaxProblems && std::ranges::none_of(report_.problems, known)) {
+      report_.problems.push_back(problem);
+    }
+    return {};
+  }
+
+  Result<> read_every_object() {
+    std::vector<std::string> folders = {kLogFolder, kBackupsFolder, kReportsFolder};
+    for (std::size_t i = 0; i < folders.size(); ++i) {
+      const Listing listing = TRY(repository_->list(folders[i], stop_));
+      for (const auto& object : listing.objects) progress_.total += object.bytes;
+      for (const std::string& name : listing.folders) folders.push_back(folders[i] + '/' + name);
+    }
+    for (const std::string& folder : folders) {
+      const Listing listing = TRY(repository_->list(folder, stop_));
+      const std::size_t threads = std::min({listing.objects.size(), cpu_count(), kMaxThreads});
+      std::atomic<std::size_t> next = 0;
+      TRY(parallel_for("verify", threads, threads, [&](std::size_t) -> Result<> {
+        Blob contents;
+        Blob scratch;
+        for (std::size_t i = next++; i < listing.objects.size(); i = next++) {
+          TRY(note(read_object(folder, listing.objects[i].name, contents, scratch)));
+          progress_.done += listing.objects[i].bytes;
+        }
+        return {};
+      }));
+      report_.objects_checked += listing.objects.size();
+    }
+    report_.bytes_checked = progress_.done;
+    return {};
+  }
+
+  Result<> read_object(const std::string& folder, const std::string& name, Blob& contents, Blob& scratch) {
+    const std::string key = folder + '/' + name;
+    const bool is_report = folder == kReportsFolder;
+    auto read = is_report ? repository_->store().get(key, contents, stop_)
+                          : repository_->get(key, contents, scratch, stop_);
+    // A lease, or something that expiry has just taken. What must exist is checked afterwards.
+    if (!read && read.error().code == ErrorCode::kNotFound) return {};
+    if (read && is_report && !report_is_intact(contents.view())) {
+      return fail(ErrorCode::kCorrupt, "{} is damaged: wrong checksum", key);
+    }
+    return read;
+  }
+
+  Result<> check_structure() {
+    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, request_.target.timeline, stop_));
+    Lsn to = TRY(archive.end());
+    Lsn from = TRY(archive.covering(Lsn())) ? Lsn() : to;
+    for (const BackupInfo& backup : backups) {
+      if (backup.damaged) TRY(note(Result<>(fail(ErrorCode::kCorrupt, "{}", backup.failure))));
+      if (backup.state != BackupState::kComplete) continue;
+      TRY(note(check_backup(backup)));
+      if (!backup.restorable_on(archive.history())) continue;
+      from = std::min(from, backup.start.value_or(Lsn()));
+      to = std::max(to, backup.end);
+    }
+    // Until something expires, the archive goes back to where it began, and that stream's name says where.
+    const auto& streams = archive.streams();
+    if (!streams.empty() && backups.empty()) from = std::min(from, streams.back().name.first);
+    for (const ArchiveIndex::Stream& stream : streams) {
+      if (stream.usable_end > from && !TRY(archive.batches(stream.name)).empty()) {
+        TRY(note(repository_->get(stream.name.history_key(), stop_)));
+      }
+    }
+    while ((from = TRY(archive.reach(from, to))) < to) {
+      TRY(note(archive.require(from, to)));
+      const auto next = TRY(archive.at_or_after(from));
+      from = next ? next->start : to;
+    }
+    return {};
+  }
+
+  Result<> check_backup(const BackupInfo& backup) {
+    const BackupFolder folder(*repository_, backup.id, stop_);
+    const auto checked = [&]() -> Result<> {
+      TRY(folder.require_stored(TRY(folder.listed_pieces(TRY(folder.manifest())))));
+      if (!backup.parent.empty()) TRY(BackupFolder(*repository_, backup.parent, stop_).manifest());
+      return {};
+    }();
+    if (checked) return {};
+    const BackupFolder::Contents left = TRY(folder.contents());
+    return left.expired || (!left.has_plan && !left.has_outcome) ? Result<>() : checked;
+  }
+
+  Result<> restore_and_check() {
+    RestorePlan plan = TRY(plan_restore(*repository_, request_.target, stop_));
+    TRY(restore(repository_, plan, request_.work_dir, request_.restore, progress_, stop_));
+    report_.restored = std::move(plan);
+    if (!request_.check) return {};
+    const auto checked = request_.check(request_.work_dir);
+    if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    if (!checked) check_failure_ = checked.error().message;
+    return {};
+  }
+
+  void store_report() {
+    std::string text = fmt::format(
+        "Tideline verify report, version 1\ntime: {}\nresult: {}\nobjects read: {}\n",
+        format_time(report_.time), report_.problems.empty() && !check_failure_ ? "passed" : "FAILED",
+        report_.objects_checked);
+    if (const auto& plan = report_.restored) {
+      text += fmt::format("restored: {} to {}\nchecks: {}\n",
+                          plan->backups.empty() ? "the archive alone" : "backup " + plan->backups.back().id,
+                          plan->target,
+                          !request_.check  ? "none"
+                          : check_failure_ ? "FAILED"
+                                           : "passed");
+    }
+    for (const std::string& problem : report_.problems) text += fmt::format("problem: {}\n", problem);
+    const std::string key =
+        fmt::format("{}/{}-{}.txt", kReportsFolder, time_name(report_.time), random_hex(3));
+    // The repository may be read-only to whoever verifies it.
+    Store& store = repository_->store();
+    if (store.prepare(stop_) && store.put(key, Blob(with_checksum(text)), stop_)) report_.stored_as = key;
+  }
+
+  const std::shared_ptr<Repository> repository_;
+  const VerifyRequest& request_;
+  Progress& progress_;
+  const std::stop_token stop_;
+  std::mutex mutex_;  // Guards report_.problems.
+  VerifyReport report_;
+  std::optional<std::string> check_failure_;
+};
+
+}  // namespace
+
+Result<VerifyReport> verify(const std::shared_ptr<Repository>& repository, const VerifyRequest& request,
+                            Progress& progress, const std::stop_token& stop) {
+  if (path_exists(request.work_dir)) {
+    return fail(ErrorCode::kExists, "{} already exists; name a new folder", request.work_dir.string());
+  }
+  return Verifier(repository, request, progress, stop).run();
+}
+
+}  // namespace tideline::repo
