@@ -47,7 +47,9 @@ def spawn(folder):
     def start(name, *command, env=None):
         with open(folder / f"{name}.log", "a") as log:
             environment = os.environ | (env or {})
-            processes.append(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=environment))
+            processes.append(
+                subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=environment)
+            )
         return processes[-1]
 
     yield start

@@ -49,10 +49,11 @@ complete -o default -F _tideline tideline
 }
 
 void add_reference_commands(Command program, const CLI::App& app) {
-  program.add("settings", "List every setting, with its default and meaning").run([]() -> Result<> {
-    fmt::print("{}", settings_reference());
-    return {};
-  });
+  program.add("settings", "List every setting, with its default and meaning", {"tideline settings"})
+      .run([]() -> Result<> {
+        fmt::print("{}", settings_reference());
+        return {};
+      });
   auto& shell = program.flags<std::string>();
   program
       .add("completion", "Print a script that completes commands and flags",

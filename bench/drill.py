@@ -1,0 +1,288 @@
+#!/usr/bin/env python3
+"""The peak drill, measured from the client's side, on Tideline or on PostgreSQL.
+
+Load a shard, find its top rate, then hold a fixed rate through a full backup, the loss of a
+diverged primary, and that node's return by rewind; then restore. Prints one JSON object.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import tools
+from load import Heartbeat, Load, beat, lag_s, series
+from screen import Result, Screen
+from shards import Postgres, Shard, Tideline, process_tree, sql
+
+WORKLOADS = Path(__file__).resolve().parent / "workloads"
+CHECKS = ("invariants_hold", "nothing_lost", "divergence_gone", "restore_whole")
+
+
+def signal_all(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Drill:
+    def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
+        self.args, self.screen = args, screen
+        self.shard: Shard = Tideline(args) if args.system == "tideline" else Postgres(args)
+        self.result: Result = {"system": args.system, "workload": args.workload.name}
+        self.loads: list[Load] = []
+        self.heartbeats: list[Heartbeat] = []
+        self.spans: dict[str, tuple[float, float]] = {}
+        screen.detail = lambda: self.loads[-1].latest if self.loads else ""
+
+    def wait_until(self, what: str, holds: Callable[[], bool]) -> None:
+        deadline = time.time() + self.args.limit
+        while not holds():
+            if time.time() > deadline:
+                raise TimeoutError(f"{what}: not within {self.args.limit} s")
+            time.sleep(0.05)
+
+    def conninfos(self) -> list[str]:
+        return [self.shard.conninfo(name) for name in self.shard.names()]
+
+    def await_standbys(self) -> None:
+        self.wait_until("all nodes caught up", lambda: all(lag_s(node) < 1 for node in self.conninfos()))
+
+    def script(self, conninfo: str, name: str) -> str:
+        command = ["psql", "-XAtq", "-vON_ERROR_STOP=1", *(f"-v{variable}" for variable in self.args.var)]
+        command += ["-f", str(self.args.workload / name), conninfo]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    def invariants_hold(self, conninfo: str) -> bool:
+        verdicts = self.script(conninfo, "check.sql").splitlines()
+        return bool(verdicts) and all(verdict.endswith("|t") for verdict in verdicts)
+
+    def count(self, conninfo: str, table: str = "transfers") -> int:
+        return int(sql(conninfo, f"SELECT count(*) FROM {table}") or 0)
+
+    def find_primary(self) -> None:
+        self.primary = self.shard.conninfo(self.shard.primary())
+        self.heartbeats.append(Heartbeat(self.primary))
+
+    def start_load(self, seconds: int, rate: int = 0) -> Load:
+        self.loads.append(Load(self.args, self.primary, seconds, rate))
+        return self.loads[-1]
+
+    def timed(self, name: str, work: Callable[[], object]) -> float:
+        began = time.time()
+        work()
+        self.spans[name] = (began, time.time())
+        return round(time.time() - began, 2)
+
+    def fill(self, conninfo: str) -> None:
+        self.script(conninfo, "setup.sql")
+        sql(conninfo, "CREATE TABLE drill_clock (id integer PRIMARY KEY, ms bigint NOT NULL)")
+        sql(conninfo, "CREATE TABLE drill_batch (id bigint PRIMARY KEY, note text NOT NULL)")
+        sql(conninfo, "INSERT INTO drill_clock VALUES (1, 0)")
+
+    def start_shard(self) -> None:
+        self.screen.step(f"Starting a primary and {self.args.standbys} standbys, and loading accounts")
+        self.shard.up(self.fill)
+        self.find_primary()
+        self.await_standbys()
+        self.screen.done(f"{self.count(self.primary, 'accounts'):,} accounts")
+
+    def find_top_rate(self) -> None:
+        self.screen.step(f"Paying flat out from {self.args.clients} clients")
+        began, position = time.time(), self.shard.log_position()
+        load = self.start_load(self.args.seconds)
+        load.finish()
+        log_mb_s = round((self.shard.log_position() - position) / 1e6 / (time.time() - began))
+        lag = round(max(map(lag_s, self.conninfos())), 1)
+        top = self.result["top"] = load.window() | {"log_mb_s": log_mb_s, "worst_standby_lag_s": lag}
+        self.await_standbys()
+        self.result["rate"] = self.args.rate or max(1, int(self.args.share * top["tps"]))
+        self.screen.done(f"{top['tps']:,} a second")
+
+    def back_up(self) -> None:
+        self.screen.step(f"Holding {self.result['rate']:,} a second, then taking a full backup")
+        self.start_load(self.args.limit, self.result["rate"])
+        time.sleep(3)
+        self.timed("quiet", lambda: time.sleep(self.args.seconds))
+        self.screen.done(f"complete in {self.timed('backup', self.shard.backup)} s")
+        time.sleep(2)
+
+    def lose_primary(self) -> str:
+        """Freezes the standbys, lets the primary run ahead with a batch job, and kills it."""
+        shard, old = self.shard, self.shard.primary()
+        self.screen.step(f"Freezing the standbys, letting {old} run ahead, and killing it")
+        self.heartbeats[-1].stop()
+        doomed = shard.pid(old)
+        frozen = [pid for name in shard.names() if name != old for pid in process_tree(shard.pid(name))]
+        rows = f"SELECT n, repeat(md5(n::text), 5) FROM generate_series(1, {self.args.diverge_rows}) AS n"
+        batch = ["psql", "-Xq", "-c", "BEGIN", "-c", f"INSERT INTO drill_batch {rows}", self.primary]
+        try:
+            frozen_at = time.time()
+            signal_all(frozen, signal.SIGSTOP)
+            job = subprocess.Popen(batch, stderr=subprocess.DEVNULL)
+            time.sleep(self.args.diverge_s)
+            signal_all(process_tree(doomed), signal.SIGKILL)
+        finally:
+            signal_all(frozen, signal.SIGCONT)
+        job.wait()
+        self.spans["frozen"] = (frozen_at, time.time())
+
+        def fail_over() -> None:
+            shard.fail_over(old)
+            self.wait_until("a new primary", lambda: beat(shard.conninfo()))
+
+        outage = self.result["write_outage_s"] = self.timed("failover", fail_over)
+        self.screen.done(f"{shard.primary()} took writes {outage} s later")
+        return old
+
+    def rejoin(self, old: str) -> None:
+        self.screen.step(f"Paying on for {self.args.down_s:g} s, then starting {old} under that load")
+        self.find_primary()
+        load = self.start_load(self.args.limit + 60, self.result["rate"])
+        time.sleep(self.args.down_s)
+
+        def restart() -> None:
+            self.shard.restart(old)
+            self.wait_until("the old primary caught up", lambda: lag_s(self.shard.conninfo(old)) < 1)
+
+        seconds = self.timed("rejoin", restart)
+        time.sleep(2)
+        self.ended = time.time()
+        self.result["rejoin_detail"] = detail = self.shard.rejoin_detail(old)
+        self.screen.done(f"back in {seconds} s, {json.dumps(detail)}")
+        self.screen.picture(self.shard.picture)
+        self.screen.step("Comparing pages under load, then checking every node's books")
+        self.result["same_pages"] = self.shard.same_pages()
+        load.stop()
+        self.loads[1].stop()
+
+    def check(self) -> None:
+        time.sleep(2)
+        self.await_standbys()
+        self.heartbeats[-1].stop()
+        nodes = self.conninfos()
+        acknowledged = sum(len(load.acknowledged) for load in self.loads)
+        self.counts = set(map(self.count, nodes))
+        self.result["invariants_hold"] = all(map(self.invariants_hold, nodes))
+        self.result["nothing_lost"] = len(self.counts) == 1 and min(self.counts) >= acknowledged
+        self.result["divergence_gone"] = not any(self.count(node, "drill_batch") for node in nodes)
+        self.result["peak_memory_gib"] = self.shard.peak_memory_gib()
+        sound = all(self.result[check] for check in CHECKS[:-1])
+        self.screen.done(
+            f"{acknowledged:,} payments acknowledged, {min(self.counts):,} stored", "✓" if sound else "✗"
+        )
+
+    def restore(self) -> None:
+        self.screen.step("Stopping the shard, and restoring one node from the backup and the archive")
+        self.wait_until("the archive caught up", self.shard.archived)
+        self.shard.down()
+        began = time.time()
+        restored = self.shard.restore()
+        self.wait_until("the restored node takes writes", lambda: beat(restored))
+        self.result["restore_s"] = round(time.time() - began, 1)
+        whole = self.result["restore_whole"] = self.invariants_hold(restored) and self.counts == {
+            self.count(restored)
+        }
+        self.screen.done(f"took writes after {self.result['restore_s']} s", "✓" if whole else "✗")
+
+    def summarise_latency(self) -> None:
+        _, before, after = self.loads
+        for name, load in (("quiet", before), ("backup", before), ("rejoin", after)):
+            start, end = self.spans[name]
+            self.result[name] = load.window(start, end) | {"seconds": round(end - start, 2)}
+        origin = self.spans["quiet"][0]
+        self.result["series"] = series([before, after], origin, self.ended)
+        self.result["spans"] = {
+            name: [round(at - origin, 2) for at in span] for name, span in self.spans.items()
+        }
+
+    def run(self) -> Result:
+        try:
+            self.start_shard()
+            self.find_top_rate()
+            self.back_up()
+            self.rejoin(self.lose_primary())
+            self.check()
+            self.summarise_latency()
+            self.restore()
+        except (TimeoutError, subprocess.CalledProcessError) as error:
+            self.result["failed"] = f"{error} {str(getattr(error, 'stderr', None) or '')[-600:]}".strip()
+            self.screen.done(self.result["failed"], "✗")
+        finally:
+            for heartbeat in self.heartbeats:
+                heartbeat.stopped.set()
+            for load in self.loads:
+                load.process.kill()
+            self.shard.down()
+        return self.result
+
+
+def run(args: argparse.Namespace, screen: Screen) -> Result:
+    args.var = args.var or ["accounts=4000000"]
+    args.port = args.port or tools.free_ports()
+    args.dir.mkdir(parents=True)
+    try:
+        return Drill(args, screen).run()
+    finally:
+        if not args.keep:
+            shutil.rmtree(args.dir)
+
+
+def passed(result: Result) -> bool:
+    return all(result.get(check) for check in CHECKS) and result.get("same_pages") is not False
+
+
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add(
+        "--dir",
+        type=Path,
+        default=tools.SCRATCH / f"tideline-drill-{os.getpid()}",
+        help="a new folder for all data",
+    )
+    add("--keep", action="store_true", help="leave that folder behind")
+    add(
+        "--workload",
+        type=lambda name: WORKLOADS / name,
+        default="ledger",
+        help="ledger, uniform, receipts or a path",
+    )
+    add("--var", action="append", help="NAME=VALUE for the workload, such as accounts=4000000")
+    add("--set", action="append", default=[], help="KEY=VALUE for Tideline")
+    add("--standbys", type=int, default=4, help="at least 2")
+    add("--port", type=int, default=0, help="the first of 100; 0 finds free ones")
+    add("--cache-mb", type=int, default=8192, help="page cache of each node")
+    add("--log-gb", type=int, default=6, help="max_wal_size, for PostgreSQL")
+    add("--clients", type=int, default=128, help="connections of pgbench")
+    add("--threads", type=int, default=4, help="threads of pgbench")
+    add("--seconds", type=int, default=20, help="length of the top-rate and quiet phases")
+    add("--rate", type=int, default=0, help="fixed rate; 0 takes a share of the top rate")
+    add("--share", type=float, default=0.7, help="that share")
+    add("--diverge-rows", type=int, default=500_000, help="rows of the doomed batch job")
+    add("--diverge-s", type=float, default=1.5, help="how long the primary runs ahead")
+    add("--down-s", type=float, default=10, help="how long the old primary stays down")
+    add("--limit", type=int, default=300, help="seconds after which a phase has failed")
+    return parser
+
+
+def main() -> int:
+    parser = make_parser(__doc__)
+    parser.add_argument("system", choices=["tideline", "postgres"])
+    tools.prepare_path()
+    result = run(parser.parse_args(), Screen())
+    print(json.dumps({key: value for key, value in result.items() if key not in ("series", "spans")}))
+    return 0 if passed(result) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

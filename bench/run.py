@@ -1,0 +1,68 @@
+#!/usr/bin/env python3
+"""All benchmarks, beside PostgreSQL: the peak drill, SQL, and backup and restore."""
+
+import argparse
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import drill
+import plot
+import tools
+from screen import Result, Screen, table
+
+PARTS = ("drill", "sql", "backup")
+
+
+def run_drills(args: argparse.Namespace) -> bool:
+    """PostgreSQL goes first, so that both systems hold the same fixed rate: one that it can reach."""
+    results: list[Result] = []
+    for system, clients in (("postgres", args.postgres_clients), ("tideline", args.clients)):
+        print(f"\n{system}, {args.workload.name}", file=sys.stderr)
+        result = drill.run(
+            argparse.Namespace(**vars(args) | {"system": system, "clients": clients}), Screen()
+        )
+        args.rate = args.rate or result.get("rate", 0)
+        results.insert(0, result)
+    print(f"\n{table(results)}")
+    args.out.mkdir(parents=True, exist_ok=True)
+    (args.out / "drill.json").write_text(json.dumps(results))
+    if finished := [result for result in results if "series" in result]:
+        (args.out / "drill.svg").write_text(plot.draw(finished))
+        print(f"\nRate and latency through the drill: {args.out / 'drill.svg'}", flush=True)
+    return all(map(drill.passed, results))
+
+
+def main() -> int:
+    cores = tools.cores()
+    parser = drill.make_parser(__doc__)
+    parser.add_argument("--only", choices=PARTS, help="run one part")
+    parser.add_argument(
+        "--out", type=Path, default=tools.ROOT / "build/bench", help="for results and the plot"
+    )
+    parser.add_argument("--postgres-clients", type=int, default=min(32, 4 * cores), help="its best is fewer")
+    parser.set_defaults(clients=min(128, 8 * cores), threads=max(1, min(cores // 4, 8)))
+    parser.set_defaults(cache_mb=min(8192, tools.memory_mb() // 12))
+    args = parser.parse_args()
+    args.var = args.var or [f"accounts={min(4_000_000, 125_000 * cores)}"]
+    tools.prepare_path()
+    if not shutil.which("initdb"):
+        parser.error("PostgreSQL's server programs are missing; use `make bench`, or set TIDELINE_PG_BIN")
+    version = subprocess.run(["postgres", "--version"], capture_output=True, text=True).stdout.strip()
+    print(f"{cores} cores, {tools.memory_mb() >> 10} GiB of memory, {version}", flush=True)
+
+    def run_part(part: str) -> bool:
+        if part == "drill":
+            return run_drills(args)
+        return subprocess.run([sys.executable, tools.ROOT / f"bench/{part}.py"]).returncode == 0
+
+    failed = [part for part in ([args.only] if args.only else PARTS) if not run_part(part)]
+    if failed:
+        print(f"FAILED: {', '.join(failed)}")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,36 @@
+"""Finds programs, ports and space for the demo and the benchmarks."""
+
+import os
+import socket
+from contextlib import ExitStack
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+SCRATCH = Path(os.environ.get("TMPDIR", "/var/tmp"))
+
+
+def prepare_path() -> None:
+    """Puts this checkout's `tideline` first on PATH, then the newest PostgreSQL programs at hand."""
+    debian = sorted(Path("/usr/lib/postgresql").glob("*/bin"), reverse=True)
+    folders = [ROOT / "build/bin", os.environ.get("TIDELINE_PG_BIN"), *debian, os.environ["PATH"]]
+    os.environ["PATH"] = os.pathsep.join(str(folder) for folder in folders if folder)
+
+
+def free_ports(count: int = 100) -> int:
+    for first in range(6400, 32000, count):
+        try:
+            with ExitStack() as sockets:
+                for port in range(first, first + count):
+                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+        except OSError:
+            continue
+    raise OSError(f"found no {count} free ports in a row")
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def memory_mb() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20

@@ -1,0 +1,78 @@
+# Prometheus alert rules. Each has a section of the same name in runbooks.md.
+groups:
+  - name: tideline
+    rules:
+      - alert: TidelineNoPrimary
+        expr: max by (shard) (tideline_state{state="primary", shard!=""}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no primary, so nothing can be written."
+
+      - alert: TidelineNoSyncStandby
+        expr: tideline_sync_standbys_connected == 0 and tideline_members > 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Commits on {{ $labels.shard }} wait for a synchronous standby."
+
+      - alert: TidelineWritesRefused
+        expr: tideline_refusing_writes == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} is out of space and refuses writes."
+
+      - alert: TidelineDiskFillsSoon
+        expr: tideline_seconds_until_full < 4 * 3600
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} is full in {{ $value | humanizeDuration }}."
+
+      - alert: TidelineArchiveLate
+        expr: tideline_archive_delay_seconds > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive of {{ $labels.shard }} is {{ $value | humanizeDuration }} behind."
+
+      - alert: TidelineBackupTooOld
+        expr: time() - tideline_last_backup_timestamp_seconds > 26 * 3600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no complete backup from the last 26 hours."
+
+      - alert: TidelineNodeUnusable
+        expr: tideline_state{state="unusable"} == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} is damaged and needs a resync."
+
+      - alert: TidelineStandbyDown
+        expr: tideline_standby_connected == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.standby }} of {{ $labels.shard }} is away, and holds log on every node."
+
+      - alert: TidelineStandbyLagging
+        expr: tideline_standby_lag_bytes > 4e9 and tideline_standby_connected == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.standby }} of {{ $labels.shard }} is {{ $value | humanize1024 }}B behind."
+
+      - alert: TidelineEtcdUnreachable
+        expr: tideline_etcd_reachable == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} cannot reach etcd, which a failover needs."
+
+      - alert: TidelineFailoverPaused
+        expr: max by (shard) (tideline_failover_paused) == 1
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Automatic failover of {{ $labels.shard }} has been off for two hours."

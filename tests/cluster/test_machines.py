@@ -1,0 +1,190 @@
+"""The manual's way to a real shard, with each machine played by a folder and five ports."""
+
+import re
+import shutil
+import ssl
+import time
+import urllib.error
+import urllib.request
+from datetime import UTC, datetime
+
+import psycopg
+import pytest
+import yaml
+from harness import (
+    PROGRAM,
+    ROOT,
+    SMALL,
+    Payments,
+    Shard,
+    eventually,
+    free_ports,
+    require_tool,
+    set_flags,
+    sql,
+    tideline,
+)
+
+
+class Machines(Shard):
+    def __init__(self, folder, spawn, name, settings):
+        self.kit, self.home, self.spawn = folder / f"{name}-kit", folder / name, spawn
+        super().__init__("--config", self.kit / "shard.toml")
+        self.first_port, self.processes = free_ports(), {}
+        nodes = [word for node in ("n1", "n2", "n3") for word in ("--node", self.place(node))]
+        settings = [*SMALL, *settings, *(f"{node}.data_dir={self.data(node)}" for node in ("n1", "n2", "n3"))]
+        self.init = ["init", "--out", self.kit, "--shard", name, *nodes, *set_flags(settings)]
+
+    def port(self, node):
+        return self.first_port + 10 * int(node[1:])
+
+    def place(self, node):
+        return f"{node}=127.0.0.1:{self.port(node)}@zone-{node}"
+
+    def data(self, node):
+        return self.home / node / "data"
+
+    def install(self, node):
+        return shutil.copytree(self.kit / "nodes" / node, self.home / node / "etc") / "node.toml"
+
+    def start(self, node, *commands):
+        for command in commands:
+            name, config = f"{self.home.name}-{node}-{command}", self.home / node / "etc/node.toml"
+            self.processes[node, command] = self.spawn(name, PROGRAM, command, "--config", config)
+
+    def start_all(self):
+        for node in ("n1", "n2", "n3"):
+            self.start(node, "serve-etcd", "serve")
+        tideline("init", "--out", self.kit, "--register")
+        self.run("status", "--wait", "90s")
+
+    def destroy(self, *nodes):
+        for (node, _), process in self.processes.items():
+            if node in nodes:
+                process.kill()
+                process.wait()
+        for node in nodes:
+            shutil.rmtree(self.home / node)
+
+    def get(self, node, path):
+        trust = ssl.create_default_context(cafile=self.kit / "secrets/ca.crt")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
+        )
+        opener.addheaders = [("Authorization", f"Bearer {self.monitor_token()}")]
+        return opener.open(f"https://127.0.0.1:{self.port(node) + 2}{path}").read().decode()
+
+    def monitor_token(self):
+        return (self.kit / "secrets/monitor_token").read_text().strip()
+
+
+@pytest.fixture
+def machines(folder, spawn):
+    shard = Machines(folder, spawn, "ledger", [])
+    tideline(*shard.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+    shard.start_all()
+    return shard
+
+
+def test_from_setting_up_to_losing_everything_and_restoring_to_a_time(folder, spawn, s3):
+    shard = Machines(folder, spawn, "ledger", [*s3, "backup_at=00:00", "backup_interval=3s", "backup_keep=0"])
+    tideline(*shard.init, "--repo", "s3://backups/ledger", "--encrypt")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+    shard.start_all()
+    assert "sslmode=verify-full" in shard.conninfo()
+    assert not list(shard.home.rglob("ca.key"))
+    assert "registered before" in tideline("init", "--out", shard.kit, "--register", check=False).stderr
+    assert "not empty" in tideline(*shard.init, "--repo", "s3://backups/other", check=False).stderr
+
+    shard.sql(Payments.TABLE)
+    with Payments(shard.conninfo()) as payments:
+        eventually(
+            "a scheduled backup",
+            lambda: "complete" in [each["state"] for each in shard.json("backup", "list")],
+        )
+        shard.run("switchover", "--to", "n2")
+        shard.destroy("n3")
+        shard.run("node", "replace", "n3", shard.place("n4"), "--node-set", f"data_dir={shard.data('n4')}")
+        shard.install("n4")
+        shard.start("n4", "serve")
+        shard.run("status", "--wait", "90s")
+        payments.await_more()
+        shard.run("compare")
+    time.sleep(0.01)
+    moment = datetime.now(UTC).isoformat()
+    time.sleep(0.01)
+    shard.sql("DELETE FROM payments")
+    shard.await_archive()
+    key = shutil.copy(shard.kit / "secrets/repo_key", folder / "kept-key")
+    shard.destroy("n1", "n2", "n4")
+    shutil.rmtree(shard.kit)
+
+    heir = Machines(folder, spawn, "heir", [*s3, f"repo_key_file={key}"])
+    tideline(*heir.init, "--repo", "s3://backups/heir")
+    config = [heir.install(node) for node in ("n1", "n2", "n3")][0]
+    tideline(
+        "restore",
+        "--config",
+        config,
+        "--repo",
+        "s3://backups/ledger",
+        "--to-time",
+        moment,
+        "--into",
+        heir.data("n1"),
+    )
+    heir.start_all()
+    for node in ("n1", "n3"):
+        payments.check(heir.conninfo(node))
+
+
+def test_haproxy_follows_the_primary(folder, spawn, machines):
+    port = machines.first_port
+    config = (ROOT / "docs/examples/haproxy.cfg").read_text()
+    config = config.replace("*:5000", f"127.0.0.1:{port}").replace("*:5001", f"127.0.0.1:{port + 1}")
+    for number in (1, 2, 3):
+        first = machines.port(f"n{number}")
+        config = config.replace(f"db{number}:5432 port 5434", f"127.0.0.1:{first} port {first + 2}")
+    (folder / "haproxy.cfg").write_text(config)
+    secrets = {
+        "TIDELINE_MONITOR_TOKEN": machines.monitor_token(),
+        "TIDELINE_CA": str(machines.kit / "secrets/ca.crt"),
+    }
+    spawn("haproxy", require_tool("haproxy"), "-db", "-n", "100", "-f", folder / "haproxy.cfg", env=secrets)
+    login = machines.conninfo("n1")
+
+    def always_reaches(port, standby):
+        try:
+            return all(
+                sql(f"{login} port={port}", "SELECT pg_is_in_recovery()") == [(standby,)] for _ in range(6)
+            )
+        except psycopg.OperationalError:
+            return False
+
+    for primary in ("n2", "n3"):
+        machines.run("switchover", "--to", primary)
+        eventually("HAProxy finds the primary", lambda: always_reaches(port, standby=False))
+        eventually("HAProxy finds the standbys", lambda: always_reaches(port + 1, standby=True))
+        machines.run("status", "--wait", "90s")
+
+
+def test_each_alert_has_its_metrics_and_a_runbook(machines):
+    assert machines.get("n1", "/health/primary") == "primary\n"
+    with pytest.raises(urllib.error.HTTPError, match="503"):
+        machines.get("n2", "/health/primary")
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        machines.get("n1", "/v1/status")
+
+    eventually("the repository is looked into", lambda: "last_backup" in machines.get("n1", "/metrics"))
+    metrics = machines.get("n1", "/metrics")
+    assert 'tideline_state{shard="ledger",node="n1",state="primary"} 1' in metrics
+    exported = set(re.findall(r"^tideline_\w+", metrics, re.MULTILINE))
+    manual = (ROOT / "docs/monitoring.md").read_text()
+    assert [name for name in exported if f"`{name}`" not in manual] == []
+    runbooks = (ROOT / "docs/runbooks.md").read_text()
+    for rule in yaml.safe_load((ROOT / "docs/examples/alerts.yml").read_text())["groups"][0]["rules"]:
+        assert set(re.findall(r"tideline_\w+", rule["expr"])) <= exported
+        assert f"## {rule['alert']}\n" in runbooks

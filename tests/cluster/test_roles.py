@@ -1,0 +1,87 @@
+import signal
+import threading
+import time
+from contextlib import suppress
+
+import psycopg
+from harness import Payments, eventually, position, sql
+
+
+def test_switchovers_and_a_rolling_restart_leave_no_commit_in_doubt(shard):
+    shard.sql(Payments.TABLE)
+    assert "no node n9" in shard.refusal("switchover", "--to", "n9")
+    with Payments(shard.conninfo()) as payments:
+        assert shard.json("switchover", "--to", "n3")["primary"] == "n3"
+        payments.await_more()
+        shard.run("status", "--wait", "90s")
+        assert shard.json("switchover")["primary"] != "n3"
+        for name in ("n1", "n2", "n3"):
+            shard.run("status", "--wait", "90s")
+            shard.run("cluster", "stop", name)
+            payments.await_more()
+            shard.run("cluster", "start", name)
+    payments.check(shard.conninfo())
+    stored = {row[0] for row in shard.sql("SELECT id FROM payments")}
+    assert stored == payments.acknowledged
+
+
+def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
+    shard.sql(Payments.TABLE)
+    shard.sql("CREATE TABLE filler (id bigint PRIMARY KEY, note text)")
+    assert shard.json("discarded", "n1")["transactions"] == []
+    conninfo = shard.conninfo("n1")
+    shard.run("pause")
+    shard.await_replay()
+
+    def pay_unacknowledged():
+        with suppress(psycopg.Error):
+            sql(conninfo, "INSERT INTO payments VALUES (42, 5)")
+
+    shard.kill("n2", "n3")
+    before = position(shard.node("n1")["flushed_lsn"])
+    payer = threading.Thread(target=pay_unacknowledged)
+    payer.start()
+    eventually("the payment is in n1's log", lambda: position(shard.node("n1")["flushed_lsn"]) > before + 100)
+    shard.kill("n1")
+    payer.join()
+    for name in ("n2", "n3"):
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "catching_up")
+
+    # The standbys have restarted, so they cannot prove that they hold every saved write.
+    assert "--accept-data-loss" in shard.refusal("failover")
+    assert shard.status()["primary"] is None
+    assert "may exist only on" in shard.run("failover", "--accept-data-loss").stderr
+
+    plan = shard.json("rewind", "n1", "--dry-run")
+    assert plan["diverged"] and plan["discarded_log_bytes"] > 0
+    assert shard.json("rewind", "n1", "--dry-run") == plan
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "standby")
+    assert shard.node("n1")["last_rejoin"]["method"] == "rewind"
+    assert shard.sql("SELECT * FROM payments", node="n1") == []
+    [lost] = shard.json("discarded", "n1")["transactions"]
+    assert lost["writes"] == [{"action": "insert", "table": "payments", "key": "(id)=(42)"}]
+    assert "(id)=(42)" in shard.run("discarded", "n1").stdout
+    shard.run("compare")
+
+
+def test_pause_holds_back_automatic_failover_until_resume(shard):
+    shard.run("pause")
+    shard.kill("n1")
+    time.sleep(3)  # Longer than an unpaused shard waits.
+    status = shard.status()
+    assert (status["primary"], status["paused"]) == (None, True)
+    shard.run("resume")
+    shard.primary(other_than="n1")
+
+
+def test_a_forced_failover_replaces_a_frozen_primary_without_loss(shard):
+    shard.sql(Payments.TABLE)
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.run("pause")
+    shard.signal("n1", signal.SIGSTOP)
+    assert shard.json("failover", "--to", "n3")["primary"] == "n3"
+    shard.signal("n1", signal.SIGCONT)
+    shard.await_state("n1", "standby")
+    assert shard.sql("SELECT * FROM payments") == [(1, 5)]
