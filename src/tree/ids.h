@@ -20,7 +20,7 @@ constexpr std::uint32_t serial_of(TreeId tree) {
 constexpr PageNumber root_of(TreeId tree) { return static_cast<PageNumber>(tree); }
 
 // Keys compare as unsigned bytes.
-inline constexpr std::size_t kMaxKeyBytes = 2000;
+inline constexpr std::size_t kMaxKeyBytes = 1600;
 
 enum class Direction : std::uint8_t { kForward, kBackward };
 

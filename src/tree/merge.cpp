@@ -9,8 +9,9 @@ bool worth_merging(Node left, Node right) {
   // The two fences that meet are dropped, but in an inner node one becomes a key.
   const std::size_t dropped = kEmptyNodeBytes + left.high().size() * (left.level() == 0 ? 2 : 1);
   const std::size_t together = left.used_bytes() + right.used_bytes() - dropped;
-  const bool moves_nothing = left.count() == 0 || right.count() == 0;
-  return together <= (moves_nothing ? kPageBodyBytes : kPageBodyBytes * 3 / 4);
+  // Otherwise leave room, or the next few insertions would split it again.
+  const bool one_is_useless = std::min(left.count(), right.count()) <= (left.level() == 0 ? 0U : 1U);
+  return together <= (one_is_useless ? kPageBodyBytes : kPageBodyBytes * 3 / 4);
 }
 
 NodeImage merged(const WriteLatch& survivor, Node other, bool survivor_is_left) {

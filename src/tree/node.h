@@ -53,6 +53,11 @@ inline constexpr std::size_t kMaxEntries = kPageBodyBytes / entry_bytes(0, 0);
 static_assert(kEmptyNodeBytes + 2 * kMaxKeyBytes + entry_bytes(kMaxKeyBytes, kMaxInlineBytes) <=
               kPageBodyBytes);
 
+// With room for only three children, every split could split the parent too, and height would be linear.
+static_assert(kEmptyNodeBytes + 2 * kMaxKeyBytes + entry_bytes(0, sizeof(PageNumber)) +
+                  3 * entry_bytes(kMaxKeyBytes, sizeof(PageNumber)) <=
+              kPageBodyBytes);
+
 using EntryOrder = std::array<std::uint16_t, kMaxEntries>;
 using NodeImage = std::array<char, kPageBodyBytes>;
 
@@ -82,7 +87,10 @@ class Node {
   }
   [[nodiscard]] std::size_t used_bytes() const;
   [[nodiscard]] bool has_room(std::size_t bytes) const { return used_bytes() + bytes <= kPageBodyBytes; }
-  [[nodiscard]] bool underfull() const { return used_bytes() < kPageBodyBytes / 4; }
+  [[nodiscard]] std::size_t entries_bytes() const {
+    return used_bytes() - kEmptyNodeBytes - low().size() - high().size();
+  }
+  [[nodiscard]] bool underfull() const { return entries_bytes() < kPageBodyBytes / 4; }
   // The entries from `from` up to `until` (empty for no bound), in key order.
   std::span<const std::uint16_t> sorted(EntryOrder& order, ByteView from = {}, ByteView until = {}) const;
 

@@ -19,12 +19,13 @@ ByteView separator_between(ByteView left, ByteView right) {
 }
 
 std::size_t balanced_cut(Node node, std::span<const std::uint16_t> order) {
-  const std::size_t half = (node.used_bytes() - node.low().size() - node.high().size()) / 2;
+  const std::size_t half = node.entries_bytes() / 2;
   std::size_t kept = 0;
   for (std::size_t bytes = 0; kept < order.size() && bytes < half; ++kept) {
     bytes += entry_bytes(node.key(order[kept]).size(), node.value(order[kept]).size());
   }
-  return kept;
+  // An inner node's middle key goes up, to neither half.
+  return node.level() > 0 ? kept - 1 : kept;
 }
 
 // Whether keys seem to arrive in rising order, so that those below `rank` will stay as they are.

@@ -1,0 +1,54 @@
+#include <set>
+
+#include "tree/fixture.h"
+#include "tree/large.h"
+
+namespace tideline {
+namespace {
+
+using SpaceTest = TreeTest;
+
+TEST_F(SpaceTest, AnUnrecordedClaimIsGivenBack) {
+  const PageNumber first = must(space->reserve(100)).number();
+  EXPECT_EQ(must(space->reserve(101)).number(), first);
+  EXPECT_EQ(used_pages(), 0);
+}
+
+TEST_F(SpaceTest, NoPageIsGivenOutTwiceAcrossGroupsAndRestarts) {
+  std::set<PageNumber> given;
+  // An owner takes a whole extent, so this reaches the second group.
+  for (int life = 0; life < 2; ++life) {
+    for (Owner owner = 100; owner < 100 + Space::kGroupExtents + 10; ++owner) {
+      Space::Claim claim = must(space->reserve(owner));
+      ASSERT_NE(page_id(claim.number()), Space::map_of(claim.number()));
+      ASSERT_TRUE(given.insert(claim.number()).second);
+      must(record(claim));
+    }
+    restart();
+  }
+  EXPECT_EQ(used_pages(), given.size());
+  EXPECT_LT(*given.rbegin(), (Space::kGroupExtents + 20) * Space::kExtentPages);
+}
+
+TEST_F(SpaceTest, LargeValuesReadBackAndListAllTheirPages) {
+  std::mt19937_64 random(1);
+  for (const std::size_t size : {1, 8167, 8168, 64 * 8167, 64 * 8167 + 1, 20'000'000}) {
+    Bytes value(size, '\0');
+    for (std::size_t at = 0; at < size; at += 97) value[at] = static_cast<char>(random());
+    const std::uint64_t used_before = used_pages();
+    Bytes reference;
+    must(
+        write_large_value(*space, 100, value, reference, [&](Space::Claim& claim) { return record(claim); }));
+    EXPECT_LT(reference.size(), 300);
+
+    Bytes read;
+    must(read_large_value(*storage.cache, reference, read));
+    EXPECT_TRUE(read == value) << size;
+    std::vector<PageNumber> pages;
+    must(list_large_value(*storage.cache, reference, pages));
+    EXPECT_EQ(std::set(pages.begin(), pages.end()).size(), used_pages() - used_before);
+  }
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,135 @@
+#include "txn/fixture.h"
+
+namespace tideline::txn {
+namespace {
+
+using LocksTest = TransactionTest;
+
+Result<> lock(Client& client, std::uint64_t table, LockMode mode) {
+  return client.open().lock_table(table, mode);
+}
+
+// Whether it was the victim of a deadlock. Ends the transaction either way.
+template <class T>
+bool lost(Client& client, const Result<T>& result) {
+  CHECK(result || result.error().code == ErrorCode::kDeadlock);
+  client.txn.rollback();
+  return !result;
+}
+
+TEST_F(LocksTest, TableLocksConflictAsInPostgres) {
+  constexpr std::array<std::string_view, 4> kConflicts = {"...X", "..XX", ".X.X", "XXXX"};
+  for (std::uint8_t held = 0; held < 4; ++held) {
+    for (std::uint8_t wanted = 0; wanted < 4; ++wanted) {
+      Client holder(node);
+      Client other(node);
+      other.txn.set_limits({.lock_timeout = 1ms});
+      must(lock(holder, 7, LockMode{held}));
+      must(lock(other, 7 + 1024, LockMode{wanted}));
+      EXPECT_EQ(bool(fails_with(lock(other, 7, LockMode{wanted}), ErrorCode::kLockTimeout)),
+                kConflicts[held][wanted] == 'X');
+    }
+  }
+}
+
+TEST_F(LocksTest, AWaitingExclusiveLockHoldsBackNewcomersButNotHolders) {
+  Client holder(node);
+  Client dropper(node);
+  Client newcomer(node);
+  must(lock(holder, 7, LockMode::kRead));
+  auto dropping = blocked([&] { return lock(dropper, 7, LockMode::kExclusive); });
+  auto reading = blocked([&] { return lock(newcomer, 7, LockMode::kRead); });
+  must(lock(holder, 7, LockMode::kWrite));
+  holder.commit();
+  must(dropping.get());
+  EXPECT_EQ(waiting_sessions(), 1);
+  dropper.commit();
+  must(reading.get());
+}
+
+TEST_F(LocksTest, ACycleThroughARowAndATableCostsOneVictim) {
+  Client first(node);
+  Client second(node);
+  Client bystander(node);
+  must(first.set(table, "a", "first"));
+  must(lock(second, 7, LockMode::kRead));
+  auto queued_ahead = blocked([&] { return lost(bystander, bystander.set(table, "a", "bystander")); });
+  auto on_row = blocked([&] { return lost(second, second.set(table, "a", "second")); });
+  const bool first_lost = lost(first, lock(first, 7, LockMode::kExclusive));
+  EXPECT_NE(first_lost, on_row.get());
+  EXPECT_FALSE(queued_ahead.get());
+  EXPECT_EQ(node.database->statistics().deadlocks, 1);
+}
+
+TEST_F(LocksTest, ACycleThatOnlyTheQueueCausesCostsNoVictim) {
+  Client reader(node);
+  Client dropper(node);
+  Client writer(node);
+  must(lock(reader, 7, LockMode::kRead));
+  must(writer.set(table, "a", "writer"));
+  auto dropping = blocked([&] { return lost(dropper, lock(dropper, 7, LockMode::kExclusive)); });
+  auto queued = blocked([&] { return lost(writer, lock(writer, 7, LockMode::kRead)); });
+  EXPECT_FALSE(lost(reader, reader.set(table, "a", "reader")));
+  EXPECT_FALSE(queued.get());
+  EXPECT_FALSE(dropping.get());
+}
+
+TEST_F(LocksTest, WaitersGetARowInTheOrderTheyCame) {
+  Client holder(node);
+  must(holder.set(table, "a", ""));
+  std::vector<std::future<void>> waiters;
+  for (const char* name : {"1", "2", "3", "4"}) {
+    waiters.push_back(blocked([&, name] {
+      Client client(node);
+      must(client.erase(table, "a"));
+      must(client.insert(table, "a", ""));
+      must(client.append(table, "b", name));
+      client.commit();
+    }));
+  }
+  holder.commit();
+  waiters.clear();
+  EXPECT_EQ(holder.get(table, "b"), "21234");
+}
+
+TEST_F(LocksTest, RollingBackToASavepointReleasesLaterLocks) {
+  Client holder(node);
+  Client on_row(node);
+  Client on_table(node);
+  must(holder.set(table, "b", "kept"));
+  const Savepoint savepoint = holder.txn.savepoint();
+  must(holder.set(table, "a", "undone"));
+  must(lock(holder, 7, LockMode::kExclusive));
+  auto updating = blocked([&] { return on_row.append(table, "a", "x"); });
+  auto reading = blocked([&] { return lock(on_table, 7, LockMode::kRead); });
+  must(holder.txn.rollback_to(savepoint));
+  must(updating.get());
+  must(reading.get());
+  on_row.commit();
+  EXPECT_EQ(holder.all(table), (Contents{{"a", "1x"}, {"b", "kept"}}));
+}
+
+TEST_F(LocksTest, AWaitEndsOnATimeoutACancelOrAStop) {
+  Client holder(node, Isolation::kReadCommitted, 41);
+  Client waiter(node);
+  const auto wait = [&] { return waiter.set(table, "a", "never"); };
+  must(holder.set(table, "a", "held"));
+  waiter.txn.set_limits({.lock_timeout = 1ms});
+  EXPECT_TRUE(fails_with(wait(), ErrorCode::kLockTimeout));
+  waiter.txn.set_limits({.deadline = now() + 1ms});
+  EXPECT_TRUE(fails_with(wait(), ErrorCode::kTimeout));
+
+  waiter.txn.set_limits({});
+  auto cancelled = blocked(wait);
+  EXPECT_EQ(node.database->activity().back().waits_for, std::vector<std::uint64_t>{41});
+  waiter.txn.cancel();
+  EXPECT_TRUE(fails_with(cancelled.get(), ErrorCode::kCancelled));
+
+  waiter.txn.set_limits({});
+  auto stopped = blocked(wait);
+  node.database->interrupt();
+  EXPECT_TRUE(fails_with(stopped.get(), ErrorCode::kStopped));
+}
+
+}  // namespace
+}  // namespace tideline::txn
