@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/expr/casts.h"
 #include "sql/expr/context.h"
 #include "sql/expr/expr.h"
 
@@ -40,8 +41,6 @@ class Scope {
   virtual ExprPtr window_call(const PgQuery__FuncCall& call);
 };
 
-enum class Coercion : std::uint8_t { kImplicit, kAssignment, kExplicit };
-
 // Cheap to make. Everything throws SqlError. Literals are read at once, in the session's time zone.
 class ExprBinder {
  public:
@@ -53,12 +52,12 @@ class ExprBinder {
   // For a select list or a sort key: kUnknown becomes text.
   ExprPtr resolve_unknown(ExprPtr expr);
   // "argument of `construct` must be type boolean"; bigint for LIMIT.
-  ExprPtr require_type(ExprPtr expr, TypeId type, std::string_view construct);
+  ExprPtr require_type(const ExprPtr& expr, TypeId type, std::string_view construct);
   ExprPtr bind_condition(const PgQuery__Node& node, std::string_view construct) {
     return require_type(bind(node), TypeId::kBool, construct);
   }
   // For INSERT, UPDATE and DEFAULT. Applies the modifier too.
-  ExprPtr assign(ExprPtr expr, Type type, std::string_view column);
+  ExprPtr assign(const ExprPtr& expr, Type type, std::string_view column);
   // Null if there is no such cast.
   ExprPtr try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
   // Coerces all to their common type, as for VALUES, UNION or CASE, which `construct` names.
@@ -69,13 +68,22 @@ class ExprBinder {
 
  private:
   friend class NodeBinder;
-  ExprPtr coerce_unknown(const Expr& expr, Type type, Coercion coercion);
+  ExprPtr coerce_unknown(const Expr& expr, Type type);
+  // Coerces the arguments to the function's parameters, and builds its node.
+  ExprPtr apply(const Function& function, std::vector<ExprPtr> args, int location);
+  ExprPtr comparison_operand(const ExprPtr& expr, TypeId type);
+  ExprPtr bind_any(ExprKind kind, std::string_view name, const ExprPtr& left, const ExprPtr& array,
+                   int location);
 
   Scope& scope_;
   ParameterTypes& parameters_;
   Environment& environment_;
   int depth_ = 0;
 };
+
+// The type that unify() would choose. If there is none it throws, or for an empty `construct` gives nothing.
+[[nodiscard]] std::optional<TypeId> common_type(std::span<const ExprPtr> exprs,
+                                                std::string_view construct = {});
 
 // 42704 for a type that PostgreSQL lacks too, else 0A000. "serial" is the caller's to handle.
 [[nodiscard]] Type bind_type(const PgQuery__TypeName& name);

@@ -12,7 +12,7 @@
 
 namespace tideline::sql {
 
-class SystemCatalog;  // sql/system: what functions such as pg_get_indexdef() read.
+class Catalog;
 
 // The session, as functions see it. Each default refuses with 0A000, or does nothing.
 class Environment : public FormatContext {
@@ -34,7 +34,7 @@ class Environment : public FormatContext {
   virtual void set_setting(std::string_view name, std::string_view value, bool local);
   virtual bool in_recovery();
   virtual std::int32_t backend_id();
-  virtual const SystemCatalog& system_catalog();
+  virtual const Catalog& catalog();  // For functions such as pg_get_indexdef().
 
   std::int64_t statement_time = 0;
 };
@@ -45,6 +45,7 @@ struct EvalContext {
   const Value* row = nullptr;
   const Value* parameters = nullptr;
   const EvalContext* outer = nullptr;  // The enclosing query's, for a correlated subquery.
+  Value operand;                       // See ExprKind::kOperand.
 };
 
 // The rows of generate_series(), unnest() and the like. One column, of the call's type.

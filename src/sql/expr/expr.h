@@ -15,6 +15,7 @@ namespace tideline::sql {
 struct Expr;
 struct EvalContext;
 struct Function;
+class FormatContext;
 using ExprPtr = std::shared_ptr<const Expr>;
 
 enum class ExprKind : std::uint8_t {
@@ -40,27 +41,40 @@ enum class ExprKind : std::uint8_t {
   kCall,       // `function` of args; operators too.
   kSetCall,    // Gives rows: see open_set().
   kAggregate,  // See aggregate.h. The planner replaces it before evaluation.
+  kGreatest,
+  kLeast,
+  kBooleanTest,  // args[0] IS TRUE and the like; `index` is a BooleanTest.
+  // As kCase, after args[0], which is evaluated once and is the kOperand of the conditions.
+  kCaseOf,
+  kNullIf,  // args[0], or NULL if args[1] is true; args[0] is its kOperand.
+  kOperand,
+  kSubscript,  // args[0][args[1]]
   kSubquery,   // Number `index`, as the Scope gave it; run by Environment::subquery().
 };
 
 enum class CompareOp : std::uint8_t { kEqual, kNotEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };
+enum class BooleanTest : std::uint8_t { kTrue, kNotTrue, kFalse, kNotFalse, kUnknown, kNotUnknown };
 enum class Volatility : std::uint8_t { kImmutable, kStable, kVolatile };
 
 // For kAny and kAll, args[0] is the outer operand and args[1] the inner one, typed as in kCompare.
 // args[1] is to be evaluated with the subquery's output as the row, so walks do not enter it.
 enum class SubqueryKind : std::uint8_t { kScalar, kExists, kAny, kAll, kArray };
 
+using Evaluator = Value (*)(const Expr&, EvalContext&);
+using Converter = Value (*)(Value, TypeId from, TypeId to, EvalContext&);
+
 struct Expr {
   // Throws SqlError. The result may point into the row, parameters, arena or this tree.
   Value evaluate(EvalContext& context) const { return evaluator(*this, context); }
 
-  Value (*evaluator)(const Expr&, EvalContext&) = nullptr;
+  Evaluator evaluator = nullptr;
   ExprKind kind = ExprKind::kConstant;
   CompareOp op = CompareOp::kEqual;
   SubqueryKind subquery = SubqueryKind::kScalar;
   Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
   bool distinct = false;                           // kAggregate
   bool explicit_cast = false;                      // kCast
+  bool saturating = false;  // kCast between dates and times for a comparison, which cannot overflow.
   std::uint16_t levels_up = 0;
   std::uint32_t index = 0;
   Type type;
@@ -69,7 +83,9 @@ struct Expr {
   ExprPtr filter;  // kAggregate: FILTER (WHERE ...), or null.
   const Function* function = nullptr;
   Comparator comparator = nullptr;
+  Converter converter = nullptr;  // kCast; null if the value stays as it is.
   OwnedValue constant;
+  std::vector<Value> sorted;  // kAny: the elements of a long constant array without NULLs.
 };
 
 [[nodiscard]] ExprPtr make_constant(Type type, Value value, int location = -1);  // Copies the value.
@@ -85,7 +101,12 @@ struct Expr {
 [[nodiscard]] ExprPtr finish(Expr node);
 
 [[nodiscard]] CompareOp commute(CompareOp op);  // a < b is b > a.
-[[nodiscard]] bool satisfies(CompareOp op, int comparison);
+[[nodiscard]] constexpr bool satisfies(CompareOp op, int comparison) {
+  // An octal digit for each operator, from the right; its bits stand for less, equal and greater.
+  constexpr unsigned kOutcomes = 0643152;
+  const int outcome = static_cast<int>(comparison >= 0) + static_cast<int>(comparison > 0);
+  return ((kOutcomes >> (3 * static_cast<int>(op) + outcome)) & 1) != 0;
+}
 
 // Structural equality, as GROUP BY needs it. Locations do not count.
 [[nodiscard]] bool same_expr(const Expr& left, const Expr& right);
@@ -102,8 +123,8 @@ void split_and(const ExprPtr& condition, std::vector<ExprPtr>& terms);
 
 [[nodiscard]] std::string_view function_name(const Expr& call);
 // SQL that binds to the same tree again, as pg_get_expr() writes it; for DEFAULT, CHECK and index
-// predicates. `columns` are names by index.
-[[nodiscard]] std::string deparse(const Expr& root, std::span<const std::string> columns,
-                                  bool pretty = false);
+// predicates. `columns` are names by index. Without `names`, a relation is written as its oid.
+[[nodiscard]] std::string deparse(const Expr& root, std::span<const std::string> columns, bool pretty = false,
+                                  const FormatContext* names = nullptr);
 
 }  // namespace tideline::sql

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "sql/types/io.h"
 #include "sql/types/value.h"
 
 namespace tideline::sql {
@@ -28,5 +29,13 @@ class ArrayReader {
 };
 
 [[nodiscard]] std::vector<Value> array_elements(Value array);
+
+// What io.h does for an array of `element`.
+[[nodiscard]] Value parse_array_text(Type element, std::string_view text, const FormatContext& context,
+                                     Arena& arena);
+[[nodiscard]] Value parse_array_binary(Type element, ByteView bytes, const FormatContext& context,
+                                       Arena& arena);
+void write_array_text(TypeId element, Value array, const FormatContext& context, Bytes& out);
+void write_array_binary(TypeId element, Value array, Bytes& out);
 
 }  // namespace tideline::sql

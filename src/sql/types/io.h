@@ -32,6 +32,8 @@ class FormatContext {
 [[nodiscard]] Value parse_text(Type type, std::string_view text, const FormatContext& context, Arena& arena);
 [[nodiscard]] Value parse_binary(Type type, ByteView bytes, const FormatContext& context, Arena& arena);
 
+[[nodiscard]] Value parse_hex(std::string_view text, Arena& arena);  // As a bytea.
+
 // These append. The value is not NULL.
 void write_text(TypeId type, Value value, const FormatContext& context, Bytes& out);
 void write_binary(TypeId type, Value value, Bytes& out);

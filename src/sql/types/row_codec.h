@@ -31,7 +31,7 @@ class RowCodec {
     kInt8,
     kInt16,
     kInt32,
-    kUint32,
+
     kWord,
     kSixteenBytes,
     kNumeric,

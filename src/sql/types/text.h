@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/error.h"
+
 namespace tideline::sql {
 
 inline constexpr std::size_t kMaxNameBytes = 63;
@@ -22,6 +24,7 @@ void append_utf8(char32_t code_point, std::string& out);
 [[nodiscard]] constexpr bool is_space(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
 [[nodiscard]] constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }
 [[nodiscard]] constexpr char to_lower(char c) { return c >= 'A' && c <= 'Z' ? static_cast<char>(c + 32) : c; }
+[[nodiscard]] constexpr char to_upper(char c) { return c >= 'a' && c <= 'z' ? static_cast<char>(c - 32) : c; }
 [[nodiscard]] constexpr bool is_letter(char c) { return to_lower(c) >= 'a' && to_lower(c) <= 'z'; }
 // -1 if it is none.
 [[nodiscard]] constexpr int hex_digit(char c) {
@@ -33,6 +36,8 @@ void append_utf8(char32_t code_point, std::string& out);
 [[nodiscard]] constexpr std::string_view without_padding(std::string_view text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
+// 22P02, for text that is no value of the type.
+[[nodiscard]] SqlError invalid_input(std::string_view type, std::string_view text);
 // Writes two characters for each byte.
 void write_hex(std::string_view bytes, char* to);
 

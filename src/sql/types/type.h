@@ -42,6 +42,9 @@ enum class TypeId : Oid {
   kRegnamespace = 4089,
 };
 
+// The modifiers of strings and numerics are this much more than what they encode.
+inline constexpr std::int32_t kModifierBias = 4;
+
 struct Type {
   constexpr Type() = default;
   constexpr Type(TypeId type, std::int32_t typmod = -1)  // NOLINT(google-explicit-constructor)
@@ -90,8 +93,14 @@ struct TypeInfo {
 [[nodiscard]] constexpr bool is_integer(TypeId type) {
   return type == TypeId::kInt2 || type == TypeId::kInt4 || type == TypeId::kInt8;
 }
-// Whether it can be sorted, grouped and indexed: json cannot.
+[[nodiscard]] constexpr bool is_oid(TypeId type) {
+  return type == TypeId::kOid || type == TypeId::kRegclass || type == TypeId::kRegtype ||
+         type == TypeId::kRegproc || type == TypeId::kRegnamespace;
+}
+// Whether it can be sorted, grouped and indexed: json and jsonb cannot.
 [[nodiscard]] bool is_comparable(TypeId type);
+// Throws if not. `operation` is "equality" or "ordering".
+void require_comparable(TypeId type, std::string_view operation, int location = -1);
 // Whether a user's table may have a column of it. The others serve parameters and the catalog.
 [[nodiscard]] bool is_storable(TypeId type);
 

@@ -1,0 +1,378 @@
+#include <algorithm>
+#include <array>
+
+#include "sql/expr/function.h"
+#include "sql/expr/node_binder.h"
+#include "sql/types/numeric.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum TypeId;
+
+// The parser's own limit is lower; this one guards trees built in other ways.
+constexpr int kMaxDepth = 2000;
+constexpr int kMaxParameters = 65'535;
+constexpr std::size_t kMaxArguments = 100;
+
+// A number that the lexer did not take for an integer may still be one, once its sign is known.
+ExprPtr long_number(std::string_view text, int location) {
+  Arena arena;
+  const Value value = parse_numeric(text, arena);
+  if (value.has_bytes() || text.find_first_of(".eE") != std::string_view::npos)
+    return make_constant(kNumeric, value, location);
+  return make_constant(fits<std::int32_t>(value.as_integer()) ? kInt4 : kInt8, value, location);
+}
+
+ExprPtr literal(const PgQuery__AConst& node) {
+  if (node.isnull != 0) return make_constant(kUnknown, {}, node.location);
+  switch (node.val_case) {
+    case PG_QUERY__A__CONST__VAL_IVAL:
+      return make_constant(kInt4, Value::integer(node.ival->ival), node.location);
+    case PG_QUERY__A__CONST__VAL_FVAL:
+      return long_number(node.fval->fval, node.location);
+    case PG_QUERY__A__CONST__VAL_BOOLVAL:
+      return make_constant(kBool, Value::boolean(node.boolval->boolval != 0), node.location);
+    case PG_QUERY__A__CONST__VAL_SVAL:
+      return make_constant(kUnknown, Value::bytes(node.sval->sval), node.location);
+    default:
+      throw unsupported("type bit", node.location);
+  }
+}
+
+[[noreturn]] void refuse(const PgQuery__Node& node) {
+  if (node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) {
+    throw SqlError(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context")
+        .at(node.set_to_default->location);
+  }
+  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
+    throw unsupported("a row value here", node.row_expr->location);
+  const ProtobufCMessageDescriptor& fields = *node.base.descriptor;
+  const std::span all(fields.fields, fields.n_fields);
+  const auto field =
+      std::ranges::find(all, static_cast<std::uint32_t>(node.node_case), &ProtobufCFieldDescriptor::id);
+  throw unsupported(
+      fmt::format("an expression of the kind {}", field == all.end() ? "unknown" : field->name));
+}
+
+void refuse_set_calls(std::span<const ExprPtr> exprs, std::string_view construct) {
+  for (const ExprPtr& expr : exprs) {
+    if (!contains(*expr, ExprKind::kSetCall)) continue;
+    throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}", construct)
+        .at(expr->location);
+  }
+}
+
+}  // namespace
+
+ExprPtr Scope::column(std::span<const std::string_view> names, int location) {
+  throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", names.back()).at(location);
+}
+BoundSubquery Scope::subquery(const PgQuery__Node& /*select*/, int location) {
+  throw unsupported("a subquery here", location);
+}
+void Scope::allow_aggregate(int location) {
+  throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed here").at(location);
+}
+void Scope::allow_set_call(int location) { throw unsupported("a set-returning function here", location); }
+ExprPtr Scope::window_call(const PgQuery__FuncCall& call) {
+  throw unsupported("a window function", call.location);
+}
+
+ExprPtr ExprBinder::bind(const PgQuery__Node& node) {
+  struct Level {
+    ~Level() { --depth; }
+    int& depth;
+  } const level{++depth_};
+  if (depth_ > kMaxDepth)
+    throw SqlError(sqlstate::kStatementTooComplex, "expression is nested more than {} levels deep",
+                   kMaxDepth);
+  return NodeBinder(*this).bind(node);
+}
+
+std::optional<std::string_view> built_in_name(ParsedNodes names, int location) {
+  const std::string_view schema = names.size() == 1 ? "pg_catalog" : names[names.size() - 2]->string->sval;
+  if (schema == "pg_catalog") return names.back()->string->sval;
+  if (schema == "public" || schema == "information_schema") return std::nullopt;
+  throw SqlError(sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", schema).at(location);
+}
+
+std::vector<ExprPtr> NodeBinder::bind_all(ParsedNodes nodes) {
+  std::vector<ExprPtr> exprs;
+  exprs.reserve(nodes.size());
+  for (const PgQuery__Node* node : nodes) exprs.push_back(binder_.bind(*node));
+  return exprs;
+}
+
+ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_A_CONST:
+      return literal(*node.a_const);
+    case PG_QUERY__NODE__NODE_COLUMN_REF:
+      return column(*node.column_ref);
+    case PG_QUERY__NODE__NODE_PARAM_REF:
+      return parameter(*node.param_ref);
+    case PG_QUERY__NODE__NODE_A_EXPR:
+      return operation(*node.a_expr);
+    case PG_QUERY__NODE__NODE_FUNC_CALL:
+      return call(*node.func_call);
+    case PG_QUERY__NODE__NODE_TYPE_CAST:
+      return cast(*node.type_cast);
+    case PG_QUERY__NODE__NODE_BOOL_EXPR:
+      return logic(*node.bool_expr);
+    case PG_QUERY__NODE__NODE_NULL_TEST: {
+      const PgQuery__NullTest& test = *node.null_test;
+      return finish({.kind = test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? ExprKind::kIsNull
+                                                                                    : ExprKind::kIsNotNull,
+                     .type = kBool,
+                     .location = test.location,
+                     .args = {binder_.bind(*test.arg)}});
+    }
+    case PG_QUERY__NODE__NODE_BOOLEAN_TEST: {
+      const PgQuery__BooleanTest& test = *node.boolean_test;
+      return finish(
+          {.kind = ExprKind::kBooleanTest,
+           .index = static_cast<std::uint32_t>(test.booltesttype - PG_QUERY__BOOL_TEST_TYPE__IS_TRUE),
+           .type = kBool,
+           .location = test.location,
+           .args = {binder_.bind_condition(*test.arg, "IS")}});
+    }
+    case PG_QUERY__NODE__NODE_CASE_EXPR:
+      return case_when(*node.case_expr);
+    case PG_QUERY__NODE__NODE_COALESCE_EXPR:
+      return variadic(ExprKind::kCoalesce, {node.coalesce_expr->args, node.coalesce_expr->n_args}, "COALESCE",
+                      node.coalesce_expr->location);
+    case PG_QUERY__NODE__NODE_MIN_MAX_EXPR: {
+      const PgQuery__MinMaxExpr& extreme = *node.min_max_expr;
+      const bool greatest = extreme.op == PG_QUERY__MIN_MAX_OP__IS_GREATEST;
+      return variadic(greatest ? ExprKind::kGreatest : ExprKind::kLeast, {extreme.args, extreme.n_args},
+                      greatest ? "GREATEST" : "LEAST", extreme.location);
+    }
+    case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
+      return array(*node.a_array_expr, std::nullopt);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION:
+      return subscript(*node.a_indirection);
+    case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
+      return collate(*node.collate_clause);
+    case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
+      return keyword_value(*node.sqlvalue_function);
+    case PG_QUERY__NODE__NODE_SUB_LINK:
+      return subquery(*node.sub_link);
+    default:
+      refuse(node);
+  }
+}
+
+ExprPtr NodeBinder::column(const PgQuery__ColumnRef& node) {
+  std::array<std::string_view, 3> names;
+  if (node.n_fields > names.size())
+    throw unsupported("a column name that includes its database", node.location);
+  for (std::size_t i = 0; i < node.n_fields; ++i) {
+    if (node.fields[i]->node_case != PG_QUERY__NODE__NODE_STRING)
+      throw unsupported("a whole row as a value", node.location);
+    names[i] = node.fields[i]->string->sval;
+  }
+  return binder_.scope_.column(std::span(names).first(node.n_fields), node.location);
+}
+
+ExprPtr NodeBinder::parameter(const PgQuery__ParamRef& node) {
+  std::vector<TypeId>& types = binder_.parameters_.types;
+  if (node.number < 1 || node.number > (binder_.parameters_.may_grow ? kMaxParameters : std::ssize(types))) {
+    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", node.number).at(node.location);
+  }
+  const auto index = static_cast<std::uint32_t>(node.number - 1);
+  if (index >= types.size()) types.resize(index + 1, kUnknown);
+  return make_parameter(types[index], index, node.location);
+}
+
+ExprPtr NodeBinder::explicit_cast(const ExprPtr& expr, Type type, int location) {
+  if (ExprPtr coerced = binder_.try_coerce(expr, type, Coercion::kExplicit)) return coerced;
+  throw SqlError(sqlstate::kCannotCoerce, "cannot cast type {} to {}", type_name(expr->type.id),
+                 type_name(type.id))
+      .at(location);
+}
+
+ExprPtr NodeBinder::cast(const PgQuery__TypeCast& node) {
+  const Type type = bind_type(*node.type_name);
+  if (node.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array(type.id)) {
+    return array(*node.arg->a_array_expr, Type(info_of(type.id).element, type.modifier));
+  }
+  return explicit_cast(binder_.bind(*node.arg), type, node.location);
+}
+
+ExprPtr NodeBinder::logic(const PgQuery__BoolExpr& node) {
+  if (node.boolop == PG_QUERY__BOOL_EXPR_TYPE__NOT_EXPR)
+    return make_not(binder_.bind_condition(*node.args[0], "NOT"));
+  const bool conjunction = node.boolop == PG_QUERY__BOOL_EXPR_TYPE__AND_EXPR;
+  std::vector<ExprPtr> terms;
+  for (const PgQuery__Node* term : ParsedNodes(node.args, node.n_args)) {
+    terms.push_back(binder_.bind_condition(*term, conjunction ? "AND" : "OR"));
+  }
+  return conjunction ? make_and(std::move(terms)) : make_or(std::move(terms));
+}
+
+ExprPtr NodeBinder::case_when(const PgQuery__CaseExpr& node) {
+  Expr result{.kind = ExprKind::kCase, .location = node.location};
+  ExprPtr operand;
+  if (node.arg != nullptr) {
+    result.kind = ExprKind::kCaseOf;
+    result.args.push_back(binder_.resolve_unknown(binder_.bind(*node.arg)));
+    operand = finish({.kind = ExprKind::kOperand, .type = result.args[0]->type});
+  }
+  std::vector<ExprPtr> conditions;
+  std::vector<ExprPtr> outcomes(1);  // ELSE comes first: it has the most say in the type.
+  for (const PgQuery__Node* item : ParsedNodes(node.args, node.n_args)) {
+    const PgQuery__CaseWhen& when = *item->case_when;
+    conditions.push_back(operand
+                             ? binder_.bind_operator("=", operand, binder_.bind(*when.expr), when.location)
+                             : binder_.bind_condition(*when.expr, "CASE/WHEN"));
+    outcomes.push_back(binder_.bind(*when.result));
+  }
+  outcomes[0] = node.defresult != nullptr ? binder_.bind(*node.defresult) : make_constant(kUnknown, {});
+  result.type = binder_.unify(outcomes, "CASE");
+  for (std::size_t i = 0; i < conditions.size(); ++i)
+    result.args.insert(result.args.end(), {conditions[i], outcomes[i + 1]});
+  result.args.push_back(outcomes[0]);
+  refuse_set_calls(result.args, "CASE");
+  return finish(std::move(result));
+}
+
+ExprPtr NodeBinder::variadic(ExprKind kind, ParsedNodes nodes, std::string_view construct, int location) {
+  std::vector<ExprPtr> args = bind_all(nodes);
+  const Type type = binder_.unify(args, construct);
+  if (kind == ExprKind::kCoalesce) {
+    refuse_set_calls(args, construct);
+  } else {
+    require_comparable(type.id, "ordering", location);
+  }
+  return finish({.kind = kind, .type = type, .location = location, .args = std::move(args)});
+}
+
+ExprPtr NodeBinder::array(const PgQuery__AArrayExpr& node, std::optional<Type> element) {
+  std::vector<ExprPtr> elements = bind_all({node.elements, node.n_elements});
+  if (std::ranges::any_of(elements, [](const ExprPtr& item) { return is_array(item->type.id); })) {
+    throw unsupported("an array of more than one dimension", node.location);
+  }
+  if (element) {
+    for (ExprPtr& item : elements) item = explicit_cast(item, *element, item->location);
+  } else if (elements.empty()) {
+    throw SqlError(sqlstate::kIndeterminateDatatype, "cannot determine type of empty array")
+        .at(node.location);
+  } else {
+    element = binder_.unify(elements, "ARRAY");
+  }
+  return finish({.kind = ExprKind::kArray,
+                 .type = {array_of(element->id), element->modifier},
+                 .location = node.location,
+                 .args = std::move(elements)});
+}
+
+ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
+  const ExprPtr whole = binder_.bind(*node.arg);
+  const PgQuery__Node& step = *node.indirection[0];
+  if (node.n_indirection != 1 || step.node_case != PG_QUERY__NODE__NODE_A_INDICES ||
+      step.a_indices->is_slice != 0 || whole->type.id == kJsonb) {
+    throw unsupported("selecting a field, slice or nested element", whole->location);
+  }
+  if (!is_array(whole->type.id)) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "cannot subscript type {} because it does not support subscripting",
+                   type_name(whole->type.id))
+        .at(whole->location);
+  }
+  return finish(
+      {.kind = ExprKind::kSubscript,
+       .type = {info_of(whole->type.id).element, whole->type.modifier},
+       .location = whole->location,
+       .args = {whole, binder_.require_type(binder_.bind(*step.a_indices->uidx), kInt4, "a subscript")}});
+}
+
+ExprPtr NodeBinder::collate(const PgQuery__CollateClause& node) {
+  ExprPtr expr = binder_.bind(*node.arg);
+  if (expr->type.id != kUnknown && info_of(expr->type.id).category != 'S') {
+    throw SqlError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}",
+                   type_name(expr->type.id))
+        .at(node.location);
+  }
+  const std::string_view name = node.collname[node.n_collname - 1]->string->sval;
+  if (name != "default" && name != "C" && name != "POSIX")
+    throw unsupported(fmt::format("collation \"{}\"", name), node.location);
+  return expr;
+}
+
+std::string_view keyword_of(const PgQuery__SQLValueFunction& node) {
+  // In the parser's order; the second of a pair has a precision.
+  constexpr auto kKeywords = std::to_array<std::string_view>(
+      {"CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIME", "CURRENT_TIMESTAMP", "CURRENT_TIMESTAMP", "LOCALTIME",
+       "LOCALTIME", "LOCALTIMESTAMP", "LOCALTIMESTAMP", "CURRENT_ROLE", "CURRENT_USER", "USER",
+       "SESSION_USER", "CURRENT_CATALOG", "CURRENT_SCHEMA"});
+  return kKeywords.at(node.op - PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE);
+}
+
+ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
+  const std::string_view keyword = keyword_of(node);
+  if (keyword.ends_with("TIME")) throw unsupported(keyword, node.location);
+  const ExprPtr value = binder_.bind_function(keyword, {}, node.location);
+  const bool rounded = node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N ||
+                       node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N;
+  return rounded ? explicit_cast(value, {value->type.id, std::min(node.typmod, 6)}, node.location) : value;
+}
+
+ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
+  if (node.over != nullptr) return binder_.scope_.window_call(node);
+  if (node.func_variadic != 0) throw unsupported("VARIADIC", node.location);
+  if (node.n_agg_order != 0) throw unsupported("ORDER BY inside an aggregate", node.location);
+  if (node.n_args > kMaxArguments)
+    throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
+  std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
+  const std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
+  // gen_random_bytes is pgcrypto's in PostgreSQL, so dumps put it in the public schema.
+  if (!built_in_name({node.funcname, node.n_funcname}, node.location) && !name.starts_with("gen_random_")) {
+    throw SqlError(sqlstate::kUndefinedFunction, "function {}.{} does not exist",
+                   node.funcname[0]->string->sval, name)
+        .at(node.location);
+  }
+  if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty()) {  // As in date(created_at).
+    const std::optional<TypeId> type = find_type(name);
+    if (ExprPtr cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : nullptr) return cast;
+  }
+  ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
+  if (result->kind == ExprKind::kAggregate) return aggregate(node, *result);
+  if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr) {
+    throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
+  }
+  if (result->kind == ExprKind::kSetCall) binder_.scope_.allow_set_call(node.location);
+  return result;
+}
+
+ExprPtr NodeBinder::aggregate(const PgQuery__FuncCall& node, Expr call) {
+  if (call.args.empty() && node.agg_star == 0) {
+    throw SqlError(sqlstate::kWrongObjectType,
+                   "count(*) must be used to call a parameterless aggregate function")
+        .at(node.location);
+  }
+  call.distinct = node.agg_distinct != 0;
+  if (node.agg_filter != nullptr) call.filter = binder_.bind_condition(*node.agg_filter, "FILTER");
+  for (ExprPtr& arg : call.args) {
+    if (!call.distinct) break;
+    arg = binder_.resolve_unknown(arg);
+    require_comparable(arg->type.id, "equality", arg->location);
+  }
+  refuse_set_calls(call.args, "aggregate function calls");
+  if (any_node(call, [&call](const Expr& inner) {
+        return &inner != &call && inner.kind == ExprKind::kAggregate;
+      })) {
+    throw SqlError(sqlstate::kGroupingError, "aggregate function calls cannot be nested").at(node.location);
+  }
+  const auto has_column = [&call](bool outer) {
+    return any_node(call, [outer](const Expr& inner) {
+      return inner.kind == ExprKind::kColumn && (inner.levels_up > 0) == outer;
+    });
+  };
+  if (has_column(true) && !has_column(false))
+    throw unsupported("an aggregate over an outer query's columns", node.location);
+  binder_.scope_.allow_aggregate(node.location);
+  return finish(std::move(call));
+}
+
+}  // namespace tideline::sql

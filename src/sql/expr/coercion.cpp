@@ -1,0 +1,226 @@
+// The half of ExprBinder that fits types together: casts, common types and calls.
+#include <algorithm>
+
+#include "sql/expr/binder.h"
+#include "sql/expr/function.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum TypeId;
+
+std::vector<TypeId> types_of(std::span<const ExprPtr> exprs) {
+  std::vector<TypeId> types;
+  types.reserve(exprs.size());
+  for (const ExprPtr& expr : exprs) types.push_back(expr->type.id);
+  return types;
+}
+
+// The element type that a call's kAnyArray and kAnyElement stand for.
+TypeId polymorphic_element(const Function& function, std::span<const TypeId> arguments, int location) {
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    if (arguments[i] == kUnknown) continue;
+    if (function.parameter(i) == kAnyArray) return info_of(arguments[i]).element;
+    if (function.parameter(i) == kAnyElement) return arguments[i];
+  }
+  throw SqlError(sqlstate::kDatatypeMismatch,
+                 "could not determine polymorphic type because input has type unknown")
+      .at(location);
+}
+
+TypeId concrete_type(TypeId declared, const Function& function, std::span<const TypeId> arguments,
+                     int location) {
+  if (declared == kAnyArray) return array_of(polymorphic_element(function, arguments, location));
+  return declared == kAnyElement ? polymorphic_element(function, arguments, location) : declared;
+}
+
+// The finer of two different types of date or time.
+std::optional<TypeId> common_time_type(TypeId left, TypeId right) {
+  if (left == right || info_of(left).category != 'D') return std::nullopt;
+  return left == kTimestampTz || right == kTimestampTz ? kTimestampTz : kTimestamp;
+}
+
+ExprPtr saturating_cast(const ExprPtr& expr, TypeId type) {
+  if (expr->type.id == type) return expr;
+  return finish({.kind = ExprKind::kCast,
+                 .saturating = true,
+                 .type = type,
+                 .location = expr->location,
+                 .args = {expr}});
+}
+
+}  // namespace
+
+std::optional<TypeId> common_type(std::span<const ExprPtr> exprs, std::string_view construct) {
+  TypeId common = kUnknown;
+  for (const ExprPtr& expr : exprs) {
+    const TypeId next = expr->type.id;
+    if (next == kUnknown || next == common) continue;
+    if (common != kUnknown && info_of(common).category != info_of(next).category) {
+      if (construct.empty()) return std::nullopt;
+      throw SqlError(sqlstate::kDatatypeMismatch, "{} types {} and {} cannot be matched", construct,
+                     type_name(common), type_name(next))
+          .at(expr->location);
+    }
+    if (common == kUnknown || (!info_of(common).preferred && can_cast(common, next, Coercion::kImplicit) &&
+                               !can_cast(next, common, Coercion::kImplicit))) {
+      common = next;
+    }
+  }
+  return common == kUnknown ? kText : common;
+}
+
+ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
+  if (expr.kind == ExprKind::kParameter) {
+    TypeId& known = parameters_.types[expr.index];
+    if (known != kUnknown && known != type.id) {
+      throw SqlError(sqlstate::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                     expr.index + 1)
+          .with_detail(fmt::format("{} versus {}", type_name(known), type_name(type.id)))
+          .at(expr.location);
+    }
+    known = type.id;
+    return make_parameter(type.id, expr.index, expr.location);
+  }
+  if (expr.kind != ExprKind::kConstant) throw unsupported("a column of unknown type", expr.location);
+  // Only an interval is read differently under a modifier; the others get theirs from a cast.
+  if (type.id != kInterval) type.modifier = -1;
+  const Value literal = expr.constant.get();
+  if (literal.is_null()) return make_constant(type, {}, expr.location);
+  try {
+    Arena arena;
+    return make_constant(type, parse_text(type, literal.as_bytes(), environment_, arena), expr.location);
+  } catch (SqlError& error) {
+    error.location = expr.location;
+    throw;
+  }
+}
+
+ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion) {
+  if (type.id == kUnknown) return expr->type.id == kUnknown ? expr : nullptr;
+  ExprPtr source = expr->type.id == kUnknown ? coerce_unknown(*expr, type) : expr;
+  const bool is_explicit = coercion == Coercion::kExplicit;
+  if (source->type == type || (source->type.id == type.id && type.modifier < 0 && !is_explicit))
+    return source;
+  if (!can_cast(source->type.id, type.id, coercion)) return nullptr;
+  return finish({.kind = ExprKind::kCast,
+                 .explicit_cast = is_explicit,
+                 .type = type,
+                 .location = expr->location,
+                 .args = {std::move(source)}});
+}
+
+ExprPtr ExprBinder::resolve_unknown(ExprPtr expr) {
+  return expr->type.id == kUnknown ? coerce_unknown(*expr, kText) : std::move(expr);
+}
+
+ExprPtr ExprBinder::require_type(const ExprPtr& expr, TypeId type, std::string_view construct) {
+  if (ExprPtr coerced = try_coerce(expr, type, Coercion::kAssignment)) return coerced;
+  throw SqlError(sqlstate::kDatatypeMismatch, "argument of {} must be type {}, not type {}", construct,
+                 type_name(type), type_name(expr->type.id))
+      .at(expr->location);
+}
+
+ExprPtr ExprBinder::assign(const ExprPtr& expr, Type type, std::string_view column) {
+  if (ExprPtr coerced = try_coerce(expr, type, Coercion::kAssignment)) return coerced;
+  throw SqlError(sqlstate::kDatatypeMismatch, "column \"{}\" is of type {} but expression is of type {}",
+                 column, type_name(type.id), type_name(expr->type.id))
+      .with_hint("You will need to rewrite or cast the expression.")
+      .at(expr->location);
+}
+
+Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
+  const TypeId common = common_type(exprs, construct).value_or(kText);
+  for (ExprPtr& expr : exprs) {
+    ExprPtr coerced = try_coerce(expr, common, Coercion::kImplicit);
+    if (!coerced) {
+      throw SqlError(sqlstate::kCannotCoerce, "{} could not convert type {} to {}", construct,
+                     type_name(expr->type.id), type_name(common))
+          .at(expr->location);
+    }
+    expr = std::move(coerced);
+  }
+  const bool one_modifier =
+      std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == exprs[0]->type; });
+  return one_modifier && !exprs.empty() ? exprs[0]->type : common;
+}
+
+// Leaves out a cast that changes nothing, so that the planner sees the column beneath.
+ExprPtr ExprBinder::comparison_operand(const ExprPtr& expr, TypeId type) {
+  ExprPtr coerced = try_coerce(expr, type, Coercion::kImplicit);
+  if (coerced == expr || coerced->kind != ExprKind::kCast || coerced->converter != nullptr) return coerced;
+  return comparator_for(expr->type.id) == comparator_for(type) ? expr : coerced;
+}
+
+ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, int location) {
+  const std::vector<TypeId> given = types_of(args);
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    const TypeId wanted = concrete_type(function.parameter(i), function, given, location);
+    if (function.comparison) {
+      require_comparable(wanted, "equality", location);
+      args[i] = comparison_operand(args[i], wanted);
+    } else if (wanted == kAnyAsText) {
+      args[i] = try_coerce(args[i], kText, Coercion::kAssignment);
+    } else if (wanted != kAnyType) {
+      args[i] = try_coerce(args[i], wanted, Coercion::kImplicit);
+    }
+  }
+  Expr node{.kind = ExprKind::kCall,
+            .type = concrete_type(function.result, function, given, location),
+            .location = location};
+  if (function.comparison) {
+    node.kind = ExprKind::kCompare;
+    node.op = *function.comparison;
+    if (const auto time = common_time_type(args[0]->type.id, args[1]->type.id)) {
+      args = {saturating_cast(args[0], *time), saturating_cast(args[1], *time)};
+    }
+  } else {
+    node.function = &function;
+    if (function.open != nullptr) node.kind = ExprKind::kSetCall;
+    if (function.accumulate != nullptr) node.kind = ExprKind::kAggregate;
+  }
+  node.args = std::move(args);
+  return finish(std::move(node));
+}
+
+ExprPtr ExprBinder::bind_operator(std::string_view name, ExprPtr left, ExprPtr right, int location) {
+  std::vector<ExprPtr> args;
+  if (left) args.push_back(std::move(left));
+  args.push_back(std::move(right));
+  return bind_function(name, std::move(args), location);
+}
+
+ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> args, int location) {
+  const Function& function = resolve_function(name, types_of(args), location);
+  return apply(function, std::move(args), location);
+}
+
+ExprPtr ExprBinder::bind_any(ExprKind kind, std::string_view name, const ExprPtr& left, const ExprPtr& array,
+                             int location) {
+  if (array->type.id != kUnknown && !is_array(array->type.id)) {
+    throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires array on right side")
+        .at(location);
+  }
+  const std::array given = {left->type.id, info_of(array->type.id).element};
+  const Function& function = resolve_function(name, given, location);
+  if (function.result != kBool) {
+    throw SqlError(sqlstate::kWrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
+        .at(location);
+  }
+  if (!function.comparison || function.parameters[0] == kAnyArray) {
+    throw unsupported(fmt::format("operator {} with ANY or ALL on type {}", name, type_name(given[0])),
+                      location);
+  }
+  std::vector<ExprPtr> args = {comparison_operand(left, function.parameters[0]),
+                               comparison_operand(array, array_of(function.parameters[1]))};
+  if (const auto time = common_time_type(function.parameters[0], function.parameters[1])) {
+    args = {saturating_cast(args[0], *time), comparison_operand(args[1], array_of(*time))};
+  }
+  return finish({.kind = kind,
+                 .op = *function.comparison,
+                 .type = kBool,
+                 .location = location,
+                 .args = std::move(args)});
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,129 @@
+// Constant folding. Like PostgreSQL's, it does not enter a branch that a constant rules out, so
+// the two raise the same errors.
+#include <algorithm>
+
+#include "sql/expr/function.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum ExprKind;
+
+bool is_constant(const ExprPtr& expr) { return expr->kind == kConstant; }
+bool is_null_constant(const ExprPtr& expr) { return is_constant(expr) && expr->constant.get().is_null(); }
+
+ExprPtr with_args(const Expr& node, std::vector<ExprPtr> args) {
+  Expr copy = node;
+  copy.args = std::move(args);
+  return finish(std::move(copy));
+}
+
+// What is left of `node` must keep its type, modifier included.
+ExprPtr in_place_of(const Expr& node, ExprPtr rest) {
+  if (rest->type == node.type) return rest;
+  if (is_constant(rest)) return make_constant(node.type, rest->constant.get(), node.location);
+  return finish({.kind = kCast, .type = node.type, .location = node.location, .args = {std::move(rest)}});
+}
+
+ExprPtr fold_junction(const Expr& node) {
+  const bool decisive = node.kind == kOr;
+  std::vector<ExprPtr> terms;
+  for (const ExprPtr& arg : node.args) {
+    ExprPtr term = fold_constants(arg);
+    if (!is_constant(term) || is_null_constant(term)) {
+      terms.push_back(std::move(term));
+    } else if (term->constant.get().is_true() == decisive) {
+      return term;
+    }
+  }
+  if (!terms.empty() && std::ranges::all_of(terms, is_constant)) return terms[0];
+  return decisive ? make_or(std::move(terms)) : make_and(std::move(terms));
+}
+
+// Puts a constant in the place of the kOperand that `condition` compares.
+ExprPtr fold_with_operand(const ExprPtr& condition, const ExprPtr& operand) {
+  if (!operand || !is_constant(operand)) return fold_constants(condition);
+  const ExprPtr left = rewrite(
+      condition->args[0], [&](const ExprPtr& node) { return node->kind == kOperand ? operand : nullptr; });
+  return fold_constants(with_args(*condition, {left, condition->args[1]}));
+}
+
+ExprPtr fold_case(const Expr& node) {
+  std::vector<ExprPtr> args;
+  const ExprPtr operand = node.kind == kCaseOf ? args.emplace_back(fold_constants(node.args[0])) : nullptr;
+  const std::size_t first = args.size();
+  ExprPtr otherwise = node.args.back();
+  for (std::size_t i = first; i + 1 < node.args.size(); i += 2) {
+    ExprPtr condition = fold_with_operand(node.args[i], operand);
+    if (!is_constant(condition)) {
+      args.push_back(std::move(condition));
+      args.push_back(fold_constants(node.args[i + 1]));
+    } else if (condition->constant.get().is_true()) {
+      otherwise = node.args[i + 1];
+      break;
+    }
+  }
+  args.push_back(fold_constants(otherwise));
+  return args.size() == first + 1 ? in_place_of(node, args.back()) : with_args(node, std::move(args));
+}
+
+ExprPtr fold_coalesce(const Expr& node) {
+  std::vector<ExprPtr> args;
+  for (const ExprPtr& arg : node.args) {
+    ExprPtr folded = fold_constants(arg);
+    if (is_null_constant(folded)) continue;
+    if (is_constant(args.emplace_back(std::move(folded)))) break;
+  }
+  if (args.empty()) return make_constant(node.type, {}, node.location);
+  return is_constant(args[0]) ? in_place_of(node, args[0]) : with_args(node, std::move(args));
+}
+
+ExprPtr fold_null_if(const Expr& node) {
+  const ExprPtr value = fold_constants(node.args[0]);
+  const ExprPtr equal = fold_with_operand(node.args[1], value);
+  if (!is_constant(equal)) return with_args(node, {value, equal});
+  return equal->constant.get().is_true() ? make_constant(node.type, {}, node.location) : value;
+}
+
+ExprPtr fold_plain(const ExprPtr& root) {
+  const ExprPtr node =
+      rewrite(root, [&root](const ExprPtr& arg) { return arg == root ? nullptr : fold_constants(arg); });
+  if (node->kind == kAggregate || node->kind == kSetCall || node->kind == kSubquery) return node;
+  const bool strict =
+      node->kind == kCompare || node->kind == kCast || (node->kind == kCall && node->function->strict);
+  if (strict && std::ranges::any_of(node->args, is_null_constant))
+    return make_constant(node->type, {}, node->location);
+  if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant))
+    return node;
+  Environment environment;
+  Arena arena;
+  EvalContext context{.environment = &environment, .arena = &arena};
+  return make_constant(node->type, node->evaluate(context), node->location);
+}
+
+}  // namespace
+
+ExprPtr fold_constants(const ExprPtr& root) {
+  if (!root) return nullptr;
+  switch (root->kind) {
+    case kConstant:
+    case kColumn:
+    case kParameter:
+    case kOperand:
+      return root;
+    case kAnd:
+    case kOr:
+      return fold_junction(*root);
+    case kCase:
+    case kCaseOf:
+      return fold_case(*root);
+    case kCoalesce:
+      return fold_coalesce(*root);
+    case kNullIf:
+      return fold_null_if(*root);
+    default:
+      return fold_plain(root);
+  }
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,212 @@
+#include "sql/expr/function.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/expr/casts.h"
+#include "sql/expr/postgres_names.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+using Candidates = std::vector<const Function*>;
+using Arguments = std::span<const TypeId>;
+
+char category_of(TypeId type) { return is_polymorphic(type) ? 'P' : info_of(type).category; }
+bool is_preferred(TypeId type) { return !is_polymorphic(type) && info_of(type).preferred; }
+
+bool accepts(const Function& function, Arguments arguments) {
+  const std::size_t count = function.parameters.size();
+  if (function.variadic ? arguments.size() < count : arguments.size() != count) return false;
+  std::optional<TypeId> array;
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    const TypeId given = arguments[i];
+    const TypeId wanted = function.parameter(i);
+    if (given == TypeId::kUnknown || wanted == kAnyType || wanted == kAnyElement) continue;
+    if (wanted == kAnyArray) {
+      if (!is_array(given) || array.value_or(given) != given) return false;
+      array = given;
+    } else if (wanted == kAnyAsText ? is_array(given) : !can_cast(given, wanted, Coercion::kImplicit)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Keeps the candidates for which `test` holds at the most arguments of known type.
+template <class Test>
+void keep_best(Candidates& candidates, Arguments arguments, Test test) {
+  const auto score = [&](const Function* function) {
+    int matches = 0;
+    for (std::size_t i = 0; i < arguments.size(); ++i) {
+      matches +=
+          static_cast<int>(arguments[i] != TypeId::kUnknown && test(arguments[i], function->parameter(i)));
+    }
+    return matches;
+  };
+  const int best = score(std::ranges::max(candidates, {}, score));
+  std::erase_if(candidates, [&](const Function* function) { return score(function) < best; });
+}
+
+// An unknown argument is taken for a string if any candidate wants one, else for the category that
+// they all want, and then for the preferred type in it.
+void settle_unknowns(Candidates& candidates, Arguments arguments) {
+  Candidates kept = candidates;
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    if (arguments[i] != TypeId::kUnknown) continue;
+    const auto category_at = [i](const Function* function) { return category_of(function->parameter(i)); };
+    const bool any_string = std::ranges::count(candidates, 'S', category_at) > 0;
+    const char category = any_string ? 'S' : category_at(candidates[0]);
+    if (!any_string && std::ranges::count(candidates, category, category_at) != std::ssize(candidates))
+      return;
+    const auto prefers = [&](const Function* function) {
+      return category_at(function) == category && is_preferred(function->parameter(i));
+    };
+    const bool any_preferred = std::ranges::any_of(candidates, prefers);
+    std::erase_if(kept, [&](const Function* function) {
+      return any_preferred ? !prefers(function) : category_at(function) != category;
+    });
+  }
+  if (!kept.empty()) candidates = std::move(kept);
+}
+
+// The last resort: if all known arguments have one type, the unknown ones have it too.
+void assume_known_type(Candidates& candidates, Arguments arguments) {
+  std::vector<TypeId> known(arguments.begin(), arguments.end());
+  std::erase(known, TypeId::kUnknown);
+  if (known.empty() || std::ranges::count(known, known[0]) != std::ssize(known)) return;
+  known.resize(arguments.size(), known[0]);
+  Candidates kept = candidates;
+  std::erase_if(kept, [&](const Function* function) { return !accepts(*function, known); });
+  if (kept.size() == 1) candidates = std::move(kept);
+}
+
+const Function* exact_match(std::span<const Function> overloads, Arguments arguments, bool is_operator) {
+  std::array<TypeId, 2> both{};
+  if (is_operator && arguments.size() == 2) {  // One unknown operand first takes the other's type.
+    both = {arguments[arguments[0] == TypeId::kUnknown ? 1 : 0],
+            arguments[arguments[1] == TypeId::kUnknown ? 0 : 1]};
+    arguments = both;
+  }
+  const auto found = std::ranges::find_if(
+      overloads, [&](const Function& f) { return std::ranges::equal(f.parameters, arguments); });
+  return found == overloads.end() ? nullptr : &*found;
+}
+
+bool is_operator_name(std::string_view name) {
+  return std::string_view("+-*/<>=~!@#%^&|`?").contains(name[0]);
+}
+
+std::string describe(std::string_view name, Arguments arguments) {
+  if (is_operator_name(name) && !arguments.empty()) {
+    const std::string left = arguments.size() == 2 ? type_name(arguments[0]) + " " : "";
+    return fmt::format("{}{} {}", left, name, type_name(arguments.back()));
+  }
+  std::string list;
+  for (const TypeId type : arguments) list += (list.empty() ? "" : ", ") + type_name(type);
+  return fmt::format("{}({})", name, list);
+}
+
+SqlError refusal(std::string_view name, Arguments arguments, int location) {
+  return unsupported(
+      fmt::format("{} {}", is_operator_name(name) ? "operator" : "function", describe(name, arguments)),
+      location);
+}
+
+SqlError no_single_match(std::string_view name, Arguments arguments, bool ambiguous) {
+  const SqlState state = ambiguous ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction;
+  const std::string_view problem = ambiguous ? "is not unique" : "does not exist";
+  const std::string call = describe(name, arguments);
+  return (is_operator_name(name) ? SqlError(state, "operator {}: {}", problem, call)
+                                 : SqlError(state, "function {} {}", call, problem))
+      .with_hint("You might need to add explicit type casts.");
+}
+
+const Function& choose(std::string_view name, std::span<const Function> overloads, Arguments arguments,
+                       int location) {
+  if (const Function* exact = exact_match(overloads, arguments, is_operator_name(name))) return *exact;
+  Candidates candidates;
+  for (const Function& function : overloads) {
+    if (accepts(function, arguments)) candidates.push_back(&function);
+  }
+  if (candidates.size() > 1) keep_best(candidates, arguments, std::equal_to());
+  if (candidates.size() > 1) {
+    keep_best(candidates, arguments, [](TypeId given, TypeId wanted) {
+      return given == wanted || (is_preferred(wanted) && category_of(wanted) == category_of(given));
+    });
+  }
+  if (candidates.size() > 1) settle_unknowns(candidates, arguments);
+  if (candidates.size() > 1) assume_known_type(candidates, arguments);
+  if (candidates.size() != 1) throw no_single_match(name, arguments, !candidates.empty()).at(location);
+  return *candidates[0];
+}
+
+}  // namespace
+
+bool Function::is_operator() const { return is_operator_name(name); }
+
+const FunctionTable& FunctionTable::built_in() {
+  static const FunctionTable table = [] {
+    FunctionTable all;
+    for (const auto add_group :
+         {add_comparisons, add_arithmetic, add_string_functions, add_byte_functions, add_pattern_operators,
+          add_time_operators, add_time_functions, add_random_functions, add_session_functions,
+          add_array_functions, add_set_functions, add_aggregates}) {
+      add_group(all);
+    }
+    return all;
+  }();
+  return table;
+}
+
+Function& FunctionTable::add(std::string_view name, std::vector<TypeId> parameters, TypeId result,
+                             FunctionBody body) {
+  return by_name_[name].emplace_back(Function{name, std::move(parameters), result, body});
+}
+
+std::span<const Function> FunctionTable::overloads(std::string_view name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? std::span<const Function>() : found->second;
+}
+
+const Function& resolve_function(std::string_view name, std::span<const TypeId> arguments, int location) {
+  const std::span<const Function> overloads = FunctionTable::built_in().overloads(name);
+  if (overloads.empty() && postgres_has_function(name)) throw refusal(name, arguments, location);
+  const Function& chosen = choose(name, overloads, arguments, location);
+  if (chosen.result == TypeId::kUnknown) throw refusal(name, arguments, location);
+  return chosen;
+}
+
+std::string_view symbol_of(CompareOp op) {
+  constexpr std::array<std::string_view, 6> kSymbols = {"=", "<>", "<", "<=", ">", ">="};
+  return kSymbols[static_cast<std::size_t>(op)];
+}
+
+void add_comparisons(FunctionTable& table) {
+  using enum TypeId;
+  const std::vector<std::vector<TypeId>> families = {{kInt4, kInt8, kInt2},
+                                                     {kText, kName},
+                                                     {kNumeric},
+                                                     {kUuid},
+                                                     {kTimestampTz, kTimestamp, kDate},
+                                                     {kFloat8, kFloat4},
+                                                     {kBpchar},
+                                                     {kBytea},
+                                                     {kBool},
+                                                     {kChar},
+                                                     {kOid},
+                                                     {kInterval},
+                                                     {kAnyArray}};
+  for (const CompareOp op : {CompareOp::kEqual, CompareOp::kNotEqual, CompareOp::kLess,
+                             CompareOp::kLessOrEqual, CompareOp::kGreater, CompareOp::kGreaterOrEqual}) {
+    for (const std::vector<TypeId>& family : families) {
+      for (const TypeId left : family) {
+        for (const TypeId right : family) table.add(symbol_of(op), {left, right}, kBool).comparison = op;
+      }
+    }
+    table.refuse(symbol_of(op), {kJsonb, kJsonb});
+  }
+}
+
+}  // namespace tideline::sql

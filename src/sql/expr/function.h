@@ -1,0 +1,117 @@
+// The table of built-in functions, operators and aggregates.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "sql/error.h"
+#include "sql/expr/aggregate.h"
+#include "sql/expr/context.h"
+
+namespace tideline::sql {
+
+// Parameters that take many types. As a result, kAnyElement and kAnyArray follow the arguments.
+inline constexpr TypeId kAnyType{2276};
+inline constexpr TypeId kAnyArray{2277};
+inline constexpr TypeId kAnyElement{2283};
+inline constexpr TypeId kAnyAsText{2776};  // Anything but an array, cast to text.
+
+[[nodiscard]] constexpr bool is_polymorphic(TypeId type) {
+  return type == kAnyType || type == kAnyArray || type == kAnyElement || type == kAnyAsText;
+}
+
+// The evaluated arguments of one call, and its surroundings.
+struct Call {
+  Value operator[](std::size_t i) const { return args[i]; }
+  [[nodiscard]] std::int64_t integer(std::size_t i) const { return args[i].as_integer(); }
+  [[nodiscard]] double real(std::size_t i) const { return args[i].as_real(); }
+  [[nodiscard]] std::string_view text(std::size_t i) const { return args[i].as_bytes(); }
+  [[nodiscard]] Oid oid(std::size_t i) const { return static_cast<Oid>(integer(i)); }
+  [[nodiscard]] TypeId type_of(std::size_t i) const { return expr.args[i]->type.id; }
+  [[nodiscard]] TypeId result_type() const { return expr.type.id; }
+  [[nodiscard]] Arena& arena() const { return *context.arena; }
+  [[nodiscard]] Environment& environment() const { return *context.environment; }
+
+  // Room for a result, and a result copied from a temporary. Both enforce the size limit.
+  [[nodiscard]] char* allocate(std::size_t size) const {
+    check_value_size(size);
+    return arena().allocate(size);
+  }
+  [[nodiscard]] Value keep(std::string_view bytes) const {
+    check_value_size(bytes.size());
+    return Value::bytes(arena().copy(bytes));
+  }
+
+  std::span<const Value> args;
+  const Expr& expr;
+  EvalContext& context;
+};
+
+using FunctionBody = Value (*)(const Call&);
+
+// With no way to run it, an entry stands for an overload that PostgreSQL has and we refuse. It
+// keeps a call from resolving to some other overload.
+struct Function {
+  Function& stable() { return volatility = Volatility::kStable, *this; }
+  Function& changing() { return volatility = Volatility::kVolatile, *this; }
+  Function& taking_nulls() { return strict = false, *this; }
+  Function& repeating_last() { return variadic = true, *this; }
+
+  [[nodiscard]] bool is_operator() const;
+  [[nodiscard]] TypeId parameter(std::size_t i) const {
+    return parameters[std::min(i, parameters.size() - 1)];
+  }
+
+  std::string_view name;  // In capitals for a keyword such as CURRENT_DATE.
+  std::vector<TypeId> parameters;
+  TypeId result;
+  FunctionBody body = nullptr;
+  Evaluator evaluator = nullptr;  // For one that evaluates its own arguments.
+  std::unique_ptr<ValueSet> (*open)(const Call&) = nullptr;
+  std::unique_ptr<Accumulator> (*accumulate)(const Expr&) = nullptr;
+  std::optional<CompareOp> comparison;
+  Volatility volatility = Volatility::kImmutable;
+  bool strict = true;  // Any NULL argument gives NULL, without a call.
+  bool variadic = false;
+};
+
+class FunctionTable {
+ public:
+  static const FunctionTable& built_in();
+
+  // The reference is good until the next add().
+  Function& add(std::string_view name, std::vector<TypeId> parameters, TypeId result,
+                FunctionBody body = nullptr);
+  void refuse(std::string_view name, std::vector<TypeId> parameters) {
+    add(name, std::move(parameters), TypeId::kUnknown);
+  }
+  [[nodiscard]] std::span<const Function> overloads(std::string_view name) const;
+
+ private:
+  std::unordered_map<std::string_view, std::vector<Function>> by_name_;
+};
+
+// The overload that PostgreSQL would choose. Throws 42883, 42725 or 0A000.
+[[nodiscard]] const Function& resolve_function(std::string_view name, std::span<const TypeId> arguments,
+                                               int location);
+
+[[nodiscard]] std::string_view symbol_of(CompareOp op);
+
+void add_comparisons(FunctionTable& table);
+void add_arithmetic(FunctionTable& table);
+void add_string_functions(FunctionTable& table);
+void add_byte_functions(FunctionTable& table);
+void add_pattern_operators(FunctionTable& table);
+void add_time_operators(FunctionTable& table);
+void add_time_functions(FunctionTable& table);
+void add_random_functions(FunctionTable& table);
+void add_session_functions(FunctionTable& table);
+void add_array_functions(FunctionTable& table);
+void add_set_functions(FunctionTable& table);
+void add_aggregates(FunctionTable& table);
+
+}  // namespace tideline::sql

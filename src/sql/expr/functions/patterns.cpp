@@ -1,0 +1,127 @@
+// LIKE, and regular expressions where RE2 and PostgreSQL agree on their meaning.
+#include <re2/re2.h>
+
+#include <algorithm>
+
+#include "sql/expr/function.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum TypeId;
+
+// Only the latest % is ever retried, so matching needs no recursion and at worst quadratic time.
+bool like(const Call& call, bool fold_case) {
+  constexpr std::size_t kStepsBetweenChecks = 1 << 20;
+  std::string_view text = call.text(0);
+  std::string_view pattern = call.text(1);
+  const auto character_size = [binary = call.type_of(0) == kBytea](std::string_view rest) {
+    return binary ? 1 : first_characters(rest, 1).size();
+  };
+  std::optional<std::pair<std::string_view, std::string_view>> retry;
+  for (std::size_t steps = 1; !text.empty(); ++steps) {
+    if (steps % kStepsBetweenChecks == 0) call.environment().check_interrupts();
+    if (pattern.starts_with('%')) {
+      pattern.remove_prefix(1);
+      if (pattern.empty()) return true;
+      retry = {text, pattern};
+      continue;
+    }
+    if (pattern.starts_with('_')) {
+      pattern.remove_prefix(1);
+      text.remove_prefix(character_size(text));
+      continue;
+    }
+    if (pattern == "\\")
+      throw SqlError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
+    if (pattern.starts_with('\\')) pattern.remove_prefix(1);
+    if (!pattern.empty() && (fold_case ? to_lower(pattern[0]) == to_lower(text[0]) : pattern[0] == text[0])) {
+      pattern.remove_prefix(1);
+      text.remove_prefix(1);
+    } else if (retry) {
+      retry->first.remove_prefix(character_size(retry->first));
+      std::tie(text, pattern) = *retry;
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%') == std::string_view::npos;
+}
+
+// Rewrites a pattern with its own ESCAPE character into one that uses the backslash.
+Value like_escape(const Call& call) {
+  const std::string_view escape = call.text(1);
+  if (count_characters(escape) > 1) {
+    throw SqlError(sqlstate::kInvalidEscapeSequence, "invalid escape string")
+        .with_hint("Escape string must be empty or one character.");
+  }
+  if (escape == "\\") return call[0];
+  std::string result;
+  bool escaped = false;
+  for (std::string_view rest = call.text(0); !rest.empty();) {
+    const std::string_view character = first_characters(rest, 1);
+    rest.remove_prefix(character.size());
+    const bool escapes = character == escape && !escaped;
+    if (escapes || (character == "\\" && !escaped)) result += '\\';
+    if (!escapes) result += character;
+    escaped = escapes;
+  }
+  return call.keep(result);
+}
+
+void refuse_dialect(std::string_view pattern, bool fold_case) {
+  for (std::size_t at = 0; at < pattern.size(); ++at) {
+    const std::string_view rest = pattern.substr(at);
+    const bool escape = rest.size() > 1 && rest[0] == '\\';
+    if ((escape && (is_letter(rest[1]) || is_digit(rest[1])) &&
+         !std::string_view("dDwWsSnrt").contains(rest[1])) ||
+        (rest.starts_with("(?") && !rest.starts_with("(?:")) || rest.starts_with("***") ||
+        rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
+        rest.starts_with("[:>") || (fold_case && (rest[0] & 0x80) != 0)) {
+      throw unsupported(fmt::format("\"{}\" in a regular expression", first_characters(rest, 3)));
+    }
+    if (escape) ++at;
+  }
+}
+
+bool matches_regex(const Call& call, bool fold_case) {
+  thread_local std::optional<RE2> compiled;  // Most statements use one pattern for all rows.
+  const std::string_view pattern = call.text(1);
+  if (!compiled || compiled->pattern() != pattern || compiled->options().case_sensitive() == fold_case) {
+    refuse_dialect(pattern, fold_case);
+    RE2::Options options(RE2::Quiet);
+    options.set_dot_nl(true);
+    options.set_case_sensitive(!fold_case);
+    compiled.emplace(pattern, options);
+  }
+  if (!compiled->ok())
+    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", compiled->error());
+  return RE2::PartialMatch(call.text(0), *compiled);
+}
+
+template <bool (*Matches)(const Call&, bool), bool FoldCase, bool Wanted>
+Value test(const Call& call) {
+  return Value::boolean(Matches(call, FoldCase) == Wanted);
+}
+
+}  // namespace
+
+void add_pattern_operators(FunctionTable& table) {
+  for (const TypeId type : {kText, kBpchar, kName}) {
+    table.add("~~", {type, kText}, kBool, test<like, false, true>);
+    table.add("!~~", {type, kText}, kBool, test<like, false, false>);
+    table.add("~~*", {type, kText}, kBool, test<like, true, true>);
+    table.add("!~~*", {type, kText}, kBool, test<like, true, false>);
+    table.add("~", {type, kText}, kBool, test<matches_regex, false, true>);
+    table.add("!~", {type, kText}, kBool, test<matches_regex, false, false>);
+    table.add("~*", {type, kText}, kBool, test<matches_regex, true, true>);
+    table.add("!~*", {type, kText}, kBool, test<matches_regex, true, false>);
+  }
+  table.add("~~", {kBytea, kBytea}, kBool, test<like, false, true>);
+  table.add("!~~", {kBytea, kBytea}, kBool, test<like, false, false>);
+  table.add("like_escape", {kText, kText}, kText, like_escape);
+  table.refuse("like_escape", {kBytea, kBytea});
+}
+
+}  // namespace tideline::sql

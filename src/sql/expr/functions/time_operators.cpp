@@ -1,0 +1,67 @@
+// Arithmetic on dates, timestamps and intervals.
+#include "sql/expr/function.h"
+#include "sql/types/interval.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum TypeId;
+
+Value add_days(std::int64_t date, std::int64_t days) {
+  return Value::integer(is_finite_date(date) ? checked_date(date + days) : date);
+}
+
+// Moves the argument at `At` by the other.
+template <std::size_t At, bool Backward>
+Value shift(const Call& call) {
+  const TimeZone utc;
+  const TimeZone& zone = call.result_type() == kTimestampTz ? call.environment().time_zone : utc;
+  const std::int64_t time = call.type_of(At) == kDate
+                                ? convert_datetime(kDate, kTimestamp, call.integer(At), utc)
+                                : call.integer(At);
+  const Interval by = Interval::of(call[1 - At]);
+  return Value::integer(add_interval(time, Backward ? by.negated() : by, zone));
+}
+
+void add_shifts(FunctionTable& table, TypeId type, TypeId result) {
+  const Volatility volatility = type == kTimestampTz ? Volatility::kStable : Volatility::kImmutable;
+  table.add("+", {type, kInterval}, result, shift<0, false>).volatility = volatility;
+  table.add("+", {kInterval, type}, result, shift<1, false>).volatility = volatility;
+  table.add("-", {type, kInterval}, result, shift<0, true>).volatility = volatility;
+}
+
+}  // namespace
+
+void add_time_operators(FunctionTable& table) {
+  table.add("+", {kDate, kInt4}, kDate, [](const Call& c) { return add_days(c.integer(0), c.integer(1)); });
+  table.add("+", {kInt4, kDate}, kDate, [](const Call& c) { return add_days(c.integer(1), c.integer(0)); });
+  table.add("-", {kDate, kInt4}, kDate, [](const Call& c) { return add_days(c.integer(0), -c.integer(1)); });
+  table.add("-", {kDate, kDate}, kInt4, [](const Call& c) {
+    if (!is_finite_date(c.integer(0)) || !is_finite_date(c.integer(1))) {
+      throw SqlError(sqlstate::kDatetimeOverflow, "cannot subtract infinite dates");
+    }
+    return Value::integer(c.integer(0) - c.integer(1));
+  });
+  add_shifts(table, kDate, kTimestamp);
+  for (const TypeId type : {kTimestamp, kTimestampTz}) {
+    add_shifts(table, type, type);
+    table.add("-", {type, type}, kInterval, [](const Call& c) {
+      return timestamp_difference(c.integer(0), c.integer(1)).to_value(c.arena());
+    });
+  }
+
+  table.add("+", {kInterval, kInterval}, kInterval,
+            [](const Call& c) { return Interval::of(c[0]).plus(Interval::of(c[1])).to_value(c.arena()); });
+  table.add("-", {kInterval, kInterval}, kInterval,
+            [](const Call& c) { return Interval::of(c[0]).minus(Interval::of(c[1])).to_value(c.arena()); });
+  table.add("-", {kInterval}, kInterval,
+            [](const Call& c) { return Interval::of(c[0]).negated().to_value(c.arena()); });
+  table.add("*", {kInterval, kFloat8}, kInterval,
+            [](const Call& c) { return Interval::of(c[0]).times(c.real(1)).to_value(c.arena()); });
+  table.add("*", {kFloat8, kInterval}, kInterval,
+            [](const Call& c) { return Interval::of(c[1]).times(c.real(0)).to_value(c.arena()); });
+  table.add("/", {kInterval, kFloat8}, kInterval,
+            [](const Call& c) { return Interval::of(c[0]).divided_by(c.real(1)).to_value(c.arena()); });
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,53 @@
+// The half of ExprBinder that walks parse trees. Private to bind_*.cpp.
+#pragma once
+
+#include <pg_query/pg_query.pb-c.h>
+
+#include "sql/expr/binder.h"
+
+namespace tideline::sql {
+
+using ParsedNodes = std::span<PgQuery__Node* const>;
+
+// The last part of a name that is bare or in pg_catalog. Nothing if it names another schema.
+[[nodiscard]] std::optional<std::string_view> built_in_name(ParsedNodes names, int location);
+[[nodiscard]] std::string_view keyword_of(const PgQuery__SQLValueFunction& node);  // "CURRENT_DATE"
+
+class NodeBinder {
+ public:
+  explicit NodeBinder(ExprBinder& binder) : binder_(binder) {}
+  ExprPtr bind(const PgQuery__Node& node);
+
+ private:
+  std::vector<ExprPtr> bind_all(ParsedNodes nodes);
+
+  // bind_nodes.cpp
+  ExprPtr column(const PgQuery__ColumnRef& node);
+  ExprPtr parameter(const PgQuery__ParamRef& node);
+  ExprPtr cast(const PgQuery__TypeCast& node);
+  ExprPtr explicit_cast(const ExprPtr& expr, Type type, int location);
+  ExprPtr logic(const PgQuery__BoolExpr& node);
+  ExprPtr case_when(const PgQuery__CaseExpr& node);
+  ExprPtr variadic(ExprKind kind, ParsedNodes nodes, std::string_view construct, int location);
+  ExprPtr array(const PgQuery__AArrayExpr& node, std::optional<Type> element);
+  ExprPtr subscript(const PgQuery__AIndirection& node);
+  ExprPtr collate(const PgQuery__CollateClause& node);
+  ExprPtr keyword_value(const PgQuery__SQLValueFunction& node);
+  ExprPtr call(const PgQuery__FuncCall& node);
+  ExprPtr aggregate(const PgQuery__FuncCall& node, Expr call);
+
+  // bind_operators.cpp
+  ExprPtr operation(const PgQuery__AExpr& node);
+  ExprPtr binary(std::string_view name, const PgQuery__Node& left, const PgQuery__Node& right, int location);
+  ExprPtr compare_rows(std::string_view name, const PgQuery__RowExpr& left, const PgQuery__RowExpr& right,
+                       int location);
+  ExprPtr distinct(const PgQuery__AExpr& node);
+  ExprPtr null_if(const PgQuery__AExpr& node);
+  ExprPtr in_list(std::string_view name, const PgQuery__AExpr& node);
+  ExprPtr between(const PgQuery__AExpr& node);
+  ExprPtr subquery(const PgQuery__SubLink& node);
+
+  ExprBinder& binder_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,187 @@
+#include "sql/types/array.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "sql/types/big_endian.h"
+#include "sql/types/numbers.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+class ArrayParser {
+ public:
+  explicit ArrayParser(std::string_view text) : text_(text), rest_(trim_spaces(text)) {}
+
+  Value parse(Type element, const FormatContext& context, Arena& arena) {
+    std::int32_t lower = 1;
+    std::optional<std::int32_t> upper;
+    if (take('[')) {
+      upper = bound();
+      if (take(':')) lower = std::exchange(*upper, bound());
+      if (!take(']')) malformed();
+      if (take('[')) throw unsupported("an array of more than one dimension");
+      if (!take('=')) malformed();
+    }
+    if (!take('{')) malformed();
+    std::vector<Value> elements;
+    if (!take('}')) {
+      if (take('{')) throw unsupported("an array of more than one dimension");
+      do {  // NOLINT(*-avoid-do-while)
+        const std::optional<std::string> item = next_item();
+        elements.push_back(item ? parse_text(element, arena.copy(*item), context, arena) : Value());
+      } while (take(','));
+      if (!take('}')) malformed();
+    }
+    if (!rest_.empty() || (upper && std::int64_t{*upper} - lower + 1 != std::ssize(elements))) malformed();
+    return make_array(elements, arena, lower);
+  }
+
+ private:
+  [[noreturn]] void malformed() const {
+    throw SqlError(sqlstate::kInvalidTextRepresentation, "malformed array literal: \"{}\"", text_);
+  }
+
+  bool take(char c) {
+    rest_ = trim_spaces(rest_);
+    if (!rest_.starts_with(c)) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
+
+  char next() {
+    if (rest_.empty()) malformed();
+    const char c = rest_[0];
+    rest_.remove_prefix(1);
+    return c;
+  }
+
+  std::int32_t bound() {
+    std::int32_t value = 0;
+    const auto [end, failure] = std::from_chars(rest_.begin(), rest_.end(), value);
+    if (failure != std::errc()) malformed();
+    rest_ = {end, rest_.end()};
+    return value;
+  }
+
+  // Nothing for NULL.
+  std::optional<std::string> next_item() {
+    std::string item;
+    if (take('"')) {
+      for (char c = next(); c != '"'; c = next()) item += c == '\\' ? next() : c;
+      return item;
+    }
+    bool escaped = false;
+    std::size_t kept = 0;  // Leaves off trailing white space.
+    while (!rest_.starts_with(',') && !rest_.starts_with('}')) {
+      const char c = next();
+      if (c == '{' || c == '"') malformed();
+      escaped |= c == '\\';
+      item += c == '\\' ? next() : c;
+      if (!is_space(c)) kept = item.size();
+    }
+    if (kept == 0) malformed();
+    item.resize(kept);
+    if (!escaped && lowercase(item) == "null") return std::nullopt;
+    return item;
+  }
+
+  std::string_view text_;
+  std::string_view rest_;
+};
+
+bool needs_quotes(std::string_view item) {
+  return item.empty() || item.find_first_of("\"\\{}, \t\n\r\v\f") != std::string_view::npos ||
+         (item.size() == 4 && lowercase(item) == "null");
+}
+
+}  // namespace
+
+Value make_array(std::span<const Value> elements, Arena& arena, std::int32_t lower_bound) {
+  Bytes packed;
+  Encoder(packed).put(static_cast<std::uint32_t>(elements.size())).put(elements.empty() ? 1 : lower_bound);
+  for (const Value element : elements) {
+    pack_value(element, packed);
+    check_value_size(packed.size());
+  }
+  return Value::bytes(arena.copy(packed));
+}
+
+std::vector<Value> array_elements(Value array) {
+  ArrayReader reader(array);
+  std::vector<Value> elements;
+  elements.reserve(reader.size());
+  while (!reader.done()) elements.push_back(reader.next());
+  return elements;
+}
+
+Value parse_array_text(Type element, std::string_view text, const FormatContext& context, Arena& arena) {
+  return ArrayParser(text).parse(element, context, arena);
+}
+
+Value parse_array_binary(Type element, ByteView bytes, const FormatContext& context, Arena& arena) {
+  BinaryReader in(bytes);
+  const auto dimensions = in.get<std::uint32_t>();
+  if (dimensions > 1) throw unsupported("an array of more than one dimension");
+  if (in.get<std::uint32_t>() > 1)
+    throw SqlError(sqlstate::kInvalidBinaryRepresentation, "invalid array flags");
+  if (const auto sent = in.get<Oid>(); sent != element.oid()) {
+    throw SqlError(sqlstate::kDatatypeMismatch,
+                   "binary data has array element type {} instead of expected {} ({})", sent, element.oid(),
+                   type_name(element.id));
+  }
+  const std::uint32_t size = dimensions == 0 ? 0 : in.get<std::uint32_t>();
+  const std::int32_t lower = dimensions == 0 ? 1 : in.get<std::int32_t>();
+  if (!fits<std::int32_t>(std::int64_t{lower} + size)) {
+    throw SqlError(sqlstate::kLimitExceeded, "array lower bound is too large: {}", lower);
+  }
+  std::vector<Value> elements;
+  for (std::uint32_t i = 0; i < size; ++i) {
+    const auto length = in.get<std::int32_t>();
+    elements.push_back(
+        length == -1 ? Value()
+                     : parse_binary(element, in.take(static_cast<std::uint32_t>(length)), context, arena));
+  }
+  in.expect_end();
+  return make_array(elements, arena, lower);
+}
+
+void write_array_text(TypeId element, Value array, const FormatContext& context, Bytes& out) {
+  ArrayReader reader(array);
+  if (const std::int64_t lower = reader.lower_bound(); lower != 1) {
+    out += fmt::format("[{}:{}]=", lower, lower + reader.size() - 1);
+  }
+  out += '{';
+  while (!reader.done()) {
+    const Value value = reader.next();
+    const std::string item = value.is_null() ? "NULL" : to_text(element, value, context);
+    if (value.is_null() || !needs_quotes(item)) {
+      out += item;
+    } else {
+      out += '"';
+      for (const char c : item) out.append(c == '"' || c == '\\' ? 1 : 0, '\\').push_back(c);
+      out += '"';
+    }
+    if (!reader.done()) out += ',';
+  }
+  out += '}';
+}
+
+void write_array_binary(TypeId element, Value array, Bytes& out) {
+  const std::vector<Value> elements = array_elements(array);
+  put_big_endian<std::int32_t>(elements.empty() ? 0 : 1, out);
+  put_big_endian<std::int32_t>(std::ranges::any_of(elements, &Value::is_null) ? 1 : 0, out);
+  put_big_endian(static_cast<Oid>(element), out);
+  if (elements.empty()) return;
+  put_big_endian(static_cast<std::int32_t>(elements.size()), out);
+  put_big_endian(ArrayReader(array).lower_bound(), out);
+  for (const Value value : elements) {
+    Bytes item;
+    if (!value.is_null()) write_binary(element, value, item);
+    put_big_endian(value.is_null() ? -1 : static_cast<std::int32_t>(item.size()), out);
+    out += item;
+  }
+}
+
+}  // namespace tideline::sql

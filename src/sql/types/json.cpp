@@ -1,0 +1,200 @@
+#include "sql/types/json.h"
+
+#include <map>
+
+#include "sql/types/numeric.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
+constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
+
+void write_string(std::string_view text, std::string& out) {
+  out += '"';
+  for (const char c : text) {
+    if (static_cast<std::uint8_t>(c) >= ' ' && c != '"' && c != '\\') {
+      out += c;
+    } else if (const std::size_t at = kEscapedCharacters.find(c); at != std::string_view::npos) {
+      out.append({'\\', kEscapeLetters[at]});
+    } else {
+      out += fmt::format("\\u{:04x}", static_cast<int>(c));
+    }
+  }
+  out += '"';
+}
+
+struct ShorterFirst {
+  bool operator()(const std::string& left, const std::string& right) const {
+    return left.size() != right.size() ? left.size() < right.size() : left < right;
+  }
+};
+
+// Each step writes the normal form to `out`, or only checks the syntax when `out` is null.
+class JsonParser {
+ public:
+  explicit JsonParser(std::string_view text) : rest_(text) {}
+
+  void document(std::string* out) {
+    value(0, out);
+    skip_spaces();
+    if (!rest_.empty()) expected("end of input");
+  }
+
+ private:
+  [[noreturn]] static void invalid(std::string detail) {
+    throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
+        .with_detail(std::move(detail));
+  }
+  [[noreturn]] void expected(std::string_view what) const {
+    if (rest_.empty()) invalid("The input string ended unexpectedly.");
+    invalid(fmt::format("Expected {}, but found \"{}\".", what, first_characters(rest_, 20)));
+  }
+
+  void skip_spaces() { rest_.remove_prefix(std::min(rest_.size(), rest_.find_first_not_of(" \t\n\r"))); }
+  bool take_here(std::string_view token) {
+    if (!rest_.starts_with(token)) return false;
+    rest_.remove_prefix(token.size());
+    return true;
+  }
+  bool take(std::string_view token) {
+    skip_spaces();
+    return take_here(token);
+  }
+
+  void value(int depth, std::string* out) {
+    if (depth > kMaxJsonDepth) {
+      throw SqlError(sqlstate::kStatementTooComplex, "JSON is nested more than {} levels deep",
+                     kMaxJsonDepth);
+    }
+    if (take("{")) return object(depth, out);
+    if (take_here("[")) return array(depth, out);
+    if (take_here("\"")) {
+      const std::string text = string(out != nullptr);
+      if (out != nullptr) write_string(text, *out);
+      return;
+    }
+    for (const std::string_view word : {"true", "false", "null"}) {
+      if (!take_here(word)) continue;
+      if (out != nullptr) *out += word;
+      return;
+    }
+    number(out);
+  }
+
+  void array(int depth, std::string* out) {
+    if (out != nullptr) *out += '[';
+    for (bool first = true; !take("]"); first = false) {
+      if (!first && !take(",")) expected(R"("," or "]")");
+      if (!first && out != nullptr) *out += ", ";
+      value(depth + 1, out);
+    }
+    if (out != nullptr) *out += ']';
+  }
+
+  void object(int depth, std::string* out) {
+    std::map<std::string, std::string, ShorterFirst> members;
+    for (bool first = true; !take("}"); first = false) {
+      if (!first && !take(",")) expected(R"("," or "}")");
+      if (!take("\"")) expected("string");
+      std::string key = string(out != nullptr);
+      if (!take(":")) expected(R"(":")");
+      value(depth + 1, out == nullptr ? nullptr : &(members[std::move(key)] = ""));
+    }
+    if (out == nullptr) return;
+    *out += '{';
+    std::string_view separator;
+    for (const auto& [key, member] : members) {
+      *out += std::exchange(separator, ", ");
+      write_string(key, *out);
+      out->append(": ").append(member);
+    }
+    *out += '}';
+  }
+
+  void digits() {
+    if (rest_.empty() || !is_digit(rest_[0])) expected("JSON value");
+    while (!rest_.empty() && is_digit(rest_[0])) rest_.remove_prefix(1);
+  }
+
+  void number(std::string* out) {
+    const char* start = rest_.data();
+    take_here("-");
+    if (!take_here("0")) digits();
+    if (take_here(".")) digits();
+    if (take_here("e") || take_here("E")) {
+      take_sign(rest_);
+      digits();
+    }
+    if (out == nullptr) return;
+    Arena arena;
+    const std::size_t before = out->size();
+    write_numeric(parse_numeric({start, rest_.data()}, arena), *out);
+    // An exponent can make a few bytes into 131,072.
+    number_bytes_ += out->size() - before;
+    check_value_size(number_bytes_);
+  }
+
+  char32_t code_unit() {
+    char32_t unit = 0;
+    for (int i = 0; i < 4; ++i, rest_.remove_prefix(1)) {
+      if (rest_.empty() || hex_digit(rest_[0]) < 0)
+        invalid(R"("\u" must be followed by four hexadecimal digits.)");
+      unit = 16 * unit + static_cast<char32_t>(hex_digit(rest_[0]));
+    }
+    return unit;
+  }
+
+  char32_t code_point(char32_t unit) {
+    if (unit == 0) {
+      throw SqlError(sqlstate::kUntranslatableCharacter, "unsupported Unicode escape sequence")
+          .with_detail("\\u0000 cannot be converted to text.");
+    }
+    if (unit < 0xD800 || unit > 0xDFFF) return unit;
+    const char32_t low = unit < 0xDC00 && take_here("\\u") ? code_unit() : 0;
+    if (low < 0xDC00 || low > 0xDFFF) invalid("Unicode low surrogate must follow a high surrogate.");
+    return 0x10000 + ((unit - 0xD800) << 10) + (low - 0xDC00);
+  }
+
+  // After the opening quote.
+  std::string string(bool decode) {
+    std::string text;
+    while (!take_here("\"")) {
+      if (rest_.empty()) expected("a closing quote");
+      char c = rest_[0];
+      if (static_cast<std::uint8_t>(c) < ' ') {
+        invalid(fmt::format("Character with value 0x{:02x} must be escaped.", static_cast<int>(c)));
+      }
+      if (take_here("\\u")) {
+        const char32_t unit = code_unit();
+        if (decode) append_utf8(code_point(unit), text);
+        continue;
+      }
+      if (take_here("\\")) {
+        const std::size_t at = rest_.empty() ? std::string_view::npos : kEscapeLetters.find(rest_[0]);
+        if (at == std::string_view::npos) expected("an escape sequence");
+        c = kEscapedCharacters[at];
+      }
+      rest_.remove_prefix(1);
+      if (decode) text += c;
+    }
+    return text;
+  }
+
+  std::string_view rest_;
+  std::size_t number_bytes_ = 0;
+};
+
+}  // namespace
+
+void check_json(std::string_view text) { JsonParser(text).document(nullptr); }
+
+std::string normalize_jsonb(std::string_view text) {
+  std::string normal;
+  JsonParser(text).document(&normal);
+  check_value_size(normal.size());
+  return normal;
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,16 @@
+// json is kept as it was written; jsonb as the text that PostgreSQL would give back for it.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace tideline::sql {
+
+inline constexpr int kMaxJsonDepth = 1000;
+
+// Both throw 22P02 for bad syntax, and 54001 past kMaxJsonDepth.
+void check_json(std::string_view text);
+// Keys by length and then bytes, the last duplicate winning; numbers as numerics; uniform spacing.
+[[nodiscard]] std::string normalize_jsonb(std::string_view text);
+
+}  // namespace tideline::sql

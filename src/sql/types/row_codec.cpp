@@ -1,0 +1,187 @@
+#include "sql/types/row_codec.h"
+
+#include "sql/error.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr char kVersion = 1;
+constexpr std::size_t kHeaderBytes = 3;  // The version and a 16-bit column count.
+// A numeric held in a word is stored as its scale and coefficient. Any other of this size gets a
+// zero byte added, which no magnitude ends in.
+constexpr std::size_t kWordNumericBytes = 9;
+
+std::size_t bitmap_bytes(std::size_t columns) { return (columns + 7) / 8; }
+
+[[noreturn]] void throw_malformed() {
+  throw SqlError(sqlstate::kDataCorrupted, "a stored row is malformed or has an unknown version");
+}
+
+void put_numeric(Value value, Bytes& out) {
+  Encoder to(out);
+  if (!value.has_bytes()) {
+    to.put_varint(kWordNumericBytes)
+        .put(static_cast<std::uint8_t>(value.decimal_scale()))
+        .put(value.as_integer());
+  } else if (value.as_bytes().size() == kWordNumericBytes) {
+    to.put_varint(kWordNumericBytes + 1).put_raw(value.as_bytes()).put('\0');
+  } else {
+    to.put_sized(value.as_bytes());
+  }
+}
+
+Value numeric_in(ByteView bytes) {
+  if (bytes.size() == kWordNumericBytes) {
+    return Value::decimal(load<std::int64_t>(bytes.data() + 1), static_cast<std::uint8_t>(bytes[0]));
+  }
+  if (bytes.size() < 3) throw_malformed();
+  const bool padded = bytes.size() == kWordNumericBytes + 1 && bytes.back() == '\0';
+  return Value::bytes(padded ? bytes.substr(0, kWordNumericBytes) : bytes);
+}
+
+}  // namespace
+
+// Reads the columns of one row, in ascending order.
+class RowCodec::Reader {
+ public:
+  Reader(const RowCodec& codec, ByteView row) : columns_(codec.columns_), variable_({}) {
+    if (row.size() < kHeaderBytes || row[0] != kVersion) throw_malformed();
+    count_ = load<std::uint16_t>(row.data() + 1);
+    if (count_ > columns_.size()) throw_malformed();
+    const std::size_t fixed_start = kHeaderBytes + bitmap_bytes(count_);
+    const std::size_t fixed_end = fixed_start + (count_ == 0 ? 0 : columns_[count_ - 1].fixed_end);
+    if (row.size() < fixed_end) throw_malformed();
+    nulls_ = row.data() + kHeaderBytes;
+    fixed_ = row.data() + fixed_start;
+    variable_ = Decoder(row.substr(fixed_end));
+  }
+
+  void read(std::size_t index, Value& into) {
+    const Column& column = columns_[index];
+    if (column.storage == Storage::kNone) return;
+    if (index >= count_) [[unlikely]] {
+      into = column.missing.get();
+    } else if (((nulls_[index / 8] >> (index % 8)) & 1) != 0) {
+      into = {};
+    } else {
+      into = value_of(column);
+    }
+  }
+
+ private:
+  Value value_of(const Column& column) {
+    switch (column.storage) {
+      case Storage::kInt8:
+        return Value::integer(load<std::uint8_t>(fixed_ + column.offset));
+      case Storage::kInt16:
+        return Value::integer(load<std::int16_t>(fixed_ + column.offset));
+      case Storage::kInt32:
+        return Value::integer(load<std::int32_t>(fixed_ + column.offset));
+      case Storage::kWord:
+        return Value::integer(load<std::int64_t>(fixed_ + column.offset));
+      case Storage::kSixteenBytes:
+        return Value::bytes({fixed_ + column.offset, 16});
+      case Storage::kNumeric:
+        return numeric_in(variable(column.offset));
+      default:
+        return Value::bytes(variable(column.offset));
+    }
+  }
+
+  ByteView variable(std::uint32_t ordinal) {
+    ByteView bytes;
+    for (; next_variable_ <= ordinal; ++next_variable_) bytes = variable_.get_sized();
+    if (!variable_.ok()) throw_malformed();
+    return bytes;
+  }
+
+  std::span<const Column> columns_;
+  std::size_t count_ = 0;
+  const char* nulls_ = nullptr;
+  const char* fixed_ = nullptr;
+  Decoder variable_;
+  std::uint32_t next_variable_ = 0;
+};
+
+void RowCodec::add_column(TypeId type, Value missing, bool stored) {
+  const TypeInfo& info = info_of(type);
+  const auto [storage, width] = [&]() -> std::pair<Storage, std::uint32_t> {
+    if (!stored) return {Storage::kNone, 0};
+    switch (info.representation) {
+      case Representation::kInteger:
+        if (info.length == 1) return {Storage::kInt8, 1};
+        if (info.length == 2) return {Storage::kInt16, 2};
+        if (info.length == 4 && !is_oid(type)) return {Storage::kInt32, 4};
+        return {Storage::kWord, 8};
+      case Representation::kFloat:
+        return {Storage::kWord, 8};
+      case Representation::kUuid:
+      case Representation::kInterval:
+        return {Storage::kSixteenBytes, 16};
+      case Representation::kNumeric:
+        return {Storage::kNumeric, 0};
+      default:
+        return {Storage::kBytes, 0};
+    }
+  }();
+  const std::uint32_t fixed_start = columns_.empty() ? 0 : columns_.back().fixed_end;
+  const std::uint32_t offset = storage >= Storage::kNumeric ? variable_columns_++ : fixed_start;
+  columns_.push_back({storage, offset, fixed_start + width, OwnedValue(missing)});
+}
+
+void RowCodec::encode(std::span<const Value> values, Bytes& out) const {
+  const std::size_t count = columns_.size();
+  CHECK(values.size() >= count);
+  const std::size_t start = out.size();
+  const std::size_t fixed_start = start + kHeaderBytes + bitmap_bytes(count);
+  out.resize(fixed_start + (count == 0 ? 0 : columns_.back().fixed_end));
+  out[start] = kVersion;
+  store(&out[start + 1], static_cast<std::uint16_t>(count));
+
+  for (std::size_t i = 0; i < count; ++i) {
+    const Column& column = columns_[i];
+    const Value value = values[i];
+    if (column.storage == Storage::kNone) continue;
+    if (value.is_null()) {
+      char& bits = out[start + kHeaderBytes + i / 8];
+      bits = static_cast<char>(bits | (1 << (i % 8)));
+      if (column.storage >= Storage::kNumeric) out.push_back('\0');
+      continue;
+    }
+    switch (column.storage) {
+      case Storage::kInt8:
+        store(&out[fixed_start + column.offset], static_cast<std::uint8_t>(value.as_integer()));
+        break;
+      case Storage::kInt16:
+        store(&out[fixed_start + column.offset], static_cast<std::int16_t>(value.as_integer()));
+        break;
+      case Storage::kInt32:
+        store(&out[fixed_start + column.offset], static_cast<std::int32_t>(value.as_integer()));
+        break;
+      case Storage::kWord:
+        store(&out[fixed_start + column.offset], value.as_integer());
+        break;
+      case Storage::kSixteenBytes:
+        std::memcpy(&out[fixed_start + column.offset], value.as_bytes().data(), 16);
+        break;
+      case Storage::kNumeric:
+        put_numeric(value, out);
+        break;
+      default:
+        Encoder(out).put_sized(value.as_bytes());
+    }
+  }
+}
+
+void RowCodec::decode(ByteView row, std::span<Value> values) const {
+  CHECK(values.size() >= columns_.size());
+  Reader reader(*this, row);
+  for (std::size_t i = 0; i < columns_.size(); ++i) reader.read(i, values[i]);
+}
+
+void RowCodec::decode(ByteView row, std::span<const std::uint16_t> wanted, std::span<Value> values) const {
+  Reader reader(*this, row);
+  for (const std::uint16_t i : wanted) reader.read(i, values[i]);
+}
+
+}  // namespace tideline::sql

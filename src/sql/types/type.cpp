@@ -1,0 +1,161 @@
+#include "sql/types/type.h"
+
+#include <array>
+#include <vector>
+
+#include "sql/error.h"
+#include "sql/types/interval.h"
+#include "sql/types/numeric.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum TypeId;
+using R = Representation;
+
+struct Scalar {
+  TypeId id;
+  std::string_view name;
+  std::string_view sql_name;
+  std::int16_t length;
+  char category;
+  bool preferred;
+  Representation representation;
+  Oid array;
+};
+
+constexpr auto kScalars = std::to_array<Scalar>({
+    {kBool, "bool", "boolean", 1, 'B', true, R::kInteger, 1000},
+    {kBytea, "bytea", "bytea", -1, 'U', false, R::kBytes, 1001},
+    {kChar, "char", "\"char\"", 1, 'Z', false, R::kInteger, 1002},
+    {kName, "name", "name", 64, 'S', false, R::kBytes, 1003},
+    {kInt8, "int8", "bigint", 8, 'N', false, R::kInteger, 1016},
+    {kInt2, "int2", "smallint", 2, 'N', false, R::kInteger, 1005},
+    {kInt4, "int4", "integer", 4, 'N', false, R::kInteger, 1007},
+    {kRegproc, "regproc", "regproc", 4, 'N', false, R::kInteger, 1008},
+    {kText, "text", "text", -1, 'S', true, R::kBytes, 1009},
+    {kOid, "oid", "oid", 4, 'N', true, R::kInteger, 1028},
+    {kJson, "json", "json", -1, 'U', false, R::kBytes, 199},
+    {kFloat4, "float4", "real", 4, 'N', false, R::kFloat, 1021},
+    {kFloat8, "float8", "double precision", 8, 'N', true, R::kFloat, 1022},
+    {kUnknown, "unknown", "unknown", -2, 'X', false, R::kBytes, 0},
+    {kBpchar, "bpchar", "character", -1, 'S', false, R::kPaddedBytes, 1014},
+    {kVarchar, "varchar", "character varying", -1, 'S', false, R::kBytes, 1015},
+    {kDate, "date", "date", 4, 'D', false, R::kInteger, 1182},
+    {kTimestamp, "timestamp", "timestamp without time zone", 8, 'D', false, R::kInteger, 1115},
+    {kTimestampTz, "timestamptz", "timestamp with time zone", 8, 'D', true, R::kInteger, 1185},
+    {kInterval, "interval", "interval", 16, 'T', true, R::kInterval, 1187},
+    {kNumeric, "numeric", "numeric", -1, 'N', false, R::kNumeric, 1231},
+    {kRegclass, "regclass", "regclass", 4, 'N', false, R::kInteger, 2210},
+    {kRegtype, "regtype", "regtype", 4, 'N', false, R::kInteger, 2211},
+    {kVoid, "void", "void", 4, 'P', false, R::kBytes, 0},
+    {kUuid, "uuid", "uuid", 16, 'U', false, R::kUuid, 2951},
+    {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kBytes, 3807},
+    {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
+});
+
+constexpr Oid kOidLimit = 4096;
+
+struct TypeTable {
+  TypeTable() {
+    array_names.reserve(2 * kScalars.size());
+    for (const Scalar& type : kScalars) {
+      const TypeId array = type.array == 0 ? kUnknown : TypeId{type.array};
+      add({type.id, type.name, type.sql_name, type.length, type.category, type.preferred, type.representation,
+           kUnknown, array});
+      if (array == kUnknown) continue;
+      const std::string& name = array_names.emplace_back(fmt::format("_{}", type.name));
+      const std::string& sql_name = array_names.emplace_back(fmt::format("{}[]", type.sql_name));
+      add({array, name, sql_name, -1, 'A', false, R::kArray, type.id, kUnknown});
+    }
+  }
+  void add(const TypeInfo& info) {
+    types.push_back(info);
+    positions[static_cast<Oid>(info.id)] = static_cast<std::uint8_t>(types.size());
+  }
+
+  std::vector<std::string> array_names;
+  std::vector<TypeInfo> types;
+  std::array<std::uint8_t, kOidLimit> positions{};  // From 1; 0 for no type.
+};
+
+const TypeTable& table() {
+  static const TypeTable types;
+  return types;
+}
+
+}  // namespace
+
+std::span<const TypeInfo> all_types() { return table().types; }
+
+const TypeInfo& info_of(TypeId type) {
+  const TypeTable& known = table();
+  const auto oid = static_cast<Oid>(type);
+  CHECK(oid < kOidLimit && known.positions[oid] != 0);
+  return known.types[known.positions[oid] - 1];
+}
+
+std::optional<TypeId> find_type(Oid oid) {
+  if (oid >= kOidLimit || table().positions[oid] == 0) return std::nullopt;
+  return TypeId{oid};
+}
+
+std::optional<TypeId> find_type(std::string_view name) {
+  for (const TypeInfo& type : all_types()) {
+    if (type.name == name) return type.id;
+  }
+  return std::nullopt;
+}
+
+std::string type_name(Type type) {
+  const TypeInfo& info = info_of(type.id);
+  if (type.modifier < 0) return std::string(info.sql_name);
+  if (info.element != kUnknown) return type_name({info.element, type.modifier}) + "[]";
+  switch (type.id) {
+    case kBpchar:
+    case kVarchar:
+      return fmt::format("{}({})", info.sql_name, type.modifier - kModifierBias);
+    case kNumeric: {
+      const auto limits = NumericLimits::from_modifier(type.modifier);
+      return fmt::format("numeric({},{})", limits.precision, limits.scale);
+    }
+    case kTimestamp:
+      return fmt::format("timestamp({}) without time zone", type.modifier);
+    case kTimestampTz:
+      return fmt::format("timestamp({}) with time zone", type.modifier);
+    case kInterval:
+      return "interval" + IntervalLimits::from_modifier(type.modifier).to_string();
+    default:
+      return std::string(info.sql_name);
+  }
+}
+
+TypeId array_of(TypeId element) {
+  const TypeInfo& info = info_of(element);
+  if (info.element != kUnknown) throw unsupported("an array of more than one dimension");
+  if (info.array == kUnknown) {
+    throw SqlError(sqlstate::kUndefinedObject, "could not find array type for data type {}", info.sql_name);
+  }
+  return info.array;
+}
+
+bool is_comparable(TypeId type) {
+  if (is_array(type)) return is_comparable(info_of(type).element);
+  return type != kJson && type != kJsonb && type != kVoid;
+}
+
+void require_comparable(TypeId type, std::string_view operation, int location) {
+  if (is_comparable(type)) return;
+  if (type == kJsonb || info_of(type).element == kJsonb)
+    throw unsupported("comparing jsonb values", location);
+  throw SqlError(sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}", operation,
+                 type_name(type))
+      .at(location);
+}
+
+bool is_storable(TypeId type) {
+  return !is_array(type) && !is_oid(type) && type != kUnknown && type != kVoid && type != kChar &&
+         type != kName;
+}
+
+}  // namespace tideline::sql
