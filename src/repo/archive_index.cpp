@@ -144,6 +144,24 @@ Result<Lsn> ArchiveIndex::confirmed() {
   return highest;
 }
 
+Result<Lsn> ArchiveIndex::expired_before() {
+  Lsn highest;
+  for (const auto& object : TRY(repository_->list(kLogFolder, stop_)).objects) {
+    if (const auto position = numbers_in<1>(object.name)) highest = Lsn(position->front());
+  }
+  return highest;
+}
+
+Result<> ArchiveIndex::record_expiry(Lsn before) {
+  const auto key_of = [](Lsn position) {
+    return fmt::format("{}/{}", kLogFolder, numbered_name<1>({position.offset()}));
+  };
+  const Lsn recorded = TRY(expired_before());
+  if (before <= recorded) return {};
+  TRY(repository_->put(key_of(before), {}, stop_));
+  return repository_->remove(key_of(recorded), stop_);
+}
+
 Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {
   while (from < until) {
     auto chunk = TRY(covering(from));

@@ -40,6 +40,10 @@ class ArchiveIndex {
   // kCorrupt, naming the gap, unless all log from `from` to `to` is there.
   [[nodiscard]] Result<> require(Lsn from, Lsn to);
 
+  // Log before here is gone on purpose, if it is gone.
+  [[nodiscard]] Result<Lsn> expired_before();
+  [[nodiscard]] Result<> record_expiry(Lsn before);
+
   [[nodiscard]] Result<std::vector<Lsn>> batches(const StreamName& stream);
   // Sorted, and not yet cut to their usable ends. Valid until the next call on this index.
   [[nodiscard]] Result<const std::vector<Chunk>*> chunks(const StreamName& stream, Lsn batch);

@@ -2,6 +2,7 @@
 //
 //   log/<timeline>-<timeline id>-<first position>-<nonce>/history
 //   log/<stream>/<batch's first position>/<start>-<end>-<confirmed>-<latest time>-<flags>
+//   log/<position>          Expiry may have taken any log before it.
 //
 // A chunk holds whole records, just as the log does. Batches keep listings short.
 #pragma once

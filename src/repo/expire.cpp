@@ -148,6 +148,7 @@ class Expirer {
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
     // The chunks from the confirmed position on are what the archive's end is found by.
     const Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
+    if (!dry_run_) TRY(archive.record_expiry(cut));
     for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
       bool emptied = true;
       for (const Lsn batch : TRY(archive.batches(stream.name))) {

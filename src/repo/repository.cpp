@@ -87,7 +87,8 @@ Result<> Repository::accept_identity(ByteView identity) {
   const std::string shard_id(in.get_sized());
   const ByteView salt = in.get_sized();
   const ByteView proof = in.get_sized();
-  if (!in.finished()) return fail(ErrorCode::kCorrupt, "the object `{}` is damaged", kIdentityKey);
+  if (!in.finished() || kIdentityFormat.seal(*payload) != identity)
+    return fail(ErrorCode::kCorrupt, "the object `{}` is damaged", kIdentityKey);
 
   if (!options_.shard_id.empty() && shard_id != options_.shard_id) {
     return fail(ErrorCode::kDenied,

@@ -108,7 +108,10 @@ class Verifier {
     const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, request_.target.timeline, stop_));
     Lsn to = TRY(archive.end());
-    Lsn from = TRY(archive.covering(Lsn())) ? Lsn() : to;
+    const auto& streams = archive.streams();
+    Lsn from = to;
+    for (const ArchiveIndex::Stream& stream : streams) from = std::min(from, stream.name.first);
+    from = std::max(from, TRY(archive.expired_before()));
     for (const BackupInfo& backup : backups) {
       if (backup.damaged) TRY(note(Result<>(fail(ErrorCode::kCorrupt, "{}", backup.failure))));
       if (backup.state != BackupState::kComplete) continue;
@@ -117,9 +120,6 @@ class Verifier {
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
-    // Until something expires, the archive goes back to where it began, and that stream's name says where.
-    const auto& streams = archive.streams();
-    if (!streams.empty() && backups.empty()) from = std::min(from, streams.back().name.first);
     for (const ArchiveIndex::Stream& stream : streams) {
       if (stream.usable_end > from && !TRY(archive.batches(stream.name)).empty()) {
         TRY(note(repository_->get(stream.name.history_key(), stop_)));

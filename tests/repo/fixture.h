@@ -43,7 +43,7 @@ inline std::vector<std::string> keys_in(const Path& root, std::string_view conta
 
 inline std::vector<std::string> chunks_in(const Path& root) {
   std::vector<std::string> keys = keys_in(root, "log/");
-  std::erase_if(keys, [](const std::string& key) { return key.ends_with("history"); });
+  std::erase_if(keys, [](const std::string& key) { return std::ranges::count(key, '/') < 3; });
   return keys;
 }
 

@@ -1,0 +1,195 @@
+#include "repo/expire.h"
+
+#include <gmock/gmock.h>
+
+#include "repo/fixture.h"
+#include "repo/scheduler.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<std::string> ids_of(const std::vector<BackupInfo>& backups) {
+  std::vector<std::string> ids(backups.size());
+  std::ranges::transform(backups, ids.begin(), &BackupInfo::id);
+  return ids;
+}
+
+void take(Shard& shard, const std::string& id, bool incremental = false) {
+  for (int i = 0; i < 3; ++i) {
+    shard.commit_many(20);
+    shard.archive_all();
+  }
+  shard.back_up({.id = id, .incremental = incremental});
+}
+
+void expect_complete_backups_restore(Shard& shard) {
+  const Lsn end = shard.archive_all();
+  for (const BackupInfo& backup : must(list_backups(*shard.repository, {}))) {
+    if (backup.state == BackupState::kComplete) {
+      EXPECT_TRUE(shard.restores({.backup = backup.id}, end)) << backup.id;
+    }
+  }
+}
+
+TEST(Expire, KeepsTheNewestWithWhatTheyBuildOn) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "old-child", true);
+  take(shard, "full");
+  take(shard, "child", true);
+  const auto before = keys_in(shard.root());
+  const Expiry rehearsed = must(expire(*shard.repository, 1, true, {}));
+  EXPECT_EQ(keys_in(shard.root()), before);
+
+  const Expiry expiry = must(expire(*shard.repository, 1, false, {}));
+  EXPECT_THAT(ids_of(expiry.removed), ElementsAre("old", "old-child"));
+  EXPECT_EQ(expiry.bytes_removed, rehearsed.bytes_removed);
+  EXPECT_GT(expiry.log_objects_removed, 0);
+  EXPECT_THAT(keys_in(shard.root(), "old"), ElementsAre());
+  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("full", "child"));
+  expect_complete_backups_restore(shard);
+  EXPECT_TRUE(fails_with(expire(*shard.repository, 0, false, {}), ErrorCode::kInvalid));
+}
+
+TEST(Expire, TakesNoLogWithoutABackup) {
+  Shard shard;
+  const Lsn end = shard.commit_many(600);
+  shard.archive_all();
+  EXPECT_EQ(must(expire(*shard.repository, 1, false, {})).bytes_removed, 0);
+  EXPECT_TRUE(shard.restores({}, end));
+}
+
+TEST(Expire, LeavesEnoughForTheNextPrimaryToFindTheEnd) {
+  Shard shard;
+  take(shard, "first");
+  shard.archiver.reset();
+  shard.first.crash();
+  shard.lead(shard.first);
+  take(shard, "second");
+  must(expire(*shard.repository, 1, false, {}));
+  EXPECT_EQ(keys_in(shard.root(), "history").size(), 1);
+  const std::size_t chunks = chunks_in(shard.root()).size();
+  shard.start_archiver();
+  shard.archive_all();
+  EXPECT_EQ(chunks_in(shard.root()).size(), chunks);
+  expect_complete_backups_restore(shard);
+}
+
+TEST(Expire, HonoursARunningBackupsLease) {
+  Shard shard;
+  take(shard, "parent");
+  shard.commit_many(20);
+  const auto runner = shard.runner_on(shard.first, {.lease = 1h});
+  {
+    const ArmedFault cut = failing("backup.after_plan");
+    must(runner->start({.id = "slow", .incremental = true}));
+    must(runner->wait("slow", {}));
+  }
+  take(shard, "newer");
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
+  shard.back_up({.id = "slow"});
+  expect_complete_backups_restore(shard);
+}
+
+TEST(Expire, AStalledBackupThatItRemovedNeverCompletes) {
+  Shard shard;
+  take(shard, "kept");
+  const auto runner = shard.runner_on(shard.first, {.lease = 1h});
+  const Gate stall("backup.before_manifest");
+  must(runner->start({.id = "stalled"}));
+  stall.await_visitor();
+  for (const std::string& lease : keys_in(shard.root(), "lease-")) must(remove_file(shard.root() / lease));
+  must(shard.repository->put("backups/stalled/lease-0000000000000001-0000000000000001", "", {}));
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre("stalled"));
+  stall.open();
+  EXPECT_EQ(must(runner->wait("stalled", {})).phase, Phase::kFailed);
+  EXPECT_EQ(shard.listed("stalled").state, BackupState::kFailed);
+}
+
+TEST(Expire, ABrokenBackupDoesNotPushOutAWholeOne) {
+  Shard shard;
+  take(shard, "whole");
+  take(shard, "broken");
+  must(remove_file(shard.root() / keys_in(shard.root(), "broken/pages").at(0)));
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
+  EXPECT_TRUE(shard.restores({.backup = "whole"}, shard.archive_all()));
+}
+
+TEST(Expire, CutShortAnywhereItLeavesOnlyWholeBackupsListed) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "old-child", true);
+  take(shard, "new");
+  for (int allowed = 1;; allowed += 6) {
+    std::atomic<int> calls = 0;
+    const auto count = [&]() -> Result<> {
+      if (++calls > allowed) return fail(ErrorCode::kUnavailable, "injected");
+      return {};
+    };
+    const bool finished = [&] {
+      const ArmedFault marks("repo.store.before_rename", count);
+      const ArmedFault removals("expire.object", count);
+      return expire(*shard.repository, 1, false, {}).has_value();
+    }();
+    expect_complete_backups_restore(shard);
+    if (finished) break;
+  }
+  EXPECT_THAT(keys_in(shard.root(), "old"), ElementsAre());
+}
+
+// No turn falls due while the test runs.
+ScheduleOptions yearly() { return {.every = 24h * 365, .at = wall_now().time_since_epoch() - 1h, .keep = 1}; }
+
+bool has_only_a_scheduled_backup(const Scheduler& scheduler) {
+  const auto seen = scheduler.overview();
+  return seen && seen->backups.size() == 1 && seen->backups[0].state == BackupState::kComplete &&
+         seen->backups[0].id.ends_with("-scheduled");
+}
+
+TEST(Schedule, TakesOneBackupATurnAcrossFailoversAndExpires) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  take(shard, "manual");
+  const ScheduleOptions schedule = yearly();
+  {
+    const ArmedFault cut = failing("backup.after_pieces");
+    const auto runner = shard.runner_on(shard.first);
+    const auto scheduler = Scheduler::start(shard.repository, *runner, schedule);
+    ASSERT_TRUE(eventually([&] {
+      return path_exists(shard.root() / "backups") && must(list_backups(*shard.repository, {})).size() == 2;
+    }));
+  }
+  shard.second.catch_up_with(shard.first);
+  shard.lead(shard.second);
+  const auto runner = shard.runner_on(shard.second);
+  auto scheduler = Scheduler::start(shard.repository, *runner, schedule);
+  ASSERT_TRUE(eventually([&] { return has_only_a_scheduled_backup(*scheduler); }));
+
+  const auto before = keys_in(shard.root(), "backups");
+  scheduler = Scheduler::start(shard.repository, *runner, schedule);
+  ASSERT_TRUE(eventually([&] { return has_only_a_scheduled_backup(*scheduler); }));
+  scheduler.reset();
+  EXPECT_EQ(keys_in(shard.root(), "backups"), before);
+  expect_complete_backups_restore(shard);
+}
+
+TEST(Schedule, MakesEveryNthBackupFull) {
+  Shard shard;
+  shard.commit_many(20);
+  const auto runner = shard.runner_on(shard.first);
+  std::vector<bool> full;
+  for (std::size_t turn = 1; turn <= 4; ++turn) {
+    const auto scheduler = Scheduler::start(
+        shard.repository, *runner,
+        {.every = yearly().every, .at = yearly().at + turn * 1min, .full_every = 3, .keep = 0});
+    ASSERT_TRUE(
+        eventually([&] { return scheduler->overview().value_or(Overview()).backups.size() == turn; }));
+    full.push_back(must(list_backups(*shard.repository, {})).back().parent.empty());
+  }
+  EXPECT_THAT(full, ElementsAre(true, false, false, true));
+}
+
+}  // namespace
+}  // namespace tideline::repo

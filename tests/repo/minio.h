@@ -1,0 +1,80 @@
+// A MinIO server on loopback, with the bucket `backups`.
+#pragma once
+
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdlib>
+
+#include "base/net.h"
+#include "log/fixture.h"
+#include "repo/store.h"
+
+namespace tideline::repo {
+
+class Minio {
+ public:
+  // Started at the first call. Null where MinIO is not installed.
+  static const Minio* shared() {
+    static const Minio kServer;
+    CHECK(kServer.pid_ != 0 ||
+          std::getenv("TIDELINE_REQUIRE_TOOLS") == nullptr);  // NOLINT(concurrency-mt-unsafe)
+    return kServer.pid_ != 0 ? &kServer : nullptr;
+  }
+  Minio(const Minio&) = delete;
+  Minio& operator=(const Minio&) = delete;
+
+  // A prefix that nothing has used.
+  [[nodiscard]] RepositoryOptions place() const {
+    return {
+        .url = "s3://backups/some shard+/" + random_hex(4),
+        .s3 = {.endpoint = "http://" + address_, .access_key = "dummykey", .secret_key = "dummysecret123"}};
+  }
+
+ private:
+  Minio() : address_(must(Listener::listen({"127.0.0.1", 0}))->address().to_string()) {
+    must(make_directories(dir_.path() / "data/backups"));
+    // setpriv ends the server if the test program crashes.
+    std::vector<std::string> words = {"setpriv",
+                                      "--pdeathsig",
+                                      "KILL",
+                                      "env",
+                                      "MINIO_ROOT_USER=dummykey",
+                                      "MINIO_ROOT_PASSWORD=dummysecret123",
+                                      "MINIO_UPDATE=off",
+                                      "MINIO_BROWSER=off",
+                                      "MINIO_CALLHOME_ENABLE=off",
+                                      "minio",
+                                      "server",
+                                      "--quiet",
+                                      "--address",
+                                      address_,
+                                      "--certs-dir",
+                                      dir_.path() / "certs",
+                                      dir_.path() / "data"};
+    std::vector<char*> arguments(words.size() + 1);
+    std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+    if (posix_spawnp(&pid_, arguments[0], nullptr, nullptr, arguments.data(), environ) != 0) pid_ = 0;
+    RepositoryOptions options = place();
+    options.s3.attempts = 1;
+    const auto store = must(Store::open(options));
+    CHECK(eventually([&] {
+      if (pid_ != 0 && waitpid(pid_, nullptr, WNOHANG) == pid_) pid_ = 0;
+      return pid_ == 0 || store->list("", {}).has_value();
+    }));
+  }
+
+  ~Minio() {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+
+  ScratchDir dir_;
+  std::string address_;
+  pid_t pid_ = 0;
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,97 @@
+// What a real server seldom does, from a scripted one.
+#include <gmock/gmock.h>
+
+#include "repo/fixture.h"
+#include "repo/minio.h"
+
+namespace tideline::repo {
+namespace {
+
+// Gives each connection the next reply. An empty one is never sent, and the connection stays open.
+class ScriptedServer {
+ public:
+  explicit ScriptedServer(std::vector<std::string> replies)
+      : thread_([this, replies = std::move(replies)] {
+          for (const std::string& reply : replies) {
+            auto stream = listener_->accept();
+            if (!stream) return;
+            std::string request;
+            for (std::array<char, 4096> buffer{}; !request.contains("\r\n\r\n");) {
+              request.append(buffer.data(), must((*stream)->read_some(buffer)));
+            }
+            ++requests;
+            must((*stream)->write(reply));
+            if (reply.empty()) silent_.push_back(*std::move(stream));
+          }
+        }) {}
+  ScriptedServer(const ScriptedServer&) = delete;
+  ScriptedServer& operator=(const ScriptedServer&) = delete;
+  ~ScriptedServer() { listener_->shutdown(); }
+
+  [[nodiscard]] std::unique_ptr<Store> store(int attempts, Duration timeout = 60s) const {
+    return must(Store::open({.url = "s3://bucket",
+                             .s3 = {.endpoint = "http://" + listener_->address().to_string(),
+                                    .access_key = "a",
+                                    .secret_key = "b",
+                                    .timeout = timeout,
+                                    .attempts = attempts}}));
+  }
+
+  std::atomic<int> requests = 0;
+
+ private:
+  std::unique_ptr<Listener> listener_ = must(Listener::listen({"127.0.0.1", 0}));
+  std::vector<std::unique_ptr<Stream>> silent_;
+  std::jthread thread_;
+};
+
+std::string reply(int status, std::string_view body, std::size_t missing_bytes = 0) {
+  return fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status,
+                     body.size() + missing_bytes, body);
+}
+
+TEST(S3, RetriesOverloadABrokenReplyAndSilence) {
+  const ScriptedServer server(
+      {reply(503, "<Error><Code>SlowDown</Code></Error>"), reply(200, "who", 2), "", reply(200, "whole")});
+  Blob blob;
+  must(server.store(4, 1s)->get("key", blob, {}));
+  EXPECT_EQ(blob.view(), "whole");
+}
+
+TEST(S3, NeverTakesAFailureForAbsence) {
+  const ScriptedServer server(
+      {reply(500, ""), reply(404, "a proxy's page"), reply(403, ""), reply(200, "<html/>"),
+       reply(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>")});
+  const auto store = server.store(1);
+  Blob blob;
+  EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kInvalid));
+  EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kDenied));
+  EXPECT_TRUE(fails_with(store->list("", {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(store->list("", {}), ErrorCode::kUnavailable));
+}
+
+TEST(S3, StopsWhileTheServerHangs) {
+  const ScriptedServer server({""});
+  const auto store = server.store(1, 24h);
+  const std::jthread caller([&](const std::stop_token& stop) {
+    EXPECT_TRUE(fails_with(store->put("key", Blob("x"), stop), ErrorCode::kStopped));
+  });
+  ASSERT_TRUE(eventually([&] { return server.requests == 1; }));
+}
+
+TEST(S3, NamesWrongCredentialsAndAMissingBucket) {
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  RepositoryOptions options = Minio::shared()->place();
+  options.url = "s3://absent";
+  EXPECT_THAT(must(Repository::open(options))->connect({}).error().message,
+              testing::HasSubstr("create the bucket"));
+  options = Minio::shared()->place();
+  options.s3.secret_key = "not-the-secret";
+  const auto refused = must(Repository::open(options))->connect({});
+  ASSERT_TRUE(fails_with(refused, ErrorCode::kDenied));
+  EXPECT_THAT(refused.error().message, testing::Not(testing::HasSubstr("not-the-secret")));
+}
+
+}  // namespace
+}  // namespace tideline::repo

@@ -1,0 +1,162 @@
+// One suite for both stores.
+#include <gmock/gmock.h>
+
+#include "base/thread.h"
+#include "repo/expire.h"
+#include "repo/fixture.h"
+#include "repo/minio.h"
+#include "repo/verify.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Bytes random_bytes(std::size_t size) {
+  std::mt19937_64 random(size);
+  Bytes bytes(size, '\0');
+  std::ranges::generate(bytes, [&] { return static_cast<char>(random()); });
+  return bytes;
+}
+
+class AnyStore : public testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    if (GetParam() == "s3") {
+      if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+      options = Minio::shared()->place();
+      options.s3.part_bytes = 5 * kMiB;
+    }
+    store = must(Store::open(options));
+    must(store->prepare({}));
+  }
+
+  [[nodiscard]] Bytes get(const std::string& key) const {
+    Blob blob;
+    must(store->get(key, blob, {}));
+    return Bytes(blob.view());
+  }
+
+  ScratchDir dir;
+  RepositoryOptions options{.url = "file://" + (dir.path() / "repo").string()};
+  std::unique_ptr<Store> store;
+};
+
+TEST_P(AnyStore, KeepsObjectsOfEverySizeAndNeverOverwrites) {
+  for (const std::size_t size : {0UL, 1UL, 4096UL, 4097UL, kMiB + 1, 11 * kMiB}) {
+    const std::string key = fmt::format("a/b/{}", size);
+    const Bytes contents = random_bytes(size);
+    must(store->put(key, Blob(contents), {}));
+    EXPECT_TRUE(fails_with(store->put(key, Blob(Bytes(size + 1, 'x')), {}), ErrorCode::kExists));
+    EXPECT_TRUE(get(key) == contents) << size;
+  }
+}
+
+TEST_P(AnyStore, ARaceHasOneWinner) {
+  std::atomic<int> winners = 0;
+  must(parallel_for("racer", 8, 8, [&](std::size_t racer) -> Result<> {
+    const std::string name = std::to_string(racer);
+    const auto stored = store->put("race/key", Blob(name), {});
+    EXPECT_TRUE(stored ? get("race/key") == name : stored.error().code == ErrorCode::kExists);
+    winners += stored ? 1 : 0;
+    return {};
+  }));
+  EXPECT_EQ(winners, 1);
+}
+
+TEST_P(AnyStore, ListsOneLevelAndForgetsEmptyFolders) {
+  for (const char* key : {"a/2", "a/1", "a/b/3", "ab/4"}) must(store->put(key, Blob("xyz"), {}));
+  const Listing listing = must(store->list("a", {}));
+  ASSERT_EQ(listing.objects.size(), 2);
+  EXPECT_EQ(listing.objects[0].name, "1");
+  EXPECT_EQ(listing.objects[0].bytes, 3);
+  EXPECT_THAT(listing.folders, ElementsAre("b"));
+  EXPECT_THAT(must(store->list("", {})).folders, ElementsAre("a", "ab"));
+
+  must(store->remove("a/b/3", {}));
+  must(store->remove("a/b/3", {}));
+  EXPECT_TRUE(must(store->list("a", {})).folders.empty());
+  EXPECT_TRUE(must(store->list("a/b", {})).objects.empty());
+  Blob blob;
+  EXPECT_TRUE(fails_with(store->get("a/b/3", blob, {}), ErrorCode::kNotFound));
+  must(store->put("a/b/3", Blob("again"), {}));
+  EXPECT_EQ(get("a/b/3"), "again");
+}
+
+TEST_P(AnyStore, ListsMoreThanAPage) {
+  constexpr std::size_t kCount = 1050;
+  must(parallel_for("put", 16, kCount,
+                    [&](std::size_t i) { return store->put(fmt::format("f/{:04}", i), Blob(""), {}); }));
+  const Listing listing = must(store->list("f", {}));
+  ASSERT_EQ(listing.objects.size(), kCount);
+  EXPECT_EQ(listing.objects.back().name, "1049");
+}
+
+TEST_P(AnyStore, AnUnfinishedUploadNeverShows) {
+  const ArmedFault cut =
+      failing(GetParam() == "s3" ? "repo.s3.before_completion" : "repo.store.before_rename");
+  EXPECT_FALSE(store->put("f/large", Blob(random_bytes(6 * kMiB)), {}));
+  EXPECT_TRUE(must(store->list("f", {})).objects.empty());
+  must(store->sweep(wall_now() + 1h, {}));
+}
+
+TEST_P(AnyStore, CarriesAnEncryptedShardThroughItsLife) {
+  options.key = "a key of some length";
+  Shard shard(options);
+  shard.commit_many(300);
+  shard.back_up();
+  shard.commit_many(300);
+  shard.back_up();
+  shard.commit_many(30);
+  shard.back_up({.incremental = true});
+  const Lsn end = shard.commit_many(100);
+  shard.archive_all();
+  EXPECT_EQ(must(expire(*shard.repository, 1, false, {})).removed.size(), 1);
+  EXPECT_TRUE(shard.restores({}, end));
+  Progress progress;
+  const VerifyRequest request{.restore = {.cache_bytes = 8 * kMiB}, .work_dir = dir.path() / "copy"};
+  EXPECT_THAT(must(verify(shard.repository, request, progress, {})).problems, ElementsAre());
+}
+
+TEST_P(AnyStore, SaysWhatIsWrongWithTheKeyOrTheShard) {
+  const auto refusal = [&](const std::string& shard_id, const std::string& key) {
+    RepositoryOptions other = options;
+    other.shard_id = shard_id;
+    other.key = key;
+    const auto connected = must(Repository::open(other))->connect({});
+    return connected ? "none" : connected.error().message;
+  };
+  const std::string key = "a key of some length";
+  EXPECT_THAT(refusal("", key), HasSubstr("there is no repository"));
+  options.shard_id = "ours";
+  options.key = key;
+  must(must(Repository::open(options))->create({}));
+  EXPECT_EQ(refusal("", key), "none");
+  EXPECT_THAT(refusal("", key + "!"), HasSubstr("wrong key"));
+  EXPECT_THAT(refusal("", ""), HasSubstr("is encrypted"));
+  EXPECT_THAT(refusal("theirs", key), HasSubstr("another shard"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Stores, AnyStore, testing::Values("folder", "s3"),
+                         [](const auto& info) { return info.param; });
+
+TEST(FolderStore, SweepsOnlyOldLeftovers) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(store->prepare({}));
+  for (const char* name : {"100-a", "300-b"}) must(replace_file(dir.path() / "incoming" / name, "x"));
+  must(store->sweep(WallTime(200us), {}));
+  EXPECT_THAT(keys_in(dir.path()), ElementsAre("incoming/300-b"));
+}
+
+TEST(Store, RefusesBadAddresses) {
+  const S3Options s3{.endpoint = "http://127.0.0.1:1", .access_key = "a", .secret_key = "b"};
+  for (const char* url : {"", "ftp://host/x", "file://host/x", "s3://", "s3://a?b/c", "s3://b/../c"}) {
+    EXPECT_TRUE(fails_with(Store::open({.url = url, .s3 = s3}), ErrorCode::kInvalid)) << url;
+  }
+  EXPECT_TRUE(fails_with(Repository::open({.url = "/x", .key = "short"}), ErrorCode::kInvalid));
+}
+
+}  // namespace
+}  // namespace tideline::repo
