@@ -92,7 +92,7 @@ void add_repository(Json& report, const Config& config) {
         {{"id", backup.id},
          {"state", repo::name_of(backup.state)},
          {"incremental", !backup.parent.empty()},
-         {"end_lsn", backup.end ? Json(backup.end->to_string()) : Json()},
+         {"end_lsn", backup.state == repo::BackupState::kComplete ? Json(backup.end.to_string()) : Json()},
          {"age_seconds", (wall_now() - backup.ended_at.value_or(backup.started_at)) / 1s},
          {"bytes", backup.bytes}});
   }
