@@ -164,21 +164,6 @@ class Gateway final : public Etcd {
         [&]() -> std::int64_t { return std::stoll(answer["header"].at("revision").get<std::string>()); });
   }
 
-  Result<> require_credentials() override {
-    if (options_.user.empty()) return fail(ErrorCode::kInvalid, "no etcd user is configured");
-    const auto step = [&](const char* method, const Json& request) -> Result<> {
-      const auto answer = call(method, request, {});
-      if (answer || answer.error().message.contains("already exists")) return {};
-      return fail(answer.error());
-    };
-    TRY(step("auth/role/add", {{"name", "root"}}));
-    for (const std::string& user : {options_.user, std::string("root")}) {  // etcd insists on a user "root".
-      TRY(step("auth/user/add", {{"name", user}, {"password", options_.password}}));
-      TRY(step("auth/user/grant", {{"user", user}, {"role", "root"}}));
-    }
-    return step("auth/enable", Json::object());
-  }
-
  private:
   Result<std::vector<EtcdEntry>> range(const Json& request, const std::stop_token& stop) {
     const Json answer = TRY(call("kv/range", request, stop));

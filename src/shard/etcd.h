@@ -43,10 +43,6 @@ class Etcd {
   // try of it may be the reason. After any other error the write may have happened, or happen later.
   [[nodiscard]] virtual Result<std::int64_t> swap(const std::string& key, std::int64_t expected,
                                                   ByteView value, const std::stop_token& stop = {}) = 0;
-
-  // For an etcd of our own: makes the configured user its root and refuses everyone else from then
-  // on. Succeeds if that is already so.
-  [[nodiscard]] virtual Result<> require_credentials() = 0;
 };
 
 }  // namespace tideline

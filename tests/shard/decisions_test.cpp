@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+
+#include "shard/allegiance.h"
+#include "shard/election.h"
+#include "shard/sync_set.h"
+#include "support/support.h"
+
+namespace tideline {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Verdict = Candidacy::Verdict;
+
+constexpr Timeline kFirst{1, 11};
+constexpr Timeline kSecond{2, 22};
+constexpr Timeline kThird{3, 33};
+
+History first_history() { return History().branch(kFirst, Lsn()); }
+
+// n1 leads timeline 1, and n2 and n3 save its writes.
+ShardRecord five_nodes() {
+  ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}, {"n4"}, {"n5"}});
+  record.claimed = record.timeline = kFirst;
+  record.claimant = "n1";
+  record.sync_set = {"n2", "n3"};
+  return record;
+}
+
+NodeReport restarted(std::string name, std::uint64_t end, History history = first_history()) {
+  return {.name = std::move(name),
+          .promised = kFirst,
+          .history = std::move(history),
+          .end = Lsn(end),
+          .sound = true};
+}
+
+NodeReport standby(std::string name, std::uint64_t end) {
+  NodeReport report = restarted(std::move(name), end);
+  report.trusted = report.serving = true;
+  return report;
+}
+
+Names needed(const std::vector<NodeReport>& reports) { return still_needed(five_nodes(), reports); }
+
+Candidacy candidacy(const std::string& self, const std::vector<NodeReport>& reports,
+                    const ShardRecord& record = five_nodes(), Mandate mandate = Mandate::kNone) {
+  return consider_claim(record, self, reports, mandate);
+}
+
+TEST(Election, NeedsBothSyncStandbysOrATrustedPrimary) {
+  EXPECT_THAT(needed({standby("n2", 90), standby("n3", 80)}), IsEmpty());
+  EXPECT_THAT(needed({standby("n1", 90)}), IsEmpty());
+  EXPECT_THAT(needed({standby("n2", 90), standby("n4", 90), standby("n5", 90)}), ElementsAre("n3"));
+}
+
+TEST(Election, NeedsTheOtherHalfOfARestartedNodesPair) {
+  EXPECT_THAT(needed({standby("n2", 90), restarted("n3", 80)}), ElementsAre("n1"));
+  EXPECT_THAT(needed({restarted("n1", 90), restarted("n2", 80)}), ElementsAre("n3"));
+  EXPECT_THAT(needed({restarted("n1", 0, {}), restarted("n2", 80), restarted("n3", 80)}), IsEmpty());
+}
+
+TEST(Election, WaitsWhenBothDisksOfAPairAreVisiblyEmpty) {
+  EXPECT_THAT(needed({restarted("n1", 0, {}), restarted("n2", 0, {}), standby("n3", 80)}),
+              ElementsAre("n1", "n2"));
+  ShardRecord single = five_nodes();
+  single.sync_set.clear();
+  EXPECT_THAT(still_needed(single, std::vector{restarted("n1", 0, {})}), ElementsAre("n1"));
+}
+
+TEST(Election, ARecordedTimelineOutranksALongerLogAndAnUnrecordedOneDoesNot) {
+  const std::vector reports = {restarted("n1", 500),
+                               restarted("n2", 110, first_history().branch(kSecond, Lsn(100)))};
+  ShardRecord record = five_nodes();
+  record.claimed = kThird;
+  EXPECT_EQ(best_log(record, reports, "n2").name, "n1");
+  record.timeline = kSecond;
+  EXPECT_EQ(best_log(record, reports, "n1").name, "n2");
+}
+
+TEST(Election, AClaimIsAboveARestoredHistory) {
+  const std::vector reports = {restarted("n1", 500, first_history().branch(kThird, Lsn(100)))};
+  EXPECT_EQ(with_claim(ShardRecord::fresh("main", {{"n1"}}), "n1", reports, 7).claimed, (Timeline{4, 7}));
+}
+
+TEST(Election, OnlyTheNewestClaimCanBeRecorded) {
+  ShardRecord record = five_nodes();
+  record.claimed = kSecond;
+  EXPECT_TRUE(fails_with(record_leadership(record, kFirst, "n1", {"n4"}), ErrorCode::kConflict));
+  EXPECT_TRUE(fails_with(record_leadership(record, kSecond, "n2", {"n9"}), ErrorCode::kNotFound));
+  must(record_leadership(record, kSecond, "n2", {"n4"}));
+  EXPECT_FALSE(record.electing());
+}
+
+TEST(Candidacy, TheWarmNodeWithTheBestLogGoesFirst) {
+  const std::vector reports = {restarted("n1", 999), standby("n2", 80), standby("n3", 90), standby("n4", 90)};
+  EXPECT_EQ(candidacy("n3", reports).rank, 0);
+  EXPECT_EQ(candidacy("n4", reports).rank, 1);
+  EXPECT_EQ(candidacy("n2", reports).rank, 2);
+  EXPECT_EQ(candidacy("n1", reports).rank, 3);
+}
+
+TEST(Candidacy, NobodyClaimsWhileASyncStandbyHearsThePrimary) {
+  std::vector reports = {standby("n2", 80), standby("n3", 80), standby("n4", 90)};
+  reports[2].hears_primary = true;
+  EXPECT_EQ(candidacy("n2", reports).verdict, Verdict::kClaim);
+  reports[1].hears_primary = true;
+  EXPECT_EQ(candidacy("n2", reports).verdict, Verdict::kWait);
+  EXPECT_EQ(candidacy("n2", reports, five_nodes(), Mandate::kTakeOver).verdict, Verdict::kClaim);
+}
+
+TEST(Candidacy, APauseLetsOnlyTheRecordedPrimaryReturn) {
+  ShardRecord record = five_nodes();
+  record.paused = true;
+  const std::vector reports = {restarted("n1", 90), standby("n2", 80), standby("n3", 80)};
+  EXPECT_THAT(candidacy("n2", reports, record).reason, HasSubstr("paused"));
+  EXPECT_EQ(candidacy("n1", reports, record).verdict, Verdict::kClaim);
+  EXPECT_EQ(candidacy("n1", reports, record).rank, 0);
+}
+
+TEST(Candidacy, SaysForWhomItWaitsUnlessLossIsAccepted) {
+  const std::vector reports = {standby("n2", 80), standby("n4", 80)};
+  EXPECT_THAT(candidacy("n2", reports).reason, HasSubstr("log of n3"));
+  EXPECT_EQ(candidacy("n2", reports, five_nodes(), Mandate::kTakeOver).verdict, Verdict::kWait);
+  EXPECT_EQ(candidacy("n2", reports, five_nodes(), Mandate::kAcceptDataLoss).verdict, Verdict::kClaim);
+}
+
+TEST(Candidacy, TheLastNodeLeftDoesNotClaim) {
+  ShardRecord record = five_nodes();
+  record.sync_set = {"n2"};
+  EXPECT_THAT(candidacy("n2", {standby("n2", 80)}, record).reason, HasSubstr("another node"));
+}
+
+TEST(Allegiance, FollowsNothingBeforeReadingEtcdAndNothingOlderAfter) {
+  Allegiance node;
+  EXPECT_TRUE(node.promise(kFirst));
+  EXPECT_FALSE(node.may_follow(kFirst));
+  node.read_from_etcd(kSecond);
+  EXPECT_FALSE(node.promise(kFirst));
+  EXPECT_FALSE(node.promise({2, 23}));
+  EXPECT_TRUE(node.may_follow(kSecond));
+}
+
+TEST(Allegiance, IsTrustedOnlyOnceItHasFlushedThroughItsPrimarysEnd) {
+  Allegiance node;
+  node.connected(Lsn(100));
+  node.flushed(Lsn(99));
+  node.disconnected();
+  node.flushed(Lsn(200));
+  EXPECT_FALSE(node.trusted());
+  node.connected(Lsn(300));
+  node.flushed(Lsn(300));
+  EXPECT_TRUE(node.trusted());
+  node.giving_up_log();
+  EXPECT_FALSE(node.trusted());
+}
+
+Names choose(const ShardRecord& record, const std::vector<StandbyFitness>& standbys) {
+  return choose_sync_set(record, "n1", record.sync_set, standbys);
+}
+
+TEST(SyncSet, ReplacesOnlyWhoIsLost) {
+  using enum Fitness;
+  EXPECT_THAT(choose(five_nodes(), {{"n2", kFitToStay}, {"n3", kFitToStay}, {"n4", kFitToJoin}}),
+              ElementsAre("n2", "n3"));
+  EXPECT_THAT(choose(five_nodes(), {{"n3", kFitToStay}, {"n4", kFitToStay}, {"n5", kFitToJoin}}),
+              ElementsAre("n3", "n5"));
+  EXPECT_THAT(choose(five_nodes(), {{"n3", kFitToJoin}}), ElementsAre("n3"));
+  EXPECT_THAT(choose(five_nodes(), {{"n4", kFitToStay}}), ElementsAre("n2", "n3"));
+}
+
+TEST(SyncSet, StaysOutOfThePrimarysZoneAndSpreadsOverOthers) {
+  using enum Fitness;
+  ShardRecord record = five_nodes();
+  record.members = {{"n1", "a"}, {"n2", "a"}, {"n3", "b"}, {"n4", "b"}, {"n5", "c"}};
+  record.sync_set.clear();
+  EXPECT_THAT(
+      choose(record, {{"n2", kFitToJoin}, {"n3", kFitToJoin}, {"n4", kFitToJoin}, {"n5", kFitToJoin}}),
+      ElementsAre("n3", "n5"));
+  record.sync_set = {"n3"};
+  EXPECT_THAT(choose(record, {{"n2", kFitToJoin}}), ElementsAre("n3"));
+}
+
+TEST(SyncSet, CountsOnlyMembersOfBothSetsUntilASwapIsSettled) {
+  SyncSet set({"n2", "n3"});
+  set.aim_for({"n3", "n4"});
+  set.begin_swap();
+  set.aim_for({"n2", "n3"});
+  EXPECT_THAT(set.counted(), ElementsAre("n3"));
+  set.settle({"n3", "n4"});
+  EXPECT_THAT(set.counted(), ElementsAre("n3", "n4"));
+
+  SyncSet single({});
+  EXPECT_TRUE(single.alone());
+  single.aim_for({"n2"});
+  EXPECT_FALSE(single.alone());
+}
+
+}  // namespace
+}  // namespace tideline

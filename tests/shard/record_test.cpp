@@ -1,0 +1,175 @@
+// The shard record, by itself and in a real etcd.
+#include "shard/record.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/thread.h"
+#include "support/support.h"
+
+namespace tideline {
+namespace {
+
+Member member(const std::string& name, std::uint16_t port) {
+  return {name, "zone", {"127.0.0.1", port}, {"::1", 5432}, {"localhost", 8080}};
+}
+
+ShardRecord two_nodes(std::string name = "main") {
+  return ShardRecord::fresh(std::move(name), {member("n1", 1), member("n2", 2)});
+}
+
+TEST(ShardRecord, SurvivesEncoding) {
+  ShardRecord record = two_nodes();
+  record.claimed = {7, ~std::uint64_t{0}};
+  record.sync_set = {"n2"};
+  record.paused = true;
+  record.lossy_timeline = 3;
+  EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
+}
+
+TEST(ShardRecord, RefusesEveryAlteredByteAndAnotherVersion) {
+  const Bytes encoded = two_nodes().encode();
+  for (std::size_t i = 0; i < encoded.size(); ++i) {
+    Bytes altered = encoded;
+    altered[i] = static_cast<char>(altered[i] ^ 1);
+    EXPECT_FALSE(ShardRecord::decode(altered)) << altered;
+  }
+  EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 2})"), ErrorCode::kUnsupported));
+}
+
+TEST(ShardRecord, GuardsItsMembers) {
+  ShardRecord record = two_nodes();
+  record.sync_set = {"n2"};
+  EXPECT_TRUE(fails_with(record.add_member(member("n2", 9)), ErrorCode::kExists));
+  EXPECT_TRUE(fails_with(record.add_member(member("n3", 2)), ErrorCode::kExists));
+  EXPECT_TRUE(fails_with(record.remove_member("n1"), ErrorCode::kInvalid));
+  EXPECT_TRUE(fails_with(record.remove_member("n2"), ErrorCode::kConflict));
+  must(record.add_member(member("n3", 3)));
+  must(record.remove_member("n3"));
+  EXPECT_EQ(record.members.size(), 2);
+}
+
+std::string url_of(const Listener& listener) { return "http://" + listener.address().to_string(); }
+std::unique_ptr<Listener> any_port() { return must(Listener::listen({"127.0.0.1", 0})); }
+
+class InEtcd : public testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string peers = url_of(*any_port());
+    options_.endpoints = {url_of(*any_port())};
+    std::vector<std::string> words = {"etcd",
+                                      "--data-dir=" + (folder_.path() / "etcd").string(),
+                                      "--listen-client-urls=" + options_.endpoints[0],
+                                      "--advertise-client-urls=" + options_.endpoints[0],
+                                      "--listen-peer-urls=" + peers,
+                                      "--initial-advertise-peer-urls=" + peers,
+                                      "--initial-cluster=default=" + peers,
+                                      "--heartbeat-interval=10",
+                                      "--election-timeout=100",
+                                      "--bcrypt-cost=4"};
+    std::vector<char*> arguments;
+    arguments.reserve(words.size() + 1);
+    for (std::string& word : words) arguments.push_back(word.data());
+    arguments.push_back(nullptr);
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+    ASSERT_EQ(posix_spawnp(&process_, "etcd", &actions, nullptr, arguments.data(), environ), 0);
+    posix_spawn_file_actions_destroy(&actions);
+    for (const Instant deadline = now() + 60s; !ShardStore(options_).list(); sleep_for(20ms))
+      ASSERT_LT(now(), deadline);
+  }
+  void TearDown() override {
+    if (process_ == 0) return;
+    kill(process_, SIGKILL);
+    waitpid(process_, nullptr, 0);
+  }
+
+  void administer(const std::string& method, const std::string& body) {
+    const Address address = must(Address::parse(options_.endpoints[0].substr(std::strlen("http://"))));
+    const auto stream = must(Stream::connect(address, kNever));
+    must(stream->write(fmt::format("POST /v3/{} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{}", method,
+                                   address.to_string(), body.size(), body)));
+    std::string status(std::strlen("HTTP/1.1 200"), ' ');
+    must(stream->read_exactly(status));
+    ASSERT_EQ(status, "HTTP/1.1 200");
+  }
+
+  ScratchDir folder_;
+  EtcdOptions options_{.timeout = 20s};
+  pid_t process_ = 0;
+};
+
+TEST_F(InEtcd, CreatesReadsAndListsShards) {
+  ShardStore store(options_);
+  EXPECT_TRUE(fails_with(store.read("a"), ErrorCode::kNotFound));
+  const ShardRecord first = must(store.create(two_nodes("a")));
+  must(store.create(two_nodes("b")));
+  EXPECT_TRUE(fails_with(store.create(two_nodes("a")), ErrorCode::kExists));
+  EXPECT_EQ(must(store.read("a")), first);
+  EXPECT_EQ(must(store.list()).size(), 2);
+  options_.prefix = "/tide";
+  EXPECT_TRUE(must(ShardStore(options_).list()).empty());
+}
+
+TEST_F(InEtcd, OneOfManySwapsWins) {
+  ShardStore store(options_);
+  const ShardRecord record = must(store.create(two_nodes()));
+  std::atomic<int> winners = 0;
+  must(parallel_for("swap", 8, 8, [&](std::size_t index) -> Result<> {
+    ShardRecord claim = record;
+    claim.claimed = {1, index};
+    const auto swapped = store.swap(claim);
+    if (!swapped && swapped.error().code != ErrorCode::kConflict) return fail(swapped.error());
+    winners += static_cast<int>(swapped.has_value());
+    return {};
+  }));
+  EXPECT_EQ(winners, 1);
+  EXPECT_EQ(must(store.read("main")).generation, record.generation + 1);
+}
+
+TEST_F(InEtcd, TriesTheNextEndpoint) {
+  const auto rude = any_port();
+  const std::jthread hang_up = start_thread("rude", [&](const std::stop_token& stop) {
+    const std::stop_callback close(stop, [&] { rude->shutdown(); });
+    while (rude->accept()) {
+    }
+  });
+  options_.endpoints.insert(options_.endpoints.begin(), url_of(*rude));
+  must(ShardStore(options_).create(two_nodes()));
+}
+
+TEST_F(InEtcd, LogsInOnceCredentialsAreRequired) {
+  EtcdOptions with_user = options_;
+  with_user.user = "root";
+  with_user.password = "a \"quoted\" password";
+  ShardStore store(with_user);
+  must(store.create(two_nodes()));
+  administer("auth/role/add", R"({"name": "root"})");
+  administer("auth/user/add", R"({"name": "root", "password": "a \"quoted\" password"})");
+  administer("auth/user/grant", R"({"user": "root", "role": "root"})");
+  administer("auth/enable", "{}");
+  must(store.read("main"));
+  EXPECT_TRUE(fails_with(ShardStore(options_).read("main"), ErrorCode::kDenied));
+  with_user.password = "wrong";
+  EXPECT_TRUE(fails_with(ShardStore(with_user).read("main"), ErrorCode::kDenied));
+}
+
+TEST(Etcd, AStopEndsACallToASilentServer) {
+  const auto silent = any_port();
+  const auto etcd = Etcd::connect({.endpoints = {url_of(*silent)}, .timeout = 1h});
+  std::stop_source stop;
+  std::unique_ptr<Stream> held;
+  const std::jthread stopper = start_thread("stopper", [&](const std::stop_token&) {
+    held = must(silent->accept());
+    stop.request_stop();
+  });
+  EXPECT_TRUE(fails_with(etcd->get("key", stop.get_token()), ErrorCode::kStopped));
+}
+
+}  // namespace
+}  // namespace tideline

@@ -1,0 +1,279 @@
+// What src/node does with the decisions, a step at a time.
+#include <algorithm>
+
+#include "shard/simulated_shard.h"
+
+namespace tideline::simulation {
+namespace {
+
+bool contains(const Names& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+}  // namespace
+
+NodeReport Shard::report(const Node& node) const {
+  return {.name = node.name,
+          .promised = node.memory.allegiance.promised(),
+          .history = node.disk.history,
+          .end = end_of(node.disk.log),
+          .ceiling = node.disk.ceiling,
+          .trusted = node.memory.allegiance.trusted(),
+          .sound = !node.disk.unusable,
+          .leading = node.memory.tenure || node.memory.campaign};
+}
+
+void Shard::stop_turn(Node& node) {
+  node.memory.campaign.reset();
+  node.memory.tenure.reset();
+  node.memory.stream.reset();
+  node.memory.allegiance.disconnected();
+}
+
+void Shard::promise(Node& node, Timeline timeline) {
+  Allegiance& allegiance = node.memory.allegiance;
+  if (timeline == allegiance.promised() || !allegiance.promise(timeline)) return;
+  if (keeps(Omission::kStoppingAtAFence) || !node.memory.stream) stop_turn(node);
+}
+
+void Shard::learn(Node& node, const ShardRecord& record) {
+  promise(node, record.claimed);
+  node.memory.allegiance.read_from_etcd(record.claimed);
+  if (!node.memory.record || record.revision > node.memory.record->revision) node.memory.record = record;
+}
+
+void Shard::read_etcd(Node& node) {
+  if (node.cut_off) return;
+  send(node, [this, record = etcd_](Node& reader) { learn(reader, record); });
+}
+
+void Shard::claim(Node& node, bool rehearse) {
+  if (!node.memory.record || node.disk.unusable || node.cut_off) return;
+  const ShardRecord& record = *node.memory.record;
+  if (record.sync_set.empty() && node.name != record.primary) return;
+  std::vector<NodeReport> probed;
+  for (const Node& other : nodes_) {
+    const bool silent = other.disk.unusable && !keeps(Omission::kReportingInEveryState);
+    if (other.up && !other.cut_off && !silent) probed.push_back(report(other));
+  }
+  if (rehearse) {
+    const Candidacy candidacy = consider_claim(record, node.name, probed, Mandate::kNone);
+    if (report(node).leading || candidacy.verdict != Candidacy::Verdict::kClaim || candidacy.rank > 0) return;
+  }
+  stop_turn(node);
+  send_swap(node, with_claim(record, node.name, probed, ++next_id_),
+            [this](Node& self, const ShardRecord& claim) {
+              learn(self, claim);
+              if (self.memory.allegiance.promised() != claim.claimed || shipped_.contains(claim.claimed.id))
+                return;
+              stop_turn(self);
+              self.memory.campaign = {claim, {report(self)}};
+              fence_others(self);
+            });
+}
+
+void Shard::fence_others(Node& node) {
+  const Timeline timeline = node.memory.campaign->claim.claimed;
+  for (Node& other : nodes_) {
+    if (&other == &node || other.cut_off) continue;
+    send(other, [this, timeline, &node](Node& fenced) {
+      promise(fenced, timeline);
+      if (fenced.disk.unusable && !keeps(Omission::kReportingInEveryState)) return;
+      send(node, [timeline, answer = report(fenced)](Node& self) {
+        std::optional<Campaign>& campaign = self.memory.campaign;
+        if (!campaign || campaign->claim.claimed != timeline) return;
+        if (answer.promised != timeline) return campaign.reset();
+        if (report_of(campaign->reports, answer.name) == nullptr) campaign->reports.push_back(answer);
+      });
+    });
+  }
+}
+
+bool Shard::adopt(Node& node, const History& history, bool may_rewind) {
+  const Lsn fork = std::min(node.disk.history.fork_from(history), end_of(node.disk.log));
+  if (node.disk.unusable || (!may_rewind && !can_adopt(report(node), history))) return false;
+  node.disk.log.resize(fork.offset());
+  node.disk.ceiling = std::min(node.disk.ceiling, fork);
+  node.disk.history = history;
+  return true;
+}
+
+void Shard::conclude(Node& node) {
+  if (!node.memory.campaign) return;
+  if (!still_needed(node.memory.campaign->claim, node.memory.campaign->reports).empty()) {
+    if (calm_) node.memory.campaign.reset();
+    return;
+  }
+  const Campaign campaign = *std::exchange(node.memory.campaign, std::nullopt);
+  const NodeReport& best = keeps(Omission::kRankingByTimeline)
+                               ? best_log(campaign.claim, campaign.reports, node.name)
+                               : *std::ranges::max_element(campaign.reports, {}, &NodeReport::end);
+  Records& log = node.disk.log;
+  if (best.name != node.name) {
+    if (!adopt(node, best.history, false)) return;
+    // The owner may have restarted or followed another since. A record verifies under one history only.
+    const Node& owner = named(best.name);
+    while (end_of(log) < tip_of(campaign.claim, best).end) {
+      const std::uint64_t expected = best.history.timeline_from(end_of(log)).id;
+      if (!owner.up || owner.disk.log.size() <= log.size() || owner.disk.log[log.size()] != expected) return;
+      log.push_back(expected);
+    }
+  }
+  const Timeline timeline = campaign.claim.claimed;
+  node.disk.history = node.disk.history.branch(timeline, end_of(log));
+  log.push_back(timeline.id);
+  shipped_[timeline.id] = log;
+  node.memory.tenure = {.timeline = timeline, .started = end_of(log)};
+  if (starts_alone(campaign.claim, Mandate::kNone)) node.memory.tenure->first_set.emplace();
+}
+
+void Shard::connect(Node& node) {
+  const std::size_t index = below(nodes_.size());
+  Node& primary = nodes_[index];
+  if (&primary == &node || !primary.up || !primary.memory.tenure) return;
+  const Tenure& tenure = *primary.memory.tenure;
+  if (node.memory.stream && node.memory.stream->timeline == tenure.timeline) return;
+  send(node, [this, stream = Stream{++next_id_, index, tenure.timeline}, history = primary.disk.history,
+              log_end = end_of(shipped_[tenure.timeline.id]), recorded = tenure.sync.has_value()](
+                 Node& self) { greet(self, stream, history, log_end, recorded); });
+}
+
+void Shard::greet(Node& node, const Stream& stream, const History& history, Lsn log_end, bool recorded) {
+  Allegiance& allegiance = node.memory.allegiance;
+  if (!keeps(Omission::kReadingEtcdBeforeFollowing)) allegiance.read_from_etcd({});
+  if (keeps(Omission::kPromisingByFollowing)) promise(node, stream.timeline);
+  const Timeline asked = keeps(Omission::kPromisingByFollowing)
+                             ? stream.timeline
+                             : std::min(stream.timeline, allegiance.promised());
+  if (!allegiance.may_follow(asked)) return;
+  stop_turn(node);
+  if (!adopt(node, history, recorded)) return;
+  node.memory.stream = stream;
+  allegiance.connected(keeps(Omission::kFlushingBeforeTrust) ? log_end : Lsn());
+  acknowledge(node);
+}
+
+void Shard::receive(Node& node) {
+  if (!node.memory.stream) return;
+  const Records& shipped = shipped_[node.memory.stream->timeline.id];
+  Records& log = node.disk.log;
+  const std::size_t end = calm_ || below(2) == 0 ? shipped.size() : std::min(shipped.size(), log.size() + 1);
+  while (log.size() < end) log.push_back(shipped[log.size()]);
+  acknowledge(node);
+}
+
+void Shard::acknowledge(Node& node) {
+  const Stream stream = *node.memory.stream;
+  node.memory.allegiance.flushed(end_of(node.disk.log));
+  if (lost_disk_ == &node && node.memory.allegiance.trusted() && keeps(Omission::kFlushingBeforeTrust) &&
+      keeps(Omission::kDistrustAfterRestart)) {
+    lost_disk_ = nullptr;
+  }
+  Node& primary = nodes_[stream.primary];
+  const std::uint64_t probe = primary.memory.tenure ? primary.memory.tenure->probe : 0;
+  send(primary, [this, stream, probe, name = node.name, flushed = end_of(node.disk.log)](Node& self) {
+    std::optional<Tenure>& tenure = self.memory.tenure;
+    if (!tenure || tenure->timeline != stream.timeline || stream.id < tenure->streams[name]) return;
+    if (std::exchange(tenure->streams[name], stream.id) != stream.id) tenure->flushed[name] = {};
+    tenure->flushed[name] = std::max(tenure->flushed[name], flushed);
+    raise_saved(self);
+    const bool confirms = probe == tenure->probe && contains(counted(*tenure), name);
+    if (tenure->read_began_under && confirms) answer_read(*tenure);
+  });
+}
+
+// A record is shipped before it is flushed, so a crash can leave it on a standby alone.
+void Shard::write(Node& node) {
+  if (!node.memory.tenure || !node.memory.tenure->sync || node.memory.tenure->sync->recorded().empty())
+    return;
+  Records& shipped = shipped_[node.memory.tenure->timeline.id];
+  shipped.push_back(node.memory.tenure->timeline.id);
+  if (calm_ || below(4) != 0) node.disk.log = shipped;
+  if (!calm_ && below(8) == 0) node.disk.ceiling = end_of(node.disk.log);
+  raise_saved(node);
+}
+
+void Shard::read(Node& node) {
+  if (!node.memory.tenure || !node.memory.tenure->sync) return;
+  node.memory.tenure->read_began_under = etcd_.timeline.number;
+  node.memory.tenure->probe = ++next_id_;
+  if (!keeps(Omission::kConfirmingReads)) answer_read(*node.memory.tenure);
+}
+
+// I11.
+void Shard::answer_read(Tenure& tenure) {
+  if (*tenure.read_began_under > tenure.timeline.number) violate("a deposed primary answered a read");
+  tenure.read_began_under.reset();
+}
+
+Names Shard::counted(const Tenure& tenure) const {
+  if (!tenure.sync)
+    return keeps(Omission::kRecordingBeforeSaving) ? Names{} : tenure.first_set.value_or(Names{});
+  if (!keeps(Omission::kRecordingBeforeCounting)) return tenure.sync->wanted();
+  if (!keeps(Omission::kCountingBothSetsInDoubt) && tenure.sync->in_doubt()) return tenure.sync->recorded();
+  return tenure.sync->counted();
+}
+
+void Shard::raise_saved(Node& node) {
+  Tenure& tenure = *node.memory.tenure;
+  Lsn best;
+  for (const std::string& name : counted(tenure)) best = std::max(best, tenure.flushed[name]);
+  const Lsn saved = std::min(best, end_of(node.disk.log));
+  if (saved < tenure.started || saved <= tenure.saved) return;
+  tenure.saved = saved;
+  check_saved(node, saved);
+}
+
+void Shard::record_timeline(Node& node) {
+  if (!node.memory.tenure || node.memory.tenure->sync) return;
+  Tenure& tenure = *node.memory.tenure;
+  ShardRecord record = *node.memory.record;
+  if (!tenure.first_set) {
+    std::vector<StandbyFitness> holders;
+    for (const auto& [name, flushed] : tenure.flushed) {
+      if (flushed >= tenure.started) holders.push_back({name, Fitness::kFitToJoin});
+    }
+    const Names chosen = choose_sync_set(record, node.name, {}, holders);
+    if (chosen.empty()) return;
+    tenure.first_set = chosen;
+  }
+  if (record.timeline == tenure.timeline) {
+    tenure.sync.emplace(record.sync_set);
+    if (record.sync_set.empty()) tenure.saved = tenure.started;
+    node.memory.allegiance.became_primary();
+    if (lost_disk_ == &node) lost_disk_ = nullptr;
+    return raise_saved(node);
+  }
+  if (!record_leadership(record, tenure.timeline, node.name, *tenure.first_set)) return;
+  send_swap(node, record, [this](Node& self, const ShardRecord& recorded) {
+    learn(self, recorded);
+    record_timeline(self);
+  });
+}
+
+void Shard::change_sync_set(Node& node) {
+  if (!node.memory.tenure || !node.memory.tenure->sync) return;
+  Tenure& tenure = *node.memory.tenure;
+  SyncSet& sync = *tenure.sync;
+  ShardRecord record = *node.memory.record;
+  if (sync.in_doubt() && record.revision != tenure.swapped_revision) return sync.settle(record.sync_set);
+
+  if (sync.steady() || calm_ || below(4) == 0) {
+    std::vector<StandbyFitness> standbys;
+    for (const auto& [name, flushed] : tenure.flushed) {
+      const bool fit = flushed >= tenure.started && (calm_ ? !named(name).disk.unusable : below(2) == 0);
+      standbys.push_back({name, fit ? Fitness::kFitToJoin : Fitness::kLost});
+    }
+    sync.aim_for(choose_sync_set(record, node.name, sync.recorded(), standbys));
+  }
+  const auto holds_all = [&](const std::string& name) { return tenure.flushed[name] >= tenure.saved; };
+  const bool may_swap =
+      std::ranges::any_of(sync.wanted(), holds_all) || !keeps(Omission::kWaitingBeforeDropping);
+  if (sync.steady() || (!sync.in_doubt() && !may_swap)) return;
+  if (!record_leadership(record, tenure.timeline, node.name, sync.wanted())) return;
+  sync.begin_swap();
+  tenure.swapped_revision = record.revision;
+  send_swap(node, record, [this](Node& self, const ShardRecord& swapped) { learn(self, swapped); });
+}
+
+}  // namespace tideline::simulation

@@ -1,0 +1,241 @@
+// The world around the simulated nodes: the network, etcd, the faults and the checks.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "shard/simulated_shard.h"
+
+namespace tideline::simulation {
+namespace {
+
+constexpr std::size_t kSteps = 1500;
+constexpr std::size_t kCalmRounds = 60;
+constexpr std::size_t kMostInFlight = 48;
+
+enum Action : std::uint8_t {
+  kDeliver,
+  kReadEtcd,
+  kClaimWisely,
+  kConclude,
+  kConnect,
+  kReceive,
+  kWrite,
+  kRead,
+  kRecord,
+  kChangeSyncSet,
+  kClaimRashly,
+  kCrash,
+  kStart,
+  kDisconnect,
+  kSnapshot,
+  kDamage,
+  kCutOff,
+  kActions
+};
+
+// How often each action is drawn, before a run scales each by its own factor.
+constexpr std::array<std::uint64_t, kActions> kWeights = {400, 40, 30, 60, 80, 90, 70, 10, 70,
+                                                          40,  3,  4,  25, 2,  5,  1,  6};
+
+bool starts_with(const Records& log, const Records& prefix) {
+  return log.size() >= prefix.size() && std::equal(prefix.begin(), prefix.end(), log.begin());
+}
+
+}  // namespace
+
+Shard::Shard(std::uint64_t seed, Omission omission)
+    : random_(seed), omission_(omission), nodes_(2 + below(4)) {
+  for (std::size_t i = 0; i < nodes_.size(); ++i) {
+    nodes_[i].name = fmt::format("n{}", i + 1);
+    etcd_.members.push_back({.name = nodes_[i].name});
+  }
+  etcd_.primary = nodes_.front().name;
+}
+
+Node& Shard::named(const std::string& name) { return *std::ranges::find(nodes_, name, &Node::name); }
+
+void Shard::violate(std::string what) {
+  if (!outcome_.violation) outcome_.violation = std::move(what);
+}
+
+void Shard::send(Node& to, std::function<void(Node&)> deliver) {
+  in_flight_.emplace_back([&to, incarnation = to.memory.incarnation, deliver = std::move(deliver)] {
+    if (to.up && to.memory.incarnation == incarnation) deliver(to);
+  });
+}
+
+// The request takes effect even if its sender is long gone, and the answer may be lost.
+void Shard::send_swap(Node& from, ShardRecord next,
+                      std::function<void(Node&, const ShardRecord&)> on_success) {
+  in_flight_.emplace_back([this, &from, incarnation = from.memory.incarnation, next = std::move(next),
+                           on_success = std::move(on_success)] {
+    if (next.revision != etcd_.revision) return;
+    if (next.timeline != etcd_.timeline) {
+      ++outcome_.elections;
+    } else if (next.sync_set != etcd_.sync_set) {
+      ++outcome_.sync_set_changes;
+    }
+    etcd_ = next;
+    ++etcd_.revision;
+    check_record();
+    if (from.memory.incarnation != incarnation) return;
+    send(from, [on_success, stored = etcd_](Node& self) { on_success(self, stored); });
+  });
+}
+
+void Shard::deliver_one() {
+  if (in_flight_.empty()) return;
+  // The oldest message is often left waiting, so that some are very late.
+  const std::size_t oldest = in_flight_.size() > 4 && below(16) != 0 ? 4 : 0;
+  const std::size_t index = calm_ ? 0 : oldest + below(in_flight_.size() - oldest);
+  const std::function<void()> message = in_flight_[index];
+  const std::uint64_t fate = calm_ ? 2 : below(32);
+  if (fate != 0) in_flight_.erase(in_flight_.begin() + static_cast<std::ptrdiff_t>(index));
+  if (fate != 1) message();
+}
+
+void Shard::restart(Node& node) {
+  node.up = true;
+  node.memory = {.incarnation = ++next_id_};
+  // The first primary's disk is the only copy until a standby has joined.
+  if (!calm_ && lost_disk_ == nullptr && !etcd_.sync_set.empty() && below(3) == 0) {
+    const bool unusable = node.disk.unusable;
+    node.disk = below(2) == 0 ? Disk{} : node.old_disk;
+    node.disk.unusable = unusable;
+    lost_disk_ = &node;
+    ++outcome_.lost_disks;
+  }
+  if (!keeps(Omission::kDistrustAfterRestart)) node.memory.allegiance.became_primary();
+}
+
+void Shard::check_saved(const Node& primary, Lsn saved) {
+  const Records records(primary.disk.log.begin(),
+                        primary.disk.log.begin() + static_cast<std::ptrdiff_t>(saved.offset()));
+  if (starts_with(records, saved_)) {
+    saved_ = records;
+  } else if (!starts_with(saved_, records)) {
+    violate(fmt::format("{} saved a log that lacks a saved record", primary.name));
+  }
+  check_record();
+}
+
+// I9 and I10.
+void Shard::check_record() {
+  if (etcd_.timeline == Timeline{}) return;
+  if (!starts_with(shipped_[etcd_.timeline.id], saved_))
+    violate("the recorded timeline lacks a saved record");
+  const auto holds_all = [&](const std::string& name) {
+    return &named(name) == lost_disk_ || starts_with(named(name).disk.log, saved_);
+  };
+  if (!holds_all(etcd_.primary)) violate("the recorded primary lacks a saved record");
+  if (!etcd_.sync_set.empty() && std::ranges::none_of(etcd_.sync_set, holds_all)) {
+    violate("no recorded sync standby has every saved record");
+  }
+}
+
+void Shard::act(Node& node, std::size_t action) {
+  if (action == kDeliver) return deliver_one();
+  if (!node.up) return action == kStart ? restart(node) : void();
+  switch (action) {
+    case kReadEtcd:
+      return read_etcd(node);
+    case kClaimWisely:
+      return claim(node, true);
+    case kClaimRashly:
+      return claim(node, false);
+    case kConclude:
+      return conclude(node);
+    case kConnect:
+      return connect(node);
+    case kReceive:
+      return receive(node);
+    case kWrite:
+      return write(node);
+    case kRead:
+      return read(node);
+    case kRecord:
+      return record_timeline(node);
+    case kChangeSyncSet:
+      return change_sync_set(node);
+    case kDisconnect:
+      return stop_turn(node);
+    case kCrash:
+      node.up = false;
+      node.memory = {.incarnation = ++next_id_};
+      return;
+    case kCutOff:
+      node.cut_off = !node.cut_off && std::ranges::none_of(nodes_, &Node::cut_off);
+      return;
+    case kSnapshot:
+      node.old_disk = node.disk;
+      return;
+    case kDamage:  // To its pages, so the log stays.
+      if (nodes_.size() < 4 || etcd_.sync_set.empty()) return;
+      if (std::ranges::any_of(nodes_, [](const Node& each) { return each.disk.unusable; })) return;
+      node.disk.unusable = true;
+      return stop_turn(node);
+    default:
+      return;
+  }
+}
+
+std::string Shard::describe() const {
+  std::string text =
+      fmt::format("claimed {} by {}, recorded {} with {} and [{}]", etcd_.claimed.number, etcd_.claimant,
+                  etcd_.timeline.number, etcd_.primary, fmt::join(etcd_.sync_set, " "));
+  for (const Node& node : nodes_) {
+    const NodeReport state = report(node);
+    text +=
+        fmt::format("\n  {}: promised {}, log {}@{}, ceiling {}, trusted {}, sound {}, leading {}", node.name,
+                    state.promised.number, state.history.timeline_until(state.end).number, state.end.offset(),
+                    state.ceiling.offset(), state.trusted, state.sound, state.leading);
+  }
+  return text;
+}
+
+// Once the faults end, the shard must save writes again without an operator.
+void Shard::settle() {
+  calm_ = true;
+  in_flight_.clear();
+  for (Node& node : nodes_) {
+    if (!node.up) restart(node);
+    node.cut_off = false;
+    if (node.memory.stream) stop_turn(node);  // Its primary may have dropped the connection.
+  }
+  const std::size_t saved_before = saved_.size();
+  for (std::size_t round = 0; round < kCalmRounds && saved_.size() <= saved_before + 2; ++round) {
+    for (const Action action : {kReadEtcd, kClaimWisely, kConclude, kConnect, kConnect, kConnect, kReceive,
+                                kRecord, kChangeSyncSet, kWrite}) {
+      for (Node& node : nodes_) {
+        act(node, action);
+        while (!in_flight_.empty()) deliver_one();
+      }
+    }
+    for (Node& node : nodes_) {
+      const bool timed_out = node.memory.tenure && !node.memory.tenure->sync && round % 10 == 9;
+      if (timed_out) stop_turn(node);
+    }
+  }
+  if (saved_.size() <= saved_before + 2) violate("the shard never saved a write again: " + describe());
+}
+
+Outcome Shard::run() {
+  std::array<std::uint64_t, kActions> bounds{};
+  std::uint64_t total = 0;
+  for (std::size_t i = 0; i < kActions; ++i)
+    bounds[i] = total += kWeights[i] * (i == kDeliver ? 3 : 1 + below(4));
+  for (std::size_t step = 0; step < kSteps && !outcome_.violation; ++step) {
+    const auto action =
+        static_cast<std::size_t>(std::ranges::upper_bound(bounds, below(total)) - bounds.begin());
+    act(nodes_[below(nodes_.size())], action);
+    while (in_flight_.size() > kMostInFlight) deliver_one();
+  }
+  if (!outcome_.violation) settle();
+  outcome_.saved_records = saved_.size();
+  return outcome_;
+}
+
+Outcome run(std::uint64_t seed, Omission omission) { return Shard(seed, omission).run(); }
+
+}  // namespace tideline::simulation

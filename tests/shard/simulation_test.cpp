@@ -1,0 +1,75 @@
+// TIDELINE_SCHEDULES sets how many schedules run, and TIDELINE_FIRST_SEED where they start.
+#include "shard/simulation.h"
+
+#include <atomic>
+#include <cstdlib>
+
+#include "base/thread.h"
+#include "support/support.h"
+
+namespace tideline::simulation {
+namespace {
+
+std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text != nullptr ? std::stoull(text) : otherwise;
+}
+
+TEST(Simulation, LosesNoSavedWriteAndAlwaysRecovers) {
+  const std::uint64_t schedules = from_environment("TIDELINE_SCHEDULES", 3000);
+  const std::uint64_t first = from_environment("TIDELINE_FIRST_SEED", 0);
+  std::atomic<std::uint64_t> elections = 0;
+  std::atomic<std::uint64_t> changes = 0;
+  std::atomic<std::uint64_t> lost_disks = 0;
+  const Result<> all = parallel_for("simulation", cpu_count(), schedules, [&](std::size_t index) -> Result<> {
+    const Outcome outcome = run(first + index, Omission::kNone);
+    if (outcome.violation) return fail(ErrorCode::kInvalid, "seed {}: {}", first + index, *outcome.violation);
+    elections += outcome.elections;
+    changes += outcome.sync_set_changes;
+    lost_disks += outcome.lost_disks;
+    return {};
+  });
+  ASSERT_TRUE(all) << all.error().message;
+  fmt::print("{} schedules: {} elections, {} sync-set changes, {} lost disks\n", schedules, elections.load(),
+             changes.load(), lost_disks.load());
+  EXPECT_GT(elections, 2 * schedules);
+  EXPECT_GT(changes, schedules);
+  EXPECT_GT(lost_disks, schedules / 8);
+}
+
+struct Case {
+  const char* name;
+  Omission omission;
+  std::uint64_t first_seed = 0;  // Spares the search where few schedules notice.
+};
+
+class Omitting : public testing::TestWithParam<Case> {};
+
+TEST_P(Omitting, IsCaught) {
+  for (std::uint64_t seed = GetParam().first_seed; seed < 200'000; ++seed) {
+    if (const Outcome outcome = run(seed, GetParam().omission); outcome.violation) {
+      fmt::print("seed {}: {}\n", seed, *outcome.violation);
+      return;
+    }
+  }
+  FAIL() << "no schedule noticed";
+}
+
+INSTANTIATE_TEST_SUITE_P(Simulation, Omitting,
+                         testing::Values(Case{"RecordingBeforeCounting", Omission::kRecordingBeforeCounting},
+                                         Case{"WaitingBeforeDropping", Omission::kWaitingBeforeDropping},
+                                         Case{"CountingBothSetsInDoubt", Omission::kCountingBothSetsInDoubt},
+                                         Case{"StoppingAtAFence", Omission::kStoppingAtAFence},
+                                         Case{"ReportingInEveryState", Omission::kReportingInEveryState},
+                                         Case{"DistrustAfterRestart", Omission::kDistrustAfterRestart},
+                                         Case{"FlushingBeforeTrust", Omission::kFlushingBeforeTrust, 5900},
+                                         Case{"ReadingEtcdBeforeFollowing",
+                                              Omission::kReadingEtcdBeforeFollowing, 36500},
+                                         Case{"PromisingByFollowing", Omission::kPromisingByFollowing, 19600},
+                                         Case{"RankingByTimeline", Omission::kRankingByTimeline},
+                                         Case{"RecordingBeforeSaving", Omission::kRecordingBeforeSaving},
+                                         Case{"ConfirmingReads", Omission::kConfirmingReads, 3300}),
+                         [](const testing::TestParamInfo<Case>& test) { return test.param.name; });
+
+}  // namespace
+}  // namespace tideline::simulation
