@@ -23,7 +23,7 @@ class Database;
 namespace tideline::sql {
 
 struct EngineOptions {
-  Path temporary_dir;  // For sorts, joins and groupings that spill. Emptied when the engine opens.
+  Path temporary_dir;                                  // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;         // One sort, join or grouping, before it spills.
   std::uint64_t total_work_memory_bytes = 512 * kMiB;  // All of them together.
 

@@ -12,7 +12,7 @@
 
 namespace tideline::sql {
 
-class Catalog;
+struct Catalog;
 
 // The session, as functions see it. Each default refuses with 0A000, or does nothing.
 class Environment : public FormatContext {

@@ -62,7 +62,8 @@ void KeyedStore::build_file() {
     }
     file_->add(records_.record());
   }
-  reader_.emplace(*file_, file_->finish_run());
+  run_ = file_->finish_run();
+  reader_.emplace(*file_, run_);
   records_.reset();
 }
 
@@ -97,6 +98,12 @@ std::optional<ByteView> KeyedStore::next_match() {
     }
   }
   return std::nullopt;
+}
+
+void KeyedStore::for_each_key(const std::function<void(ByteView)>& visit) const {
+  for (std::size_t i = 0; i < records_.size(); ++i) visit(records_.at(i).key);
+  if (!file_) return;
+  for (RunReader reader(*file_, run_); reader.next();) visit(reader.record().key);
 }
 
 }  // namespace tideline::sql

@@ -1,6 +1,7 @@
 // A multimap of bytes that is built once and then probed: the inner side of a join, or an IN list.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -25,6 +26,8 @@ class KeyedStore {
   void find(ByteView key);
   // Valid until the next call.
   std::optional<ByteView> next_match();
+  // Each key, as often as it was added, in no particular order.
+  void for_each_key(const std::function<void(ByteView)>& visit) const;
 
  private:
   struct Bucket {
@@ -48,6 +51,7 @@ class KeyedStore {
   std::uint32_t next_record_ = 0;
 
   std::unique_ptr<RunFile> file_;
+  Run run_;
   std::vector<Fence> fences_;
   std::optional<RunReader> reader_;
   ByteView sought_;

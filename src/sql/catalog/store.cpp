@@ -1,0 +1,177 @@
+#include "sql/catalog/store.h"
+
+#include <algorithm>
+
+#include "sql/catalog/records.h"
+#include "sql/error.h"
+#include "sql/parser/parser.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+// The first byte of each key. Names hold nothing: their keys make creators of one name wait.
+constexpr char kShardKey = 'i';
+constexpr char kRoleKey = 'r';
+constexpr char kSequenceKey = 's';
+constexpr char kTableKey = 't';
+constexpr char kNameKey = 'z';
+
+constexpr std::size_t kCachedVersions = 4;
+
+Bytes key_of(char kind, Oid oid) { return kind + Bytes(bytes_of(oid)); }
+
+// Stored expressions mean the same in every session.
+class LoadingEnvironment : public Environment {
+ public:
+  explicit LoadingEnvironment(const Catalog& catalog) : catalog_(catalog) {}
+  [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
+    const RelationName* found = catalog_.find_name(split_name(name).back());
+    return found == nullptr ? std::nullopt : std::optional(found->oid);
+  }
+
+ private:
+  const Catalog& catalog_;
+};
+
+void bind_expressions(Table& table, Environment& environment) {
+  TableScope scope(&table, "stored expressions");
+  ParameterTypes no_parameters;
+  ExprBinder binder(scope, no_parameters, environment);
+  const auto bind = [&](StoredExpr& stored, Type type) {
+    if (!stored) return;
+    stored.bound = binder.assign(binder.bind(ParsedExpression(stored.text).node()), type, table.name);
+    try {
+      stored.folded = fold_constants(stored.bound);
+    } catch (const SqlError&) {
+      stored.folded = stored.bound;  // DEFAULT 1/0 must fail when it is used, not here.
+    }
+  };
+  for (Column& column : table.columns) bind(column.default_value, column.type);
+  for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
+  for (Index& index : table.indexes) bind(index.predicate, TypeId::kBool);
+}
+
+void add_table(Catalog& catalog, const std::shared_ptr<const Table>& table, ByteView record) {
+  catalog.tables[table->oid] = table;
+  catalog.table_records[table->oid] = record;
+  catalog.names[table->name] = {RelationKind::kTable, table->oid, table->oid};
+  for (const Index& index : table->indexes)
+    catalog.names[index.name] = {RelationKind::kIndex, index.oid, table->oid};
+}
+
+std::shared_ptr<const Table> unchanged_table(const Catalog* previous, Oid oid, ByteView record) {
+  if (previous == nullptr) return nullptr;
+  const auto found = previous->table_records.find(oid);
+  return found != previous->table_records.end() && found->second == record ? previous->tables.at(oid)
+                                                                           : nullptr;
+}
+
+}  // namespace
+
+CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                        const Catalog* previous) {
+  auto catalog = std::make_shared<Catalog>();
+  catalog->version = snapshot.catalog_version();
+  std::vector<std::shared_ptr<Table>> unbound;
+  txn::Cursor cursor = transaction.scan(snapshot, kObjectTree, {.until = ByteView(&kNameKey, 1)});
+  while (const txn::Row* row = must(cursor.next())) {
+    if (row->key[0] == kShardKey) {
+      decode_record(row->value, catalog->shard_id);
+    } else if (row->key[0] == kRoleKey) {
+      decode_record(row->value, catalog->roles[std::string(row->key.substr(1))]);
+    } else if (row->key[0] == kSequenceKey) {
+      auto sequence = std::make_shared<Sequence>();
+      decode_record(row->value, *sequence);
+      catalog->names[sequence->name] = {RelationKind::kSequence, sequence->oid, sequence->oid};
+      catalog->sequences[sequence->oid] = sequence;
+    } else if (const auto same = unchanged_table(previous, load<Oid>(&row->key[1]), row->value)) {
+      add_table(*catalog, same, row->value);
+    } else {
+      const auto& table = unbound.emplace_back(std::make_shared<Table>());
+      decode_record(row->value, *table);
+      table->lay_out();
+      add_table(*catalog, table, row->value);
+    }
+  }
+  LoadingEnvironment environment(*catalog);
+  for (const auto& table : unbound) bind_expressions(*table, environment);
+  return catalog;
+}
+
+CatalogPtr CatalogCache::get(txn::Transaction& transaction, const txn::Snapshot& snapshot) {
+  const std::scoped_lock lock(mutex_);
+  for (const CatalogPtr& catalog : recent_) {
+    if (catalog->version == snapshot.catalog_version()) return catalog;
+  }
+  recent_.push_front(load_catalog(transaction, snapshot, recent_.empty() ? nullptr : recent_.front().get()));
+  if (recent_.size() > kCachedVersions) recent_.pop_back();
+  return recent_.front();
+}
+
+Oid CatalogWriter::new_oid() {
+  const auto oid = must(transaction_.next_value(kOidSequence, {.start = kFirstUserOid, .max = INT32_MAX}));
+  if (!oid) throw SqlError(sqlstate::kLimitExceeded, "the database has used up its object identifiers");
+  return static_cast<Oid>(*oid);
+}
+
+void CatalogWriter::claim_name(const std::string& name) {
+  const txn::Snapshot snapshot = must(transaction_.latest_snapshot());
+  if (!must(transaction_.insert(snapshot, kObjectTree, kNameKey + name, {}))) {
+    throw SqlError(sqlstate::kDuplicateTable, "relation \"{}\" already exists", name);
+  }
+}
+
+void CatalogWriter::release_name(const std::string& name) { erase_row(kNameKey + name); }
+
+void CatalogWriter::put(const Table& table) { put_row(key_of(kTableKey, table.oid), encode_record(table)); }
+void CatalogWriter::put(const Sequence& sequence) {
+  put_row(key_of(kSequenceKey, sequence.oid), encode_record(sequence));
+}
+void CatalogWriter::put(const StoredRole& role) { put_row(kRoleKey + role.name, encode_record(role)); }
+void CatalogWriter::put_shard_id(const std::string& id) { put_row({&kShardKey, 1}, encode_record(id)); }
+
+void CatalogWriter::erase(const Table& table) { erase_row(key_of(kTableKey, table.oid)); }
+void CatalogWriter::erase(const Sequence& sequence) { erase_row(key_of(kSequenceKey, sequence.oid)); }
+void CatalogWriter::erase(const StoredRole& role) { erase_row(kRoleKey + role.name); }
+
+void CatalogWriter::put_row(ByteView key, ByteView record) {
+  const txn::Snapshot snapshot = must(transaction_.latest_snapshot());
+  txn::Row existing;
+  if (must(transaction_.insert(snapshot, kObjectTree, key, record, &existing))) return;
+  if (must(transaction_.update(snapshot, kObjectTree, existing, record)) != txn::Outcome::kDone) {
+    throw SqlError(sqlstate::kSerializationFailure, "the catalog was changed concurrently");
+  }
+}
+
+void CatalogWriter::erase_row(ByteView key) {
+  const txn::Snapshot snapshot = must(transaction_.latest_snapshot());
+  must(transaction_.erase_key(snapshot, kObjectTree, key));
+}
+
+ExprPtr TableScope::column(std::span<const std::string_view> names, int location) {
+  if (table_ == nullptr) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cannot use column reference in {}", construct_)
+        .at(location);
+  }
+  if (names.size() > 1 && names[names.size() - 2] != table_->name) {
+    throw SqlError(sqlstate::kUndefinedTable, "missing FROM-clause entry for table \"{}\"",
+                   names[names.size() - 2])
+        .at(location);
+  }
+  const auto column = table_->find_column(names.back());
+  if (!column)
+    throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", names.back()).at(location);
+  return make_column(table_->columns[*column].type, *column, 0, location);
+}
+
+BoundSubquery TableScope::subquery(const PgQuery__Node& /*select*/, int location) {
+  throw SqlError(sqlstate::kFeatureNotSupported, "cannot use subquery in {}", construct_).at(location);
+}
+
+void TableScope::allow_aggregate(int location) {
+  throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", construct_)
+      .at(location);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,72 @@
+// The catalog as rows of one tree, so it is as transactional, durable and replicated as any table.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "sql/catalog/schema.h"
+#include "sql/expr/binder.h"
+
+namespace tideline::sql {
+
+using CatalogPtr = std::shared_ptr<const Catalog>;
+
+inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
+inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
+inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);
+
+// What `snapshot` sees. Shares unchanged tables with `previous`, which may be null.
+[[nodiscard]] CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                                      const Catalog* previous);
+
+// The last few committed versions, for all sessions. Thread-safe.
+class CatalogCache {
+ public:
+  // `transaction` must not have changed the catalog.
+  [[nodiscard]] CatalogPtr get(txn::Transaction& transaction, const txn::Snapshot& snapshot);
+
+ private:
+  std::mutex mutex_;
+  std::deque<CatalogPtr> recent_;  // Guarded by mutex_. The newest first.
+};
+
+// Callers hold the lock of each object that they replace or erase.
+class CatalogWriter {
+ public:
+  explicit CatalogWriter(txn::Transaction& transaction) : transaction_(transaction) {}
+
+  [[nodiscard]] Oid new_oid();
+  // Waits for a transaction that is creating or dropping the same name. Throws 42P07.
+  void claim_name(const std::string& name);
+  void release_name(const std::string& name);
+
+  void put(const Table& table);
+  void put(const Sequence& sequence);
+  void put(const StoredRole& role);
+  void put_shard_id(const std::string& id);
+  void erase(const Table& table);
+  void erase(const Sequence& sequence);
+  void erase(const StoredRole& role);
+
+ private:
+  void put_row(ByteView key, ByteView record);
+  void erase_row(ByteView key);
+
+  txn::Transaction& transaction_;
+};
+
+// The names in a CHECK or an index predicate; without a table, in a DEFAULT.
+class TableScope : public Scope {
+ public:
+  TableScope(const Table* table, std::string_view construct) : table_(table), construct_(construct) {}
+  ExprPtr column(std::span<const std::string_view> names, int location) override;
+  BoundSubquery subquery(const PgQuery__Node& select, int location) override;
+  void allow_aggregate(int location) override;
+
+ private:
+  const Table* table_;
+  std::string_view construct_;
+};
+
+}  // namespace tideline::sql

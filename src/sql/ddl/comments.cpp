@@ -1,0 +1,53 @@
+#include <algorithm>
+
+#include "sql/ddl/schema_change.h"
+
+namespace tideline::sql {
+namespace {
+
+std::string& constraint_comment(Table& table, const std::string& name) {
+  const auto check = std::ranges::find(table.checks, name, &Check::name);
+  if (check != table.checks.end()) return check->comment;
+  const auto index = std::ranges::find(table.indexes, name, &Index::name);
+  if (index != table.indexes.end() && index->constraint_oid != 0) return index->comment;
+  throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist", name,
+                 table.name);
+}
+
+Table table_of_index(SchemaChange& change, const QualifiedName& name) {
+  const auto found = change.lock(name, txn::LockMode::kRead);
+  if (!found) throw missing_relation(name);
+  if (found->kind != RelationKind::kIndex) throw wrong_kind(name.name, "index");
+  return *change.catalog().find_table(found->table);
+}
+
+}  // namespace
+
+void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement) {
+  const std::string type = enum_name(pg_query__object_type__descriptor, statement.objtype);
+  if (type == "EXTENSION" && std::string_view(statement.object->string->sval) == "pgcrypto") return;
+  const bool of_member = type == "COLUMN" || type == "TABCONSTRAINT";
+  if (!of_member && type != "TABLE" && type != "INDEX" && type != "SEQUENCE")
+    throw unsupported("COMMENT ON " + type);
+  std::vector<std::string> parts = strings_of(NODES(*statement.object->list, items));
+  const std::string last = parts.back();
+  if (of_member) parts.pop_back();
+  const QualifiedName name(std::move(parts));
+
+  if (type == "SEQUENCE") {
+    Sequence sequence = change.lock_sequence(name);
+    sequence.comment = statement.comment;
+    return change.save(sequence);
+  }
+  Table table =
+      type == "INDEX" ? table_of_index(change, name) : change.lock_table(name, txn::LockMode::kRead);
+  change.require_owner(table, "table");
+  std::string* comment = &table.comment;
+  if (type == "INDEX") comment = &std::ranges::find(table.indexes, last, &Index::name)->comment;
+  if (type == "COLUMN") comment = &table.columns[require_column(table, last)].comment;
+  if (type == "TABCONSTRAINT") comment = &constraint_comment(table, last);
+  *comment = statement.comment;
+  change.save(table);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,135 @@
+#include "sql/ddl/ddl.h"
+
+#include "sql/ddl/schema_change.h"
+#include "sql/plan/planner.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+void create_extension(SchemaChange& /*change*/, const PgQuery__CreateExtensionStmt& statement) {
+  // Dumps ask for it, to get gen_random_bytes(), which is built in.
+  if (std::string_view(statement.extname) != "pgcrypto")
+    throw unsupported(fmt::format("extension {}", statement.extname));
+}
+
+template <class Statement>
+std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&, const Statement&),
+                const Statement* statement) {
+  runtime.require_writable(tag);
+  (void)runtime.take_snapshot();
+  SchemaChange change(runtime);
+  action(change, *statement);
+  // A definition that cannot be loaded must fail now, and not for every later session.
+  (void)change.catalog();
+  return tag;
+}
+
+std::string object_name(PgQuery__ObjectType type) {
+  return enum_name(pg_query__object_type__descriptor, type);
+}
+
+}  // namespace
+
+std::string run_ddl(Runtime& runtime, const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return run(runtime, "CREATE TABLE", create_table, node.create_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return run(runtime, "ALTER " + object_name(node.alter_table_stmt->objtype), alter_table,
+                 node.alter_table_stmt);
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+      return run(runtime, "CREATE INDEX", create_index, node.index_stmt);
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return run(runtime, "DROP " + object_name(node.drop_stmt->remove_type), drop_relations, node.drop_stmt);
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return run(runtime, "TRUNCATE TABLE", truncate_tables, node.truncate_stmt);
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
+      return run(runtime, "COMMENT", set_comment, node.comment_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return run(runtime, "CREATE SEQUENCE", create_sequence, node.create_seq_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
+      return run(runtime, "ALTER SEQUENCE", alter_sequence, node.alter_seq_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_ROLE_STMT:
+      return run(runtime, "CREATE ROLE", create_role, node.create_role_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_STMT:
+      return run(runtime, "ALTER ROLE", alter_role, node.alter_role_stmt);
+    case PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT:
+      return run(runtime, "ALTER ROLE", alter_role_setting, node.alter_role_set_stmt);
+    case PG_QUERY__NODE__NODE_DROP_ROLE_STMT:
+      return run(runtime, "DROP ROLE", drop_roles, node.drop_role_stmt);
+    case PG_QUERY__NODE__NODE_GRANT_ROLE_STMT:
+      return run(runtime, node.grant_role_stmt->is_grant != 0 ? "GRANT ROLE" : "REVOKE ROLE", grant_roles,
+                 node.grant_role_stmt);
+    case PG_QUERY__NODE__NODE_GRANT_STMT:
+      return run(runtime, node.grant_stmt->is_grant != 0 ? "GRANT" : "REVOKE", grant_privileges,
+                 node.grant_stmt);
+    case PG_QUERY__NODE__NODE_CREATE_EXTENSION_STMT:
+      return run(runtime, "CREATE EXTENSION", create_extension, node.create_extension_stmt);
+    default:
+      throw unsupported(node_name(node));
+  }
+}
+
+void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
+  refuse_other_fields(statement.base, {"relations", "mode"});
+  // By PostgreSQL's numbers for ACCESS SHARE, ROW EXCLUSIVE, SHARE and ACCESS EXCLUSIVE.
+  const std::map<int, txn::LockMode> modes{{1, txn::LockMode::kRead},
+                                           {3, txn::LockMode::kWrite},
+                                           {5, txn::LockMode::kBlockWrites},
+                                           {8, txn::LockMode::kExclusive}};
+  const auto mode = modes.find(statement.mode);
+  if (mode == modes.end()) throw unsupported("this lock mode");
+  const bool reading = mode->second == txn::LockMode::kRead;
+  if (!reading && runtime.in_recovery()) runtime.require_writable("LOCK TABLE");
+  for (const Node* name : NODES(statement, relations)) {
+    for (Oid locked = 0;;) {
+      const Catalog& catalog = *runtime.latest_catalog();
+      const Table& table = find_table(runtime, catalog, *name->range_var);
+      if (std::exchange(locked, table.oid) == table.oid) break;
+      runtime.require(catalog, table,
+                      privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+                          (reading ? privilege::kSelect : 0));
+      must(runtime.transaction.lock_table(locked, mode->second));
+    }
+  }
+}
+
+void check_vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement) {
+  const Catalog& catalog = *runtime.latest_catalog();
+  for (const Node* node : NODES(statement, rels)) {
+    const PgQuery__VacuumRelation& named = *node->vacuum_relation;
+    (void)find_columns(find_table(runtime, catalog, *named.relation), strings_of(NODES(named, va_cols)));
+  }
+}
+
+std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement) {
+  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT)
+    throw unsupported("SET ... FROM CURRENT");
+  if (statement.kind != PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) return std::nullopt;
+  const std::string name = lowercase(statement.name);
+  if (statement.n_args > 1 && name != "search_path" && name != "datestyle") {
+    throw SqlError(sqlstate::kInvalidParameterValue, "SET {} takes only one argument", name);
+  }
+  std::string value;
+  for (const Node* argument : NODES(statement, args)) {
+    const std::string text = constant_text(*argument);
+    value.append(value.empty() ? "" : ", ").append(name == "search_path" ? quote_identifier(text) : text);
+  }
+  return value;
+}
+
+bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
+                   const std::string& verifier, const std::string& shard_id) {
+  if (!catalog.roles.empty() && catalog.shard_id == shard_id) return false;
+  CatalogWriter writer(transaction);
+  const StoredRole* known = catalog.find_role(superuser);
+  StoredRole role = known != nullptr ? *known : StoredRole{.oid = writer.new_oid(), .name = superuser};
+  role.verifier = verifier;
+  role.can_login = role.superuser = true;
+  writer.put(role);
+  writer.put_shard_id(shard_id);
+  return true;
+}
+
+}  // namespace tideline::sql

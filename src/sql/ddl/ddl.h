@@ -1,0 +1,25 @@
+// The statements that change the catalog.
+#pragma once
+
+#include <string>
+
+#include "sql/exec/runtime.h"
+#include "sql/parser/nodes.h"
+
+namespace tideline::sql {
+
+// Gives the command tag. Throws 0A000 for any statement that it does not know.
+[[nodiscard]] std::string run_ddl(Runtime& runtime, const Node& statement);
+
+// These change nothing that is stored.
+void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement);
+void check_vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement);
+
+// The name and value of a SET, as text. No value stands for DEFAULT.
+[[nodiscard]] std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement);
+
+// Makes the catalog belong to this shard, with this superuser. False if it already did.
+bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const std::string& superuser,
+                   const std::string& verifier, const std::string& shard_id);
+
+}  // namespace tideline::sql

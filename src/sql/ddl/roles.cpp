@@ -1,0 +1,169 @@
+// Roles. Only a superuser manages them, but anyone may change his own password and settings.
+#include <algorithm>
+
+#include "base/scram.h"
+#include "sql/ddl/ddl.h"
+#include "sql/ddl/schema_change.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kReservedName = "42939";
+constexpr SqlState kObjectInUse = "55006";
+
+void require_superuser(SchemaChange& change, std::string_view action) {
+  if (!change.user().superuser)
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied to {} role", action);
+}
+
+std::string verifier_of(const PgQuery__DefElem& option) {
+  std::string password = option.arg != nullptr ? option_text(option) : "";
+  if (password.empty() || ScramVerifier::parse(password)) return password;
+  constexpr std::size_t kMd5Bytes = 35;
+  if (password.starts_with("md5") && password.size() == kMd5Bytes &&
+      std::ranges::all_of(password.substr(3), [](char c) { return hex_digit(c) >= 0; })) {
+    throw unsupported("an MD5-encrypted password");
+  }
+  return ScramVerifier::from_password(password).to_string();
+}
+
+void set_membership(StoredRole& role, std::string_view group, bool member) {
+  if (group == "pg_read_all_data") {
+    role.reads_all = member;
+  } else if (group == "pg_write_all_data") {
+    role.writes_all = member;
+  } else {
+    throw unsupported("membership of a role other than pg_read_all_data and pg_write_all_data");
+  }
+}
+
+// Whether the option only states what holds for every role.
+bool is_default(const PgQuery__DefElem& option) {
+  const std::string_view name = option.defname;
+  if (name == "connectionlimit") return option_integer(option) == -1;
+  if (name == "inherit") return option_flag(option);
+  return (name == "createdb" || name == "createrole" || name == "isreplication" || name == "bypassrls") &&
+         !option_flag(option);
+}
+
+void apply_options(StoredRole& role, NodeList options) {
+  for (const Node* node : options) {
+    const PgQuery__DefElem& option = *node->def_elem;
+    const std::string_view name = option.defname;
+    if (name == "password") {
+      role.verifier = verifier_of(option);
+    } else if (name == "canlogin") {
+      role.can_login = option_flag(option);
+    } else if (name == "superuser") {
+      role.superuser = option_flag(option);
+    } else if (name == "addroleto") {
+      for (const Node* group : NODES(*option.arg->list, items))
+        set_membership(role, group->role_spec->rolename, true);
+    } else if (!is_default(option)) {
+      throw unsupported(fmt::format("role option {}", name), option.location);
+    }
+  }
+}
+
+template <class Objects>
+void require_unused(const Objects& objects, const StoredRole& role) {
+  for (const auto& [oid, object] : objects) {
+    if (object->owner != role.oid && !object->grants.contains(role.oid)) continue;
+    throw SqlError(sqlstate::kDependentObjectsExist,
+                   "role \"{}\" cannot be dropped because some objects depend on it", role.name)
+        .with_detail(fmt::format("It owns or has privileges on {}.", object->name));
+  }
+}
+
+}  // namespace
+
+const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role) {
+  const bool named = role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING;
+  if (!named && role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return change.user();
+  const std::string_view name = named ? role.rolename : "public";
+  const StoredRole* found = change.catalog().find_role(name);
+  if (found == nullptr) throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
+  return *found;
+}
+
+void create_role(SchemaChange& change, const PgQuery__CreateRoleStmt& statement) {
+  require_superuser(change, "create");
+  change.lock_roles();
+  StoredRole role{.name = statement.role,
+                  .can_login = statement.stmt_type == PG_QUERY__ROLE_STMT_TYPE__ROLESTMT_USER};
+  if (role.name.starts_with("pg_")) throw SqlError(kReservedName, "role name \"{}\" is reserved", role.name);
+  if (change.catalog().find_role(role.name) != nullptr) {
+    throw SqlError(sqlstate::kDuplicateObject, "role \"{}\" already exists", role.name);
+  }
+  apply_options(role, NODES(statement, options));
+  role.oid = change.new_oid();
+  change.save(role);
+}
+
+void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
+  const bool own = find_role(change, *statement.role).oid == change.user().oid;
+  const bool only_password = std::ranges::all_of(NODES(statement, options), [](const Node* node) {
+    return std::string_view(node->def_elem->defname) == "password";
+  });
+  if (!own || !only_password) require_superuser(change, "alter");
+  change.lock_roles();
+  StoredRole role = find_role(change, *statement.role);
+  apply_options(role, NODES(statement, options));
+  if (own && change.user().superuser && !(role.superuser && role.can_login)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "a superuser cannot give up SUPERUSER or LOGIN")
+        .with_hint("Have another superuser do it, so that one always remains.");
+  }
+  change.save(role);
+}
+
+void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& statement) {
+  if (statement.role == nullptr || *statement.database != '\0')
+    throw unsupported("ALTER ROLE ALL or IN DATABASE");
+  if (find_role(change, *statement.role).oid != change.user().oid) require_superuser(change, "alter");
+  change.lock_roles();
+  StoredRole role = find_role(change, *statement.role);
+  const PgQuery__VariableSetStmt& set = *statement.setstmt;
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI)
+    throw unsupported("ALTER ROLE ... SET TRANSACTION");
+  if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) role.settings.clear();
+  role.settings.erase(lowercase(set.name));
+  if (const auto value = setting_value(set)) {
+    FormatContext format;
+    Settings(format).set(set.name, *value, false);  // A bad value must not lock the role out.
+    role.settings[lowercase(set.name)] = *value;
+  }
+  change.save(role);
+}
+
+void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
+  require_superuser(change, "drop");
+  change.lock_roles();
+  for (const Node* node : NODES(statement, roles)) {
+    if (statement.missing_ok != 0 && change.catalog().find_role(node->role_spec->rolename) == nullptr) {
+      change.runtime.notice(kSuccess,
+                            fmt::format("role \"{}\" does not exist, skipping", node->role_spec->rolename));
+      continue;
+    }
+    const StoredRole& role = find_role(change, *node->role_spec);
+    if (role.oid == change.user().oid) throw SqlError(kObjectInUse, "current user cannot be dropped");
+    require_unused(change.catalog().tables, role);
+    require_unused(change.catalog().sequences, role);
+    change.erase(role);
+  }
+}
+
+void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement) {
+  refuse_other_fields(statement.base, {"granted_roles", "grantee_roles", "is_grant", "behavior"});
+  require_superuser(change, "grant or revoke");
+  change.lock_roles();
+  for (const Node* grantee : NODES(statement, grantee_roles)) {
+    StoredRole role = find_role(change, *grantee->role_spec);
+    for (const Node* group : NODES(statement, granted_roles)) {
+      set_membership(role, group->access_priv->priv_name, statement.is_grant != 0);
+    }
+    change.save(role);
+  }
+}
+
+}  // namespace tideline::sql

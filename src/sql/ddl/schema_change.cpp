@@ -1,0 +1,162 @@
+#include "sql/ddl/schema_change.h"
+
+#include <algorithm>
+
+#include "sql/plan/planner.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+// Lock numbers beyond any oid. A relation's definition has a lock of its own, because CREATE INDEX
+// and GRANT rewrite its record without keeping each other out of its rows.
+constexpr std::uint64_t kDefinitionLock = std::uint64_t{1} << 32;
+constexpr std::uint64_t kRolesLock = std::uint64_t{2} << 32;
+
+// Shortens the longer of the two names first, as PostgreSQL does.
+std::string join_names(std::string_view first, std::string_view second, std::string_view suffix) {
+  const std::size_t room = kMaxNameBytes - suffix.size() - (second.empty() ? 1 : 2);
+  std::size_t first_size = first.size();
+  std::size_t second_size = second.size();
+  while (first_size + second_size > room) --(first_size > second_size ? first_size : second_size);
+  return fmt::format("{}{}{}_{}", clip_to_bytes(first, first_size), second.empty() ? "" : "_",
+                     clip_to_bytes(second, second_size), suffix);
+}
+
+}  // namespace
+
+QualifiedName::QualifiedName(const Runtime& runtime, const PgQuery__RangeVar& written)
+    : schema(written.schemaname), name(written.relname) {
+  check_relation_name(runtime, written);
+}
+
+QualifiedName::QualifiedName(std::vector<std::string> parts) {
+  if (parts.empty()) throw SqlError(sqlstate::kSyntaxError, "column name must be qualified");
+  if (parts.size() > 2) throw unsupported("a name qualified by its database");
+  if (parts.size() == 2) schema = std::move(parts[0]);
+  name = std::move(parts.back());
+}
+
+SqlError missing_relation(const QualifiedName& name) {
+  if (!name.schema.empty() && name.schema != "public") {
+    return {sqlstate::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema};
+  }
+  return {sqlstate::kUndefinedTable, "relation \"{}\" does not exist", name.name};
+}
+
+SqlError wrong_kind(std::string_view name, std::string_view expected) {
+  return {sqlstate::kWrongObjectType, "\"{}\" is not {} {}", name, expected == "index" ? "an" : "a",
+          expected};
+}
+
+std::uint16_t require_column(const Table& table, const std::string& name) {
+  return find_columns(table, {name})[0];
+}
+
+const Catalog& SchemaChange::catalog() {
+  const CatalogPtr& latest = runtime.latest_catalog();
+  if (seen_.empty() || seen_.back() != latest) seen_.push_back(latest);
+  return *latest;
+}
+
+void SchemaChange::require_owner(const Object& object, std::string_view kind) {
+  if (user().superuser || user().oid == object.owner) return;
+  throw SqlError(sqlstate::kInsufficientPrivilege, "must be owner of {} {}", kind, object.name);
+}
+
+bool SchemaChange::may_create(const QualifiedName& name, bool if_not_exists) {
+  if (name.schema.empty() && !runtime.settings.effects().public_in_path) {
+    throw SqlError(sqlstate::kInvalidSchemaName, "no schema has been selected to create in");
+  }
+  if (!name.schema.empty() && name.schema != "public") throw missing_relation(name);
+  if (!user().superuser && !user().can_create) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for schema public");
+  }
+  if (!if_not_exists || catalog().find_name(name.name) == nullptr) return true;
+  runtime.notice(sqlstate::kDuplicateTable,
+                 fmt::format("relation \"{}\" already exists, skipping", name.name));
+  return false;
+}
+
+void SchemaChange::lock(Oid relation, txn::LockMode mode) {
+  must(runtime.transaction.lock_table(relation, mode));
+  must(runtime.transaction.lock_table(kDefinitionLock | relation, txn::LockMode::kExclusive));
+  const Table* table = catalog().find_table(relation);
+  if (table != nullptr && runtime.mode.repeatable()) runtime.require_unchanged(runtime.catalog(), *table);
+}
+
+std::optional<RelationName> SchemaChange::lock(const QualifiedName& name, txn::LockMode mode) {
+  // While it waits, the name may come to mean another relation.
+  for (Oid locked = 0;;) {
+    const RelationName* found = runtime.resolve(catalog(), name.schema, name.name);
+    if (found == nullptr) return std::nullopt;
+    if (found->table == locked) return *found;
+    locked = found->table;
+    // Nobody may keep others waiting for a relation that he could not change.
+    if (const Table* table = catalog().find_table(locked)) {
+      if (!runtime.may(catalog(), *table, privilege::kTruncate)) require_owner(*table, "table");
+    } else if (const Sequence* sequence = catalog().find_sequence(locked)) {
+      require_owner(*sequence, "sequence");
+    }
+    lock(locked, mode);
+  }
+}
+
+void SchemaChange::lock_roles() {
+  must(runtime.transaction.lock_table(kRolesLock, txn::LockMode::kExclusive));
+}
+
+Table SchemaChange::lock_table(const QualifiedName& name, txn::LockMode mode) {
+  const auto found = lock(name, mode);
+  if (!found) throw missing_relation(name);
+  if (found->kind != RelationKind::kTable) throw wrong_kind(name.name, "table");
+  return *catalog().find_table(found->oid);
+}
+
+Sequence SchemaChange::lock_sequence(const QualifiedName& name) {
+  const auto found = lock(name, txn::LockMode::kExclusive);
+  if (!found) throw missing_relation(name);
+  if (found->kind != RelationKind::kSequence) throw wrong_kind(name.name, "sequence");
+  return *catalog().find_sequence(found->oid);
+}
+
+std::vector<Sequence> SchemaChange::lock_owned_sequences(Oid table) {
+  std::vector<Sequence> owned;
+  for (const auto& [oid, sequence] : catalog().sequences) {
+    if (sequence->owning_table != table) continue;
+    lock(oid, txn::LockMode::kExclusive);
+    const Sequence* now = catalog().find_sequence(oid);
+    if (now != nullptr && now->owning_table == table) owned.push_back(*now);
+  }
+  return owned;
+}
+
+Oid SchemaChange::claim(const std::string& name) {
+  writer_.claim_name(name);
+  runtime.catalog_changed();
+  claimed_.insert(name);
+  return new_oid();
+}
+
+void SchemaChange::release(const std::string& name) {
+  writer_.release_name(name);
+  runtime.catalog_changed();
+}
+
+std::string SchemaChange::choose_name(const Table& table, std::string_view columns, std::string_view suffix) {
+  for (int number = 0;; ++number) {
+    std::string name = join_names(table.name, columns,
+                                  number == 0 ? std::string(suffix) : fmt::format("{}{}", suffix, number));
+    const RelationName* relation = catalog().find_name(name);
+    // The table's own indexes may be on their way out.
+    const bool in_catalog =
+        relation != nullptr && (relation->kind != RelationKind::kIndex || relation->table != table.oid);
+    if (!in_catalog && !claimed_.contains(name) &&
+        std::ranges::count(table.indexes, name, &Index::name) == 0 &&
+        std::ranges::count(table.checks, name, &Check::name) == 0) {
+      return name;
+    }
+  }
+}
+
+}  // namespace tideline::sql

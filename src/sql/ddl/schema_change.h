@@ -1,0 +1,98 @@
+// What every DDL statement needs: locks, the newest catalog, names, and a way to save.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "sql/exec/runtime.h"
+#include "sql/parser/nodes.h"
+
+namespace tideline::sql {
+
+inline constexpr SqlState kSuccess = "00000";
+
+// A relation's name as a statement writes it.
+struct QualifiedName {
+  QualifiedName(const Runtime& runtime, const PgQuery__RangeVar& name);
+  explicit QualifiedName(std::vector<std::string> parts);
+
+  std::string schema;
+  std::string name;
+};
+
+class SchemaChange {
+ public:
+  explicit SchemaChange(Runtime& session) : runtime(session), writer_(session.transaction) {}
+
+  // The newest, with this transaction's changes. Stays valid as long as this object.
+  const Catalog& catalog();
+  const StoredRole& user() { return runtime.role(catalog()); }
+  void require_owner(const Object& object, std::string_view kind);
+  // Checks the schema and the user's right to create in it. False, after a notice, if it exists and
+  // that is allowed.
+  bool may_create(const QualifiedName& name, bool if_not_exists);
+
+  // Locks the relation, or an index's table, against other DDL and as `mode` says. Nothing if it does
+  // not exist once the locks are held.
+  std::optional<RelationName> lock(const QualifiedName& name, txn::LockMode mode);
+  void lock(Oid relation, txn::LockMode mode);
+  void lock_roles();
+  // A copy to edit. Throws unless it exists, and is of this kind.
+  Table lock_table(const QualifiedName& name, txn::LockMode mode);
+  Sequence lock_sequence(const QualifiedName& name);
+  std::vector<Sequence> lock_owned_sequences(Oid table);
+
+  // Gives the new relation's oid. Throws 42P07.
+  Oid claim(const std::string& name);
+  void release(const std::string& name);
+  // "table_column_suffix", with a number if that is taken.
+  std::string choose_name(const Table& table, std::string_view columns, std::string_view suffix);
+  Oid new_oid() { return writer_.new_oid(); }
+  [[nodiscard]] TreeId create_tree() const { return must(runtime.transaction.create_tree()); }
+  void drop_tree(TreeId tree) const { must(runtime.transaction.drop_tree(tree)); }
+
+  void save(const auto& object) {
+    writer_.put(object);
+    runtime.catalog_changed();
+  }
+  void erase(const auto& object) {
+    writer_.erase(object);
+    runtime.catalog_changed();
+  }
+
+  Runtime& runtime;
+
+ private:
+  CatalogWriter writer_;
+  std::vector<CatalogPtr> seen_;
+  std::set<std::string> claimed_;
+};
+
+[[nodiscard]] SqlError missing_relation(const QualifiedName& name);
+[[nodiscard]] SqlError wrong_kind(std::string_view name, std::string_view expected);
+[[nodiscard]] std::uint16_t require_column(const Table& table, const std::string& name);
+
+void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement);
+void alter_table(SchemaChange& change, const PgQuery__AlterTableStmt& statement);
+void create_index(SchemaChange& change, const PgQuery__IndexStmt& statement);
+void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement);
+void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement);
+void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement);
+
+void create_sequence(SchemaChange& change, const PgQuery__CreateSeqStmt& statement);
+void alter_sequence(SchemaChange& change, const PgQuery__AlterSeqStmt& statement);
+// For a serial or an identity column.
+Oid create_column_sequence(SchemaChange& change, const Table& table, std::uint16_t column, NodeList options,
+                           bool for_identity);
+// A new tree, so that a rollback brings the old state back. Without a state, it starts again.
+void renew_sequence(SchemaChange& change, Sequence& sequence, std::optional<txn::SequenceState> state);
+
+void create_role(SchemaChange& change, const PgQuery__CreateRoleStmt& statement);
+void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement);
+void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& statement);
+void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement);
+void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement);
+void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement);
+const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role);
+
+}  // namespace tideline::sql

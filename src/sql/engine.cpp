@@ -1,0 +1,171 @@
+#include "sql/engine.h"
+
+#include <algorithm>
+
+#include "base/fault.h"
+#include "pages/pages.h"
+#include "sql/catalog/rows.h"
+#include "sql/ddl/ddl.h"
+#include "sql/session/connection.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::uint32_t kMaxSessionId = INT32_MAX;
+
+// For the engine's own work, whose callers deal in Results.
+template <class Body>
+auto as_result(Body body) -> Result<decltype(body())> {
+  try {
+    return body();
+  } catch (const SqlError& error) {
+    ErrorCode code = ErrorCode::kUnavailable;
+    if (error.state == sqlstate::kAdminShutdown) code = ErrorCode::kStopped;
+    if (error.state == sqlstate::kDiskFull) code = ErrorCode::kDiskFull;
+    if (error.state == sqlstate::kDataCorrupted) code = ErrorCode::kCorrupt;
+    if (error.state == sqlstate::kFeatureNotSupported) code = ErrorCode::kUnsupported;
+    return fail(code, "{}", error.message);
+  }
+}
+
+std::string describe_row_key(const Table& table, ByteView key) {
+  if (table.primary_key() == nullptr) return {};
+  if (key.size() >= txn::CommitSummary::kMaxKeyBytes) return "(too long to be recorded)";
+  return as_result([&] { return describe_key(table, *table.primary_key(), key, FormatContext()); })
+      .value_or("");
+}
+
+class SqlEngine final : public Engine {
+ public:
+  SqlEngine(txn::Database& database, EngineOptions options)
+      : options_(std::move(options)),
+        services_{database,
+                  {},
+                  {options_.temporary_dir, options_.work_memory_bytes, options_.total_work_memory_bytes}} {}
+
+  Result<> bootstrap(const std::string& superuser, const std::string& verifier,
+                     const std::string& shard_id) override {
+    txn::Transaction transaction(services_.database);
+    transaction.begin();
+    const bool changed = TRY(as_result([&] {
+      const CatalogPtr catalog = services_.catalogs.get(transaction, must(transaction.snapshot()));
+      return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
+    }));
+    if (!changed) return {};
+    TRY(fault_point("sql.bootstrap.before_commit"));
+    const Lsn committed = TRY(transaction.commit());
+    const Watermark& saved = services_.database.cache().log().saved();
+    while (!saved.wait(committed, now() + 50ms)) {
+      if (saved.closed()) return fail(ErrorCode::kStopped, "the node stopped before its catalog was saved");
+      TRY(transaction.check_interrupt());
+    }
+    return {};
+  }
+
+  Result<std::optional<Role>> find_role(std::string_view name) override {
+    const CatalogPtr catalog = TRY(newest_catalog());
+    if (catalog->roles.empty())
+      return fail(ErrorCode::kUnavailable, "the first primary has not yet created the catalog");
+    const StoredRole* role = catalog->find_role(name);
+    if (role == nullptr) return std::nullopt;
+    return Role{role->name, role->verifier, role->can_login, role->superuser};
+  }
+
+  Outcome<std::unique_ptr<Session>> connect(const Login& login, Client& client) override {
+    std::unique_lock lock(mutex_);
+    do {
+      last_id_ = last_id_ % kMaxSessionId + 1;
+    } while (sessions_.contains(last_id_));
+    const std::uint32_t id = last_id_;
+    auto session = std::make_unique<Connection>(services_, options_, id, login, client, [this, id] {
+      const std::scoped_lock closing(mutex_);
+      sessions_.erase(id);
+    });
+    sessions_[id] = session.get();
+    lock.unlock();
+    TRY(session->log_in(login));
+    return session;
+  }
+
+  std::vector<SessionInfo> sessions() override {
+    std::map<std::uint64_t, txn::Activity> activities;
+    for (txn::Activity& activity : services_.database.activity())
+      activities[activity.session] = std::move(activity);
+    std::vector<SessionInfo> all;
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, session] : sessions_) {
+      SessionInfo& info = all.emplace_back(session->info());
+      const auto found = activities.find(id);
+      if (found == activities.end()) continue;
+      info.waiting_for_lock = !found->second.waits_for.empty();
+      info.holds_snapshot = found->second.transaction != 0 || found->second.oldest_snapshot != Lsn::max();
+    }
+    return all;
+  }
+
+  bool kill_session(std::uint32_t id) override {
+    const std::scoped_lock lock(mutex_);
+    const auto found = sessions_.find(id);
+    if (found != sessions_.end()) found->second->kill();
+    return found != sessions_.end();
+  }
+
+  void kill_all_sessions() override {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [id, session] : sessions_) session->kill();
+  }
+
+  std::vector<DescribedWrite> describe_commit(ByteView encoded) override {
+    const Result<txn::CommitSummary> summary = txn::CommitSummary::decode(encoded);
+    if (!summary) return {};
+    const CatalogPtr catalog = newest_catalog().value_or(std::make_shared<Catalog>());
+    std::vector<DescribedWrite> writes;
+    for (const txn::CommitSummary::Write& write : summary->writes) {
+      if (auto described = describe_write(*catalog, write)) writes.push_back(*std::move(described));
+    }
+    return writes;
+  }
+
+ private:
+  Result<CatalogPtr> newest_catalog() {
+    txn::Transaction transaction(services_.database);
+    transaction.begin();
+    const txn::Snapshot snapshot = TRY(transaction.snapshot());
+    return as_result([&] { return services_.catalogs.get(transaction, snapshot); });
+  }
+
+  // Nothing for an index entry or a tree, which follow from the other writes.
+  static std::optional<DescribedWrite> describe_write(const Catalog& catalog,
+                                                      const txn::CommitSummary::Write& write) {
+    if (write.operation == txn::Operation::kCreateTree || write.operation == txn::Operation::kDropTree)
+      return std::nullopt;
+    std::string action = write.operation == txn::Operation::kInsert ? "insert" : "update";
+    if (write.operation == txn::Operation::kErase) action = "delete";
+    if (write.tree_serial == serial_of(kObjectTree)) return {{action, "(the catalog)", ""}};
+    const auto written = [&](const auto& object) { return serial_of(object.tree) == write.tree_serial; };
+    for (const auto& [oid, table] : catalog.tables) {
+      if (written(*table)) return {{action, table->name, describe_row_key(*table, write.key)}};
+      if (std::ranges::any_of(table->indexes, written)) return std::nullopt;
+    }
+    return {{action, "(a table that no longer exists)", ""}};
+  }
+
+  EngineOptions options_;
+  Services services_;
+  std::mutex mutex_;
+  std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
+  std::uint32_t last_id_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Engine>> Engine::open(txn::Database& database, EngineOptions options) {
+  TRY(make_directories(options.temporary_dir));
+  // A crash between creating a file and unlinking it leaves it behind.
+  for (const std::string& name : TRY(list_directory(options.temporary_dir))) {
+    if (name.starts_with("spill-")) TRY(remove_file(options.temporary_dir / name));
+  }
+  return std::make_unique<SqlEngine>(database, std::move(options));
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,168 @@
+// A planned statement is a tree of operators that is opened again for each execution, so that a
+// prepared statement allocates nothing once it is warm. It belongs to one session.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/exec/runtime.h"
+
+namespace tideline::sql {
+
+class Subquery;
+
+// What all parts of one statement share.
+struct Execution {
+  struct TableUse {
+    const Table* table;
+    txn::LockMode mode;
+  };
+
+  explicit Execution(Runtime& session);
+  Execution(const Execution&) = delete;
+  Execution& operator=(const Execution&) = delete;
+  ~Execution();
+
+  [[nodiscard]] txn::Transaction& transaction() const { return runtime.transaction; }
+
+  Runtime& runtime;
+
+  // Set by planning.
+  CatalogPtr catalog;
+  std::vector<TableUse> tables;
+  std::vector<std::unique_ptr<Subquery>> subqueries;
+  std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.
+  bool reads_catalog = false;
+
+  // Set for each execution.
+  txn::Snapshot snapshot;
+  const Value* parameters = nullptr;
+  std::uint64_t rows_written = 0;
+  bool skipped_rows = false;
+};
+
+using Slot = std::uint32_t;
+using SlotList = std::vector<Slot>;
+
+// The current row of one query level: a slot for each column of its FROM list, and for each value
+// that an operator computes. A kColumn's index is a slot.
+class Slots {
+ public:
+  explicit Slots(Execution& of) : execution(of) {}
+
+  // While planning. Gives the first of the new slots.
+  Slot add(std::size_t count = 1) {
+    values_.resize(values_.size() + count);
+    return static_cast<Slot>(values_.size() - count);
+  }
+  void start(const EvalContext* outer) {
+    context_ = {&execution.runtime, nullptr, values_.data(), execution.parameters, outer};
+  }
+
+  Value& operator[](Slot slot) { return values_[slot]; }
+  [[nodiscard]] Value* from(Slot slot) { return values_.data() + slot; }
+  [[nodiscard]] std::size_t size() const { return values_.size(); }
+  [[nodiscard]] const EvalContext& context() const { return context_; }
+
+  Value evaluate(const Expr& expr, Arena& arena) {
+    context_.arena = &arena;
+    return expr.evaluate(context_);
+  }
+  // Valid until the next call of this or of passes().
+  Value evaluate(const Expr& expr) {
+    scratch_.reset();
+    return evaluate(expr, scratch_);
+  }
+  bool passes(const ExprPtr& condition) { return !condition || evaluate(*condition).is_true(); }
+
+  void save(const SlotList& slots, Bytes& out) const {
+    for (const Slot slot : slots) pack_value(values_[slot], out);
+  }
+  void restore(const SlotList& slots, ByteView saved) {
+    Decoder in(saved);
+    for (const Slot slot : slots) values_[slot] = unpack_value(in);
+  }
+
+  Execution& execution;
+
+ private:
+  std::vector<Value> values_;
+  EvalContext context_;
+  Arena scratch_;
+};
+
+// Gives rows by filling slots, which stay valid until its next call.
+class Operator {
+ public:
+  explicit Operator(Slots& slots, std::unique_ptr<Operator> input = nullptr)
+      : slots_(slots), input_(std::move(input)) {}
+  Operator(const Operator&) = delete;
+  Operator& operator=(const Operator&) = delete;
+  virtual ~Operator() = default;
+
+  // Starts from the first row. May be called again at any time, for another outer row.
+  virtual void open() { input_->open(); }
+  // Must not be called again once it has returned false.
+  virtual bool next() = 0;
+  // Ends the execution, whether or not it was opened or has failed, and frees what it holds.
+  virtual void close() noexcept {
+    if (input_) input_->close();
+  }
+  // Before open(): no more than this many rows will be read.
+  virtual void expect_at_most(std::uint64_t /*rows*/) {}
+
+ protected:
+  [[nodiscard]] Slots& slots() const { return slots_; }
+  [[nodiscard]] Operator& input() const { return *input_; }
+  [[nodiscard]] Execution& execution() const { return slots_.execution; }
+  [[nodiscard]] Runtime& runtime() const { return slots_.execution.runtime; }
+  [[nodiscard]] Workspace& workspace() const { return runtime().services.workspace; }
+
+ private:
+  Slots& slots_;
+  std::unique_ptr<Operator> input_;
+};
+using OperatorPtr = std::unique_ptr<Operator>;
+
+struct OutputColumn {
+  std::string name;
+  Type type;
+  Oid table = 0;  // Where a plain column comes from.
+  std::int16_t column_number = 0;
+};
+
+// One level of a statement: operators, and the expressions that make its output.
+class Query {
+ public:
+  explicit Query(Execution& execution) : slots(execution) {}
+
+  void open(const EvalContext* outer) {
+    slots.start(outer);
+    row_.resize(outputs.size());
+    root->open();
+  }
+  bool next() {
+    if (!root->next()) return false;
+    arena_.reset();
+    for (std::size_t i = 0; i < row_.size(); ++i) row_[i] = slots.evaluate(*outputs[i], arena_);
+    return true;
+  }
+  [[nodiscard]] std::span<const Value> row() const { return row_; }
+  void close() noexcept {
+    root->close();
+    arena_.reset();
+  }
+
+  Slots slots;
+  OperatorPtr root;
+  std::vector<ExprPtr> outputs;
+  std::vector<OutputColumn> columns;
+
+ private:
+  std::vector<Value> row_;
+  Arena arena_;
+};
+using QueryPtr = std::unique_ptr<Query>;
+
+}  // namespace tideline::sql

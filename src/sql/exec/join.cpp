@@ -1,0 +1,122 @@
+#include "sql/exec/join.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::uint64_t kProbesBeforeBuilding = 1024;
+constexpr std::uint64_t kRowsBuiltPerProbe = 16;
+
+class Join final : public Operator {
+ public:
+  Join(Slots& slots, JoinPlan plan)
+      : Operator(slots), plan_(std::move(plan)), sorted_(workspace(), runtime()) {}
+
+  void open() override {
+    plan_.outer->open();
+    has_outer_ = outer_is_sorted_ = false;
+  }
+
+  bool next() override {
+    for (;;) {
+      if (has_outer_ && plan_.inner->next()) return matched_ = true;
+      if (std::exchange(has_outer_, false) && plan_.keeps_unmatched && !matched_) {
+        for (const Slot slot : plan_.inner_slots) slots()[slot] = {};
+        return true;
+      }
+      if (!next_outer()) return false;
+      plan_.inner->open();
+      has_outer_ = true;
+      matched_ = false;
+    }
+  }
+
+  void close() noexcept override {
+    sorted_.reset();
+    plan_.outer->close();
+    plan_.inner->close();
+  }
+
+ private:
+  bool next_outer() {
+    runtime().tick();
+    if (!outer_is_sorted_) {
+      if (plan_.sortable_for == nullptr || !plan_.sortable_for->wants_sorted_probes())
+        return plan_.outer->next();
+      sort_remaining_outer_rows();
+    }
+    if (!sorted_.next()) return false;
+    slots().restore(plan_.outer_slots, sorted_.record().payload);
+    return true;
+  }
+
+  void sort_remaining_outer_rows() {
+    Bytes key;
+    Bytes payload;
+    for (sorted_.reset(); plan_.outer->next(); key.clear(), payload.clear()) {
+      append_keys(slots(), plan_.sortable_for->outer_keys(), key);
+      slots().save(plan_.outer_slots, payload);
+      sorted_.add(key, payload);
+    }
+    sorted_.finish();
+    outer_is_sorted_ = true;
+    plan_.sortable_for->expect_sorted_probes();
+  }
+
+  JoinPlan plan_;
+  Sorter sorted_;
+  bool has_outer_ = false;
+  bool matched_ = false;
+  bool outer_is_sorted_ = false;
+};
+
+}  // namespace
+
+void Lookup::build(std::uint64_t rows) {
+  if (!std::exchange(building_, true)) plan_.all->open();
+  for (; rows > 0; --rows) {
+    if (!plan_.all->next()) {
+      store_.finish();
+      complete_ = true;
+      return;
+    }
+    key_.clear();
+    if (!append_keys(slots(), plan_.inner_keys, key_)) continue;
+    payload_.clear();
+    slots().save(plan_.kept, payload_);
+    store_.add(key_, payload_);
+  }
+}
+
+void Lookup::open() {
+  if (!complete_ && (!plan_.probe || ++probes_ > kProbesBeforeBuilding)) {
+    build(plan_.probe ? kRowsBuiltPerProbe : UINT64_MAX);
+  }
+  uses_store_ = complete_ && (!plan_.probe || !store_.spilled() || sorted_probes_);
+  if (!uses_store_) return plan_.probe->open();
+  key_.clear();
+  null_key_ = !append_keys(slots(), plan_.outer_keys, key_);
+  if (!null_key_) store_.find(key_);
+}
+
+bool Lookup::next() {
+  if (!uses_store_) return plan_.probe->next();
+  if (null_key_) return false;
+  while (const std::optional<ByteView> match = store_.next_match()) {
+    runtime().tick();
+    slots().restore(plan_.kept, *match);
+    if (slots().passes(plan_.residual)) return true;
+  }
+  return false;
+}
+
+void Lookup::close() noexcept {
+  if (plan_.probe) plan_.probe->close();
+  plan_.all->close();
+  if (building_) store_.reset();
+  probes_ = 0;
+  building_ = complete_ = sorted_probes_ = false;
+}
+
+OperatorPtr make_join(Slots& slots, JoinPlan plan) { return std::make_unique<Join>(slots, std::move(plan)); }
+
+}  // namespace tideline::sql

@@ -1,0 +1,264 @@
+#include "sql/exec/modify.h"
+
+#include <algorithm>
+
+#include "sql/exec/table_writer.h"
+
+namespace tideline::sql {
+namespace {
+
+using RowOutcome = txn::Outcome;
+
+// The SET list of an UPDATE or a DO UPDATE.
+class RowUpdater {
+ public:
+  RowUpdater(Slots& slots, Slot first, TableWriter& writer, std::size_t columns,
+             std::vector<ColumnAssignment> assignments)
+      : slots_(slots), first_(first), writer_(writer), assignments_(std::move(assignments)), after_(columns) {
+    std::vector<bool> assigned(columns);
+    for (const ColumnAssignment& assignment : assignments_) assigned[assignment.column] = true;
+    writer_.limit_updates_to(assigned);
+  }
+
+  // The slots hold `stored`; on success they hold the new row.
+  RowOutcome update(txn::Row& stored) {
+    Value* before = slots_.from(first_);
+    arena_.reset();
+    std::copy_n(before, after_.size(), after_.data());
+    for (const auto& [column, value] : assignments_) after_[column] = slots_.evaluate(*value, arena_);
+    const RowOutcome outcome = writer_.update(stored, before, after_.data());
+    if (outcome == RowOutcome::kDone) std::ranges::copy(after_, before);
+    return outcome;
+  }
+  void release_buffers() noexcept { arena_.reset(); }
+
+ private:
+  Slots& slots_;
+  Slot first_;
+  TableWriter& writer_;
+  std::vector<ColumnAssignment> assignments_;
+  std::vector<Value> after_;
+  Arena arena_;
+};
+
+class Insert final : public Operator {
+ public:
+  Insert(Slots& slots, OperatorPtr input, InsertPlan plan)
+      : Operator(slots, std::move(input)), plan_(std::move(plan)), writer_(execution(), *plan_.table) {
+    if (plan_.on_conflict && plan_.on_conflict->updates) {
+      decoder_.emplace(*plan_.table);
+      updater_.emplace(slots, plan_.first, writer_, plan_.values.size(), plan_.on_conflict->assignments);
+    }
+  }
+
+  bool next() override {
+    while (input().next()) {
+      arena_.reset();
+      Value* row = slots().from(plan_.proposed);
+      for (std::size_t i = 0; i < plan_.values.size(); ++i)
+        row[i] = slots().evaluate(*plan_.values[i], arena_);
+      if (!plan_.on_conflict) {
+        writer_.insert(row);
+      } else if (!upsert(*plan_.on_conflict, row)) {
+        execution().skipped_rows = true;
+        continue;
+      }
+      ++execution().rows_written;
+      return true;
+    }
+    return false;
+  }
+
+  void close() noexcept override {
+    arena_.reset();
+    writer_.release_buffers();
+    release_large_buffers(existing_);
+    if (updater_) updater_->release_buffers();
+    Operator::close();
+  }
+
+ private:
+  // Starts again whenever the conflicting row changes under it.
+  bool upsert(const ConflictAction& action, const Value* row) {
+    for (;; runtime().tick()) {
+      const Index* taken = writer_.insert_unless_taken(row, action.arbiters, existing_);
+      if (taken == nullptr) {
+        if (action.updates) std::copy_n(row, plan_.values.size(), slots().from(plan_.first));
+        return true;
+      }
+      if (!action.updates && !runtime().mode.repeatable()) return false;
+      if (!taken->primary && !writer_.follow_entry(*taken, existing_)) continue;
+      if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
+        throw SqlError(sqlstate::kSerializationFailure,
+                       "could not serialize access due to concurrent update");
+      }
+      if (!decoder_ || !updater_) return false;
+      if (existing_.written_since_snapshot) {
+        throw SqlError(sqlstate::kCardinalityViolation,
+                       "ON CONFLICT DO UPDATE command cannot affect row a second time")
+            .with_hint(
+                "Ensure that no rows proposed for insertion within the same command have duplicate "
+                "constrained values.");
+      }
+      decoder_->decode(existing_, slots().from(plan_.first), arena_);
+      if (!taken->primary && !writer_.collide(*taken, row, slots().from(plan_.first))) continue;
+      const bool wanted = slots().passes(action.condition);
+      const RowOutcome outcome =
+          wanted ? updater_->update(existing_)
+                 : must(execution().transaction().lock(execution().snapshot, plan_.table->tree, existing_));
+      if (outcome == RowOutcome::kDone) return wanted;
+    }
+  }
+
+  InsertPlan plan_;
+  TableWriter writer_;
+  std::optional<RowDecoder> decoder_;
+  std::optional<RowUpdater> updater_;
+  txn::Row existing_;
+  Arena arena_;
+};
+
+// Acts on each input row's newest version, as READ COMMITTED requires.
+class TargetOperator : public Operator {
+ public:
+  TargetOperator(Slots& slots, OperatorPtr input, Target target)
+      : Operator(slots, std::move(input)),
+        target_(std::move(target)),
+        decoder_(table(), target_.source.wanted) {}
+
+  void open() override {
+    input_values_.clear();
+    input().open();
+  }
+
+  bool next() final {
+    for (;;) {
+      // A join below still uses the values that it gave.
+      std::ranges::copy(input_values_, values());
+      if (!input().next()) return false;
+      txn::Row& row = target_.scan != nullptr ? target_.scan->row() : read_row();
+      RowOutcome outcome = act(row);
+      while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
+      if (outcome == RowOutcome::kDone) return true;
+      execution().skipped_rows = true;
+    }
+  }
+
+  void close() noexcept override {
+    release_large_buffers(row_);
+    Operator::close();
+  }
+
+ protected:
+  virtual RowOutcome act(txn::Row& row) = 0;
+
+  [[nodiscard]] const Table& table() const { return *target_.source.table; }
+  [[nodiscard]] Slot first_slot() const { return target_.source.first; }
+  [[nodiscard]] Value* values() const { return slots().from(first_slot()); }
+  RowOutcome counted(RowOutcome outcome) {
+    if (outcome == RowOutcome::kDone) ++execution().rows_written;
+    return outcome;
+  }
+
+ private:
+  txn::Row& read_row() {
+    input_values_.assign(values(), values() + table().columns.size());
+    const ByteView key = slots()[target_.source.key.value_or(0)].as_bytes();
+    if (!must(
+            execution().transaction().get(execution().snapshot, table().tree, key, row_, decoder_.fetch()))) {
+      throw SqlError(sqlstate::kInternalError, "a row of \"{}\" vanished from a snapshot", table().name);
+    }
+    return row_;
+  }
+
+  bool still_qualifies(const txn::Row& row) {
+    arena_.reset();
+    decoder_.decode(row, values(), arena_);
+    return slots().passes(target_.condition);
+  }
+
+  Target target_;
+  RowDecoder decoder_;
+  txn::Row row_;
+  std::vector<Value> input_values_;
+  Arena arena_;
+};
+
+class Update final : public TargetOperator {
+ public:
+  Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
+      : TargetOperator(slots, std::move(input), std::move(target)),
+        writer_(execution(), table()),
+        updater_(slots, first_slot(), writer_, table().columns.size(), std::move(assignments)) {}
+
+  void close() noexcept override {
+    writer_.release_buffers();
+    updater_.release_buffers();
+    TargetOperator::close();
+  }
+
+ private:
+  RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
+
+  TableWriter writer_;
+  RowUpdater updater_;
+};
+
+class Delete final : public TargetOperator {
+ public:
+  Delete(Slots& slots, OperatorPtr input, Target target)
+      : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
+
+ private:
+  RowOutcome act(txn::Row& row) override { return counted(writer_.erase(row, values())); }
+
+  TableWriter writer_;
+};
+
+class RowLocks final : public TargetOperator {
+ public:
+  RowLocks(Slots& slots, OperatorPtr input, Target target, LockWait wait)
+      : TargetOperator(slots, std::move(input), std::move(target)), wait_(wait) {}
+
+ private:
+  RowOutcome act(txn::Row& row) override {
+    txn::Transaction& transaction = execution().transaction();
+    if (wait_ == LockWait::kWait) return must(transaction.lock(execution().snapshot, table().tree, row));
+
+    runtime().check_interrupts();
+    const txn::Savepoint before = transaction.savepoint();
+    transaction.set_limits({.lock_timeout = 1ns, .deadline = runtime().limits.deadline});
+    Result<RowOutcome> outcome = transaction.lock(execution().snapshot, table().tree, row);
+    transaction.set_limits(runtime().limits);
+    if (outcome || outcome.error().code != ErrorCode::kLockTimeout) return must(std::move(outcome));
+    if (wait_ == LockWait::kFail) {
+      throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                     table().name);
+    }
+    must(transaction.rollback_to(before));
+    return RowOutcome::kGone;
+  }
+
+  LockWait wait_;
+};
+
+}  // namespace
+
+OperatorPtr make_insert(Slots& slots, OperatorPtr input, InsertPlan plan) {
+  return std::make_unique<Insert>(slots, std::move(input), std::move(plan));
+}
+
+OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
+                        std::vector<ColumnAssignment> assignments) {
+  return std::make_unique<Update>(slots, std::move(input), std::move(target), std::move(assignments));
+}
+
+OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
+  return std::make_unique<Delete>(slots, std::move(input), std::move(target));
+}
+
+OperatorPtr make_row_locks(Slots& slots, OperatorPtr input, Target target, LockWait wait) {
+  return std::make_unique<RowLocks>(slots, std::move(input), std::move(target), wait);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,53 @@
+// The operators that queries are made of, besides TableScan and joins.
+#pragma once
+
+#include <functional>
+
+#include "sql/exec/execution.h"
+#include "sql/system/views.h"
+
+namespace tideline::sql {
+
+struct Assignment {
+  Slot slot;
+  ExprPtr value;
+};
+
+struct SortKey {
+  ExprPtr expr;
+  KeyOrder order;
+};
+
+// Appends one part for each key. False if any is NULL.
+bool append_keys(Slots& slots, std::span<const SortKey> keys, Bytes& out);
+
+// Sources. Each fills the slots from `first` on.
+[[nodiscard]] OperatorPtr make_values(Slots& slots, Slot first, std::vector<std::vector<ExprPtr>> rows);
+[[nodiscard]] inline OperatorPtr make_single_row(Slots& slots) { return make_values(slots, 0, {{}}); }
+[[nodiscard]] OperatorPtr make_query_scan(Slots& slots, Slot first, QueryPtr query);
+[[nodiscard]] OperatorPtr make_view_scan(Slots& slots, Slot first, const SystemView& view);
+[[nodiscard]] OperatorPtr make_append(Slots& slots, std::vector<OperatorPtr> inputs);
+
+// These two give `input` itself when `condition` is null. A gate tests it once, when it opens.
+[[nodiscard]] OperatorPtr make_filter(Slots& slots, OperatorPtr input, ExprPtr condition);
+[[nodiscard]] OperatorPtr make_gate(Slots& slots, OperatorPtr input, ExprPtr condition);
+[[nodiscard]] OperatorPtr make_projection(Slots& slots, OperatorPtr input,
+                                          std::vector<Assignment> assignments);
+// Runs set-returning calls in step, for each input row.
+[[nodiscard]] OperatorPtr make_set_projection(Slots& slots, OperatorPtr input, std::vector<Assignment> calls);
+// Either bound may be null.
+[[nodiscard]] OperatorPtr make_limit(Slots& slots, OperatorPtr input, ExprPtr offset, ExprPtr count);
+
+// Only the slots in `kept` survive it.
+[[nodiscard]] OperatorPtr make_sort(Slots& slots, OperatorPtr input, std::vector<SortKey> keys,
+                                    SlotList kept);
+// Numbers the rows from 1, and starts again wherever `partition` changes.
+[[nodiscard]] OperatorPtr make_row_numbers(Slots& slots, OperatorPtr input, std::vector<SortKey> partition,
+                                           Slot number);
+
+// One row for each group, with its keys and the results of the aggregates; without keys, exactly one.
+// `grouped_input` promises that rows of one group are adjacent.
+[[nodiscard]] OperatorPtr make_aggregation(Slots& slots, OperatorPtr input, std::vector<Assignment> keys,
+                                           std::vector<Assignment> aggregates, bool grouped_input);
+
+}  // namespace tideline::sql

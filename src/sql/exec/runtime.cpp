@@ -1,0 +1,268 @@
+#include "sql/exec/runtime.h"
+
+#include <algorithm>
+
+#include "sql/exec/execution.h"
+#include "sql/exec/subquery.h"
+#include "sql/system/views.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+
+SqlError terminated() {
+  return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
+}
+
+Runtime::Runtime(Services& shared, Client& its_client, std::uint32_t session, std::string database,
+                 std::stop_token killed)
+    : services(shared),
+      client(its_client),
+      database_name(std::move(database)),
+      transaction(shared.database, session),
+      settings(*this),
+      session_(session),
+      killed_(std::move(killed)) {}
+
+bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
+  return view.catalog && view.catalog->version == version &&
+         view.edits == (transaction.changed_catalog() ? catalog_edits_ : 0);
+}
+
+void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
+  if (transaction.changed_catalog()) {
+    view = {load_catalog(transaction, snapshot, view.catalog.get()), catalog_edits_};
+  } else {
+    view = {services.catalogs.get(transaction, snapshot), 0};
+  }
+}
+
+txn::Snapshot Runtime::take_snapshot() {
+  txn::Snapshot snapshot = must(transaction.snapshot());
+  mode.has_queried = true;
+  if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
+    refresh(statement_view_, snapshot);
+  return snapshot;
+}
+
+const CatalogPtr& Runtime::latest_catalog() {
+  if (!is_current(latest_view_, must(transaction.catalog_version()))) {
+    refresh(latest_view_, must(transaction.latest_snapshot()));
+  }
+  if (!statement_view_.catalog) statement_view_ = latest_view_;
+  return latest_view_.catalog;
+}
+
+void Runtime::require_unchanged(const Catalog& seen, const Table& table) {
+  const Catalog& latest = *latest_catalog();
+  if (&latest == &seen) return;
+  const auto now = latest.table_records.find(table.oid);
+  const auto then = seen.table_records.find(table.oid);
+  if (now == latest.table_records.end() || then == seen.table_records.end() || now->second != then->second) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to a concurrent change to the definition of \"{}\"",
+                   table.name);
+  }
+}
+
+const StoredRole& Runtime::role(const Catalog& in) const {
+  const StoredRole* found = in.find_role(role_oid);
+  if (found == nullptr)
+    throw SqlError(sqlstate::kInvalidAuthorization, "the role of this session was dropped");
+  return *found;
+}
+
+bool Runtime::may(const Catalog& in, const Object& object, Privileges any_of) const {
+  const StoredRole& user = role(in);
+  if (user.superuser || object.owner == user.oid) return true;
+  Privileges held = user.reads_all ? privilege::kSelect : 0;
+  if (user.writes_all) held |= privilege::kInsert | privilege::kUpdate | privilege::kDelete;
+  for (const Oid grantee : {user.oid, kEveryRole}) {
+    if (const auto grant = object.grants.find(grantee); grant != object.grants.end()) held |= grant->second;
+  }
+  return (held & any_of) != 0;
+}
+
+void Runtime::require(const Catalog& in, const Table& table, Privileges any_of) const {
+  if (!may(in, table, any_of)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for table {}", table.name);
+  }
+}
+
+void Runtime::require_writable(std::string_view action) const {
+  if (!mode.read_only) [[likely]]
+    return;
+  throw SqlError(sqlstate::kReadOnlyTransaction, "cannot execute {} in a read-only transaction", action)
+      .with_hint(services.database.writable() ? ""
+                                              : "This node is a standby. Connect to the primary to write.");
+}
+
+const RelationName* Runtime::resolve(const Catalog& in, std::string_view schema,
+                                     std::string_view name) const {
+  return (schema.empty() ? settings.effects().public_in_path : schema == "public") ? in.find_name(name)
+                                                                                   : nullptr;
+}
+
+std::optional<Oid> Runtime::find_relation(std::string_view name) const {
+  const std::vector<std::string> parts = split_name(name);
+  const std::string schema = parts.size() > 1 ? parts[parts.size() - 2] : "";
+  if (schema.empty() || schema == "pg_catalog") {
+    const auto view = std::ranges::find(system_views(), parts.back(), &SystemView::name);
+    if (view != system_views().end()) return view->oid;
+  }
+  const RelationName* found = resolve(*statement_view_.catalog, schema, parts.back());
+  return found == nullptr ? std::nullopt : std::optional(found->oid);
+}
+
+std::optional<std::string> Runtime::relation_name(Oid relation) const {
+  if (const auto name = statement_view_.catalog->name_of(relation)) {
+    return (settings.effects().public_in_path ? "" : "public.") + quote_identifier(*name);
+  }
+  const auto view = std::ranges::find(system_views(), relation, &SystemView::oid);
+  return view == system_views().end() ? std::nullopt : std::optional<std::string>(view->name);
+}
+
+void Runtime::check_interrupts() {
+  if (killed_.stop_requested()) throw terminated();
+  must(transaction.check_interrupt());
+}
+
+void Runtime::sleep(Duration duration) {
+  const Instant end = now() + std::min<Duration>(duration, std::chrono::years(100));
+  for (Instant at = now(); at < end; at = now()) {
+    check_interrupts();
+    sleep_for(std::min<Duration>(end - at, 10ms), killed_);
+  }
+}
+
+Value Runtime::subquery(const Expr& expr, EvalContext& context) {
+  return execution->subqueries[expr.index]->evaluate(expr, context);
+}
+
+void Runtime::send_notice(std::string_view severity, SqlState state, std::string message) {
+  client.notice(
+      {.severity = std::string(severity), .sqlstate = std::string(state), .message = std::move(message)});
+}
+
+void Runtime::notice(SqlState state, std::string message) {
+  if (settings.effects().wants_notices) send_notice("NOTICE", state, std::move(message));
+}
+
+void Runtime::warn(SqlState state, std::string message) {
+  if (settings.effects().wants_warnings) send_notice("WARNING", state, std::move(message));
+}
+
+const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
+  must(transaction.lock_table(oid, txn::LockMode::kRead));
+  const Catalog& latest = *latest_catalog();
+  const Sequence* sequence = latest.find_sequence(oid);
+  if (sequence == nullptr) {
+    const auto name = latest.name_of(oid);
+    if (!name) throw SqlError(sqlstate::kUndefinedTable, "relation with OID {} does not exist", oid);
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", *name);
+  }
+  // Whoever may insert into a table may draw from its identity columns.
+  const bool through_table = sequence->for_identity && (any_of & privilege::kUsage) != 0 &&
+                             may(latest, *latest.find_table(sequence->owning_table), privilege::kInsert);
+  if (!through_table && !may(latest, *sequence, any_of)) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}", sequence->name);
+  }
+  return *sequence;
+}
+
+std::int64_t Runtime::next_value(Oid oid) {
+  require_writable("nextval()");
+  const Sequence& sequence = open_sequence(oid, privilege::kUsage | privilege::kUpdate);
+  const auto value = must(transaction.next_value(sequence.tree, sequence.rules));
+  if (!value) {
+    const bool rising = sequence.rules.increment > 0;
+    throw SqlError(sqlstate::kSequenceLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
+                   rising ? "maximum" : "minimum", sequence.name,
+                   rising ? sequence.rules.max : sequence.rules.min);
+  }
+  last_sequence_ = oid;
+  sequence_values_[oid] = *value;
+  return *value;
+}
+
+std::int64_t Runtime::current_value(Oid oid) {
+  const Sequence& sequence = open_sequence(oid, privilege::kUsage | privilege::kSelect);
+  const auto found = sequence_values_.find(oid);
+  if (found == sequence_values_.end()) {
+    throw SqlError(sqlstate::kNotInPrerequisiteState,
+                   "currval of sequence \"{}\" is not yet defined in this session", sequence.name);
+  }
+  return found->second;
+}
+
+std::int64_t Runtime::last_value() {
+  if (latest_catalog()->find_sequence(last_sequence_) == nullptr) {
+    throw SqlError(sqlstate::kNotInPrerequisiteState, "lastval is not yet defined in this session");
+  }
+  return current_value(last_sequence_);
+}
+
+void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
+  require_writable("setval()");
+  const Sequence& sequence = open_sequence(oid, privilege::kUpdate);
+  if (value < sequence.rules.min || value > sequence.rules.max) {
+    throw SqlError(sqlstate::kNumericOutOfRange,
+                   "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value, sequence.name,
+                   sequence.rules.min, sequence.rules.max);
+  }
+  must(transaction.set_sequence(sequence.tree, {value, called}));
+  if (called) sequence_values_[oid] = value;
+}
+
+void Runtime::forget_sequence_values() {
+  sequence_values_.clear();
+  last_sequence_ = 0;
+}
+
+std::optional<Settings::Shown> Runtime::show(std::string_view name) const {
+  const std::string key = lowercase(name);
+  if (key == "transaction_isolation") return {{key, std::string(name_of(mode.isolation))}};
+  if (key == "transaction_read_only") return {{key, mode.read_only ? "on" : "off"}};
+  if (key == "transaction_deferrable") return {{key, mode.deferrable ? "on" : "off"}};
+  return settings.show(key);
+}
+
+std::optional<std::string> Runtime::setting(std::string_view name) {
+  if (name == "database") return database_name;
+  const auto shown = show(name);
+  return shown ? std::optional(shown->value) : std::nullopt;
+}
+
+void Runtime::set(std::string_view name, std::optional<std::string_view> value, bool local) {
+  const std::string key = lowercase(name);
+  if (!value || !key.starts_with("transaction_") || key == "transaction_timeout") {
+    return settings.set(key, value, local);
+  }
+  if (key == "transaction_isolation") {
+    const IsolationLevel level = parse_isolation(*value);
+    if (level == mode.isolation) return;
+    if (mode.has_queried) {
+      throw SqlError(sqlstate::kActiveTransaction,
+                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    mode.isolation = level;
+    transaction.set_isolation(mode.repeatable() ? txn::Isolation::kRepeatableRead
+                                                : txn::Isolation::kReadCommitted);
+  } else if (key == "transaction_read_only") {
+    const bool read_only = parse_flag(key, *value);
+    if (!read_only && mode.read_only && mode.has_queried) {
+      throw SqlError(sqlstate::kActiveTransaction,
+                     "transaction read-write mode must be set before any query");
+    }
+    if (!read_only && in_recovery()) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot set transaction read-write mode during recovery");
+    }
+    mode.read_only = read_only;
+  } else if (key == "transaction_deferrable") {
+    mode.deferrable = parse_flag(key, *value);  // As in PostgreSQL, it matters only to SERIALIZABLE.
+  } else {
+    settings.set(key, value, local);
+  }
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,125 @@
+// What statements see of their session: its transaction, settings, catalog and role.
+#pragma once
+
+#include <map>
+#include <stop_token>
+
+#include "sql/catalog/store.h"
+#include "sql/client.h"
+#include "sql/error.h"
+#include "sql/settings.h"
+#include "sql/spill/workspace.h"
+
+namespace tideline::sql {
+
+struct Execution;
+
+// What all sessions of an engine share.
+struct Services {
+  txn::Database& database;
+  CatalogCache catalogs;
+  Workspace workspace;
+};
+
+// What BEGIN and SET TRANSACTION choose.
+struct TransactionMode {
+  IsolationLevel isolation = IsolationLevel::kReadCommitted;
+  bool read_only = false;
+  bool deferrable = false;
+  bool has_queried = false;
+  // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
+  bool built_index = false;
+
+  [[nodiscard]] bool repeatable() const { return isolation == IsolationLevel::kRepeatableRead; }
+};
+
+class Runtime final : public Environment {
+ public:
+  Runtime(Services& services, Client& client, std::uint32_t session, std::string database,
+          std::stop_token killed);
+
+  // A statement's snapshot. catalog() is then the catalog that it sees, so that tables, indexes and
+  // rows always agree, on a standby too.
+  [[nodiscard]] txn::Snapshot take_snapshot();
+  [[nodiscard]] const CatalogPtr& shared_catalog() const { return statement_view_.catalog; }
+  const Catalog& catalog() override { return *statement_view_.catalog; }
+  // As of now, at either isolation level. Valid until the next call.
+  const CatalogPtr& latest_catalog();
+  // After the transaction has changed the catalog, or undone a change.
+  void catalog_changed() { ++catalog_edits_; }
+  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
+  void require_unchanged(const Catalog& seen, const Table& table);
+
+  // The session's role; 28000 if it has been dropped.
+  [[nodiscard]] const StoredRole& role(const Catalog& in) const;
+  [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
+  void require(const Catalog& in, const Table& table, Privileges any_of) const;
+  void require_writable(std::string_view action) const;
+
+  // Null when absent. Throws for another database or schema.
+  [[nodiscard]] const RelationName* resolve(const Catalog& in, std::string_view schema,
+                                            std::string_view name) const;
+
+  // Call for each row.
+  void tick() {
+    if (++ticks_ % kTicksPerCheck == 0) [[unlikely]]
+      check_interrupts();
+  }
+  void notice(SqlState state, std::string message);
+  void warn(SqlState state, std::string message);
+  void forget_sequence_values();
+  [[nodiscard]] std::optional<Settings::Shown> show(std::string_view name) const;
+  void set(std::string_view name, std::optional<std::string_view> value, bool local);
+
+  [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override;
+  [[nodiscard]] std::optional<std::string> relation_name(Oid relation) const override;
+  void check_interrupts() override;
+  void sleep(Duration duration) override;
+  Value subquery(const Expr& expr, EvalContext& context) override;
+  std::int64_t next_value(Oid sequence) override;
+  std::int64_t current_value(Oid sequence) override;
+  std::int64_t last_value() override;
+  void set_value(Oid sequence, std::int64_t value, bool called) override;
+  std::optional<std::string> setting(std::string_view name) override;
+  void set_setting(std::string_view name, std::string_view value, bool local) override {
+    set(name, value, local);
+  }
+  bool in_recovery() override { return !services.database.writable(); }
+  std::int32_t backend_id() override { return static_cast<std::int32_t>(session_); }
+
+  Services& services;
+  Client& client;
+  const std::string database_name;
+  Oid role_oid = 0;
+  txn::Transaction transaction;
+  txn::WaitLimits limits;
+  TransactionMode mode;
+  Settings settings;
+  Execution* execution = nullptr;  // The statement that is running.
+
+ private:
+  static constexpr std::uint32_t kTicksPerCheck = 256;
+
+  struct CatalogView {
+    CatalogPtr catalog;
+    std::uint64_t edits = 0;  // Zero for a committed version.
+  };
+
+  [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
+  void refresh(CatalogView& view, const txn::Snapshot& snapshot);
+  const Sequence& open_sequence(Oid oid, Privileges any_of);
+  void send_notice(std::string_view severity, SqlState state, std::string message);
+
+  std::uint32_t session_;
+  std::stop_token killed_;
+  std::uint32_t ticks_ = 0;
+  CatalogView statement_view_;
+  CatalogView latest_view_;
+  std::uint64_t catalog_edits_ = 1;
+  std::map<Oid, std::int64_t> sequence_values_;
+  Oid last_sequence_ = 0;
+};
+
+[[nodiscard]] SqlError terminated();
+
+}  // namespace tideline::sql

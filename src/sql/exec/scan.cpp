@@ -1,0 +1,182 @@
+#include "sql/exec/scan.h"
+
+#include "sql/exec/subquery.h"
+#include "sql/types/array.h"
+
+namespace tideline::sql {
+
+void release_large_buffers(txn::Row& row) {
+  if (row.large_storage.capacity() > 64 * kKiB) Bytes().swap(row.large_storage);
+}
+
+TableScan::TableScan(Slots& slots, const TableSlots& source, AccessPath path, ExprPtr filter)
+    : Operator(slots),
+      table_(*source.table),
+      first_(source.first),
+      key_slot_(source.key),
+      path_(std::move(path)),
+      filter_(std::move(filter)),
+      decoder_(table_, source.wanted),
+      secondary_(path_.index != nullptr && !path_.index->primary),
+      tree_(secondary_ ? path_.index->tree : table_.tree),
+      row_fetch_(decoder_.fetch()),
+      entry_fetch_(secondary_ ? txn::Fetch::kValues : row_fetch_) {
+  if (path_.index_only) index_decoder_ = KeyDecoder(path_.index->parts, source.wanted);
+  if (path_.any_of) listed_keys_ = std::make_unique<Sorter>(workspace(), runtime());
+}
+
+// False for NULL, which no comparison matches.
+bool TableScan::append_part(std::size_t part, const Expr& expr, Bytes& key) {
+  const Value value = slots().evaluate(expr);
+  append_key(path_.index->parts[part].type, value, path_.index->parts[part].order, key);
+  return !value.is_null();
+}
+
+void TableScan::open() {
+  cursor_.reset();
+  key_.clear();
+  key_pending_ = listing_ = false;
+  for (std::size_t part = 0; part < path_.equal.size(); ++part) {
+    if (!path_.equal[part]) {
+      append_key(path_.index->parts[part].type, {}, path_.index->parts[part].order, key_);
+    } else if (!append_part(part, *path_.equal[part], key_)) {
+      return;
+    }
+  }
+  if (path_.any_of) {
+    list_keys();
+  } else if (path_.lower.value || path_.upper.value) {
+    if (!open_range()) return;
+    cursor_ = execution().transaction().scan(execution().snapshot, tree_, {key_, until_}, path_.direction,
+                                             entry_fetch_);
+  } else {
+    open_prefix();
+  }
+}
+
+void TableScan::open_prefix() {
+  if (path_.whole_keys) {
+    key_pending_ = true;
+    return;
+  }
+  until_ = key_;
+  until_ += kAfterKeyPrefix;
+  cursor_ = execution().transaction().scan(execution().snapshot, tree_, {key_, until_}, path_.direction,
+                                           entry_fetch_);
+}
+
+bool TableScan::open_range() {
+  const std::size_t at = path_.equal.size();
+  const KeyPart& part = path_.index->parts[at];
+  const AccessPath::Bound& first = part.order.descending ? path_.upper : path_.lower;
+  const AccessPath::Bound& last = part.order.descending ? path_.lower : path_.upper;
+  until_ = key_;
+  // An open end stops short of the NULLs.
+  if (first.value) {
+    if (!append_part(at, *first.value, key_)) return false;
+    if (!first.inclusive) key_ += kAfterKeyPrefix;
+  } else if (part.order.nulls_first) {
+    append_key(part.type, {}, part.order, key_);
+    key_ += kAfterKeyPrefix;
+  }
+  if (last.value) {
+    if (!append_part(at, *last.value, until_)) return false;
+    if (last.inclusive) until_ += kAfterKeyPrefix;
+  } else if (part.order.nulls_first) {
+    until_ += kAfterKeyPrefix;
+  } else {
+    append_key(part.type, {}, part.order, until_);
+  }
+  return key_ < until_;
+}
+
+void TableScan::list_keys() {
+  const KeyPart& part = path_.index->parts[path_.equal.size()];
+  const Expr& any_of = *path_.any_of;
+  const auto add = [&](Value value) {
+    if (value.is_null()) return;
+    until_.clear();
+    append_key(part.type, value, part.order, until_);
+    listed_keys_->add(until_, {});
+  };
+  listed_keys_->reset();
+  if (any_of.kind == ExprKind::kSubquery) {
+    execution().subqueries[any_of.index]->keys(any_of, slots().context()).for_each_key([&](ByteView key) {
+      arena_.reset();
+      add(take_key(part.type, {}, key, arena_));
+    });
+  } else if (const Value array = slots().evaluate(*any_of.args[1]); !array.is_null()) {
+    for (ArrayReader elements(array); !elements.done();) add(elements.next());
+  }
+  listed_keys_->finish();
+  prefix_size_ = key_.size();
+  listing_ = true;
+}
+
+bool TableScan::next_listed_key() {
+  while (listed_keys_->next()) {
+    const ByteView part = listed_keys_->record().key;
+    if (ByteView(key_).substr(prefix_size_) == part) continue;
+    key_.resize(prefix_size_);
+    key_ += part;
+    open_prefix();
+    return true;
+  }
+  return false;
+}
+
+txn::Row* TableScan::next_entry() {
+  do {
+    if (cursor_) {
+      if (txn::Row* entry = must(cursor_->next())) return entry;
+      cursor_.reset();
+    } else if (std::exchange(key_pending_, false)) {
+      runtime().tick();
+      if (must(execution().transaction().get(execution().snapshot, tree_, key_, entry_, entry_fetch_)))
+        return &entry_;
+    }
+  } while (listing_ && next_listed_key());
+  return nullptr;
+}
+
+void TableScan::read_through_index(const txn::Row& entry) {
+  const ByteView key = row_key_of(*path_.index, entry);
+  Value* values = slots().from(first_);
+  if (path_.index_only) {
+    index_decoder_.decode(entry.key, values, arena_);
+    decoder_.decode_key(key, values, arena_);
+    return;
+  }
+  if (!must(execution().transaction().get(execution().snapshot, table_.tree, key, fetched_, row_fetch_))) {
+    throw SqlError(sqlstate::kDataCorrupted, "index \"{}\" has an entry for a row that does not exist",
+                   path_.index->name)
+        .with_hint("Drop the index and create it again.");
+  }
+  row_ = &fetched_;
+  decoder_.decode(fetched_, values, arena_);
+}
+
+bool TableScan::next() {
+  while (txn::Row* entry = next_entry()) {
+    arena_.reset();
+    if (secondary_) {
+      read_through_index(*entry);
+    } else {
+      row_ = entry;
+      decoder_.decode(*entry, slots().from(first_), arena_);
+    }
+    if (!slots().passes(filter_)) continue;
+    if (key_slot_) slots()[*key_slot_] = Value::bytes(row_->key);
+    return true;
+  }
+  return false;
+}
+
+void TableScan::close() noexcept {
+  cursor_.reset();
+  if (listed_keys_) listed_keys_->reset();
+  release_large_buffers(entry_);
+  release_large_buffers(fetched_);
+}
+
+}  // namespace tideline::sql

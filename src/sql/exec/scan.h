@@ -1,0 +1,86 @@
+// Reads a table, through its own tree or an index.
+#pragma once
+
+#include <optional>
+
+#include "sql/catalog/rows.h"
+#include "sql/exec/execution.h"
+#include "sql/spill/sorter.h"
+
+namespace tideline::sql {
+
+// Which keys of a tree to read. Expressions are evaluated when the scan opens.
+struct AccessPath {
+  struct Bound {
+    ExprPtr value;
+    bool inclusive = false;
+  };
+
+  const Index* index = nullptr;  // Null: the whole table.
+  std::vector<ExprPtr> equal;    // For the first parts. Null stands for IS NULL.
+  // For the part after those, either a `= ANY` over an array or a subquery, or a range.
+  ExprPtr any_of;
+  Bound lower;
+  Bound upper;
+  Direction direction = Direction::kForward;
+  bool whole_keys = false;  // Each key is complete, and so has at most one row.
+  bool index_only = false;  // The index's entries hold every wanted column.
+};
+
+// A table in a FROM list.
+struct TableSlots {
+  const Table* table = nullptr;
+  Slot first = 0;
+  std::vector<bool> wanted;
+  std::optional<Slot> key;  // Gets the row's key, for a statement that will write or lock the row.
+};
+
+class TableScan final : public Operator {
+ public:
+  TableScan(Slots& slots, const TableSlots& source, AccessPath path, ExprPtr filter);
+
+  void open() override;
+  bool next() override;
+  void close() noexcept override;
+
+  // The stored row behind the slots, unless the path is index-only.
+  [[nodiscard]] txn::Row& row() const { return *row_; }
+
+ private:
+  bool append_part(std::size_t part, const Expr& expr, Bytes& key);
+  void list_keys();
+  bool next_listed_key();
+  bool open_range();
+  void open_prefix();
+  txn::Row* next_entry();
+  void read_through_index(const txn::Row& entry);
+
+  const Table& table_;
+  Slot first_;
+  std::optional<Slot> key_slot_;
+  AccessPath path_;
+  ExprPtr filter_;
+  RowDecoder decoder_;
+  KeyDecoder index_decoder_;
+  bool secondary_;
+  TreeId tree_;
+  txn::Fetch row_fetch_;
+  txn::Fetch entry_fetch_;
+
+  Bytes key_;
+  Bytes until_;
+  std::size_t prefix_size_ = 0;
+  bool key_pending_ = false;
+  bool listing_ = false;
+  std::unique_ptr<Sorter> listed_keys_;
+  std::optional<txn::Cursor> cursor_;
+  txn::Row entry_;
+  txn::Row fetched_;
+  txn::Row* row_ = nullptr;
+  Arena arena_;
+};
+
+// Frees the buffers of a row that has held a large value, so that a cached plan stays small.
+void release_large_buffers(txn::Row& row);
+
+}  // namespace tideline::sql

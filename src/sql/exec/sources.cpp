@@ -1,0 +1,125 @@
+#include <algorithm>
+
+#include "sql/exec/operators.h"
+
+namespace tideline::sql {
+namespace {
+
+class Values final : public Operator {
+ public:
+  Values(Slots& slots, Slot first, std::vector<std::vector<ExprPtr>> rows)
+      : Operator(slots), first_(first), rows_(std::move(rows)) {}
+
+  void open() override { next_ = 0; }
+  bool next() override {
+    if (next_ == rows_.size()) return false;
+    runtime().tick();
+    arena_.reset();
+    Slot slot = first_;
+    for (const ExprPtr& expr : rows_[next_++]) slots()[slot++] = slots().evaluate(*expr, arena_);
+    return true;
+  }
+  void close() noexcept override { arena_.reset(); }
+
+ private:
+  Slot first_;
+  std::vector<std::vector<ExprPtr>> rows_;
+  std::size_t next_ = 0;
+  Arena arena_;
+};
+
+class QueryScan final : public Operator {
+ public:
+  QueryScan(Slots& slots, Slot first, QueryPtr query)
+      : Operator(slots), first_(first), query_(std::move(query)) {}
+
+  void open() override { query_->open(&slots().context()); }
+  bool next() override {
+    if (!query_->next()) return false;
+    std::ranges::copy(query_->row(), slots().from(first_));
+    return true;
+  }
+  void close() noexcept override { query_->close(); }
+
+ private:
+  Slot first_;
+  QueryPtr query_;
+};
+
+class ViewScan final : public Operator {
+ public:
+  ViewScan(Slots& slots, Slot first, const SystemView& view) : Operator(slots), first_(first), view_(view) {}
+
+  void open() override {
+    next_ = 0;
+    if (std::exchange(produced_, true)) return;
+    view_.produce(*execution().catalog, runtime(), [this](std::span<const Value> row) {
+      CHECK(row.size() == view_.fields.size());
+      for (const Value value : row) values_.push_back(value.copy_to(arena_));
+    });
+  }
+  bool next() override {
+    if (next_ == values_.size()) return false;
+    runtime().tick();
+    std::ranges::copy(std::span(values_).subspan(next_, view_.fields.size()), slots().from(first_));
+    next_ += view_.fields.size();
+    return true;
+  }
+  void close() noexcept override {
+    values_ = std::vector<Value>();
+    arena_.reset();
+    produced_ = false;
+  }
+
+ private:
+  Slot first_;
+  const SystemView& view_;
+  std::vector<Value> values_;
+  Arena arena_;
+  std::size_t next_ = 0;
+  bool produced_ = false;
+};
+
+class Append final : public Operator {
+ public:
+  Append(Slots& slots, std::vector<OperatorPtr> inputs) : Operator(slots), inputs_(std::move(inputs)) {}
+
+  void open() override {
+    current_ = 0;
+    inputs_[0]->open();
+  }
+  bool next() override {
+    while (!inputs_[current_]->next()) {
+      if (++current_ == inputs_.size()) return false;
+      inputs_[current_]->open();
+    }
+    return true;
+  }
+  void close() noexcept override {
+    for (const OperatorPtr& one : inputs_) one->close();
+  }
+
+ private:
+  std::vector<OperatorPtr> inputs_;
+  std::size_t current_ = 0;
+};
+
+}  // namespace
+
+OperatorPtr make_values(Slots& slots, Slot first, std::vector<std::vector<ExprPtr>> rows) {
+  return std::make_unique<Values>(slots, first, std::move(rows));
+}
+
+OperatorPtr make_query_scan(Slots& slots, Slot first, QueryPtr query) {
+  return std::make_unique<QueryScan>(slots, first, std::move(query));
+}
+
+OperatorPtr make_view_scan(Slots& slots, Slot first, const SystemView& view) {
+  return std::make_unique<ViewScan>(slots, first, view);
+}
+
+OperatorPtr make_append(Slots& slots, std::vector<OperatorPtr> inputs) {
+  return std::make_unique<Append>(slots, std::move(inputs));
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,122 @@
+#include "sql/exec/subquery.h"
+
+#include "sql/types/array.h"
+
+namespace tideline::sql {
+namespace {
+
+// `= ANY` and `<> ALL`.
+bool tests_membership(const Expr& expr) {
+  return expr.op == (expr.subquery == SubqueryKind::kAny ? CompareOp::kEqual : CompareOp::kNotEqual);
+}
+
+}  // namespace
+
+Subquery::Subquery(QueryPtr query, OuterReferences references)
+    : query_(std::move(query)),
+      references_(std::move(references)),
+      members_(query_->slots.execution.runtime.services.workspace, query_->slots.execution.runtime) {}
+
+Value Subquery::evaluate(const Expr& expr, EvalContext& context) {
+  run(expr, context);
+  if (expr.subquery == SubqueryKind::kAny || expr.subquery == SubqueryKind::kAll) {
+    return compare_with_members(expr, expr.args[0]->evaluate(context));
+  }
+  return references_.any() ? result_.get().copy_to(*context.arena) : result_.get();
+}
+
+KeyedStore& Subquery::keys(const Expr& expr, const EvalContext& context) {
+  run(expr, context);
+  return members_;
+}
+
+void Subquery::run(const Expr& expr, const EvalContext& context) {
+  if (has_run_ && !references_.any()) return;
+  query_->open(&context);
+  switch (expr.subquery) {
+    case SubqueryKind::kExists:
+      result_.set(Value::boolean(query_->root->next()));
+      break;
+    case SubqueryKind::kScalar:
+      result_.set({});
+      if (!query_->next()) break;
+      result_.set(query_->row()[0]);
+      if (query_->next()) {
+        throw SqlError(sqlstate::kCardinalityViolation,
+                       "more than one row returned by a subquery used as an expression");
+      }
+      break;
+    case SubqueryKind::kArray: {
+      std::vector<Value> elements;
+      arena_.reset();
+      while (query_->next()) {
+        elements.push_back(query_->row()[0].copy_to(arena_));
+        check_value_size(elements.size() + arena_.reserved_bytes() / 2);
+      }
+      result_.set(make_array(elements, arena_));
+      break;
+    }
+    case SubqueryKind::kAny:
+    case SubqueryKind::kAll:
+      collect_members(expr, context);
+  }
+  has_run_ = true;
+}
+
+void Subquery::collect_members(const Expr& expr, const EvalContext& context) {
+  const TypeId type = expr.args[1]->type.id;
+  const Comparator order = comparator_for(type);
+  members_.reset();
+  least_.set({});
+  greatest_.set({});
+  empty_ = true;
+  has_null_ = false;
+  EvalContext inner{context.environment, &arena_, query_->row().data(), context.parameters, &context};
+  while (query_->next()) {
+    arena_.reset();
+    const Value member = expr.args[1]->evaluate(inner);
+    empty_ = false;
+    if (member.is_null()) {
+      has_null_ = true;
+    } else if (tests_membership(expr)) {
+      key_.clear();
+      append_key(type, member, {}, key_);
+      members_.add(key_, {});
+    } else {
+      if (least_.get().is_null() || order(member, least_.get()) < 0) least_.set(member);
+      if (greatest_.get().is_null() || order(member, greatest_.get()) > 0) greatest_.set(member);
+    }
+  }
+  members_.finish();
+}
+
+Value Subquery::compare_with_members(const Expr& expr, Value operand) {
+  // One member that compares true decides ANY, and one that compares false decides ALL.
+  const bool deciding = expr.subquery == SubqueryKind::kAny;
+  if (empty_) return Value::boolean(!deciding);
+  if (operand.is_null()) return {};
+  const TypeId type = expr.args[0]->type.id;
+  bool decided = false;
+  if (tests_membership(expr)) {
+    key_.clear();
+    append_key(type, operand, {}, key_);
+    members_.find(key_);
+    decided = members_.next_match().has_value();
+  } else {
+    for (const Value member : {least_.get(), greatest_.get()}) {
+      decided =
+          decided || (!member.is_null() && satisfies(expr.op, compare(type, operand, member)) == deciding);
+    }
+  }
+  if (decided) return Value::boolean(deciding);
+  return has_null_ ? Value() : Value::boolean(!deciding);
+}
+
+void Subquery::close() noexcept {
+  query_->close();
+  members_.reset();
+  arena_.reset();
+  has_run_ = false;
+}
+
+}  // namespace tideline::sql

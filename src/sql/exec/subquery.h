@@ -1,0 +1,49 @@
+// A subquery inside an expression.
+#pragma once
+
+#include "sql/exec/execution.h"
+#include "sql/spill/keyed_store.h"
+
+namespace tideline::sql {
+
+// What a query refers to outside itself.
+struct OuterReferences {
+  SlotList slots;        // Of the query just outside.
+  bool further = false;  // Anything beyond that one.
+
+  [[nodiscard]] bool any() const { return further || !slots.empty(); }
+};
+
+// Runs once for each execution of its statement, or, if it is correlated, for each evaluation.
+class Subquery {
+ public:
+  Subquery(QueryPtr query, OuterReferences references);
+
+  Value evaluate(const Expr& expr, EvalContext& context);
+  // For `x IN (subquery)`: the set of its values, as keys.
+  KeyedStore& keys(const Expr& expr, const EvalContext& context);
+  void close() noexcept;
+
+  [[nodiscard]] const OuterReferences& references() const { return references_; }
+
+ private:
+  void run(const Expr& expr, const EvalContext& context);
+  void collect_members(const Expr& expr, const EvalContext& context);
+  Value compare_with_members(const Expr& expr, Value operand);
+
+  QueryPtr query_;
+  OuterReferences references_;
+  bool has_run_ = false;
+  OwnedValue result_;
+
+  // For ANY and ALL. An equality needs the set; any other comparison only its extremes.
+  KeyedStore members_;
+  OwnedValue least_;
+  OwnedValue greatest_;
+  bool empty_ = true;
+  bool has_null_ = false;
+  Bytes key_;
+  Arena arena_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,175 @@
+// COPY, as operators between the client and a table or a query.
+#include "sql/copy/format.h"
+#include "sql/exec/modify.h"
+#include "sql/plan/joins.h"
+
+namespace tideline::sql {
+namespace {
+
+struct CopySpec {
+  NodeList options;  // The statement's syntax tree outlives its plan.
+  std::vector<CopyColumn> columns;
+
+  [[nodiscard]] WireFormat format() const {
+    return copy_is_binary(options) ? WireFormat::kBinary : WireFormat::kText;
+  }
+};
+
+class CopyInput final : public Operator {
+ public:
+  CopyInput(Slots& slots, Slot first, std::string table, CopySpec spec)
+      : Operator(slots), first_(first), table_(std::move(table)), spec_(std::move(spec)) {}
+
+  void open() override {
+    reader_ = make_copy_reader(spec_.options, table_, spec_.columns, runtime(), [this] { return receive(); });
+    must(runtime().client.copy_in_start(spec_.format(), spec_.columns.size()));
+  }
+  bool next() override {
+    runtime().tick();
+    arena_.reset();
+    return reader_->next({slots().from(first_), spec_.columns.size()}, arena_);
+  }
+  void close() noexcept override { reader_.reset(); }
+
+  [[nodiscard]] std::string context() const { return reader_->context(); }
+
+ private:
+  std::optional<ByteView> receive() {
+    Result<std::optional<ByteView>> data = runtime().client.copy_in_read();
+    runtime().check_interrupts();
+    if (!data && data.error().code == ErrorCode::kInvalid) {
+      throw SqlError(sqlstate::kProtocolViolation, "{}", data.error().message);
+    }
+    if (!data && data.error().code == ErrorCode::kCancelled) {
+      throw SqlError(sqlstate::kQueryCanceled, "COPY from stdin failed: {}", data.error().message);
+    }
+    return must(std::move(data));
+  }
+
+  Slot first_;
+  std::string table_;
+  CopySpec spec_;
+  std::unique_ptr<CopyReader> reader_;
+  Arena arena_;
+};
+
+// Names the line in errors that come from the table rather than from the format.
+class LineInErrors final : public Operator {
+ public:
+  LineInErrors(Slots& slots, OperatorPtr insert, const CopyInput& source)
+      : Operator(slots, std::move(insert)), source_(source) {}
+
+  bool next() override {
+    try {
+      return input().next();
+    } catch (SqlError& error) {
+      if (error.context.empty()) error.context = source_.context();
+      throw;
+    }
+  }
+
+ private:
+  const CopyInput& source_;
+};
+
+class CopyOutput final : public Operator {
+ public:
+  CopyOutput(Slots& slots, QueryPtr query, CopySpec spec)
+      : Operator(slots), query_(std::move(query)), spec_(std::move(spec)) {}
+
+  void open() override { query_->open(nullptr); }
+  bool next() override {
+    Client& client = runtime().client;
+    const std::unique_ptr<CopyWriter> writer = make_copy_writer(spec_.options, spec_.columns, runtime());
+    Bytes data;
+    const auto send = [&] {
+      if (!data.empty()) must(client.copy_out_data(data));
+      data.clear();
+    };
+    must(client.copy_out_start(spec_.format(), spec_.columns.size()));
+    writer->header(data);
+    // Drivers expect the binary header in one message with the first row.
+    if (spec_.format() == WireFormat::kText) send();
+    std::uint64_t rows = 0;
+    for (; query_->next(); ++rows) {
+      writer->row(query_->row(), data);
+      send();
+    }
+    writer->trailer(data);
+    send();
+    must(client.copy_out_done());
+    execution().rows_written = rows;
+    execution().skipped_rows = true;  // Rows have left, so the tag is not all that depends on the snapshot.
+    return false;
+  }
+  void close() noexcept override { query_->close(); }
+
+ private:
+  QueryPtr query_;
+  CopySpec spec_;
+};
+
+PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) {
+  const Table& table = find_table(planning.execution.runtime, *planning.execution.catalog, *copy.relation);
+  planning.execution.write_action = "COPY FROM";
+  planning.use(table, txn::LockMode::kWrite, privilege::kInsert);
+  auto query = std::make_unique<Query>(planning.execution);
+  Slots& slots = query->slots;
+  const Slot row = slots.add(table.columns.size());
+  InsertPlan insert{&table, row, row, {}, {}};
+  for (const Column& column : table.columns) insert.values.push_back(default_of(column));
+
+  CopySpec spec{NODES(copy, options), {}};
+  const auto first = static_cast<Slot>(slots.size());
+  for (const std::uint16_t index : find_columns(table, strings_of(NODES(copy, attlist)))) {
+    const Column& column = table.columns[index];
+    insert.values[index] = make_column(column.type, slots.add());
+    spec.columns.push_back({column.name, column.type});
+  }
+  auto input = std::make_unique<CopyInput>(slots, first, table.name, std::move(spec));
+  const CopyInput& source = *input;
+  query->root =
+      std::make_unique<LineInErrors>(slots, make_insert(slots, std::move(input), std::move(insert)), source);
+  return {std::move(query), "COPY", false, true};
+}
+
+QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
+  if (copy.query != nullptr) {
+    PlannedStatement planned = plan_statement(planning, *copy.query);
+    if (!planned.returns_rows)
+      throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
+    return std::move(planned.query);
+  }
+  const Table& table = find_table(planning.execution.runtime, *planning.execution.catalog, *copy.relation);
+  planning.use(table, txn::LockMode::kRead, privilege::kSelect);
+  QueryScope scope(planning, nullptr);
+  Relation& relation = scope.add_table(table, table.name);
+  for (const std::uint16_t column : find_columns(table, strings_of(NODES(copy, attlist)))) {
+    scope.query->outputs.push_back(scope.reference({&relation, column, {}}));
+    scope.query->columns.push_back(relation.columns[column]);
+  }
+  JoinGroup from;
+  from.add(relation);
+  scope.query->root = plan_joins(scope, from).root;
+  return std::move(scope.query);
+}
+
+}  // namespace
+
+PlannedStatement plan_copy(Planning planning, const PgQuery__CopyStmt& copy) {
+  if (copy.is_program == 0 && *copy.filename != '\0') {
+    throw unsupported("COPY with a file on the server")
+        .with_hint("Use psql's \\copy, or COPY with STDIN or STDOUT.");
+  }
+  refuse_other_fields(copy.base, {"relation", "query", "attlist", "is_from", "filename", "options"});
+  if (copy.is_from != 0) return plan_copy_in(planning, copy);
+
+  QueryPtr rows = plan_copied_rows(planning, copy);
+  CopySpec spec{NODES(copy, options), {}};
+  for (const OutputColumn& column : rows->columns) spec.columns.push_back({column.name, column.type});
+  auto query = std::make_unique<Query>(planning.execution);
+  query->root = std::make_unique<CopyOutput>(query->slots, std::move(rows), std::move(spec));
+  return {std::move(query), "COPY", false, true};
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,213 @@
+#include "sql/plan/from.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/plan/select.h"
+
+namespace tideline::sql {
+namespace {
+
+void apply_alias(Relation& relation, const PgQuery__Alias* alias) {
+  if (alias == nullptr) return;
+  relation.name = alias->aliasname;
+  const std::vector<std::string> names = strings_of(NODES(*alias, colnames));
+  if (names.size() > relation.columns.size()) {
+    throw SqlError(sqlstate::kInvalidColumnReference,
+                   "table \"{}\" has {} columns available but {} columns specified", relation.name,
+                   relation.columns.size(), names.size());
+  }
+  for (std::size_t i = 0; i < names.size(); ++i) relation.columns[i].name = names[i];
+}
+
+// Takes the column that USING names out of one side's list.
+VisibleColumn take_column(Names& side, const std::string& name, std::string_view which) {
+  const auto named = [&](const VisibleColumn& column) { return column.description().name == name; };
+  const auto matches = std::ranges::count_if(side.columns, named);
+  if (matches == 0) {
+    throw SqlError(sqlstate::kUndefinedColumn,
+                   "column \"{}\" specified in USING clause does not exist in {} table", name, which);
+  }
+  if (matches > 1) {
+    throw SqlError(sqlstate::kAmbiguousColumn, "common column name \"{}\" appears more than once in {} table",
+                   name, which);
+  }
+  const VisibleColumn column = *std::ranges::find_if(side.columns, named);
+  std::erase_if(side.columns, named);
+  return column;
+}
+
+std::vector<std::string> common_names(const Names& left, const Names& right) {
+  std::vector<std::string> names;
+  for (const VisibleColumn& column : left.columns) {
+    const std::string& name = column.description().name;
+    if (std::ranges::any_of(right.columns,
+                            [&](const auto& other) { return other.description().name == name; })) {
+      names.push_back(name);
+    }
+  }
+  return names;
+}
+
+void merge(JoinGroup& into, JoinGroup from) {
+  std::ranges::move(from.items, std::back_inserter(into.items));
+  std::ranges::move(from.conditions, std::back_inserter(into.conditions));
+}
+
+class FromBinder {
+ public:
+  explicit FromBinder(QueryScope& scope) : scope_(scope), execution_(scope.planning.execution) {}
+
+  // `preceding` is what a LATERAL item may refer to.
+  Names bind(const Node& item, const Names& preceding, JoinGroup& group) {
+    if (NODE_IS(item, JOIN_EXPR)) return bind_join(*item.join_expr, preceding, group);
+    Relation& relation = bind_relation(item, preceding);
+    group.add(relation);
+    Names names;
+    names.add(relation);
+    return names;
+  }
+
+ private:
+  Relation& bind_relation(const Node& item, const Names& preceding) {
+    if (NODE_IS(item, RANGE_VAR)) return bind_named(*item.range_var);
+    if (NODE_IS(item, RANGE_SUBSELECT)) return bind_subquery(*item.range_subselect, preceding);
+    if (NODE_IS(item, RANGE_FUNCTION)) return bind_function(*item.range_function, preceding);
+    throw unsupported(node_name(item));
+  }
+
+  Relation& bind_named(const PgQuery__RangeVar& name) {
+    const std::string_view schema = name.schemaname;
+    const auto view = std::ranges::find(system_views(), name.relname, &SystemView::name);
+    const bool system = view != system_views().end() && (schema.empty() || schema == "pg_catalog");
+    Relation& relation = system ? add_view(*view) : add_table(name);
+    apply_alias(relation, name.alias);
+    return relation;
+  }
+
+  Relation& add_table(const PgQuery__RangeVar& name) {
+    const RelationName* found =
+        execution_.runtime.resolve(*execution_.catalog, name.schemaname, name.relname);
+    if (found != nullptr && found->kind == RelationKind::kSequence) {
+      throw unsupported("reading a sequence as a table", name.location);
+    }
+    const Table& table = find_table(execution_.runtime, *execution_.catalog, name);
+    scope_.planning.use(table, txn::LockMode::kRead, privilege::kSelect);
+    return scope_.add_table(table, table.name);
+  }
+
+  Relation& add_view(const SystemView& view) {
+    std::vector<OutputColumn> columns;
+    columns.reserve(view.fields.size());
+    for (const SystemView::Field& field : view.fields)
+      columns.push_back({std::string(field.name), field.type});
+    Relation& relation = scope_.add_relation(std::string(view.name), std::move(columns));
+    relation.source = make_view_scan(scope_.slots(), relation.first, view);
+    execution_.reads_catalog = true;
+    return relation;
+  }
+
+  Relation& bind_subquery(const PgQuery__RangeSubselect& item, const Names& preceding) {
+    scope_.names = item.lateral != 0 ? preceding : Names();
+    PlannedSelect planned = plan_select(scope_.planning, *item.subquery->select_stmt, &scope_);
+    Relation& relation = scope_.add_relation("", planned.query->columns);
+    relation.needs = scope_.references(planned.outer);
+    relation.source = make_query_scan(scope_.slots(), relation.first, std::move(planned.query));
+    relation.is_subquery = true;
+    apply_alias(relation, item.alias);
+    return relation;
+  }
+
+  Relation& bind_function(const PgQuery__RangeFunction& item, const Names& preceding) {
+    refuse_other_fields(item.base, {"lateral", "ordinality", "functions", "alias"});
+    scope_.names = preceding;
+    const Node& written = *item.functions[0]->list->items[0];
+    const ExprPtr call = fold_constants(
+        scope_.binder.resolve_unknown(scope_.bind(written, {.name = "functions in FROM", .sets = true})));
+    if (std::ranges::any_of(call->args,
+                            [](const ExprPtr& arg) { return contains(*arg, ExprKind::kSetCall); })) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "set-returning functions must appear at top level of FROM");
+    }
+    const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
+    std::vector<OutputColumn> columns{{name, call->type}};
+    if (item.ordinality != 0) columns.push_back({"ordinality", TypeId::kInt8});
+    Relation& relation = scope_.add_relation(name, std::move(columns));
+    relation.needs = scope_.references(*call);
+    Slots& slots = scope_.slots();
+    relation.source = call->kind == ExprKind::kSetCall
+                          ? make_set_projection(slots, make_single_row(slots), {{relation.first, call}})
+                          : make_values(slots, relation.first, {{call}});
+    if (item.ordinality != 0)
+      relation.source = make_row_numbers(slots, std::move(relation.source), {}, relation.first + 1);
+    apply_alias(relation, item.alias);
+    return relation;
+  }
+
+  Names bind_join(const PgQuery__JoinExpr& join, const Names& preceding, JoinGroup& group) {
+    if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_FULL) throw unsupported("FULL JOIN");
+    if (join.alias != nullptr || join.join_using_alias != nullptr) throw unsupported("an alias for a join");
+    const bool right_join = join.jointype == PG_QUERY__JOIN_TYPE__JOIN_RIGHT;
+    JoinGroup kept;
+    JoinGroup other;
+    Names left = bind(*join.larg, preceding, kept);
+    Names lateral = preceding;
+    if (!right_join) lateral.add(left);
+    Names right = bind(*join.rarg, lateral, other);
+    if (right_join) std::swap(kept, other);
+
+    Names names;
+    for (const std::string& name :
+         join.is_natural != 0 ? common_names(left, right) : strings_of(NODES(join, using_clause))) {
+      const VisibleColumn from_left = take_column(left, name, "left");
+      const VisibleColumn from_right = take_column(right, name, "right");
+      std::array sides{scope_.reference(from_left), scope_.reference(from_right)};
+      other.conditions.push_back(scope_.binder.bind_operator("=", sides[0], sides[1]));
+      VisibleColumn& merged = names.columns.emplace_back(right_join ? from_right : from_left);
+      merged.merged = scope_.binder.unify(sides, "JOIN/USING");
+    }
+    names.add(left);
+    names.add(right);
+    scope_.names = names;
+    scope_.bind_condition(join.quals, {"JOIN/ON"}, other.conditions);
+
+    if (join.jointype == PG_QUERY__JOIN_TYPE__JOIN_INNER) {
+      merge(kept, std::move(other));
+    } else {
+      kept.items.push_back(optional_item(std::move(other), kept.relations()));
+    }
+    merge(group, std::move(kept));
+    return names;
+  }
+
+  JoinGroup::Item optional_item(JoinGroup side, RelationSet after) {
+    const RelationSet relations = side.relations();
+    for (const JoinGroup::Item& item : side.items) after |= item.after & ~relations;
+    for (Relation& relation : scope_.relations)
+      relation.nullable = relation.nullable || (relation.bit & relations) != 0;
+    return {nullptr, std::make_shared<JoinGroup>(std::move(side)), relations, after};
+  }
+
+  QueryScope& scope_;
+  Execution& execution_;
+};
+
+}  // namespace
+
+RelationSet JoinGroup::relations() const {
+  RelationSet all = 0;
+  for (const Item& item : items) all |= item.relations;
+  return all;
+}
+
+void bind_from(QueryScope& scope, NodeList from, JoinGroup& group) {
+  // The target of an UPDATE or DELETE is visible afterwards, but not to these.
+  Names target = std::move(scope.names);
+  Names preceding;
+  FromBinder binder(scope);
+  for (const Node* item : from) preceding.add(binder.bind(*item, preceding, group));
+  target.add(preceding);
+  scope.names = std::move(target);
+}
+
+}  // namespace tideline::sql

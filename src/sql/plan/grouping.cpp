@@ -1,0 +1,126 @@
+#include "sql/plan/grouping.h"
+
+#include <algorithm>
+
+namespace tideline::sql {
+namespace {
+
+bool is_plain_column(const Expr& expr) { return expr.kind == ExprKind::kColumn && expr.levels_up == 0; }
+
+std::vector<Assignment> folded(std::vector<Assignment> assignments) {
+  for (Assignment& assignment : assignments) assignment.value = fold_constants(assignment.value);
+  return assignments;
+}
+
+}  // namespace
+
+Grouping::Grouping(QueryScope& scope, std::span<const ExprPtr> keys) : scope_(scope) {
+  for (const ExprPtr& key : keys) {
+    require_comparable(key->type.id, "equality");
+    if (std::ranges::any_of(keys_, [&](const Assignment& other) { return same_expr(*other.value, *key); }))
+      continue;
+    // A column keeps its slot, which is where correlated subqueries look for it.
+    keys_.push_back({is_plain_column(*key) ? key->index : scope.slots().add(), key});
+  }
+  written_keys_ = keys_.size();
+}
+
+ExprPtr Grouping::translate(const ExprPtr& expr) {
+  return rewrite(expr, [this](const ExprPtr& node) { return replace(node); });
+}
+
+ExprPtr Grouping::replace(const ExprPtr& node) {
+  if (node->kind == ExprKind::kConstant || node->kind == ExprKind::kParameter) return node;
+  for (const Assignment& key : keys_) {
+    if (same_expr(*key.value, *node)) return make_column(node->type, key.slot, 0, node->location);
+  }
+  if (node->kind == ExprKind::kAggregate) return add_aggregate(node);
+  if (is_plain_column(*node)) require_grouped(node->index, node->location);
+  if (node->kind == ExprKind::kSubquery) {
+    for (const Slot slot : scope_.planning.execution.subqueries[node->index]->references().slots) {
+      require_grouped(slot, node->location);
+    }
+  }
+  return nullptr;
+}
+
+ExprPtr Grouping::add_aggregate(const ExprPtr& call) {
+  if (any_node(*call, [&](const Expr& node) {
+        return is_plain_column(node) && scope_.relation_of(node.index) == nullptr;
+      })) {
+    throw SqlError(sqlstate::kGroupingError, "aggregate function calls cannot contain window function calls");
+  }
+  if (contains(*call, ExprKind::kSetCall))
+    throw unsupported("a set-returning function in an aggregate", call->location);
+  if (const References needs = scope_.references(*call); needs.outer && needs.relations == 0) {
+    throw unsupported("an aggregate over an enclosing query's rows", call->location);
+  }
+  if (call->distinct)
+    std::ranges::for_each(call->args,
+                          [](const ExprPtr& arg) { require_comparable(arg->type.id, "equality"); });
+  auto same = std::ranges::find_if(aggregates_, [&](const Assignment& other) {
+    return call->volatility != Volatility::kVolatile && same_expr(*other.value, *call);
+  });
+  if (same == aggregates_.end()) same = aggregates_.insert(same, {scope_.slots().add(), call});
+  return make_column(call->type, same->slot, 0, call->location);
+}
+
+bool Grouping::is_key(Slot slot) const {
+  return std::ranges::find(keys_, slot, &Assignment::slot) != keys_.end();
+}
+
+void Grouping::require_grouped(Slot slot, int location) {
+  const Relation* relation = scope_.relation_of(slot);
+  if (relation == nullptr || is_key(slot)) return;
+  const OutputColumn& column = relation->columns[slot - relation->first];
+  const Index* primary = relation->table != nullptr ? relation->table->primary_key() : nullptr;
+  if (primary == nullptr || !std::ranges::all_of(primary->parts, [&](const KeyPart& part) {
+        return is_key(relation->first + part.column);
+      })) {
+    throw SqlError(sqlstate::kGroupingError,
+                   "column \"{}.{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                   relation->name, column.name)
+        .at(location);
+  }
+  keys_.push_back({slot, make_column(column.type, slot)});
+}
+
+// When each aggregate is the min or max of an indexed column, one row for each is enough.
+OperatorPtr Grouping::plan_extremes(const JoinGroup& from) const {
+  const auto is_volatile = [](const ExprPtr& term) { return term->volatility == Volatility::kVolatile; };
+  if (!keys_.empty() || aggregates_.empty() || from.items.size() != 1 ||
+      from.items[0].relation->table == nullptr || std::ranges::any_of(from.conditions, is_volatile)) {
+    return nullptr;
+  }
+  std::vector<OperatorPtr> firsts;
+  for (const auto& [slot, call] : aggregates_) {
+    const bool greatest = function_name(*call) == "max";
+    if ((!greatest && function_name(*call) != "min") || call->filter || !is_plain_column(*call->args[0]))
+      return nullptr;
+    JoinGroup not_null = from;
+    not_null.conditions.push_back(
+        finish({.kind = ExprKind::kIsNotNull, .type = TypeId::kBool, .args = call->args}));
+    PlannedJoins planned = plan_joins(scope_, not_null, {{{call->args[0], {greatest, greatest}}}, true});
+    if (!planned.ordered) return nullptr;
+    firsts.push_back(make_limit(scope_.slots(), std::move(planned.root), nullptr,
+                                make_constant(TypeId::kInt8, Value::integer(1))));
+  }
+  return make_append(scope_.slots(), std::move(firsts));
+}
+
+OperatorPtr Grouping::plan(const JoinGroup& from) {
+  PlannedJoins rows{plan_extremes(from)};
+  if (!rows.root) {
+    WantedOrder order;
+    for (const Assignment& key : std::span(keys_).first(written_keys_)) order.keys.push_back({key.value, {}});
+    rows = plan_joins(scope_, from, order);
+  }
+  return make_aggregation(scope_.slots(), std::move(rows.root), folded(keys_), folded(aggregates_),
+                          rows.ordered);
+}
+
+OperatorPtr Grouping::plan(OperatorPtr input) {
+  return make_aggregation(scope_.slots(), std::move(input), folded(keys_), {}, false);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "sql/plan/joins.h"
+
+namespace tideline::sql {
+
+// Turns expressions over a query's rows into expressions over its groups.
+class Grouping {
+ public:
+  Grouping(QueryScope& scope, std::span<const ExprPtr> keys);
+
+  // Throws 42803 for a column that has no single value in a group.
+  [[nodiscard]] ExprPtr translate(const ExprPtr& expr);
+  // After every translate().
+  [[nodiscard]] OperatorPtr plan(const JoinGroup& from);
+  // For DISTINCT, whose rows are already planned.
+  [[nodiscard]] OperatorPtr plan(OperatorPtr input);
+
+ private:
+  ExprPtr replace(const ExprPtr& node);
+  ExprPtr add_aggregate(const ExprPtr& call);
+  void require_grouped(Slot slot, int location);
+  [[nodiscard]] bool is_key(Slot slot) const;
+  [[nodiscard]] OperatorPtr plan_extremes(const JoinGroup& from) const;
+
+  QueryScope& scope_;
+  std::vector<Assignment> keys_;
+  std::size_t written_keys_;  // The rest depend on a primary key among these.
+  std::vector<Assignment> aggregates_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,19 @@
+// Orders the joins of a FROM list, and puts each condition where it can first be tested.
+#pragma once
+
+#include "sql/plan/access_path.h"
+#include "sql/plan/from.h"
+
+namespace tideline::sql {
+
+struct PlannedJoins {
+  OperatorPtr root;
+  bool ordered = false;
+  TableScan* only_scan = nullptr;  // Set when the rows are those of one scan.
+};
+
+// Call it once every expression of the level is bound, for it reads only the columns in use.
+[[nodiscard]] PlannedJoins plan_joins(QueryScope& scope, const JoinGroup& group,
+                                      const WantedOrder& order = {});
+
+}  // namespace tideline::sql

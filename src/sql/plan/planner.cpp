@@ -1,0 +1,85 @@
+#include "sql/plan/planner.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "sql/plan/select.h"
+#include "sql/system/views.h"
+
+namespace tideline::sql {
+
+void Planning::use(const Table& table, txn::LockMode mode, Privileges needed) const {
+  execution.runtime.require(*execution.catalog, table, needed);
+  execution.tables.push_back({&table, mode});
+}
+
+bool is_plannable(const Node& statement) {
+  return NODE_IS(statement, SELECT_STMT) || NODE_IS(statement, INSERT_STMT) ||
+         NODE_IS(statement, UPDATE_STMT) || NODE_IS(statement, DELETE_STMT) || NODE_IS(statement, COPY_STMT);
+}
+
+PlannedStatement plan_statement(Planning planning, const Node& statement) {
+  if (NODE_IS(statement, INSERT_STMT)) return plan_insert(planning, *statement.insert_stmt);
+  if (NODE_IS(statement, UPDATE_STMT)) return plan_update(planning, *statement.update_stmt);
+  if (NODE_IS(statement, DELETE_STMT)) return plan_delete(planning, *statement.delete_stmt);
+  if (NODE_IS(statement, COPY_STMT)) return plan_copy(planning, *statement.copy_stmt);
+  if (!NODE_IS(statement, SELECT_STMT)) throw unsupported(node_name(statement));
+  return {plan_select(planning, *statement.select_stmt, nullptr).query, "SELECT", true, false};
+}
+
+void check_relation_name(const Runtime& runtime, const PgQuery__RangeVar& name) {
+  if (*name.catalogname != '\0' && name.catalogname != runtime.database_name) {
+    throw unsupported("a reference to another database", name.location);
+  }
+  if (*name.relpersistence == 't') throw unsupported("a temporary table or sequence", name.location);
+  if (*name.relpersistence == 'u') throw unsupported("an unlogged table or sequence", name.location);
+}
+
+SqlError undefined_relation(const PgQuery__RangeVar& name) {
+  const std::string_view schema = name.schemaname;
+  if (schema == "pg_catalog" || schema == "information_schema") {
+    return unsupported(fmt::format("{}.{}", schema, name.relname), name.location);
+  }
+  return SqlError(sqlstate::kUndefinedTable, "relation \"{}{}{}\" does not exist", schema,
+                  schema.empty() ? "" : ".", name.relname)
+      .at(name.location);
+}
+
+const Table& find_table(const Runtime& runtime, const Catalog& catalog, const PgQuery__RangeVar& name) {
+  check_relation_name(runtime, name);
+  const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
+  if (found == nullptr) {
+    if (std::ranges::find(system_views(), name.relname, &SystemView::name) == system_views().end()) {
+      throw undefined_relation(name);
+    }
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied: \"{}\" is a system catalog",
+                   name.relname);
+  }
+  if (found->kind != RelationKind::kTable) {
+    throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a table", name.relname).at(name.location);
+  }
+  return *catalog.find_table(found->oid);
+}
+
+std::vector<std::uint16_t> find_columns(const Table& table, const std::vector<std::string>& names) {
+  std::vector<std::uint16_t> columns(names.empty() ? table.columns.size() : 0);
+  std::iota(columns.begin(), columns.end(), 0);
+  for (const std::string& name : names) {
+    const auto column = table.find_column(name);
+    if (!column) {
+      throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist", name,
+                     table.name);
+    }
+    if (std::ranges::find(columns, *column) != columns.end()) {
+      throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+    }
+    columns.push_back(*column);
+  }
+  return columns;
+}
+
+ExprPtr default_of(const Column& column) {
+  return column.default_value ? column.default_value.folded : make_constant(column.type, {});
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,50 @@
+// Binds and plans SELECT, INSERT, UPDATE, DELETE and COPY, in one pass over the syntax tree.
+#pragma once
+
+#include "sql/exec/execution.h"
+#include "sql/expr/binder.h"
+#include "sql/parser/nodes.h"
+
+namespace tideline::sql {
+
+class QueryScope;
+
+// What the levels of one statement share while it is planned.
+struct Planning {
+  // Checks privileges, and has the table locked before each execution.
+  void use(const Table& table, txn::LockMode mode, Privileges needed) const;
+
+  Execution& execution;
+  ParameterTypes& parameters;
+};
+
+struct PlannedStatement {
+  QueryPtr query;
+  std::string_view tag;  // Such as "INSERT 0"; the count follows.
+  bool returns_rows = false;
+  bool counts_writes = false;  // The count is Execution::rows_written, not the rows returned.
+};
+
+[[nodiscard]] bool is_plannable(const Node& statement);
+// Plans against `execution.catalog`, and fills in the types of parameters.
+[[nodiscard]] PlannedStatement plan_statement(Planning planning, const Node& statement);
+
+[[nodiscard]] PlannedStatement plan_insert(Planning planning, const PgQuery__InsertStmt& insert);
+[[nodiscard]] PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& update);
+[[nodiscard]] PlannedStatement plan_delete(Planning planning, const PgQuery__DeleteStmt& erase);
+[[nodiscard]] PlannedStatement plan_copy(Planning planning, const PgQuery__CopyStmt& copy);
+
+// Throws 0A000 for another database, or for a temporary or unlogged table.
+void check_relation_name(const Runtime& runtime, const PgQuery__RangeVar& name);
+[[nodiscard]] SqlError undefined_relation(const PgQuery__RangeVar& name);
+// A user's table. Throws 42P01, or 42809 for another kind of relation.
+[[nodiscard]] const Table& find_table(const Runtime& runtime, const Catalog& catalog,
+                                      const PgQuery__RangeVar& name);
+
+// Those that an INSERT or a COPY lists; all for an empty list.
+[[nodiscard]] std::vector<std::uint16_t> find_columns(const Table& table,
+                                                      const std::vector<std::string>& names);
+// A column's default, or NULL.
+[[nodiscard]] ExprPtr default_of(const Column& column);
+
+}  // namespace tideline::sql

@@ -1,0 +1,316 @@
+#include "sql/plan/scope.h"
+
+#include <algorithm>
+
+#include "sql/plan/select.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kWindowingError = "42P20";
+constexpr std::size_t kMaxOutputColumns = 1664;
+
+bool is_star(const Node& node) {
+  return NODE_IS(node, COLUMN_REF) && NODE_IS(*NODES(*node.column_ref, fields).back(), A_STAR);
+}
+
+}  // namespace
+
+void Names::add(Relation& relation) {
+  relations.push_back(&relation);
+  columns.reserve(columns.size() + relation.columns.size());
+  for (std::size_t i = 0; i < relation.columns.size(); ++i) columns.push_back({&relation, i, {}});
+}
+
+void Names::add(const Names& other) {
+  for (Relation* relation : other.relations) {
+    if (std::ranges::find(relations, relation->name, &Relation::name) != relations.end()) {
+      throw SqlError(sqlstate::kDuplicateAlias, "table name \"{}\" specified more than once", relation->name);
+    }
+    relations.push_back(relation);
+  }
+  columns.insert(columns.end(), other.columns.begin(), other.columns.end());
+}
+
+QueryScope::QueryScope(Planning statement, QueryScope* parent)
+    : planning(statement),
+      binder(*this, statement.parameters, statement.execution.runtime),
+      query(std::make_unique<Query>(statement.execution)),
+      parent_(parent) {}
+
+Relation& QueryScope::add_relation(std::string name, std::vector<OutputColumn> columns) {
+  if (relations.size() == kMaxRelations) {
+    throw SqlError(sqlstate::kStatementTooComplex, "a FROM list may have {} relations at most",
+                   kMaxRelations);
+  }
+  Relation& relation = relations.emplace_back();
+  relation.name = std::move(name);
+  relation.bit = RelationSet{1} << (relations.size() - 1);
+  relation.first = slots().add(columns.size());
+  relation.used.resize(columns.size());
+  relation.columns = std::move(columns);
+  return relation;
+}
+
+Relation& QueryScope::add_table(const Table& table, std::string name) {
+  std::vector<OutputColumn> columns;
+  columns.reserve(table.columns.size());
+  for (const Column& column : table.columns) {
+    columns.push_back({column.name, column.type, table.oid, static_cast<std::int16_t>(columns.size() + 1)});
+  }
+  Relation& relation = add_relation(std::move(name), std::move(columns));
+  relation.table = &table;
+  return relation;
+}
+
+void QueryScope::make_target(Relation& relation) const { relation.key = slots().add(); }
+
+ExprPtr QueryScope::bind(const Node& node, Clause clause) {
+  clause_ = clause;
+  return binder.bind(node);
+}
+
+void QueryScope::bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms) {
+  if (node != nullptr) split_and(binder.require_type(bind(*node, clause), TypeId::kBool, clause.name), terms);
+}
+
+std::vector<VisibleColumn> QueryScope::expand_star(const PgQuery__ColumnRef& star) {
+  const std::vector<std::string> qualifier = strings_of(NODES(star, fields).first(star.n_fields - 1));
+  if (qualifier.empty()) {
+    if (names.relations.empty()) {
+      throw SqlError(sqlstate::kSyntaxError, "SELECT * with no tables specified is not valid")
+          .at(star.location);
+    }
+    return names.columns;
+  }
+  Relation* relation = find_relation(std::vector<std::string_view>(qualifier.begin(), qualifier.end()));
+  if (relation == nullptr) throw missing_relation(qualifier.back(), star.location);
+  Names only;
+  only.add(*relation);
+  return only.columns;
+}
+
+void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<ExprPtr>& exprs,
+                                  std::vector<OutputColumn>& columns) {
+  const auto add = [&](ExprPtr expr, std::string name) {
+    OutputColumn& column = columns.emplace_back();
+    const bool plain = expr->kind == ExprKind::kColumn && expr->levels_up == 0;
+    if (const Relation* from = plain ? relation_of(expr->index) : nullptr)
+      column = from->columns[expr->index - from->first];
+    column.name = std::move(name);
+    column.type = expr->type;
+    exprs.push_back(std::move(expr));
+    if (columns.size() > kMaxOutputColumns) {
+      throw SqlError(sqlstate::kTooManyColumns, "target lists can have at most {} entries",
+                     kMaxOutputColumns);
+    }
+  };
+  for (const Node* node : targets) {
+    const PgQuery__ResTarget& target = *node->res_target;
+    if (!is_star(*target.val)) {
+      add(bind(*target.val, clause), *target.name != '\0' ? target.name : column_heading(*target.val));
+      continue;
+    }
+    for (const VisibleColumn& column : expand_star(*target.val->column_ref)) {
+      add(reference(column, target.location), column.description().name);
+    }
+  }
+}
+
+ExprPtr QueryScope::reference(const VisibleColumn& column, int location) {
+  return reference(column, 0, location);
+}
+
+ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_up, int location) {
+  column.relation->used[column.column] = true;
+  const auto slot = static_cast<Slot>(column.relation->first + column.column);
+  QueryScope* inside = this;
+  for (std::uint16_t level = 1; level < levels_up; ++level, inside = inside->parent_)
+    inside->outer.further = true;
+  if (levels_up > 0) inside->outer.slots.push_back(slot);
+  ExprPtr expr = make_column(column.description().type, slot, levels_up, location);
+  return column.merged ? binder.try_coerce(expr, *column.merged, Coercion::kImplicit) : expr;
+}
+
+const VisibleColumn* QueryScope::find_column(std::string_view name, int location) const {
+  const VisibleColumn* found = nullptr;
+  for (const VisibleColumn& column : names.columns) {
+    if (column.description().name != name) continue;
+    if (found != nullptr) {
+      throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name).at(location);
+    }
+    found = &column;
+  }
+  return found;
+}
+
+Relation* QueryScope::find_relation(std::span<const std::string_view> qualifier) const {
+  const auto found = std::ranges::find(names.relations, qualifier.back(), &Relation::name);
+  if (found == names.relations.end()) return nullptr;
+  const Table* table = (*found)->table;
+  const std::string_view schema = table == nullptr ? "pg_catalog" : "public";
+  return qualifier.size() == 1 || (qualifier.size() == 2 && qualifier[0] == schema) ? *found : nullptr;
+}
+
+SqlError QueryScope::missing_relation(std::string_view name, int location) const {
+  const bool hidden = std::ranges::any_of(relations, [&](const Relation& relation) {
+    return relation.name == name || (relation.table != nullptr && relation.table->name == name);
+  });
+  return SqlError(sqlstate::kUndefinedTable, "{} FROM-clause entry for table \"{}\"",
+                  hidden ? "invalid reference to" : "missing", name)
+      .at(location);
+}
+
+ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location) {
+  const std::string_view name = parts.back();
+  const auto qualifier = parts.first(parts.size() - 1);
+  std::uint16_t levels_up = 0;
+  for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
+    if (qualifier.empty()) {
+      if (const VisibleColumn* found = scope->find_column(name, location))
+        return reference(*found, levels_up, location);
+    } else if (Relation* relation = scope->find_relation(qualifier)) {
+      const auto matches = std::ranges::count(relation->columns, name, &OutputColumn::name);
+      if (matches == 0) {
+        throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation->name, name)
+            .at(location);
+      }
+      if (matches > 1) {
+        throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name).at(location);
+      }
+      const auto found = std::ranges::find(relation->columns, name, &OutputColumn::name);
+      return reference({relation, static_cast<std::size_t>(found - relation->columns.begin()), {}}, levels_up,
+                       location);
+    }
+  }
+  if (!qualifier.empty()) throw missing_relation(qualifier.back(), location);
+  if (find_relation(parts) != nullptr) throw unsupported("a reference to a whole row", location);
+  for (const std::string_view system_column : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
+    if (name == system_column && !relations.empty())
+      throw unsupported(fmt::format("system column {}", name), location);
+  }
+  throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name).at(location);
+}
+
+BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {
+  PlannedSelect planned = plan_select(planning, *select.select_stmt, this);
+  auto& subqueries = planning.execution.subqueries;
+  BoundSubquery bound{static_cast<std::uint32_t>(subqueries.size()), {}};
+  for (const OutputColumn& column : planned.query->columns) bound.columns.push_back(column.type);
+  subqueries.push_back(std::make_unique<Subquery>(std::move(planned.query), std::move(planned.outer)));
+  return bound;
+}
+
+void QueryScope::allow_aggregate(int location) {
+  if (!clause_.aggregates) {
+    throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in {}", clause_.name)
+        .at(location);
+  }
+  has_aggregates = true;
+}
+
+void QueryScope::allow_set_call(int location) {
+  if (clause_.sets) return;
+  throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
+                 clause_.name)
+      .at(location);
+}
+
+ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {
+  if (!clause_.windows) {
+    throw SqlError(kWindowingError, "window functions are not allowed in {}", clause_.name).at(call.location);
+  }
+  const std::string name = strings_of(NODES(call, funcname)).back();
+  if (name != "row_number") throw unsupported(fmt::format("window function {}", name), call.location);
+  refuse_other_fields(call.base, {"funcname", "over"});
+  // No frame changes row_number().
+  refuse_other_fields(call.over->base, {"partition_clause", "order_clause", "frame_options"});
+
+  const Clause enclosing = clause_;
+  Window window{slots().add(), {}, call.over->n_partition_clause};
+  const auto add_key = [&](const Node& node, KeyOrder order) {
+    window.keys.push_back({binder.resolve_unknown(bind(node, {"window definitions", true})), order});
+    require_comparable(window.keys.back().expr->type.id, "ordering");
+  };
+  for (const Node* node : NODES(*call.over, partition_clause)) add_key(*node, {});
+  for (const Node* node : NODES(*call.over, order_clause)) {
+    refuse_other_fields(node->sort_by->base, {"node", "sortby_dir", "sortby_nulls"});
+    add_key(*node->sort_by->node, key_order(node->sort_by->sortby_dir, node->sort_by->sortby_nulls));
+  }
+  clause_ = enclosing;
+  return make_column(TypeId::kInt8, windows.emplace_back(std::move(window)).slot, 0, call.location);
+}
+
+const Relation* QueryScope::relation_of(Slot slot) const {
+  const auto found = std::ranges::find_if(relations, [&](const Relation& relation) {
+    return slot >= relation.first && slot - relation.first < relation.columns.size();
+  });
+  return found == relations.end() ? nullptr : &*found;
+}
+
+References QueryScope::references(const OuterReferences& of_subquery) const {
+  References found{0, of_subquery.further};
+  for (const Slot slot : of_subquery.slots) found.relations |= relation_of(slot)->bit;
+  return found;
+}
+
+References QueryScope::references(const Expr& expr) const {
+  References found;
+  (void)any_node(expr, [this, &found](const Expr& node) {
+    if (node.kind == ExprKind::kSubquery) {
+      const References inner = references(planning.execution.subqueries[node.index]->references());
+      found = {found.relations | inner.relations, found.outer || inner.outer};
+    } else if (node.kind == ExprKind::kColumn && node.levels_up > 0) {
+      found.outer = true;
+    } else if (const Relation* relation =
+                   node.kind == ExprKind::kColumn ? relation_of(node.index) : nullptr) {
+      found.relations |= relation->bit;
+    }
+    return false;
+  });
+  return found;
+}
+
+void QueryScope::collect_slots(const Expr& expr, SlotList& slots) const {
+  const auto add = [&](Slot slot) {
+    if (std::ranges::find(slots, slot) == slots.end()) slots.push_back(slot);
+  };
+  (void)any_node(expr, [&](const Expr& node) {
+    if (node.kind == ExprKind::kColumn && node.levels_up == 0) add(node.index);
+    if (node.kind == ExprKind::kSubquery) {
+      std::ranges::for_each(planning.execution.subqueries[node.index]->references().slots, add);
+    }
+    return false;
+  });
+}
+
+SlotList QueryScope::used_slots(RelationSet set) const {
+  SlotList used;
+  for (const Relation& relation : relations) {
+    if ((relation.bit & set) == 0) continue;
+    for (Slot i = 0; i < relation.used.size(); ++i) {
+      if (relation.used[i]) used.push_back(relation.first + i);
+    }
+    if (relation.key) used.push_back(*relation.key);
+  }
+  return used;
+}
+
+KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
+  const bool descending = direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  return {descending, nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
+                          (descending && nulls != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST)};
+}
+
+ExprPtr all_of(std::vector<ExprPtr> terms) {
+  if (terms.empty()) return nullptr;
+  return terms.size() == 1 ? terms[0] : make_and(std::move(terms));
+}
+
+ExprPtr shift_columns(const ExprPtr& expr, Slot first) {
+  return rewrite(expr, [&](const ExprPtr& node) {
+    return node->kind == ExprKind::kColumn ? make_column(node->type, node->index + first) : nullptr;
+  });
+}
+
+}  // namespace tideline::sql

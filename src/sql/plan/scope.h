@@ -1,0 +1,132 @@
+// The relations of one query level, and what names mean in it.
+#pragma once
+
+#include <deque>
+
+#include "sql/exec/operators.h"
+#include "sql/exec/scan.h"
+#include "sql/exec/subquery.h"
+#include "sql/plan/planner.h"
+
+namespace tideline::sql {
+
+inline constexpr std::size_t kMaxRelations = 64;  // In one FROM list.
+using RelationSet = std::uint64_t;
+
+// What an expression or a relation needs to have a current row.
+struct References {
+  RelationSet relations = 0;
+  bool outer = false;  // An enclosing query.
+
+  [[nodiscard]] bool any() const { return relations != 0 || outer; }
+};
+
+struct Relation {
+  std::string name;
+  RelationSet bit = 0;
+  Slot first = 0;
+  std::vector<OutputColumn> columns;
+  std::vector<bool> used;
+  bool nullable = false;  // On the optional side of an outer join.
+
+  // Either a table,
+  const Table* table = nullptr;
+  std::optional<Slot> key;  // Set when its rows will be written or locked.
+  // or anything else.
+  OperatorPtr source;
+  References needs;
+  bool is_subquery = false;
+
+  [[nodiscard]] TableSlots table_slots() const { return {table, first, used, key}; }
+};
+
+struct VisibleColumn {
+  Relation* relation;
+  std::size_t column;
+  std::optional<Type> merged;  // The common type of a USING column.
+
+  [[nodiscard]] const OutputColumn& description() const { return relation->columns[column]; }
+};
+
+struct Names {
+  void add(Relation& relation);
+  void add(const Names& other);  // Throws 42712.
+
+  std::vector<Relation*> relations;
+  std::vector<VisibleColumn> columns;  // Those that need no qualifier, in the order of `*`.
+};
+
+// The part of a statement that is being bound.
+struct Clause {
+  std::string_view name;
+  bool aggregates = false;
+  bool sets = false;
+  bool windows = false;
+};
+
+// row_number() OVER (PARTITION BY ... ORDER BY ...)
+struct Window {
+  Slot slot;
+  std::vector<SortKey> keys;
+  std::size_t partition_keys;  // The first of `keys`.
+};
+
+class QueryScope final : public Scope {
+ public:
+  QueryScope(Planning statement, QueryScope* parent);
+
+  Relation& add_relation(std::string name, std::vector<OutputColumn> columns);
+  Relation& add_table(const Table& table, std::string name);
+  // Its key will be kept, so that its rows can be written or locked.
+  void make_target(Relation& relation) const;
+
+  // The clause lasts until the next call.
+  ExprPtr bind(const Node& node, Clause clause);
+  // Appends the terms of a condition, which may be null.
+  void bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms);
+  // Expands each `*`. Appends an expression and a description for each column.
+  void bind_select_list(NodeList targets, Clause clause, std::vector<ExprPtr>& exprs,
+                        std::vector<OutputColumn>& columns);
+  ExprPtr reference(const VisibleColumn& column, int location = -1);
+  [[nodiscard]] const VisibleColumn* find_column(std::string_view name, int location) const;
+
+  [[nodiscard]] const Relation* relation_of(Slot slot) const;  // Null for a computed slot.
+  [[nodiscard]] References references(const Expr& expr) const;
+  [[nodiscard]] References references(const OuterReferences& of_subquery) const;
+  // Adds those that `expr` reads, once each.
+  void collect_slots(const Expr& expr, SlotList& slots) const;
+  [[nodiscard]] SlotList used_slots(RelationSet set) const;
+  [[nodiscard]] Slots& slots() const { return query->slots; }
+
+  ExprPtr column(std::span<const std::string_view> parts, int location) override;
+  BoundSubquery subquery(const Node& select, int location) override;
+  void allow_aggregate(int location) override;
+  void allow_set_call(int location) override;
+  ExprPtr window_call(const PgQuery__FuncCall& call) override;
+
+  Planning planning;
+  ExprBinder binder;
+  QueryPtr query;
+  std::deque<Relation> relations;
+  Names names;
+  OuterReferences outer;
+  std::vector<Window> windows;
+  bool has_aggregates = false;
+
+ private:
+  [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
+  [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
+  ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);
+  std::vector<VisibleColumn> expand_star(const PgQuery__ColumnRef& star);
+
+  QueryScope* parent_;
+  Clause clause_;
+};
+
+[[nodiscard]] KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
+// Null for no terms.
+[[nodiscard]] ExprPtr all_of(std::vector<ExprPtr> terms);
+// An expression of the catalog, for a table whose columns start at slot `first`.
+[[nodiscard]] ExprPtr shift_columns(const ExprPtr& expr, Slot first);
+
+}  // namespace tideline::sql

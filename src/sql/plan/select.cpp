@@ -1,0 +1,426 @@
+// The stages of a SELECT, in the order in which rows pass them: joins, grouping, HAVING, windows,
+// set-returning functions, DISTINCT, ORDER BY, row locks, LIMIT and the select list.
+#include "sql/plan/select.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/exec/modify.h"
+#include "sql/plan/grouping.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr Clause kSelectList{"SELECT", true, true, true};
+constexpr Clause kOrderBy{"ORDER BY", true, true, true};
+constexpr Clause kGroupBy{"GROUP BY"};
+
+class SelectPlanner {
+ public:
+  SelectPlanner(Planning planning, const PgQuery__SelectStmt& select, QueryScope* parent)
+      : select_(select), scope_(planning, parent), slots_(scope_.slots()), columns_(scope_.query->columns) {}
+
+  PlannedSelect plan(Untyped untyped) {
+    refuse_other_fields(select_.base,
+                        {"distinct_clause", "target_list", "from_clause", "where_clause", "group_clause",
+                         "having_clause", "values_lists", "sort_clause", "limit_offset", "limit_count",
+                         "limit_option", "locking_clause", "op", "all", "larg", "rarg"});
+    bind_rows();
+    bind_order();
+    for (const Node* item : NODES(select_, group_clause)) group_keys_.push_back(bind_group_key(*item));
+    bind_distinct();
+    bind_limits();
+    bind_locks();
+    if (untyped == Untyped::kAsText) {
+      for (ExprPtr& target : targets_) target = scope_.binder.resolve_unknown(target);
+    }
+
+    plan_rows();
+    plan_windows();
+    plan_set_calls();
+    plan_distinct();
+    plan_sort();
+    for (const auto& [relation, wait] : locks_) {
+      root_ = make_row_locks(slots_, std::move(root_),
+                             {relation->table_slots(), only_scan_, all_of(from_.conditions)}, wait);
+    }
+    scope_.query->root =
+        make_limit(slots_, std::move(root_), fold_constants(offset_), fold_constants(count_));
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      columns_[i].type = targets_[i]->type;
+      scope_.query->outputs.push_back(fold_constants(targets_[i]));
+    }
+    return {std::move(scope_.query), std::move(scope_.outer)};
+  }
+
+ private:
+  struct OrderItem {
+    std::size_t target;
+    KeyOrder order;
+  };
+
+  [[nodiscard]] bool is_set_operation() const { return select_.larg != nullptr; }
+  [[nodiscard]] bool is_grouped() const {
+    return scope_.has_aggregates || !group_keys_.empty() || !having_.empty();
+  }
+  [[nodiscard]] bool has_set_calls() const {
+    return std::ranges::any_of(targets_,
+                               [](const ExprPtr& target) { return contains(*target, ExprKind::kSetCall); });
+  }
+
+  void bind_rows() {
+    if (is_set_operation()) return select_all_of(bind_union());
+    if (select_.n_values_lists > 0) return select_all_of(bind_values());
+    bind_from(scope_, NODES(select_, from_clause), from_);
+    scope_.bind_select_list(NODES(select_, target_list), kSelectList, targets_, columns_);
+    scope_.bind_condition(select_.where_clause, {"WHERE"}, from_.conditions);
+    scope_.bind_condition(select_.having_clause, {"HAVING", true}, having_);
+  }
+
+  void select_all_of(Relation& relation) {
+    relation.needs.outer = scope_.outer.any();
+    from_.add(relation);
+    scope_.names.add(relation);
+    columns_ = relation.columns;
+    for (const VisibleColumn& column : scope_.names.columns) targets_.push_back(scope_.reference(column));
+  }
+
+  Relation& bind_union() {
+    if (select_.op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
+      throw unsupported(enum_name(pg_query__set_operation__descriptor, select_.op));
+    }
+    std::array branches{bind_branch(*select_.larg), bind_branch(*select_.rarg)};
+    std::vector<OutputColumn> columns = branches[0]->columns;
+    if (branches[1]->columns.size() != columns.size()) {
+      throw SqlError(sqlstate::kSyntaxError, "each UNION query must have the same number of columns");
+    }
+    for (std::size_t i = 0; i < columns.size(); ++i) {
+      std::array sides{branches[0]->outputs[i], branches[1]->outputs[i]};
+      columns[i] = {columns[i].name, scope_.binder.unify(sides, "UNION")};
+      for (const std::size_t side : {0, 1}) branches[side]->outputs[i] = fold_constants(sides[side]);
+    }
+    Relation& relation = scope_.add_relation("*UNION*", std::move(columns));
+    std::vector<OperatorPtr> scans;
+    for (QueryPtr& branch : branches)
+      scans.push_back(make_query_scan(slots_, relation.first, std::move(branch)));
+    relation.source = make_append(slots_, std::move(scans));
+    distinct_ = select_.all == 0;
+    return relation;
+  }
+
+  QueryPtr bind_branch(const PgQuery__SelectStmt& branch) {
+    if (branch.n_locking_clause > 0) throw unsupported("FOR UPDATE with UNION");
+    return plan_select(scope_.planning, branch, &scope_, Untyped::kLeftToCaller).query;
+  }
+
+  Relation& bind_values() {
+    std::vector<std::vector<ExprPtr>> rows;
+    for (const Node* list : NODES(select_, values_lists)) {
+      std::vector<ExprPtr>& row = rows.emplace_back();
+      for (const Node* item : NODES(*list->list, items)) row.push_back(scope_.bind(*item, {"VALUES"}));
+      if (row.size() != rows[0].size())
+        throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+    }
+    std::vector<OutputColumn> columns;
+    std::vector<ExprPtr> cells(rows.size());
+    for (std::size_t i = 0; i < rows[0].size(); ++i) {
+      for (std::size_t row = 0; row < rows.size(); ++row) cells[row] = rows[row][i];
+      columns.push_back({fmt::format("column{}", i + 1), scope_.binder.unify(cells, "VALUES")});
+      for (std::size_t row = 0; row < rows.size(); ++row) rows[row][i] = fold_constants(cells[row]);
+    }
+    Relation& relation = scope_.add_relation("*VALUES*", std::move(columns));
+    relation.source = make_values(slots_, relation.first, std::move(rows));
+    return relation;
+  }
+
+  static std::optional<std::string_view> bare_name(const Node& node) {
+    if (!NODE_IS(node, COLUMN_REF) || node.column_ref->n_fields != 1) return std::nullopt;
+    const Node& field = *node.column_ref->fields[0];
+    return NODE_IS(field, STRING) ? std::optional<std::string_view>(field.string->sval) : std::nullopt;
+  }
+
+  // The select-list item that a number or a bare name stands for.
+  [[nodiscard]] std::optional<std::size_t> find_output(const Node& node, std::string_view clause) const {
+    if (NODE_IS(node, A_CONST)) {
+      const PgQuery__AConst& constant = *node.a_const;
+      if (constant.val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+        throw SqlError(sqlstate::kSyntaxError, "non-integer constant in {}", clause).at(constant.location);
+      }
+      const int position = constant.ival->ival;
+      if (position >= 1 && std::cmp_less_equal(position, columns_.size())) return position - 1;
+      throw SqlError(sqlstate::kInvalidColumnReference, "{} position {} is not in select list", clause,
+                     position)
+          .at(constant.location);
+    }
+    const auto name = bare_name(node);
+    std::optional<std::size_t> found;
+    for (std::size_t i = 0; name && i < columns_.size(); ++i) {
+      if (columns_[i].name != *name) continue;
+      if (found && !same_expr(*targets_[*found], *targets_[i])) {
+        throw SqlError(sqlstate::kAmbiguousColumn, "{} \"{}\" is ambiguous", clause, *name)
+            .at(node.column_ref->location);
+      }
+      found = found.value_or(i);
+    }
+    return found;
+  }
+
+  // Finds the expression among the targets, or adds it as a hidden one.
+  std::size_t bind_target(const Node& node, Clause clause) {
+    std::optional<std::size_t> target = find_output(node, clause.name);
+    if (!target) {
+      const ExprPtr expr = scope_.bind(node, clause);
+      target = std::ranges::find_if(targets_, [&](const ExprPtr& each) { return same_expr(*each, *expr); }) -
+               targets_.begin();
+      if (*target == targets_.size()) targets_.push_back(expr);
+    }
+    targets_[*target] = scope_.binder.resolve_unknown(targets_[*target]);
+    return *target;
+  }
+
+  void bind_order() {
+    for (const Node* item : NODES(select_, sort_clause)) {
+      const PgQuery__SortBy& sort = *item->sort_by;
+      refuse_other_fields(sort.base, {"node", "sortby_dir", "sortby_nulls"});
+      const std::size_t target = bind_target(*sort.node, kOrderBy);
+      if (is_set_operation() && target >= columns_.size()) {
+        throw SqlError(sqlstate::kFeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
+      }
+      require_comparable(targets_[target]->type.id, "ordering");
+      order_.push_back({target, key_order(sort.sortby_dir, sort.sortby_nulls)});
+    }
+  }
+
+  ExprPtr bind_group_key(const Node& node) {
+    if (NODE_IS(node, GROUPING_SET)) throw unsupported("GROUPING SETS, ROLLUP or CUBE");
+    // Unlike in ORDER BY, a column of the FROM list hides an output of the same name.
+    const auto name = bare_name(node);
+    if (name && scope_.find_column(*name, node.column_ref->location) != nullptr)
+      return scope_.bind(node, kGroupBy);
+    ExprPtr key = targets_[bind_target(node, kGroupBy)];
+    if (contains(*key, ExprKind::kAggregate)) {
+      throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed in GROUP BY")
+          .at(key->location);
+    }
+    if (contains(*key, ExprKind::kSetCall)) throw unsupported("a set-returning function in GROUP BY");
+    if (any_node(*key, [&](const Expr& part) {
+          return part.kind == ExprKind::kColumn && part.levels_up == 0 &&
+                 scope_.relation_of(part.index) == nullptr;
+        })) {
+      throw unsupported("a window function in GROUP BY");
+    }
+    return key;
+  }
+
+  void bind_distinct() {
+    if (select_.n_distinct_clause == 0) return;
+    distinct_ = NODE_IS(*select_.distinct_clause[0], _NOT_SET);
+    if (!distinct_) return bind_distinct_on();
+    if (std::ranges::any_of(order_, [&](const OrderItem& item) { return item.target >= columns_.size(); })) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    for (ExprPtr& target : targets_) target = scope_.binder.resolve_unknown(target);
+  }
+
+  void bind_distinct_on() {
+    for (const Node* item : NODES(select_, distinct_clause)) {
+      distinct_on_.push_back(bind_target(*item, {"DISTINCT ON", true, true, true}));
+      require_comparable(targets_[distinct_on_.back()]->type.id, "equality");
+    }
+    const auto is_key = [&](const OrderItem& item) {
+      return std::ranges::count(distinct_on_, item.target) > 0;
+    };
+    for (const std::size_t target : distinct_on_) {
+      if (std::ranges::count(order_, target, &OrderItem::target) == 0) order_.push_back({target, {}});
+    }
+    if (!std::ranges::is_partitioned(order_, is_key)) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+  }
+
+  void bind_limits() {
+    if (select_.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES)
+      throw unsupported("WITH TIES");
+    const auto bind = [&](const Node* node, std::string_view clause) -> ExprPtr {
+      if (node == nullptr) return nullptr;
+      ExprPtr bound = scope_.binder.require_type(scope_.bind(*node, {clause}), TypeId::kInt8, clause);
+      if (scope_.references(*bound).relations == 0) return bound;
+      throw SqlError(sqlstate::kInvalidColumnReference, "argument of {} must not contain variables", clause);
+    };
+    offset_ = bind(select_.limit_offset, "OFFSET");
+    count_ = bind(select_.limit_count, "LIMIT");
+  }
+
+  void bind_locks() {
+    if (select_.n_locking_clause == 0) return;
+    if (select_.n_locking_clause > 1) throw unsupported("more than one locking clause");
+    if (is_set_operation() || distinct_ || !distinct_on_.empty() || is_grouped() || !scope_.windows.empty() ||
+        has_set_calls()) {
+      throw unsupported("FOR UPDATE with UNION, DISTINCT, grouping, a window or a set-returning function");
+    }
+    const PgQuery__LockingClause& clause = *select_.locking_clause[0]->locking_clause;
+    // Without foreign keys, FOR NO KEY UPDATE conflicts with just what FOR UPDATE does.
+    if (clause.strength < PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORNOKEYUPDATE)
+      throw unsupported("FOR SHARE or FOR KEY SHARE");
+    LockWait wait = LockWait::kWait;
+    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip) wait = LockWait::kSkip;
+    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) wait = LockWait::kFail;
+
+    for (const Node* name : NODES(clause, locked_rels)) {
+      const auto found = std::ranges::find(scope_.relations, name->range_var->relname, &Relation::name);
+      if (found == scope_.relations.end()) {
+        throw SqlError(sqlstate::kUndefinedTable,
+                       "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
+                       name->range_var->relname);
+      }
+      lock(*found, wait);
+    }
+    if (clause.n_locked_rels > 0) return;
+    for (Relation& relation : scope_.relations) lock(relation, wait);
+  }
+
+  void lock(Relation& relation, LockWait wait) {
+    if (relation.is_subquery) throw unsupported("FOR UPDATE over a subquery in FROM");
+    if (relation.table == nullptr || relation.key) return;
+    if (relation.nullable) throw unsupported("FOR UPDATE on the nullable side of an outer join");
+    scope_.planning.use(*relation.table, txn::LockMode::kWrite, privilege::kUpdate);
+    std::string_view& action = scope_.planning.execution.write_action;
+    if (action.empty()) action = "SELECT FOR UPDATE";
+    scope_.make_target(relation);
+    locks_.emplace_back(&relation, wait);
+  }
+
+  [[nodiscard]] std::vector<SortKey> sort_keys() const {
+    std::vector<SortKey> keys;
+    keys.reserve(order_.size());
+    for (const OrderItem& item : order_) keys.push_back({fold_constants(targets_[item.target]), item.order});
+    return keys;
+  }
+
+  void plan_rows() {
+    if (is_grouped()) return plan_groups();
+    const bool keeps_order = scope_.windows.empty() && !distinct_;
+    PlannedJoins joins =
+        plan_joins(scope_, from_, keeps_order ? WantedOrder{sort_keys(), count_ != nullptr} : WantedOrder());
+    root_ = std::move(joins.root);
+    if (joins.ordered) order_.clear();
+    if (order_.empty()) only_scan_ = joins.only_scan;
+  }
+
+  void plan_groups() {
+    Grouping grouping(scope_, group_keys_);
+    for (ExprPtr& target : targets_) target = grouping.translate(target);
+    for (ExprPtr& term : having_) term = grouping.translate(term);
+    for (Window& window : scope_.windows) {
+      for (SortKey& key : window.keys) key.expr = grouping.translate(key.expr);
+    }
+    root_ = make_filter(slots_, grouping.plan(from_), fold_constants(all_of(having_)));
+  }
+
+  [[nodiscard]] SlotList slots_of(std::span<const ExprPtr> exprs) const {
+    SlotList slots;
+    for (const ExprPtr& expr : exprs) scope_.collect_slots(*expr, slots);
+    return slots;
+  }
+
+  void plan_windows() {
+    if (scope_.windows.empty()) return;
+    SlotList kept = slots_of(targets_);
+    for (const Window& window : scope_.windows) {
+      for (const SortKey& key : window.keys) scope_.collect_slots(*key.expr, kept);
+    }
+    for (Window& window : scope_.windows) {
+      root_ = make_sort(slots_, std::move(root_), window.keys, kept);
+      window.keys.resize(window.partition_keys);
+      root_ = make_row_numbers(slots_, std::move(root_), window.keys, window.slot);
+    }
+  }
+
+  void plan_set_calls() {
+    if (!has_set_calls()) return;
+    std::vector<Assignment> calls;
+    const auto extract = [&](const ExprPtr& node) -> ExprPtr {
+      if (node->kind != ExprKind::kSetCall) return nullptr;
+      if (std::ranges::any_of(node->args,
+                              [](const ExprPtr& arg) { return contains(*arg, ExprKind::kSetCall); })) {
+        throw unsupported("a set-returning function inside another", node->location);
+      }
+      return make_column(node->type, calls.emplace_back(slots_.add(), fold_constants(node)).slot);
+    };
+    for (ExprPtr& target : targets_) target = rewrite(target, extract);
+    root_ = make_set_projection(slots_, std::move(root_), std::move(calls));
+  }
+
+  // Evaluates these targets now, once for each row, rather than wherever they are used.
+  void materialize(const std::function<bool(std::size_t)>& wanted) {
+    std::vector<Assignment> assignments;
+    for (std::size_t i = 0; i < targets_.size(); ++i) {
+      ExprPtr& target = targets_[i];
+      const bool costly =
+          target->volatility == Volatility::kVolatile || contains(*target, ExprKind::kSubquery);
+      if (!costly || !wanted(i)) continue;
+      target = make_column(target->type, assignments.emplace_back(slots_.add(), fold_constants(target)).slot);
+    }
+    root_ = make_projection(slots_, std::move(root_), std::move(assignments));
+  }
+
+  void plan_distinct() {
+    if (!distinct_) return;
+    materialize([](std::size_t) { return true; });
+    targets_.resize(columns_.size());
+    Grouping grouping(scope_, targets_);
+    for (ExprPtr& target : targets_) target = grouping.translate(target);
+    root_ = grouping.plan(std::move(root_));
+  }
+
+  void plan_sort() {
+    if (!order_.empty()) {
+      materialize(
+          [&](std::size_t target) { return std::ranges::count(order_, target, &OrderItem::target) > 0; });
+      SlotList kept = locks_.empty() ? SlotList() : scope_.used_slots(from_.relations());
+      for (std::size_t i = 0; i < targets_.size(); ++i) {
+        if (i < columns_.size() || !distinct_on_.empty()) scope_.collect_slots(*targets_[i], kept);
+      }
+      root_ = make_sort(slots_, std::move(root_), sort_keys(), std::move(kept));
+    }
+    if (distinct_on_.empty()) return;
+    std::vector<SortKey> partition;
+    for (const std::size_t target : distinct_on_) partition.push_back({targets_[target], {}});
+    const Slot number = slots_.add();
+    root_ = make_row_numbers(slots_, std::move(root_), std::move(partition), number);
+    root_ = make_filter(slots_, std::move(root_),
+                        make_compare(CompareOp::kEqual, make_column(TypeId::kInt8, number),
+                                     make_constant(TypeId::kInt8, Value::integer(1))));
+  }
+
+  const PgQuery__SelectStmt& select_;
+  QueryScope scope_;
+  Slots& slots_;
+  std::vector<OutputColumn>& columns_;
+
+  JoinGroup from_;
+  std::vector<ExprPtr> targets_;  // One for each of `columns_`, then those that only sort or group.
+  std::vector<ExprPtr> group_keys_;
+  std::vector<ExprPtr> having_;
+  std::vector<OrderItem> order_;
+  bool distinct_ = false;
+  std::vector<std::size_t> distinct_on_;
+  ExprPtr offset_;
+  ExprPtr count_;
+  std::vector<std::pair<Relation*, LockWait>> locks_;
+
+  OperatorPtr root_;
+  TableScan* only_scan_ = nullptr;
+};
+
+}  // namespace
+
+PlannedSelect plan_select(Planning planning, const PgQuery__SelectStmt& select, QueryScope* parent,
+                          Untyped untyped) {
+  planning.execution.runtime.tick();
+  return SelectPlanner(planning, select, parent).plan(untyped);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,315 @@
+// Plans INSERT, UPDATE and DELETE.
+#include <algorithm>
+
+#include "sql/exec/modify.h"
+#include "sql/exec/table_writer.h"
+#include "sql/plan/joins.h"
+#include "sql/plan/select.h"
+
+namespace tideline::sql {
+namespace {
+
+// What the three have in common: a target table, and RETURNING.
+class WritePlanner {
+ public:
+  WritePlanner(Planning planning, const PgQuery__RangeVar& name, std::string_view action, Privileges needed)
+      : scope(planning, nullptr),
+        table(find_table(planning.execution.runtime, *planning.execution.catalog, name)),
+        target(scope.add_table(table, name.alias != nullptr ? name.alias->aliasname : table.name)) {
+    planning.execution.write_action = action;
+    planning.use(table, txn::LockMode::kWrite, needed);
+  }
+
+  ExprPtr assign(const ExprPtr& value, const Column& column) {
+    return fold_constants(scope.binder.assign(value, column.type, column.name));
+  }
+
+  std::vector<ColumnAssignment> bind_assignments(NodeList list) {
+    std::vector<ColumnAssignment> assignments;
+    for (const Node* node : list) {
+      const PgQuery__ResTarget& item = *node->res_target;
+      refuse_other_fields(item.base, {"name", "val"});
+      const std::uint16_t index = find_columns(table, {item.name})[0];
+      const Column& column = table.columns[index];
+      const Node& value = assigned_value(*item.val);
+      const bool to_default = NODE_IS(value, SET_TO_DEFAULT);
+      assignments.push_back(
+          {index, to_default ? default_of(column) : assign(scope.bind(value, {"UPDATE"}), column)});
+      if (std::ranges::count(assignments, index, &ColumnAssignment::column) > 1) {
+        throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
+      }
+      if (column.identity == Identity::kAlways && !to_default) {
+        throw SqlError(sqlstate::kGeneratedAlways, "column \"{}\" can only be updated to DEFAULT",
+                       column.name);
+      }
+    }
+    return assignments;
+  }
+
+  // Last of all that is bound.
+  void bind_returning(NodeList list) {
+    Query& query = *scope.query;
+    scope.bind_select_list(list, {"RETURNING"}, query.outputs, query.columns);
+    for (std::size_t i = 0; i < query.outputs.size(); ++i) {
+      query.outputs[i] = fold_constants(scope.binder.resolve_unknown(query.outputs[i]));
+      query.columns[i].type = query.outputs[i]->type;
+    }
+    returns_rows_ = !list.empty();
+    if (std::ranges::count(target.used, true) > 0) require(privilege::kSelect);
+  }
+
+  void require(Privileges needed) const {
+    scope.planning.execution.runtime.require(*scope.planning.execution.catalog, table, needed);
+  }
+
+  // The rows that an UPDATE or DELETE acts on.
+  void bind_rows(NodeList others, const Node* where) {
+    if (where != nullptr && NODE_IS(*where, CURRENT_OF_EXPR)) throw unsupported("WHERE CURRENT OF");
+    scope.make_target(target);
+    scope.names.add(target);
+    from_.add(target);
+    if (!others.empty()) bind_from(scope, others, from_);
+    scope.bind_condition(where, {"WHERE"}, from_.conditions);
+  }
+
+  std::pair<OperatorPtr, Target> plan_rows() {
+    PlannedJoins joins = plan_joins(scope, from_);
+    return {std::move(joins.root), Target{target.table_slots(), joins.only_scan, all_of(from_.conditions)}};
+  }
+
+  PlannedStatement finish(OperatorPtr root, std::string_view tag) {
+    scope.query->root = std::move(root);
+    return {std::move(scope.query), tag, returns_rows_, true};
+  }
+
+  QueryScope scope;
+  const Table& table;
+  Relation& target;
+
+ private:
+  // Looks into `SET (a, b) = (1, 2)`.
+  static const Node& assigned_value(const Node& value) {
+    if (!NODE_IS(value, MULTI_ASSIGN_REF)) return value;
+    const PgQuery__MultiAssignRef& part = *value.multi_assign_ref;
+    if (!NODE_IS(*part.source, ROW_EXPR))
+      throw unsupported("assigning several columns from anything but a row");
+    if (std::cmp_not_equal(part.source->row_expr->n_args, part.ncolumns)) {
+      throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values");
+    }
+    return *part.source->row_expr->args[part.colno - 1];
+  }
+
+  JoinGroup from_;
+  bool returns_rows_ = false;
+};
+
+class InsertPlanner {
+ public:
+  InsertPlanner(Planning planning, const PgQuery__InsertStmt& insert)
+      : insert_(insert),
+        write_(planning, *insert.relation, "INSERT", privilege::kInsert),
+        scope_(write_.scope),
+        table_(write_.table),
+        plan_{&table_,
+              write_.target.first,
+              write_.target.first,
+              std::vector<ExprPtr>(table_.columns.size()),
+              {}} {}
+
+  PlannedStatement plan() {
+    std::vector<std::string> names;
+    for (const Node* node : NODES(insert_, cols)) {
+      refuse_other_fields(node->res_target->base, {"name"});
+      names.emplace_back(node->res_target->name);
+    }
+    columns_ = find_columns(table_, names);
+    OperatorPtr source = plan_source();
+    for (std::size_t i = 0; i < table_.columns.size(); ++i) {
+      if (!plan_.values[i]) plan_.values[i] = default_of(table_.columns[i]);
+    }
+    scope_.names.add(write_.target);
+    if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
+    write_.bind_returning(NODES(insert_, returning_list));
+    return write_.finish(make_insert(scope_.slots(), std::move(source), std::move(plan_)), "INSERT 0");
+  }
+
+ private:
+  OperatorPtr plan_source() {
+    if (insert_.select_stmt == nullptr) return make_single_row(scope_.slots());
+    const PgQuery__SelectStmt& select = *insert_.select_stmt->select_stmt;
+    const bool plain_values = select.n_values_lists > 0 && select.n_sort_clause == 0 &&
+                              select.limit_count == nullptr && select.limit_offset == nullptr &&
+                              select.with_clause == nullptr && select.n_locking_clause == 0;
+    return plain_values ? plan_values(NODES(select, values_lists)) : plan_query(select);
+  }
+
+  void match_width(std::size_t values) {
+    if (values > columns_.size())
+      throw SqlError(sqlstate::kSyntaxError, "INSERT has more expressions than target columns");
+    if (values < columns_.size() && insert_.n_cols > 0) {
+      throw SqlError(sqlstate::kSyntaxError, "INSERT has more target columns than expressions");
+    }
+    columns_.resize(values);
+  }
+
+  ExprPtr given_value(ExprPtr value, const Column& column) {
+    value = write_.assign(value, column);
+    if (column.identity == Identity::kNone) return value;
+    if (insert_.override == PG_QUERY__OVERRIDING_KIND__OVERRIDING_USER_VALUE) return default_of(column);
+    if (column.identity == Identity::kAlways &&
+        insert_.override != PG_QUERY__OVERRIDING_KIND__OVERRIDING_SYSTEM_VALUE) {
+      throw SqlError(sqlstate::kGeneratedAlways, "cannot insert a non-DEFAULT value into column \"{}\"",
+                     column.name)
+          .with_detail(
+              fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
+          .with_hint("Use OVERRIDING SYSTEM VALUE to override.");
+    }
+    return value;
+  }
+
+  // Gives the slots in which the source will put each row.
+  Slot add_source_slots() {
+    const Slot first = scope_.slots().add(columns_.size());
+    for (Slot i = 0; i < columns_.size(); ++i)
+      plan_.values[columns_[i]] = make_column(table_.columns[columns_[i]].type, first + i);
+    return first;
+  }
+
+  OperatorPtr plan_values(NodeList lists) {
+    match_width(lists[0]->list->n_items);
+    std::vector<std::vector<ExprPtr>> rows(lists.size());
+    for (std::size_t row = 0; row < lists.size(); ++row) {
+      const NodeList items = NODES(*lists[row]->list, items);
+      if (items.size() != columns_.size())
+        throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
+      rows[row].reserve(items.size());
+      for (std::size_t i = 0; i < items.size(); ++i) {
+        const Column& column = table_.columns[columns_[i]];
+        rows[row].push_back(NODE_IS(*items[i], SET_TO_DEFAULT)
+                                ? default_of(column)
+                                : given_value(scope_.bind(*items[i], {"VALUES"}), column));
+      }
+    }
+    if (rows.size() > 1) return make_values(scope_.slots(), add_source_slots(), std::move(rows));
+    for (std::size_t i = 0; i < columns_.size(); ++i) plan_.values[columns_[i]] = rows[0][i];
+    return make_single_row(scope_.slots());
+  }
+
+  OperatorPtr plan_query(const PgQuery__SelectStmt& select) {
+    QueryPtr query = plan_select(scope_.planning, select, &scope_, Untyped::kLeftToCaller).query;
+    match_width(query->outputs.size());
+    for (std::size_t i = 0; i < columns_.size(); ++i) {
+      query->outputs[i] = given_value(query->outputs[i], table_.columns[columns_[i]]);
+    }
+    return make_query_scan(scope_.slots(), add_source_slots(), std::move(query));
+  }
+
+  std::vector<const Index*> find_arbiters(const PgQuery__InferClause* infer) {
+    std::vector<const Index*> arbiters;
+    if (infer != nullptr && *infer->conname != '\0') return {&named_arbiter(infer->conname)};
+    std::vector<bool> listed(table_.columns.size());
+    std::vector<ExprPtr> where;
+    if (infer != nullptr) {
+      for (const Node* node : NODES(*infer, index_elems)) {
+        refuse_other_fields(node->index_elem->base, {"name"});
+        const auto column = table_.find_column(node->index_elem->name);
+        if (!column)
+          throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", node->index_elem->name);
+        listed[*column] = true;
+      }
+      scope_.bind_condition(infer->where_clause, {"index predicates"}, where);
+      std::ranges::transform(where, where.begin(), fold_constants);
+    }
+    for (const Index& index : table_.indexes) {
+      std::vector<bool> keyed(table_.columns.size());
+      for (const KeyPart& part : index.parts) keyed[part.column] = true;
+      const bool covered =
+          !index.predicate || implies(where, shift_columns(index.predicate.folded, plan_.first));
+      if (index.unique && (infer == nullptr || (keyed == listed && covered))) arbiters.push_back(&index);
+    }
+    if (infer != nullptr && arbiters.empty()) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return arbiters;
+  }
+
+  [[nodiscard]] const Index& named_arbiter(std::string_view name) const {
+    const auto found = std::ranges::find(table_.indexes, name, &Index::name);
+    if (found != table_.indexes.end() && found->constraint_oid != 0) return *found;
+    if (std::ranges::count(table_.checks, name, &Check::name) > 0) {
+      throw SqlError(sqlstate::kWrongObjectType, "constraint in ON CONFLICT clause has no associated index");
+    }
+    throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist", name,
+                   table_.name);
+  }
+
+  ConflictAction bind_conflict(const PgQuery__OnConflictClause& clause) {
+    const bool updates = clause.action == PG_QUERY__ON_CONFLICT_ACTION__ONCONFLICT_UPDATE;
+    if (updates && clause.infer == nullptr) {
+      throw SqlError(sqlstate::kSyntaxError,
+                     "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+          .at(clause.location);
+    }
+    if (clause.infer != nullptr) write_.require(privilege::kSelect);
+    ConflictAction action{find_arbiters(clause.infer), updates, {}, {}};
+    if (!updates) return action;
+
+    write_.require(privilege::kUpdate);
+    const Names without_excluded = scope_.names;
+    Relation& excluded = scope_.add_table(table_, "excluded");
+    plan_.proposed = excluded.first;
+    scope_.names.add(excluded);
+    action.assignments = write_.bind_assignments(NODES(clause, target_list));
+    std::vector<ExprPtr> where;
+    scope_.bind_condition(clause.where_clause, {"WHERE"}, where);
+    action.condition = fold_constants(all_of(std::move(where)));
+    scope_.names = without_excluded;
+    return action;
+  }
+
+  const PgQuery__InsertStmt& insert_;
+  WritePlanner write_;
+  QueryScope& scope_;
+  const Table& table_;
+  InsertPlan plan_;
+  std::vector<std::uint16_t> columns_;  // Those that the source gives, in its order.
+};
+
+}  // namespace
+
+PlannedStatement plan_insert(Planning planning, const PgQuery__InsertStmt& insert) {
+  refuse_other_fields(
+      insert.base, {"relation", "cols", "select_stmt", "on_conflict_clause", "returning_list", "override"});
+  return InsertPlanner(planning, insert).plan();
+}
+
+PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& update) {
+  refuse_other_fields(update.base,
+                      {"relation", "target_list", "where_clause", "from_clause", "returning_list"});
+  WritePlanner write(planning, *update.relation, "UPDATE", privilege::kUpdate);
+  write.bind_rows(NODES(update, from_clause), update.where_clause);
+  std::vector<ColumnAssignment> assignments = write.bind_assignments(NODES(update, target_list));
+  write.bind_returning(NODES(update, returning_list));
+  // A value that is only overwritten is not read, which may spare reading a large one.
+  std::vector<bool>& used = write.target.used;
+  for (std::size_t i = 0; i < used.size(); ++i) {
+    if (std::ranges::count(assignments, i, &ColumnAssignment::column) == 0) used[i] = true;
+  }
+  for (const Index& index : write.table.secondary_indexes()) mark_indexed_columns(index, used);
+  auto [rows, target] = write.plan_rows();
+  return write.finish(
+      make_update(write.scope.slots(), std::move(rows), std::move(target), std::move(assignments)), "UPDATE");
+}
+
+PlannedStatement plan_delete(Planning planning, const PgQuery__DeleteStmt& erase) {
+  refuse_other_fields(erase.base, {"relation", "using_clause", "where_clause", "returning_list"});
+  WritePlanner write(planning, *erase.relation, "DELETE", privilege::kDelete);
+  write.bind_rows(NODES(erase, using_clause), erase.where_clause);
+  write.bind_returning(NODES(erase, returning_list));
+  for (const Index& index : write.table.secondary_indexes()) mark_indexed_columns(index, write.target.used);
+  auto [rows, target] = write.plan_rows();
+  return write.finish(make_delete(write.scope.slots(), std::move(rows), std::move(target)), "DELETE");
+}
+
+}  // namespace tideline::sql

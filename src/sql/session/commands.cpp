@@ -1,0 +1,279 @@
+#include "sql/session/commands.h"
+
+#include <algorithm>
+
+#include "sql/ddl/ddl.h"
+#include "sql/exec/operators.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+// The rows that a FETCH takes from its cursor, which may be closed between any two.
+class CursorRows final : public Operator {
+ public:
+  CursorRows(Slots& slots, Portals& portals, std::string name, std::uint64_t count)
+      : Operator(slots), portals_(portals), name_(std::move(name)), left_(count) {}
+
+  void open() override {}
+  bool next() override {
+    Portal& cursor = portals_.find(name_, "cursor");
+    if (left_ == 0 || cursor.state() != Portal::State::kRunning) return false;
+    --left_;
+    try {
+      const Value* row = cursor.next();
+      if (row != nullptr) std::copy_n(row, slots().size(), slots().from(0));
+      return row != nullptr;
+    } catch (...) {
+      portals_.close(name_);  // A rollback to a savepoint must not let it continue from mid-row.
+      throw;
+    }
+  }
+
+ private:
+  Portals& portals_;
+  std::string name_;
+  std::uint64_t left_;
+};
+
+// A plan whose output is its slots, once the caller has given it an operator to fill them.
+std::unique_ptr<Plan> plan_for_columns(Runtime& runtime, std::vector<OutputColumn> columns,
+                                       std::string_view tag) {
+  auto plan = std::make_unique<Plan>(runtime);
+  plan->statement = {std::make_unique<Query>(plan->execution), tag, true, false};
+  Query& query = *plan->statement.query;
+  for (const OutputColumn& column : columns)
+    query.outputs.push_back(make_column(column.type, query.slots.add()));
+  query.columns = std::move(columns);
+  return plan;
+}
+
+ExprPtr text_constant(std::string_view text) { return make_constant(TypeId::kText, Value::bytes(text)); }
+
+}  // namespace
+
+void Commands::add_statement(std::string_view name, std::shared_ptr<Prepared> prepared) {
+  std::shared_ptr<Prepared>& entry = statements_[std::string(name)];
+  if (entry && !name.empty())
+    throw SqlError(sqlstate::kDuplicateStatement, "prepared statement \"{}\" already exists", name);
+  entry = std::move(prepared);
+}
+
+const std::shared_ptr<Prepared>& Commands::find_statement(std::string_view name) const {
+  const auto found = statements_.find(name);
+  if (found != statements_.end()) return found->second;
+  if (name.empty())
+    throw SqlError(sqlstate::kInvalidStatementName, "unnamed prepared statement does not exist");
+  throw SqlError(sqlstate::kInvalidStatementName, "prepared statement \"{}\" does not exist", name);
+}
+
+void Commands::close_statement(std::string_view name) { statements_.erase(name); }
+
+void Commands::describe(Prepared& prepared) {
+  const Node* node = prepared.node;
+  prepared.parameters.may_grow = true;
+  std::unique_ptr<Plan> plan;
+  if (prepared.plannable) {
+    (void)runtime_.take_snapshot();
+    plan = prepared.plan(runtime_);
+  } else if (node != nullptr && NODE_IS(*node, DECLARE_CURSOR_STMT)) {
+    Prepared query(prepared.script, node->declare_cursor_stmt->query);
+    query.parameters = prepared.parameters;
+    describe(query);
+    prepared.parameters = query.parameters;
+  } else if (node != nullptr && NODE_IS(*node, EXECUTE_STMT)) {
+    prepared.columns = find_statement(node->execute_stmt->name)->columns;
+  } else if (node != nullptr) {
+    plan = plan_session_query(*node);
+  }
+  prepared.parameters.may_grow = false;
+  const std::vector<TypeId>& types = prepared.parameters.types;
+  if (const auto untyped = std::ranges::find(types, TypeId::kUnknown); untyped != types.end()) {
+    throw SqlError(sqlstate::kIndeterminateDatatype, "could not determine data type of parameter ${}",
+                   untyped - types.begin() + 1);
+  }
+  if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
+  if (prepared.plannable) prepared.idle_plan = std::move(plan);
+  prepared.described = true;
+}
+
+std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
+  const Node& node = *portal.prepared->node;
+  if (NODE_IS(node, EXECUTE_STMT)) bind_arguments(portal, *node.execute_stmt);
+  if (portal.prepared->plannable) {
+    portal.start();
+  } else if (std::unique_ptr<Plan> plan = plan_session_query(*portal.prepared->node)) {
+    portal.start(std::move(plan));
+  } else {
+    return run(portal, among_others);
+  }
+  return std::nullopt;
+}
+
+std::string Commands::run(Portal& portal, bool among_others) {
+  const Node& node = *portal.prepared->node;
+  const bool in_block = among_others || block_.state() == TransactionBlock::State::kExplicit;
+  const auto refuse_in_block = [&](std::string_view what) {
+    if (in_block)
+      throw SqlError(sqlstate::kActiveTransaction, "{} cannot run inside a transaction block", what);
+  };
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      return set(*node.variable_set_stmt, in_block);
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      prepare(portal, *node.prepare_stmt);
+      return "PREPARE";
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+      if (*node.deallocate_stmt->name == '\0') {
+        erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+        return "DEALLOCATE ALL";
+      }
+      (void)find_statement(node.deallocate_stmt->name);
+      close_statement(node.deallocate_stmt->name);
+      return "DEALLOCATE";
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      if (!in_block) block_.require_explicit("DECLARE CURSOR");
+      declare(portal, *node.declare_cursor_stmt);
+      return "DECLARE CURSOR";
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      if (*node.close_portal_stmt->portalname == '\0') {
+        portals_.close_since(0);
+        return "CLOSE CURSOR ALL";
+      }
+      (void)portals_.find(node.close_portal_stmt->portalname, "cursor");
+      portals_.close(node.close_portal_stmt->portalname);
+      return "CLOSE CURSOR";
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+      if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) refuse_in_block("DISCARD ALL");
+      return discard(*node.discard_stmt);
+    case PG_QUERY__NODE__NODE_LOCK_STMT:
+      if (!in_block) block_.require_explicit("LOCK TABLE");
+      lock_tables(runtime_, *node.lock_stmt);
+      return "LOCK TABLE";
+    case PG_QUERY__NODE__NODE_VACUUM_STMT:
+      if (node.vacuum_stmt->is_vacuumcmd != 0) refuse_in_block("VACUUM");
+      check_vacuum(runtime_, *node.vacuum_stmt);
+      return node.vacuum_stmt->is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
+    default:
+      return run_ddl(runtime_, node);
+  }
+}
+
+std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_block) {
+  const std::string_view name = statement.name;
+  if (name == "role" || name == "session_authorization" || name == "TRANSACTION SNAPSHOT") {
+    throw unsupported(fmt::format("SET {}", name));
+  }
+  if (!in_block && (statement.is_local != 0 || name == "TRANSACTION")) {
+    runtime_.warn(sqlstate::kNoActiveTransaction, fmt::format("SET {} can only be used in transaction blocks",
+                                                              statement.is_local != 0 ? "LOCAL" : name));
+  }
+  if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
+    runtime_.settings.reset_all();
+  } else if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
+    block_.set_mode(NODES(statement, args), name == "TRANSACTION" ? "" : "default_");
+  } else {
+    runtime_.set(name, setting_value(statement), statement.is_local != 0);
+  }
+  return statement.kind >= PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET" : "SET";
+}
+
+std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
+  const bool all = statement.target == PG_QUERY__DISCARD_MODE__DISCARD_ALL;
+  if (all || statement.target == PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES) runtime_.forget_sequence_values();
+  if (all) {
+    portals_.close_since(0);
+    statements_.clear();
+    runtime_.settings.reset_all();
+  }
+  return "DISCARD " + enum_name(pg_query__discard_mode__descriptor, statement.target);
+}
+
+void Commands::prepare(const Portal& portal, const PgQuery__PrepareStmt& statement) {
+  if (!is_plannable(*statement.query)) throw unsupported(node_name(*statement.query));
+  auto prepared = std::make_shared<Prepared>(portal.prepared->script, statement.query);
+  for (const Node* type : NODES(statement, argtypes))
+    prepared->parameters.types.push_back(bind_type(*type->type_name).id);
+  describe(*prepared);
+  add_statement(statement.name, std::move(prepared));
+}
+
+// Turns the portal of an EXECUTE into one of the statement that it names.
+void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statement) {
+  std::shared_ptr<Prepared> target = find_statement(statement.name);
+  if (!target->plannable) throw unsupported("EXECUTE of this kind of statement");
+  const std::vector<TypeId>& types = target->parameters.types;
+  if (types.size() != statement.n_params) {
+    throw SqlError(sqlstate::kSyntaxError, "wrong number of parameters for prepared statement \"{}\"",
+                   statement.name)
+        .with_detail(fmt::format("Expected {} parameters but got {}.", types.size(), statement.n_params));
+  }
+  (void)runtime_.take_snapshot();
+  TableScope scope(nullptr, "EXECUTE parameters");
+  ExprBinder binder(scope, portal.prepared->parameters, runtime_);
+  EvalContext context{&runtime_, &portal.arena, nullptr, portal.parameters.data()};
+  std::vector<Value> values;
+  for (std::size_t i = 0; i < types.size(); ++i) {
+    const ExprPtr argument =
+        binder.assign(binder.bind(*statement.params[i]), types[i], fmt::format("${}", i + 1));
+    values.push_back(argument->evaluate(context).copy_to(portal.arena));
+  }
+  portal.parameters = std::move(values);
+  portal.prepared = std::move(target);
+}
+
+void Commands::declare(const Portal& portal, const PgQuery__DeclareCursorStmt& statement) {
+  // PostgreSQL's CURSOR_OPT_ bits.
+  if ((statement.options & 0x01) != 0) throw unsupported("a BINARY cursor");
+  if ((statement.options & 0x02) != 0) throw unsupported("a SCROLL cursor");
+  if ((statement.options & 0x20) != 0) throw unsupported("a cursor WITH HOLD");
+  Portal& cursor = portals_.create(statement.portalname,
+                                   std::make_shared<Prepared>(portal.prepared->script, statement.query));
+  cursor.prepared->parameters = portal.prepared->parameters;
+  for (const Value value : portal.parameters) cursor.parameters.push_back(value.copy_to(cursor.arena));
+  cursor.start();
+  cursor.prepared->columns = cursor.plan().statement.query->columns;
+}
+
+std::unique_ptr<Plan> Commands::plan_session_query(const Node& statement) {
+  if (NODE_IS(statement, VARIABLE_SHOW_STMT)) return plan_show(*statement.variable_show_stmt);
+  return NODE_IS(statement, FETCH_STMT) ? plan_fetch(*statement.fetch_stmt) : nullptr;
+}
+
+std::unique_ptr<Plan> Commands::plan_show(const PgQuery__VariableShowStmt& statement) {
+  std::vector<OutputColumn> columns;
+  std::vector<std::vector<ExprPtr>> rows;
+  if (lowercase(statement.name) == "all") {
+    columns = {{"name", TypeId::kText}, {"setting", TypeId::kText}, {"description", TypeId::kText}};
+    for (const auto& [name, value] : runtime_.settings.show_all()) {
+      rows.push_back({text_constant(name), text_constant(value), text_constant("")});
+    }
+  } else if (const auto shown = runtime_.show(statement.name)) {
+    columns = {{shown->name, TypeId::kText}};
+    rows = {{text_constant(shown->value)}};
+  } else {
+    throw SqlError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", statement.name);
+  }
+  std::unique_ptr<Plan> plan = plan_for_columns(runtime_, std::move(columns), "SHOW");
+  plan->statement.query->root = make_values(plan->statement.query->slots, 0, std::move(rows));
+  return plan;
+}
+
+std::unique_ptr<Plan> Commands::plan_fetch(const PgQuery__FetchStmt& statement) {
+  Portal& cursor = portals_.find(statement.portalname, "cursor");
+  if (statement.direction != PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD || statement.how_many <= 0) {
+    throw unsupported("fetching in any direction but forward");
+  }
+  if (!cursor.prepared->plannable || !cursor.prepared->columns) {
+    throw SqlError(sqlstate::kNotInPrerequisiteState, "portal \"{}\" is not a cursor", statement.portalname);
+  }
+  if (cursor.state() == Portal::State::kReady) cursor.start();
+  std::unique_ptr<Plan> plan =
+      plan_for_columns(runtime_, *cursor.prepared->columns, statement.ismove != 0 ? "MOVE" : "FETCH");
+  plan->statement.returns_rows = statement.ismove == 0;
+  plan->statement.query->root = std::make_unique<CursorRows>(plan->statement.query->slots, portals_,
+                                                             statement.portalname, statement.how_many);
+  return plan;
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,51 @@
+// The statements that act on the session itself: SET, SHOW, PREPARE, cursors and their kin.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "sql/session/transaction_block.h"
+
+namespace tideline::sql {
+
+struct TextHash {
+  using is_transparent = void;  // NOLINT(readability-identifier-naming)
+  std::size_t operator()(std::string_view text) const { return std::hash<std::string_view>()(text); }
+};
+using PreparedMap =
+    boost::unordered_flat_map<std::string, std::shared_ptr<Prepared>, TextHash, std::equal_to<>>;
+
+class Commands {
+ public:
+  Commands(Runtime& runtime, Portals& portals, TransactionBlock& block)
+      : runtime_(runtime), portals_(portals), block_(block) {}
+
+  // Infers the types of parameters, and finds the columns of the result.
+  void describe(Prepared& prepared);
+  // Starts a statement that has a plan, and gives nothing; or runs one that has none, and gives its tag.
+  // `among_others` is true in a query text of several statements, which counts as a block.
+  std::optional<std::string> start(Portal& portal, bool among_others);
+
+  // Only the unnamed one may be replaced. Throws 42P05.
+  void add_statement(std::string_view name, std::shared_ptr<Prepared> prepared);
+  // Throws 26000.
+  [[nodiscard]] const std::shared_ptr<Prepared>& find_statement(std::string_view name) const;
+  void close_statement(std::string_view name);
+
+ private:
+  std::string run(Portal& portal, bool among_others);
+  std::string set(const PgQuery__VariableSetStmt& statement, bool in_block);
+  void prepare(const Portal& portal, const PgQuery__PrepareStmt& statement);
+  void bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statement);
+  void declare(const Portal& portal, const PgQuery__DeclareCursorStmt& statement);
+  std::string discard(const PgQuery__DiscardStmt& statement);
+  std::unique_ptr<Plan> plan_show(const PgQuery__VariableShowStmt& statement);
+  std::unique_ptr<Plan> plan_fetch(const PgQuery__FetchStmt& statement);
+  std::unique_ptr<Plan> plan_session_query(const Node& statement);
+
+  Runtime& runtime_;
+  Portals& portals_;
+  TransactionBlock& block_;
+  PreparedMap statements_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,486 @@
+#include "sql/session/connection.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kIdleInTransactionTimeout = "25P03";
+constexpr SqlState kTransactionTimeout = "25P04";
+constexpr SqlState kIdleSessionTimeout = "57P05";
+
+constexpr std::size_t kMaxRecentTexts = 32;
+constexpr std::size_t kMaxRecentTextBytes = 16 * kKiB;
+constexpr std::size_t kMaxRowBytes = 256 * kMiB;
+constexpr std::size_t kShownStatementBytes = 200;
+
+// A literal such as 'now' is read when its statement is planned, so that plan is good only once.
+bool may_name_the_present(std::string_view text) {
+  if (!text.contains('\'') && !text.contains("$$")) return false;
+  const std::string lower = lowercase(text);
+  for (std::size_t at = lower.find("now"); at != std::string::npos; at = lower.find("now", at + 1)) {
+    if (lower[at + 3] != '(') return true;
+  }
+  return lower.contains("today") || lower.contains("tomorrow") || lower.contains("yesterday");
+}
+
+Diagnostic fatal(SqlState state, std::string message) {
+  return {.severity = "FATAL", .sqlstate = std::string(state), .message = std::move(message)};
+}
+
+WireFormat format_of(std::span<const WireFormat> formats, std::size_t column) {
+  return formats.empty() ? WireFormat::kText : formats[std::min(column, formats.size() - 1)];
+}
+
+Instant deadline_after(Instant start, Duration timeout) {
+  return timeout == Duration() ? kNever : start + timeout;
+}
+
+}  // namespace
+
+Connection::Connection(Services& services, const EngineOptions& options, std::uint32_t id, const Login& login,
+                       Client& client, std::function<void()> on_close)
+    : id_(id),
+      user_(login.user),
+      address_(login.client_address),
+      on_close_(std::move(on_close)),
+      runtime_(services, client, id, login.database.empty() ? login.user : login.database,
+               killed_.get_token()),
+      gate_(services.database, runtime_.transaction, options, killed_.get_token()),
+      portals_(runtime_),
+      block_(runtime_, portals_, gate_),
+      commands_(runtime_, portals_, block_) {}
+
+Connection::~Connection() { on_close_(); }
+
+// The one place where exceptions end.
+template <class Body>
+auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
+  error_text_ = {};
+  try {
+    if constexpr (std::is_void_v<decltype(body())>) {
+      body();
+      return {};
+    } else {
+      return body();
+    }
+  } catch (const SqlError& error) {
+    return std::unexpected(handle_failure(error));
+  } catch (const std::bad_alloc&) {
+    return std::unexpected(handle_failure({sqlstate::kOutOfMemory, "out of memory"}));
+  } catch (const std::exception& error) {
+    return std::unexpected(handle_failure({sqlstate::kInternalError, "internal error: {}", error.what()}));
+  }
+}
+
+Diagnostic Connection::handle_failure(const SqlError& error) {
+  Diagnostic diagnostic{"ERROR",         std::string(error.state),
+                        error.message,   error.detail,
+                        error.hint,      error.context,
+                        error.table,     error.column,
+                        error.constraint};
+  if (error.location >= 0 && std::cmp_less_equal(error.location, error_text_.size()) &&
+      !error_text_.empty()) {
+    diagnostic.position = static_cast<int>(count_characters(error_text_.substr(0, error.location))) + 1;
+  }
+  if (error.state == sqlstate::kQueryCanceled && now() >= transaction_deadline()) {
+    diagnostic = fatal(kTransactionTimeout, "terminating connection due to transaction timeout");
+  }
+  // The node is stopping, or the client is gone.
+  if (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow)
+    diagnostic.severity = "FATAL";
+  if (killed_.stop_requested()) diagnostic = fatal(sqlstate::kAdminShutdown, terminated().message);
+  abort_transaction();
+  return diagnostic;
+}
+
+void Connection::abort_transaction() {
+  portals_.leave(true);
+  runtime_.transaction.set_limits({});
+  block_.fail();
+  gate_.statement_ended(false);
+  become_idle();
+}
+
+Outcome<> Connection::log_in(const Login& login) {
+  Outcome<> outcome = guarded([&] {
+    Settings& settings = runtime_.settings;
+    begin_statement(nullptr);
+    const StoredRole* role = runtime_.latest_catalog()->find_role(login.user);
+    if (role == nullptr || !role->can_login) {
+      throw SqlError(sqlstate::kInvalidAuthorization, "role \"{}\" is not permitted to log in", login.user);
+    }
+    runtime_.role_oid = role->oid;
+    settings.force("session_authorization", role->name);
+    settings.force("is_superuser", role->superuser ? "on" : "off");
+    for (const auto& [name, value] : role->settings) settings.set(name, value, false);
+    for (const auto& [name, value] : login.settings) {
+      check_utf8(name);
+      check_utf8(value);
+      settings.set(name, value, false);
+    }
+    settings.keep_as_defaults();
+    block_.end_implicit();
+    become_idle();
+  });
+  if (!outcome) outcome.error().severity = "FATAL";
+  return outcome;
+}
+
+Instant Connection::transaction_deadline() const {
+  if (block_.state() == TransactionBlock::State::kNone) return kNever;
+  return deadline_after(block_.started_at(), runtime_.settings.effects().transaction_timeout);
+}
+
+void Connection::begin_statement(const Node* statement) {
+  const bool first = block_.state() == TransactionBlock::State::kNone;
+  block_.admit(statement);
+  statement_started_ = first ? block_.started_at() : now();
+  runtime_.statement_time =
+      runtime_.transaction_time +
+      std::chrono::duration_cast<std::chrono::microseconds>(statement_started_ - block_.started_at()).count();
+  if (!runtime_.mode.has_queried) first_query_at_ = statement_started_;
+  const Settings::Effects& effects = runtime_.settings.effects();
+  runtime_.limits = {
+      effects.lock_timeout,
+      std::min(deadline_after(statement_started_, effects.statement_timeout), transaction_deadline())};
+  runtime_.transaction.set_limits(runtime_.limits);
+  // After set_limits(), which forgets the cancel that came with a kill.
+  if (killed_.stop_requested()) throw terminated();
+}
+
+void Connection::show_statement(const std::shared_ptr<const Script>& script) {
+  error_text_ = script->text();
+  const std::scoped_lock lock(shown_mutex_);
+  shown_.script = script;
+  shown_.active = true;
+  shown_.transaction_started = block_.started_at();
+}
+
+void Connection::become_idle() {
+  Settings& settings = runtime_.settings;
+  if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
+    was_in_recovery_ = !was_in_recovery_;
+    settings.force("in_hot_standby", was_in_recovery_ ? "on" : "off");
+  }
+  const bool changed = settings.report(runtime_.client);
+  if (row_.capacity() > kMiB) Bytes().swap(row_);
+  const std::scoped_lock lock(shown_mutex_);
+  if (changed) shown_.application = runtime_.setting("application_name").value_or("");
+  shown_.active = false;
+  shown_.status = status();
+  if (shown_.script && shown_.script->text().size() > kMaxRecentTextBytes) shown_.script.reset();
+}
+
+std::shared_ptr<const Script> Connection::parse_text(std::string_view text) {
+  if (text.size() > kMaxStatementBytes) {
+    throw SqlError(sqlstate::kLimitExceeded, "query text is longer than {} MiB", kMaxStatementBytes / kMiB);
+  }
+  check_utf8(text);
+  error_text_ = text;
+  return std::make_shared<const Script>(text);
+}
+
+void Connection::remember(std::string key, const std::shared_ptr<Prepared>& prepared) {
+  if (recent_texts_.size() == kMaxRecentTexts) recent_texts_.clear();
+  recent_texts_[std::move(key)] = prepared;
+}
+
+Outcome<> Connection::query(std::string_view text) {
+  return guarded([&] {
+    commands_.close_statement("");
+    const auto run_one = [&](std::shared_ptr<Prepared> prepared, Protocol protocol) {
+      run(portals_.create("", std::move(prepared)), 0, protocol);
+      portals_.close("");
+    };
+    // A text with literals seldom comes again.
+    const bool repeats = text.size() <= kMaxRecentTextBytes && std::ranges::none_of(text, [](char c) {
+                           return is_digit(c) || c == '\'' || c == '$';
+                         });
+    if (const auto known = repeats ? recent_texts_.find(text) : recent_texts_.end();
+        known != recent_texts_.end()) {
+      run_one(known->second, Protocol::kOnlyStatement);
+      return become_idle();
+    }
+    const std::shared_ptr<const Script> script = parse_text(text);
+    const std::vector<const Node*>& statements = script->statements();
+    if (statements.size() <= 1) {
+      auto prepared = std::make_shared<Prepared>(script, statements.empty() ? nullptr : statements[0]);
+      if (repeats) remember(std::string(text), prepared);
+      run_one(std::move(prepared), Protocol::kOnlyStatement);
+      return become_idle();
+    }
+    for (const Node* statement : statements) {
+      run_one(std::make_shared<Prepared>(script, statement),
+              statement == statements.back() ? Protocol::kLastOfSeveral : Protocol::kOneOfSeveral);
+    }
+    become_idle();
+  });
+}
+
+Outcome<> Connection::parse(std::string_view statement, std::string_view text,
+                            std::span<const std::uint32_t> parameter_types) {
+  return guarded([&] {
+    // Drivers that do not prepare send the same texts again and again.
+    std::string key;
+    if (statement.empty() && text.size() <= kMaxRecentTextBytes) {
+      key.append(text).append(1, '\0').append(reinterpret_cast<const char*>(parameter_types.data()),
+                                              parameter_types.size_bytes());
+      if (const auto known = recent_texts_.find(key); known != recent_texts_.end()) {
+        const Prepared& prepared = *known->second;
+        begin_statement(prepared.node);
+        if (prepared.plannable) (void)runtime_.take_snapshot();
+        if (!prepared.plannable || (prepared.idle_plan && prepared.idle_plan->is_current())) {
+          return commands_.add_statement("", known->second);
+        }
+      }
+    }
+    if (statement.empty()) commands_.close_statement("");
+    const std::shared_ptr<const Script> script = parse_text(text);
+    if (script->statements().size() > 1) {
+      throw SqlError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+    }
+    auto prepared =
+        std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
+    begin_statement(prepared->node);
+    for (const Oid oid : parameter_types) {
+      const auto type = oid == 0 ? TypeId::kUnknown : find_type(oid);
+      if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
+      prepared->parameters.types.push_back(*type);
+    }
+    gate_.statement_ended(!prepared->plannable);  // Its description tells of the catalog.
+    commands_.describe(*prepared);
+    const bool reusable =
+        prepared->plannable || (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT));
+    if (!key.empty() && reusable && !may_name_the_present(text)) remember(std::move(key), prepared);
+    commands_.add_statement(statement, std::move(prepared));
+  });
+}
+
+const std::vector<ColumnDescription>& Connection::describe_columns(std::span<const OutputColumn> columns,
+                                                                   std::span<const WireFormat> formats) {
+  description_.resize(columns.size());
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    const OutputColumn& column = columns[i];
+    description_[i] = {column.name,
+                       column.table,
+                       column.column_number,
+                       column.type.oid(),
+                       info_of(column.type.id).length,
+                       column.type.modifier,
+                       format_of(formats, i)};
+  }
+  return description_;
+}
+
+Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
+  return guarded([&] {
+    const Prepared& prepared = *commands_.find_statement(statement);
+    StatementDescription description;
+    for (const TypeId type : prepared.parameters.types)
+      description.parameter_types.push_back(static_cast<Oid>(type));
+    if (prepared.columns) description.columns = describe_columns(*prepared.columns, {});
+    return description;
+  });
+}
+
+Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::string_view name) {
+  return guarded([&] {
+    const Portal& portal = portals_.find(name, "portal");
+    return portal.prepared->columns ? &describe_columns(*portal.prepared->columns, portal.formats) : nullptr;
+  });
+}
+
+Value Connection::read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena) {
+  if (!parameter.bytes) return {};
+  if (type == TypeId::kRegclass) (void)runtime_.take_snapshot();
+  const ByteView bytes = arena.copy(*parameter.bytes);
+  if (parameter.format == WireFormat::kBinary) return parse_binary(type, bytes, runtime_, arena);
+  check_utf8(bytes);
+  return sql::parse_text(type, bytes, runtime_, arena);
+}
+
+Outcome<> Connection::bind(std::string_view name, std::string_view statement,
+                           std::span<const BoundParameter> parameters,
+                           std::span<const WireFormat> result_formats) {
+  return guarded([&] {
+    const std::shared_ptr<Prepared>& prepared = commands_.find_statement(statement);
+    const std::vector<TypeId>& types = prepared->parameters.types;
+    if (parameters.size() != types.size()) {
+      throw SqlError(sqlstate::kProtocolViolation,
+                     "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                     parameters.size(), statement, types.size());
+    }
+    if (result_formats.size() > 1 && prepared->columns &&
+        result_formats.size() != prepared->columns->size()) {
+      throw SqlError(sqlstate::kProtocolViolation,
+                     "bind message has {} result formats but query has {} columns", result_formats.size(),
+                     prepared->columns->size());
+    }
+    block_.admit(prepared->node);
+    Portal& portal = portals_.create(name, prepared);
+    portal.formats.assign(result_formats.begin(), result_formats.end());
+    for (std::size_t i = 0; i < types.size(); ++i)
+      portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));
+  });
+}
+
+Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
+  return guarded([&] { return run(portals_.find(portal, "portal"), row_limit, Protocol::kExtended); });
+}
+
+Outcome<> Connection::sync() {
+  return guarded([&] {
+    block_.end_implicit();
+    become_idle();
+  });
+}
+
+PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
+  begin_statement(portal.prepared->node);
+  show_statement(portal.prepared->script);
+  portals_.enter(portal);
+  gate_.statement_started();
+  bool early = true;
+  if (portal.state() == Portal::State::kReady) {
+    early = start(portal, row_limit, protocol);
+  } else if (portal.state() == Portal::State::kFinished) {
+    if (portal.finished_tag.empty())
+      throw SqlError(sqlstate::kNotInPrerequisiteState, "portal cannot be run again");
+    tag_ = std::string(portal.finished_tag) + " 0";
+  }
+  if (portal.state() == Portal::State::kRunning) {
+    const bool sends_rows = portal.plan().statement.returns_rows;
+    std::uint64_t rows = 0;
+    while (const Value* row = portal.next()) {
+      if (sends_rows) send_row(portal, row);
+      if (++rows != row_limit || !sends_rows) continue;
+      portals_.leave(false);
+      gate_.statement_ended(false);
+      return PortalState::kSuspended;
+    }
+    early = finish(portal, rows);
+  }
+  portals_.leave(false);
+  // Before the tag, which must not report success if the commit fails.
+  if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) block_.end_implicit();
+  gate_.statement_ended(early);
+  must(tag_.empty() ? runtime_.client.empty_query() : runtime_.client.command_complete(tag_));
+  return PortalState::kComplete;
+}
+
+bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
+  const Node* node = portal.prepared->node;
+  if (node == nullptr || NODE_IS(*node, TRANSACTION_STMT)) {
+    tag_ = node == nullptr ? "" : block_.run(*node->transaction_stmt);
+    portal.finish();
+    return true;  // The gate knows of a commit.
+  }
+  const bool session_only = NODE_IS(*node, VARIABLE_SET_STMT) || NODE_IS(*node, VARIABLE_SHOW_STMT);
+  const bool among_others = protocol == Protocol::kOneOfSeveral || protocol == Protocol::kLastOfSeveral;
+  if (!session_only) gate_.reads(runtime_.mode.repeatable() ? first_query_at_ : statement_started_);
+  if (std::optional<std::string> tag = commands_.start(portal, among_others)) {
+    tag_ = *std::move(tag);
+    portal.finish();
+    return session_only;
+  }
+  const PlannedStatement& planned = portal.plan().statement;
+  if (!planned.returns_rows) return false;
+  if (protocol != Protocol::kExtended)
+    must(runtime_.client.row_description(describe_columns(planned.query->columns, {})));
+  if (row_limit != 0 && planned.counts_writes) portal.spool();
+  return false;
+}
+
+bool Connection::finish(Portal& portal, std::uint64_t rows) {
+  const PlannedStatement& planned = portal.plan().statement;
+  const Execution& execution = portal.plan().execution;
+  if (planned.counts_writes && !planned.returns_rows) rows = execution.rows_written;
+  tag_ = planned.tag;
+  if (tag_ != "SHOW") {
+    const fmt::format_int count(rows);
+    tag_.append(1, ' ').append(count.data(), count.size());
+  }
+  const bool bare_write =
+      planned.counts_writes && !planned.returns_rows && rows > 0 && !execution.skipped_rows;
+  if (planned.returns_rows) portal.finished_tag = planned.tag;
+  const bool early = bare_write || tag_ == "SHOW";
+  portal.finish();
+  return early;
+}
+
+void Connection::send_row(const Portal& portal, const Value* row) {
+  const std::vector<OutputColumn>& columns = portal.plan().statement.query->columns;
+  row_.clear();
+  Encoder out(row_);
+  out.put(std::byteswap(static_cast<std::uint16_t>(columns.size())));
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    out.put(std::int32_t{-1});
+    if (row[i].is_null()) continue;
+    const std::size_t start = row_.size();
+    if (format_of(portal.formats, i) == WireFormat::kText) {
+      write_text(columns[i].type.id, row[i], runtime_, row_);
+    } else {
+      write_binary(columns[i].type.id, row[i], row_);
+    }
+    store(row_.data() + start - sizeof(std::int32_t),
+          std::byteswap(static_cast<std::uint32_t>(row_.size() - start)));
+    if (row_.size() > kMaxRowBytes)
+      throw SqlError(sqlstate::kLimitExceeded, "a row of the result is larger than {} MiB",
+                     kMaxRowBytes / kMiB);
+  }
+  must(runtime_.client.data_row(row_));
+}
+
+TransactionStatus Connection::status() const {
+  if (block_.state() == TransactionBlock::State::kFailed) return TransactionStatus::kFailed;
+  return block_.state() == TransactionBlock::State::kExplicit ? TransactionStatus::kOpen
+                                                              : TransactionStatus::kIdle;
+}
+
+Instant Connection::idle_deadline() const {
+  const Settings::Effects& effects = runtime_.settings.effects();
+  const bool idle = block_.state() == TransactionBlock::State::kNone;
+  const Duration timeout = idle ? effects.idle_session_timeout : effects.idle_in_transaction_timeout;
+  return std::min(timeout == Duration() ? kNever : now() + timeout, transaction_deadline());
+}
+
+Diagnostic Connection::idle_timeout() const {
+  if (now() >= transaction_deadline())
+    return fatal(kTransactionTimeout, "terminating connection due to transaction timeout");
+  if (block_.state() == TransactionBlock::State::kNone) {
+    return fatal(kIdleSessionTimeout, "terminating connection due to idle-session timeout");
+  }
+  return fatal(kIdleInTransactionTimeout, "terminating connection due to idle-in-transaction timeout");
+}
+
+void Connection::kill() {
+  killed_.request_stop();
+  cancel();
+  runtime_.client.disconnect();
+}
+
+SessionInfo Connection::info() const {
+  const std::scoped_lock lock(shown_mutex_);
+  SessionInfo info{.id = id_,
+                   .user = user_,
+                   .application = shown_.application,
+                   .client_address = address_,
+                   .state = "idle",
+                   .connected_for = now() - connected_at_};
+  if (shown_.status == TransactionStatus::kOpen) info.state = "idle in transaction";
+  if (shown_.status == TransactionStatus::kFailed) info.state = "idle in transaction (aborted)";
+  if (shown_.active) info.state = "active";
+  if (info.state != "idle") info.transaction_age = now() - shown_.transaction_started;
+  if (shown_.script) info.statement = clip_to_bytes(shown_.script->text(), kShownStatementBytes);
+  if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
+    info.statement = info.statement.substr(0, at) + "PASSWORD ...";
+  }
+  return info;
+}
+
+}  // namespace tideline::sql

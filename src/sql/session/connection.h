@@ -1,0 +1,103 @@
+// The one implementation of Session.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "sql/engine.h"
+#include "sql/session/commands.h"
+
+namespace tideline::sql {
+
+class Connection final : public Session {
+ public:
+  // `on_close` is called first thing in the destructor.
+  Connection(Services& services, const EngineOptions& options, std::uint32_t id, const Login& login,
+             Client& client, std::function<void()> on_close);
+  ~Connection() override;
+
+  // Finds the role, and applies its settings and then the client's.
+  [[nodiscard]] Outcome<> log_in(const Login& login);
+
+  Outcome<> query(std::string_view text) override;
+  Outcome<> parse(std::string_view statement, std::string_view text,
+                  std::span<const std::uint32_t> parameter_types) override;
+  Outcome<StatementDescription> describe_statement(std::string_view statement) override;
+  Outcome<> bind(std::string_view portal, std::string_view statement,
+                 std::span<const BoundParameter> parameters,
+                 std::span<const WireFormat> result_formats) override;
+  Outcome<const std::vector<ColumnDescription>*> describe_portal(std::string_view portal) override;
+  Outcome<PortalState> execute(std::string_view portal, std::uint32_t row_limit) override;
+  void close_statement(std::string_view statement) override { commands_.close_statement(statement); }
+  void close_portal(std::string_view portal) override { portals_.close(portal); }
+  Outcome<> sync() override;
+  void abort_transaction() override;
+  [[nodiscard]] TransactionStatus status() const override;
+  Outcome<> release_output() override { return gate_.release(); }
+  [[nodiscard]] Instant idle_deadline() const override;
+  [[nodiscard]] Diagnostic idle_timeout() const override;
+  void cancel() override { runtime_.transaction.cancel(); }
+  [[nodiscard]] std::uint32_t id() const override { return id_; }
+
+  // These two are for other threads.
+  void kill();
+  [[nodiscard]] SessionInfo info() const;
+
+ private:
+  // What other threads may see, under `shown_mutex_`.
+  struct Shown {
+    std::shared_ptr<const Script> script;
+    std::string application;
+    bool active = false;
+    TransactionStatus status = TransactionStatus::kIdle;
+    Instant transaction_started;
+  };
+
+  template <class Body>
+  auto guarded(Body body) -> Outcome<decltype(body())>;
+  Diagnostic handle_failure(const SqlError& error);
+
+  void begin_statement(const Node* statement);
+  void show_statement(const std::shared_ptr<const Script>& script);
+  void become_idle();
+  [[nodiscard]] Instant transaction_deadline() const;
+  std::shared_ptr<const Script> parse_text(std::string_view text);
+  void remember(std::string key, const std::shared_ptr<Prepared>& prepared);
+  Value read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena);
+
+  enum class Protocol : std::uint8_t { kExtended, kOnlyStatement, kOneOfSeveral, kLastOfSeveral };
+  PortalState run(Portal& portal, std::uint32_t row_limit, Protocol protocol);
+  // These set `tag_`, and tell whether it may leave before what the session has seen is saved.
+  bool start(Portal& portal, std::uint32_t row_limit, Protocol protocol);
+  bool finish(Portal& portal, std::uint64_t rows);
+  void send_row(const Portal& portal, const Value* row);
+  const std::vector<ColumnDescription>& describe_columns(std::span<const OutputColumn> columns,
+                                                         std::span<const WireFormat> formats);
+
+  std::uint32_t id_;
+  std::string user_;
+  std::string address_;
+  Instant connected_at_ = now();
+  std::function<void()> on_close_;
+  std::stop_source killed_;
+
+  Runtime runtime_;
+  OutputGate gate_;
+  Portals portals_;
+  TransactionBlock block_;
+  Commands commands_;
+  PreparedMap recent_texts_;  // Unnamed statements that are likely to come again.
+
+  std::string_view error_text_;  // What an error's location refers to.
+  Instant statement_started_;
+  Instant first_query_at_;  // Of this transaction: when REPEATABLE READ took its snapshot.
+  bool was_in_recovery_ = false;
+  std::string tag_;
+  Bytes row_;
+  std::vector<ColumnDescription> description_;
+
+  mutable std::mutex shown_mutex_;
+  Shown shown_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,166 @@
+#include "sql/session/portal.h"
+
+#include <algorithm>
+
+#include "sql/exec/subquery.h"
+
+namespace tideline::sql {
+
+bool Plan::is_current() const {
+  const Runtime& runtime = execution.runtime;
+  return execution.catalog == runtime.shared_catalog() &&
+         binding_epoch == runtime.settings.effects().binding_epoch &&
+         avoids_indexes == runtime.mode.built_index;
+}
+
+std::unique_ptr<Plan> Prepared::plan(Runtime& runtime) {
+  auto made = std::make_unique<Plan>(runtime);
+  made->execution.catalog = runtime.shared_catalog();
+  made->binding_epoch = runtime.settings.effects().binding_epoch;
+  made->avoids_indexes = runtime.mode.built_index;
+  made->statement = plan_statement({made->execution, parameters}, *node);
+  if (described && columns &&
+      !std::ranges::equal(*columns, made->statement.query->columns, {}, &OutputColumn::type,
+                          &OutputColumn::type)) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  return made;
+}
+
+void Portal::start() {
+  plan_ = std::move(prepared->idle_plan);
+  // The snapshot follows the locks, so it sees whatever a DDL statement that held them did.
+  for (;; plan_ = prepared->plan(runtime_)) {
+    if (plan_) {
+      const Execution& execution = plan_->execution;
+      if (!execution.write_action.empty()) runtime_.require_writable(execution.write_action);
+      for (const auto& [table, mode] : execution.tables)
+        must(runtime_.transaction.lock_table(table->oid, mode));
+    }
+    txn::Snapshot snapshot = runtime_.take_snapshot();
+    if (plan_ && plan_->is_current()) {
+      plan_->execution.snapshot = std::move(snapshot);
+      break;
+    }
+  }
+  if (runtime_.mode.repeatable()) {
+    for (const auto& [table, mode] : plan_->execution.tables) {
+      if (mode != txn::LockMode::kRead) runtime_.require_unchanged(*plan_->execution.catalog, *table);
+    }
+  }
+  open();
+}
+
+void Portal::start(std::unique_ptr<Plan> plan) {
+  plan_ = std::move(plan);
+  open();
+}
+
+void Portal::open() {
+  Execution& execution = plan_->execution;
+  execution.parameters = parameters.data();
+  execution.rows_written = 0;
+  execution.skipped_rows = false;
+  runtime_.execution = &execution;
+  state_ = State::kRunning;
+  at_end_ = false;
+  plan_->statement.query->open(nullptr);
+}
+
+void Portal::spool() {
+  auto rows = std::make_unique<Sorter>(runtime_.services.workspace, runtime_);
+  spooled_row_.resize(plan_->statement.query->columns.size());
+  Bytes packed;
+  std::uint64_t number = 0;
+  while (const Value* row = next()) {
+    packed.clear();
+    for (const Value value : std::span(row, spooled_row_.size())) pack_value(value, packed);
+    rows->add(bytes_of(std::byteswap(number++)), packed);
+  }
+  rows->finish();
+  spooled_ = std::move(rows);
+}
+
+const Value* Portal::next() {
+  if (spooled_) [[unlikely]] {
+    if (!spooled_->next()) return nullptr;
+    Decoder in(spooled_->record().payload);
+    for (Value& value : spooled_row_) value = unpack_value(in);
+    return spooled_row_.data();
+  }
+  static constexpr Value kNoColumns;
+  runtime_.execution = &plan_->execution;
+  Query& query = *plan_->statement.query;
+  at_end_ = at_end_ || !query.next();
+  if (at_end_) return nullptr;
+  return query.row().empty() ? &kNoColumns : query.row().data();
+}
+
+void Portal::finish() noexcept {
+  state_ = State::kFinished;
+  if (!plan_) return;
+  spooled_.reset();
+  plan_->statement.query->close();
+  for (const auto& subquery : plan_->execution.subqueries) subquery->close();
+  plan_->execution.snapshot = {};
+  if (prepared->plannable) prepared->idle_plan = std::move(plan_);
+  plan_.reset();
+}
+
+void Portal::clear() noexcept {
+  finish();
+  state_ = State::kReady;
+  prepared.reset();
+  parameters.clear();
+  formats.clear();
+  arena.reset();
+  finished_tag = {};
+}
+
+Portal& Portals::create(std::string_view name, std::shared_ptr<Prepared> prepared) {
+  Portal* portal = &unnamed_;
+  if (!name.empty()) {
+    const auto [entry, created] = named_.try_emplace(std::string(name), runtime_);
+    if (!created) throw SqlError(sqlstate::kDuplicateCursor, "cursor \"{}\" already exists", name);
+    portal = &entry->second;
+  }
+  portal->clear();
+  portal->prepared = std::move(prepared);
+  portal->serial = next_serial_++;
+  return *portal;
+}
+
+Portal& Portals::find(std::string_view name, std::string_view kind) {
+  if (name.empty() && unnamed_.prepared) return unnamed_;
+  const auto found = named_.find(name);
+  if (found == named_.end())
+    throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", kind, name);
+  return found->second;
+}
+
+bool Portals::defers_closing(const Portal& portal) {
+  if (&portal == active_) active_is_closed_ = true;
+  return &portal == active_;
+}
+
+void Portals::close(std::string_view name) {
+  if (name.empty()) return unnamed_.clear();
+  const auto found = named_.find(name);
+  if (found != named_.end() && !defers_closing(found->second)) named_.erase(found);
+}
+
+void Portals::close_since(std::uint64_t serial) noexcept {
+  std::erase_if(named_, [&](const auto& entry) {
+    return entry.second.serial >= serial && !defers_closing(entry.second);
+  });
+  if (unnamed_.prepared && unnamed_.serial >= serial && !defers_closing(unnamed_)) unnamed_.clear();
+}
+
+void Portals::leave(bool failed) noexcept {
+  const Portal* portal = std::exchange(active_, nullptr);
+  if (!std::exchange(active_is_closed_, false) && !failed) return;
+  if (portal == &unnamed_) unnamed_.clear();
+  std::erase_if(named_, [&](const auto& entry) { return &entry.second == portal; });
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,113 @@
+// Prepared statements, and portals: statements with parameters, on their way through their rows.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "sql/parser/parser.h"
+#include "sql/plan/planner.h"
+#include "sql/spill/sorter.h"
+
+namespace tideline::sql {
+
+struct Plan {
+  explicit Plan(Runtime& runtime) : execution(runtime) {}
+  // Whether planning again, under the statement's snapshot, would give the same.
+  [[nodiscard]] bool is_current() const;
+
+  Execution execution;
+  PlannedStatement statement;
+  std::uint64_t binding_epoch = 0;
+  bool avoids_indexes = false;
+};
+
+struct Prepared {
+  // `statement` is a node of `script`, or null for an empty query.
+  Prepared(std::shared_ptr<const Script> of, const Node* statement)
+      : script(std::move(of)), node(statement), plannable(statement != nullptr && is_plannable(*statement)) {}
+
+  // Under the catalog of the last snapshot.
+  [[nodiscard]] std::unique_ptr<Plan> plan(Runtime& runtime);
+
+  std::shared_ptr<const Script> script;
+  const Node* node;
+  bool plannable;
+  ParameterTypes parameters;
+  bool described = false;  // The client knows `columns`, so they must not change.
+  std::optional<std::vector<OutputColumn>> columns;
+  std::unique_ptr<Plan> idle_plan;  // A portal borrows it.
+};
+
+class Portal {
+ public:
+  enum class State : std::uint8_t { kReady, kRunning, kFinished };
+
+  explicit Portal(Runtime& runtime) : runtime_(runtime) {}
+  Portal(const Portal&) = delete;
+  Portal& operator=(const Portal&) = delete;
+  ~Portal() { clear(); }
+
+  // Locks the statement's tables, takes its snapshot and opens its plan, made anew if need be.
+  void start();
+  // For a statement that reads only the session's own state.
+  void start(std::unique_ptr<Plan> plan);
+  // Runs the statement to its end, and keeps its rows for next().
+  void spool();
+  // Null at the end. The row is valid until the next call.
+  const Value* next();
+  // Frees the snapshot and all that the execution held.
+  void finish() noexcept;
+  void clear() noexcept;
+
+  [[nodiscard]] State state() const { return state_; }
+  // Only while it is running.
+  [[nodiscard]] const Plan& plan() const { return *plan_; }
+
+  std::shared_ptr<Prepared> prepared;
+  std::vector<Value> parameters;
+  Arena arena;  // For the parameters.
+  std::vector<WireFormat> formats;
+  std::uint64_t serial = 0;  // Rises in the order of creation.
+  std::string_view finished_tag;
+
+ private:
+  void open();
+
+  Runtime& runtime_;
+  State state_ = State::kReady;
+  std::unique_ptr<Plan> plan_;
+  bool at_end_ = false;
+  std::unique_ptr<Sorter> spooled_;
+  std::vector<Value> spooled_row_;
+};
+
+// The portals of a session, cursors included.
+class Portals {
+ public:
+  explicit Portals(Runtime& runtime) : runtime_(runtime), unnamed_(runtime) {}
+
+  // Replaces the unnamed portal; throws 42P03 for another name that is in use.
+  Portal& create(std::string_view name, std::shared_ptr<Prepared> prepared);
+  // Throws 34000. `kind` is "portal" or "cursor".
+  Portal& find(std::string_view name, std::string_view kind);
+  void close(std::string_view name);
+  // Closes those created since next_serial() was `serial`.
+  void close_since(std::uint64_t serial) noexcept;
+  [[nodiscard]] std::uint64_t next_serial() const { return next_serial_; }
+
+  // A statement may close its own portal, as COMMIT does. That takes effect when it has ended.
+  void enter(Portal& portal) { active_ = &portal; }
+  void leave(bool failed) noexcept;
+
+ private:
+  bool defers_closing(const Portal& portal);
+
+  Runtime& runtime_;
+  Portal unnamed_;
+  std::map<std::string, Portal, std::less<>> named_;
+  std::uint64_t next_serial_ = 1;
+  Portal* active_ = nullptr;
+  bool active_is_closed_ = false;
+};
+
+}  // namespace tideline::sql

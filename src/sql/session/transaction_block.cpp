@@ -1,0 +1,132 @@
+#include "sql/session/transaction_block.h"
+
+namespace tideline::sql {
+
+void TransactionBlock::begin() {
+  const Settings::Effects& defaults = runtime_.settings.effects();
+  runtime_.mode = {.isolation = defaults.default_isolation,
+                   .read_only = defaults.default_read_only || runtime_.in_recovery()};
+  runtime_.transaction.begin(runtime_.mode.repeatable() ? txn::Isolation::kRepeatableRead
+                                                        : txn::Isolation::kReadCommitted);
+  runtime_.transaction_time = timestamp_of(wall_now());
+  started_at_ = now();
+  state_ = State::kImplicit;
+}
+
+void TransactionBlock::commit() {
+  portals_.close_since(0);
+  savepoints_.clear();
+  state_ = State::kImplicit;  // A commit that fails ends the block too.
+  const bool wrote = runtime_.transaction.has_written();
+  must(runtime_.transaction.commit());
+  runtime_.settings.commit();
+  gate_.transaction_ended(wrote);
+  state_ = State::kNone;
+}
+
+void TransactionBlock::roll_back() noexcept {
+  portals_.close_since(0);
+  savepoints_.clear();
+  runtime_.transaction.rollback();
+  runtime_.settings.roll_back_to(0);
+  gate_.transaction_ended(false);
+  state_ = State::kNone;
+}
+
+void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
+  portals_.close_since(savepoint.portals);
+  if (runtime_.transaction.changed_catalog()) runtime_.catalog_changed();
+  runtime_.settings.roll_back_to(savepoint.settings);
+  runtime_.mode.read_only = savepoint.read_only;
+  must(runtime_.transaction.rollback_to(savepoint.writes));
+}
+
+void TransactionBlock::fail() noexcept {
+  if (state_ == State::kNone || state_ == State::kImplicit) return roll_back();
+  try {
+    savepoints_.empty() ? roll_back() : roll_back_to(savepoints_.back());
+  } catch (const std::exception&) {
+    roll_back();
+  }
+  state_ = State::kFailed;
+}
+
+void TransactionBlock::require_exit(const Node* statement) {
+  if (statement == nullptr) return;
+  if (NODE_IS(*statement, TRANSACTION_STMT)) {
+    const PgQuery__TransactionStmtKind kind = statement->transaction_stmt->kind;
+    if (kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT ||
+        kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK ||
+        kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO) {
+      return;
+    }
+  }
+  throw SqlError(sqlstate::kInFailedTransaction,
+                 "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+void TransactionBlock::require_explicit(std::string_view statement) const {
+  if (state_ == State::kExplicit || state_ == State::kFailed) return;
+  throw SqlError(sqlstate::kNoActiveTransaction, "{} can only be used in transaction blocks", statement);
+}
+
+void TransactionBlock::set_mode(NodeList options, std::string_view prefix) {
+  for (const Node* node : options) {
+    runtime_.set(std::string(prefix) + node->def_elem->defname, option_text(*node->def_elem), false);
+  }
+}
+
+std::size_t TransactionBlock::find_savepoint(std::string_view name) const {
+  for (std::size_t i = savepoints_.size(); i > 0; --i) {
+    if (savepoints_[i - 1].name == name) return i - 1;
+  }
+  throw SqlError(sqlstate::kInvalidSavepoint, "savepoint \"{}\" does not exist", name);
+}
+
+std::string_view TransactionBlock::end(bool commits) {
+  if (state_ == State::kImplicit)
+    runtime_.warn(sqlstate::kNoActiveTransaction, "there is no transaction in progress");
+  if (commits && state_ != State::kFailed) {
+    commit();
+    return "COMMIT";
+  }
+  roll_back();
+  return "ROLLBACK";
+}
+
+std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement) {
+  if (statement.chain != 0) throw unsupported("AND CHAIN");
+  switch (statement.kind) {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN:
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START:
+      if (state_ == State::kExplicit)
+        runtime_.warn(sqlstate::kActiveTransaction, "there is already a transaction in progress");
+      set_mode(NODES(statement, options));
+      state_ = State::kExplicit;
+      return statement.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_BEGIN ? "BEGIN"
+                                                                                 : "START TRANSACTION";
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_COMMIT:
+      return end(true);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK:
+      return end(false);
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
+      require_explicit("SAVEPOINT");
+      savepoints_.push_back({statement.savepoint_name, runtime_.transaction.savepoint(),
+                             runtime_.settings.mark(), portals_.next_serial(), runtime_.mode.read_only});
+      return "SAVEPOINT";
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
+      require_explicit("RELEASE SAVEPOINT");
+      savepoints_.resize(find_savepoint(statement.savepoint_name));
+      return "RELEASE";
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
+      require_explicit("ROLLBACK TO SAVEPOINT");
+      savepoints_.resize(find_savepoint(statement.savepoint_name) + 1);
+      roll_back_to(savepoints_.back());
+      state_ = State::kExplicit;
+      return "ROLLBACK";
+    default:
+      throw unsupported("two-phase commit");
+  }
+}
+
+}  // namespace tideline::sql

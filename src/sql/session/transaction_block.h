@@ -1,0 +1,65 @@
+// A session's transaction, as SQL and the protocol see it.
+#pragma once
+
+#include "sql/session/output_gate.h"
+#include "sql/session/portal.h"
+
+namespace tideline::sql {
+
+//   kNone --any statement--> kImplicit --BEGIN--> kExplicit --error--> kFailed
+//     ^--- Sync, end of query, error ---'             ^--ROLLBACK TO-----'
+//     ^--- COMMIT, ROLLBACK --------------------------'------------------'
+class TransactionBlock {
+ public:
+  enum class State : std::uint8_t { kNone, kImplicit, kExplicit, kFailed };
+
+  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate)
+      : runtime_(runtime), portals_(portals), gate_(gate) {}
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Instant started_at() const { return started_at_; }
+
+  // Before `statement`, which may be null. Throws 25P02 unless it is allowed.
+  void admit(const Node* statement) {
+    if (state_ == State::kNone) begin();
+    if (state_ == State::kFailed) [[unlikely]]
+      require_exit(statement);
+  }
+  // BEGIN, COMMIT, SAVEPOINT and their kin. Gives the tag.
+  std::string_view run(const PgQuery__TransactionStmt& statement);
+  // The options of BEGIN or SET TRANSACTION; with a `prefix`, sets the session's defaults instead.
+  void set_mode(NodeList options, std::string_view prefix = {});
+  void require_explicit(std::string_view statement) const;
+
+  void end_implicit() {
+    if (state_ == State::kImplicit) commit();
+  }
+  // After any error. Releases at once the locks that the failed part took.
+  void fail() noexcept;
+
+ private:
+  struct Savepoint {
+    std::string name;
+    txn::Savepoint writes;
+    std::size_t settings;
+    std::uint64_t portals;
+    bool read_only;
+  };
+
+  void begin();
+  void commit();
+  void roll_back() noexcept;
+  std::string_view end(bool commits);
+  void roll_back_to(const Savepoint& savepoint);
+  [[nodiscard]] std::size_t find_savepoint(std::string_view name) const;
+  static void require_exit(const Node* statement);
+
+  Runtime& runtime_;
+  Portals& portals_;
+  OutputGate& gate_;
+  State state_ = State::kNone;
+  Instant started_at_;
+  std::vector<Savepoint> savepoints_;
+};
+
+}  // namespace tideline::sql

@@ -1,0 +1,316 @@
+#include "sql/settings.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+#include <ranges>
+
+#include "sql/error.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kCannotChangeParameter = "55P02";
+constexpr std::size_t kMaxSettings = 1000;
+
+SqlError invalid_value(std::string_view setting, std::string_view text) {
+  return {sqlstate::kInvalidParameterValue, "invalid value for parameter \"{}\": \"{}\"", setting, text};
+}
+
+std::vector<std::string> split_list(std::string_view text) {
+  std::vector<std::string> items;
+  for (const auto item : std::views::split(text, ','))
+    items.emplace_back(trim_spaces({item.begin(), item.end()}));
+  return items;
+}
+
+struct TimeUnit {
+  std::string_view name;
+  double milliseconds;
+};
+constexpr auto kTimeUnits = std::to_array<TimeUnit>(
+    {{"d", 86'400'000}, {"h", 3'600'000}, {"min", 60'000}, {"s", 1000}, {"ms", 1}, {"", 1}, {"us", 0.001}});
+
+std::int64_t parse_milliseconds(std::string_view setting, std::string_view text) {
+  const std::string_view trimmed = trim_spaces(text);
+  double number = 0;
+  const auto [end, error] = std::from_chars(trimmed.begin(), trimmed.end(), number);
+  const auto* unit = std::ranges::find(kTimeUnits, trim_spaces({end, trimmed.end()}), &TimeUnit::name);
+  if (error != std::errc() || unit == kTimeUnits.end()) throw invalid_value(setting, text);
+  const double milliseconds = std::nearbyint(number * unit->milliseconds);
+  if (!(milliseconds >= 0 && milliseconds <= INT32_MAX)) throw invalid_value(setting, text);
+  return static_cast<std::int64_t>(milliseconds);
+}
+
+struct Definition;
+// Gives the value as SHOW does, or throws.
+using Normalizer = std::string (*)(const Definition&, std::string_view);
+
+struct Definition {
+  std::string_view name;
+  std::string_view initial;
+  Normalizer normalize;  // Null: it cannot be changed.
+  bool reported = false;
+  std::string_view choices = {};
+};
+
+std::string any_text(const Definition& /*setting*/, std::string_view text) { return std::string(text); }
+
+std::string short_text(const Definition& /*setting*/, std::string_view text) {
+  std::string clean(text.substr(0, kMaxNameBytes));
+  std::ranges::replace_if(clean, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return clean;
+}
+
+std::string flag(const Definition& setting, std::string_view text) {
+  return parse_flag(setting.name, text) ? "on" : "off";
+}
+
+std::string duration(const Definition& setting, std::string_view text) {
+  const std::int64_t milliseconds = parse_milliseconds(setting.name, text);
+  if (milliseconds == 0) return "0";
+  const auto* unit = std::ranges::find_if(kTimeUnits, [&](const TimeUnit& candidate) {
+    return milliseconds % static_cast<std::int64_t>(candidate.milliseconds) == 0;
+  });
+  return fmt::format("{}{}", milliseconds / static_cast<std::int64_t>(unit->milliseconds), unit->name);
+}
+
+std::string choice(const Definition& setting, std::string_view text) {
+  const std::vector<std::string> choices = split_list(setting.choices);
+  const auto found = std::ranges::find(choices, lowercase(text));
+  if (found == choices.end()) throw invalid_value(setting.name, text);
+  return *found;
+}
+
+// Accepts only spellings of the one behaviour that Tideline has.
+std::string fixed(const Definition& setting, std::string_view text) {
+  const std::vector<std::string> spellings = split_list(setting.choices);
+  for (const std::string& item : split_list(lowercase(text))) {
+    if (item != lowercase(setting.initial) && std::ranges::find(spellings, item) == spellings.end()) {
+      throw unsupported(fmt::format("{} = '{}'", setting.name, text));
+    }
+  }
+  return std::string(setting.initial);
+}
+
+// SQL_ASCII asks for no conversion, which is what UTF8 gets too.
+std::string encoding(const Definition& setting, std::string_view text) {
+  return lowercase(text) == "sql_ascii" ? "SQL_ASCII" : fixed(setting, text);
+}
+
+std::string zone(const Definition& /*setting*/, std::string_view text) {
+  return std::string(TimeZone::from_setting(text).name());
+}
+
+std::string float_digits(const Definition& setting, std::string_view text) {
+  int digits = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), digits);
+  if (error != std::errc() || end != text.end() || digits < -15 || digits > 3)
+    throw invalid_value(setting.name, text);
+  return std::to_string(digits);
+}
+
+std::string isolation(const Definition& /*setting*/, std::string_view text) {
+  return std::string(name_of(parse_isolation(text)));
+}
+
+constexpr std::string_view kTrue = "true,yes,1";
+constexpr auto kDefinitions = std::to_array<Definition>({
+    {"application_name", "", short_text, true},
+    {"bytea_output", "hex", fixed},
+    {"check_function_bodies", "on", flag},
+    {"client_encoding", "UTF8", encoding, true, "utf-8,unicode,'utf-8','utf8'"},
+    {"client_min_messages", "notice", choice, false,
+     "debug5,debug4,debug3,debug2,debug1,log,notice,warning,error"},
+    {"DateStyle", "ISO, MDY", fixed, true, "iso,mdy,us,iso mdy"},
+    {"default_table_access_method", "heap", fixed},
+    {"default_tablespace", "", fixed},
+    {"default_transaction_deferrable", "off", flag},
+    {"default_transaction_isolation", "read committed", isolation},
+    {"default_transaction_read_only", "off", flag, true},
+    {"default_with_oids", "off", fixed, false, "false,no,0"},
+    {"escape_string_warning", "on", flag},
+    {"extra_float_digits", "1", float_digits},
+    {"idle_in_transaction_session_timeout", "0", duration},
+    {"idle_session_timeout", "0", duration},
+    {"in_hot_standby", "off", nullptr, true},
+    {"integer_datetimes", "on", nullptr, true},
+    {"IntervalStyle", "postgres", fixed, true},
+    {"is_superuser", "off", nullptr, true},
+    {"lock_timeout", "0", duration},
+    {"max_identifier_length", "63", nullptr},
+    {"max_index_keys", "32", nullptr},
+    {"password_encryption", "scram-sha-256", fixed},
+    {"row_security", "on", flag},
+    {"scram_iterations", "4096", fixed, true},
+    {"search_path", "\"$user\", public", any_text, true},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", "18.0 (Tideline)", nullptr, true},
+    {"server_version_num", "180000", nullptr},
+    {"session_authorization", "", nullptr, true},
+    {"standard_conforming_strings", "on", fixed, true, kTrue},
+    {"statement_timeout", "0", duration},
+    {"synchronous_commit", "on", fixed, false, kTrue},
+    {"TimeZone", "UTC", zone, true},
+    {"transaction_timeout", "0", duration},
+    {"xmloption", "content", choice, false, "content,document"},
+});
+
+bool same_name(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, to_lower, to_lower);
+}
+
+}  // namespace
+
+IsolationLevel parse_isolation(std::string_view text) {
+  for (const auto level :
+       {IsolationLevel::kReadUncommitted, IsolationLevel::kReadCommitted, IsolationLevel::kRepeatableRead}) {
+    if (same_name(text, name_of(level))) return level;
+  }
+  if (same_name(text, "serializable")) {
+    throw unsupported("SERIALIZABLE isolation")
+        .with_hint("Use REPEATABLE READ, or lock rows with FOR UPDATE.");
+  }
+  throw invalid_value("transaction_isolation", text);
+}
+
+std::string_view name_of(IsolationLevel level) {
+  if (level == IsolationLevel::kRepeatableRead) return "repeatable read";
+  return level == IsolationLevel::kReadCommitted ? "read committed" : "read uncommitted";
+}
+
+bool parse_flag(std::string_view setting, std::string_view text) {
+  const std::string word = lowercase(text);
+  const auto starts = [&](std::string_view whole) { return !word.empty() && whole.starts_with(word); };
+  if (word == "on" || word == "1" || starts("true") || starts("yes")) return true;
+  if (word == "off" || word == "0" || starts("false") || starts("no")) return false;
+  throw SqlError(sqlstate::kInvalidParameterValue, "parameter \"{}\" requires a Boolean value", setting);
+}
+
+Settings::Settings(FormatContext& format) : format_(format) {
+  entries_.reserve(kDefinitions.size());
+  for (const Definition& setting : kDefinitions) {
+    const std::string initial(setting.initial);
+    entries_.push_back({std::string(setting.name), {initial, initial}, initial, {}});
+  }
+}
+
+std::optional<std::size_t> Settings::find(std::string_view name) const {
+  const auto found =
+      std::ranges::find_if(entries_, [&](const Entry& entry) { return same_name(entry.name, name); });
+  if (found == entries_.end()) return std::nullopt;
+  return found - entries_.begin();
+}
+
+const std::string& Settings::value_of(std::string_view name) const {
+  return std::ranges::find(entries_, name, &Entry::name)->values.current;
+}
+
+void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
+  const std::size_t index = find(name).value_or(entries_.size());
+  if (index == entries_.size()) {
+    if (!name.contains('.')) {
+      throw SqlError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
+    }
+    if (index == kMaxSettings)
+      throw SqlError(sqlstate::kLimitExceeded, "a session may have {} settings", index);
+    entries_.push_back({lowercase(name), {}, {}, {}});
+  }
+  const Definition custom{name, "", any_text};
+  const Definition& setting = index < kDefinitions.size() ? kDefinitions[index] : custom;
+  if (setting.normalize == nullptr) {
+    throw SqlError(kCannotChangeParameter, "parameter \"{}\" cannot be changed", setting.name);
+  }
+  assign(index, value ? setting.normalize(setting, *value) : entries_[index].initial, local);
+  derive_effects();
+}
+
+void Settings::assign(std::size_t index, std::string value, bool local) {
+  Values& values = entries_[index].values;
+  undo_.emplace_back(index, values);
+  if (!local) values.after_commit = value;
+  values.current = std::move(value);
+}
+
+void Settings::reset_all() {
+  for (std::size_t i = 0; i < entries_.size(); ++i) assign(i, entries_[i].initial, false);
+  derive_effects();
+}
+
+void Settings::force(std::string_view name, std::string_view value) {
+  const std::size_t index = find(name).value_or(entries_.size());
+  Entry& entry = entries_.at(index);
+  entry.initial = entry.values.current = entry.values.after_commit = value;
+  for (auto& [undone, values] : undo_) {
+    if (undone == index) values = entry.values;
+  }
+  changed_ = true;
+}
+
+void Settings::keep_as_defaults() {
+  for (Entry& entry : entries_) entry.initial = entry.values.current;
+  undo_.clear();
+}
+
+std::optional<Settings::Shown> Settings::show(std::string_view name) const {
+  const auto index = find(name);
+  if (!index) return std::nullopt;
+  return Shown{entries_[*index].name, entries_[*index].values.current};
+}
+
+std::vector<Settings::Shown> Settings::show_all() const {
+  std::vector<Shown> all;
+  for (const Entry& entry : std::span(entries_).first(kDefinitions.size())) {
+    all.push_back({entry.name, entry.values.current});
+  }
+  return all;
+}
+
+void Settings::undo(std::size_t mark) {
+  for (; undo_.size() > mark; undo_.pop_back()) entries_[undo_.back().first].values = undo_.back().second;
+  derive_effects();
+}
+
+void Settings::end_local_values() {
+  for (Entry& entry : entries_) entry.values.current = entry.values.after_commit;
+  undo_.clear();
+  derive_effects();
+}
+
+void Settings::derive_effects() {
+  const auto timeout = [&](std::string_view name) {
+    return std::chrono::milliseconds(parse_milliseconds(name, value_of(name)));
+  };
+  effects_.statement_timeout = timeout("statement_timeout");
+  effects_.lock_timeout = timeout("lock_timeout");
+  effects_.transaction_timeout = timeout("transaction_timeout");
+  effects_.idle_in_transaction_timeout = timeout("idle_in_transaction_session_timeout");
+  effects_.idle_session_timeout = timeout("idle_session_timeout");
+  effects_.default_isolation = parse_isolation(value_of("default_transaction_isolation"));
+  effects_.default_read_only = value_of("default_transaction_read_only") == "on";
+  effects_.wants_warnings = value_of("client_min_messages") != "error";
+  effects_.wants_notices = effects_.wants_warnings && value_of("client_min_messages") != "warning";
+  format_.extra_float_digits = std::stoi(value_of("extra_float_digits"));
+  changed_ = true;
+
+  const std::string zone_and_path = value_of("TimeZone") + '\n' + value_of("search_path");
+  if (zone_and_path == std::exchange(zone_and_path_, zone_and_path)) return;
+  format_.time_zone = TimeZone::from_setting(value_of("TimeZone"));
+  effects_.public_in_path = std::ranges::any_of(
+      split_list(value_of("search_path")),
+      [](const std::string& schema) { return same_name(schema, "public") || schema == "\"public\""; });
+  ++effects_.binding_epoch;
+}
+
+void Settings::send_changes(Client& client) {
+  for (std::size_t i = 0; i < kDefinitions.size(); ++i) {
+    Entry& entry = entries_[i];
+    if (!kDefinitions[i].reported || entry.reported == entry.values.current) continue;
+    entry.reported = entry.values.current;
+    client.parameter_status(entry.name, entry.values.current);
+  }
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,103 @@
+// A session's run-time parameters. Changes are transactional, as in PostgreSQL.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/clock.h"
+#include "sql/client.h"
+#include "sql/types/io.h"
+
+namespace tideline::sql {
+
+enum class IsolationLevel : std::uint8_t { kReadUncommitted, kReadCommitted, kRepeatableRead };
+
+// Throws 22023, or 0A000 for SERIALIZABLE.
+[[nodiscard]] IsolationLevel parse_isolation(std::string_view text);
+[[nodiscard]] std::string_view name_of(IsolationLevel level);
+[[nodiscard]] bool parse_flag(std::string_view setting, std::string_view text);
+
+class Settings {
+ public:
+  // What the engine reads for each statement, already parsed.
+  struct Effects {
+    Duration statement_timeout{};
+    Duration lock_timeout{};
+    Duration transaction_timeout{};
+    Duration idle_in_transaction_timeout{};
+    Duration idle_session_timeout{};
+    IsolationLevel default_isolation = IsolationLevel::kReadCommitted;
+    bool default_read_only = false;
+    bool public_in_path = true;
+    bool wants_notices = true;
+    bool wants_warnings = true;
+    std::uint64_t binding_epoch = 0;  // Rises when text could bind differently.
+  };
+  struct Shown {
+    std::string name;
+    std::string value;
+  };
+
+  // Keeps the time zone and float digits of `format` up to date.
+  explicit Settings(FormatContext& format);
+
+  // Names are in any case. Without a value, restores the session's default. Throws 42704, 22023,
+  // 55P02, or 0A000 for a value that PostgreSQL has and Tideline lacks.
+  void set(std::string_view name, std::optional<std::string_view> value, bool local);
+  void reset_all();
+  // For the server: skips the checks, and survives any rollback.
+  void force(std::string_view name, std::string_view value);
+  // Makes the present values the session's defaults.
+  void keep_as_defaults();
+
+  [[nodiscard]] std::optional<Shown> show(std::string_view name) const;
+  [[nodiscard]] std::vector<Shown> show_all() const;
+  [[nodiscard]] const Effects& effects() const { return effects_; }
+
+  [[nodiscard]] std::size_t mark() const { return undo_.size(); }
+  void roll_back_to(std::size_t mark) {
+    if (undo_.size() > mark) undo(mark);
+  }
+  void commit() {
+    if (!undo_.empty()) end_local_values();
+  }
+
+  // Tells the client of each reported parameter that it does not know yet. False if no setting has
+  // changed since the last call.
+  bool report(Client& client) {
+    if (changed_) send_changes(client);
+    return std::exchange(changed_, false);
+  }
+
+ private:
+  struct Values {
+    std::string current;
+    std::string after_commit;  // Differs under SET LOCAL.
+  };
+  struct Entry {
+    std::string name;
+    Values values;
+    std::string initial;
+    std::optional<std::string> reported;
+  };
+
+  [[nodiscard]] std::optional<std::size_t> find(std::string_view name) const;
+  [[nodiscard]] const std::string& value_of(std::string_view name) const;
+  void assign(std::size_t index, std::string value, bool local);
+  void undo(std::size_t mark);
+  void end_local_values();
+  void derive_effects();
+  void send_changes(Client& client);
+
+  FormatContext& format_;
+  std::vector<Entry> entries_;  // The known ones in the order of their definitions, then the user's own.
+  std::vector<std::pair<std::size_t, Values>> undo_;
+  Effects effects_;
+  std::string zone_and_path_;
+  bool changed_ = true;
+};
+
+}  // namespace tideline::sql
