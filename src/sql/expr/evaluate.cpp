@@ -290,12 +290,16 @@ ExprPtr finish(Expr node) {
   return std::make_shared<const Expr>(std::move(node));
 }
 
-std::unique_ptr<ValueSet> open_set(const Expr& call, EvalContext& context) {
+std::unique_ptr<ValueSet> empty_set() {
   struct NoRows : ValueSet {
     std::optional<Value> next(Arena& /*arena*/) override { return std::nullopt; }
   };
+  return std::make_unique<NoRows>();
+}
+
+std::unique_ptr<ValueSet> open_set(const Expr& call, EvalContext& context) {
   const std::vector<Value> args = all_arguments(call, context);
-  if (std::ranges::any_of(args, &Value::is_null)) return std::make_unique<NoRows>();
+  if (std::ranges::any_of(args, &Value::is_null)) return empty_set();
   return call.function->open({args, call, context});
 }
 

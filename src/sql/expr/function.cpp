@@ -152,7 +152,7 @@ const FunctionTable& FunctionTable::built_in() {
     for (const auto add_group :
          {add_comparisons, add_arithmetic, add_string_functions, add_byte_functions, add_pattern_operators,
           add_time_operators, add_time_functions, add_random_functions, add_session_functions,
-          add_array_functions, add_set_functions, add_aggregates}) {
+          add_array_functions, add_set_functions, add_aggregates, add_catalog_functions}) {
       add_group(all);
     }
     return all;

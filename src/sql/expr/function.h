@@ -99,6 +99,7 @@ class FunctionTable {
 [[nodiscard]] const Function& resolve_function(std::string_view name, std::span<const TypeId> arguments,
                                                int location);
 
+[[nodiscard]] std::unique_ptr<ValueSet> empty_set();
 [[nodiscard]] std::string_view symbol_of(CompareOp op);
 
 void add_comparisons(FunctionTable& table);
@@ -113,5 +114,6 @@ void add_session_functions(FunctionTable& table);
 void add_array_functions(FunctionTable& table);
 void add_set_functions(FunctionTable& table);
 void add_aggregates(FunctionTable& table);
+void add_catalog_functions(FunctionTable& table);  // In sql/system.
 
 }  // namespace tideline::sql
