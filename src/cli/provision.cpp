@@ -143,7 +143,7 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
                                       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
                                       "--auto-compaction-retention=1h",
                                       "--logger=zap",
-                                      "--log-level=warn"};
+                                      "--log-level=error"};
   for (const std::string side : {"--", "--peer-"}) {
     command.insert(command.end(),
                    {side + "client-cert-auth", side + "trusted-ca-file=" + config.etcd_tls.authority.string(),

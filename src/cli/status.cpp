@@ -82,7 +82,13 @@ void add_repository(Json& report, const Config& config) {
   report["backups"] = Json::array();
   if (!overview) return;
   if (report.at("timelines").empty()) report["timelines"] = admin::json_of(overview->history);
-  if (report.at("primary").is_null()) report["archived_lsn"] = overview->archive_end.to_string();
+  if (report.at("primary").is_null()) {
+    const Lsn saved = Lsn::parse(report.at("saved_lsn").get<std::string>()).value_or(Lsn());
+    report["saved_lsn"] = std::max(saved, overview->archive_end).to_string();
+    report["archived_lsn"] = overview->archive_end.to_string();
+    report["timeline"] =
+        std::max(report.at("timeline").get<std::uint64_t>(), overview->history.newest().number);
+  }
   if (overview->restorable_from) {
     report["restorable"] = {{"from_lsn", overview->restorable_from->to_string()},
                             {"to_lsn", overview->archive_end.to_string()}};

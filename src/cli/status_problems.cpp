@@ -31,16 +31,19 @@ std::string pinned_log(const NodeView* primary, const std::string& name) {
   return "";
 }
 
-void add_space_problems(std::vector<std::string>& problems, const NodeView& node) {
-  const Json& holds = node.status.at("log").at("held_by");
-  const Json& left = node.status.at("seconds_until_full");
-  if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
-    problems.push_back(fmt::format("{} refuses writes: {}.", node.member.name, why));
-  } else if (left.is_number() && left < kNearlyFullSeconds && !holds.empty()) {
-    problems.push_back(fmt::format("At the present rate {} is full in {}. Its oldest log is held by: {}.",
-                                   node.member.name, seconds_text(left),
-                                   holds.front().at("holder").get<std::string>()));
-  }
+// Nodes fill at much the same rate, so only the first to be full is named.
+void add_space_problem(std::vector<std::string>& problems, const Survey& survey) {
+  const auto seconds_left = [](const NodeView& node) {
+    const Json left = node.answers() ? node.status.at("seconds_until_full") : Json();
+    return left.is_number() ? left.get<double>() : kNearlyFullSeconds;
+  };
+  const auto first = std::ranges::min_element(survey.nodes, {}, seconds_left);
+  if (first == survey.nodes.end() || seconds_left(*first) >= kNearlyFullSeconds) return;
+  const Json& holds = first->status.at("log").at("held_by");
+  problems.push_back(fmt::format("At the present rate {} is full in {}. It keeps {} of log, for {}.",
+                                 first->member.name, seconds_text(seconds_left(*first)),
+                                 format_size(first->status.at("log").at("bytes")),
+                                 holds.empty() ? "nobody" : holds.front().at("holder").get<std::string>()));
 }
 
 void add_node_problems(std::vector<std::string>& problems, const Survey& survey, const NodeView& node) {
@@ -60,7 +63,9 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
     problems.push_back(fmt::format("{} follows no primary: {}.", name, text_at(node, "reason")));
   }
   if (!node.answers()) return;
-  add_space_problems(problems, node);
+  if (const std::string why = text_at(node, "refusing_writes"); !why.empty()) {
+    problems.push_back(fmt::format("{} refuses writes: {}.", name, why));
+  }
   if (!survey.etcd_error && !text_at(node, "etcd_error").empty()) {
     problems.push_back(fmt::format("{} cannot reach etcd: {}.", name, text_at(node, "etcd_error")));
   }
@@ -105,6 +110,7 @@ std::vector<std::string> problems_of(const Survey& survey) {
     problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");
   }
   for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
+  add_space_problem(problems, survey);
   return problems;
 }
 
