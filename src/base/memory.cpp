@@ -6,12 +6,12 @@
 
 namespace tideline {
 
-AlignedBuffer::AlignedBuffer(std::size_t size) {
+AlignedBuffer::AlignedBuffer(std::size_t size, Pages pages) {
   if (size == 0) return;
   void* memory =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) panic(fmt::format("cannot map {} bytes of memory", size));
-  madvise(memory, size, MADV_HUGEPAGE);
+  madvise(memory, size, pages == Pages::kHuge ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   madvise(memory, size, MADV_DONTDUMP);
   bytes_ = {static_cast<char*>(memory), size};
 }

@@ -10,8 +10,11 @@ namespace tideline {
 // Zeroed memory, aligned for direct I/O, that counts against the process only once touched.
 class AlignedBuffer {
  public:
+  // Huge pages speed up direct I/O, but first touching one can stall a virtual machine for milliseconds.
+  enum class Pages : bool { kSmall, kHuge };
+
   AlignedBuffer() = default;
-  explicit AlignedBuffer(std::size_t size);
+  explicit AlignedBuffer(std::size_t size, Pages pages = Pages::kHuge);
   AlignedBuffer(AlignedBuffer&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
   AlignedBuffer& operator=(AlignedBuffer&& other) noexcept {
     std::swap(bytes_, other.bytes_);

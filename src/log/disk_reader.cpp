@@ -16,7 +16,7 @@ Lsn chunk_start(Lsn position) { return Lsn(position.offset() / kChunkBytes * kCh
 }  // namespace
 
 Result<std::size_t> read_unaligned(const Segments& segments, Lsn from, ByteSpan into) {
-  thread_local const AlignedBuffer buffer(kChunkBytes);
+  thread_local const AlignedBuffer buffer(kChunkBytes, AlignedBuffer::Pages::kSmall);
   std::size_t done = 0;
   while (done < into.size()) {
     const Lsn first = block_start(from + done);

@@ -12,17 +12,20 @@ namespace tideline {
 namespace {
 
 constexpr std::uint64_t kRateSeconds = 2;  // Under a steady load, recent_bytes_ is this many seconds' worth.
+constexpr double kPeakSeconds = 30;
+constexpr std::uint64_t kMostSpareBytes = 3 * kGiB;
 constexpr Duration kBusyTick = 50ms;
 constexpr Duration kIdleTick = 500ms;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
-constexpr std::uint64_t kLargestZeroedBytes = 16 * kMiB;
+constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
 // These bound what opening has to scan, and how much lost log can pass for a torn tail (H10).
 constexpr std::uint64_t kReachBytes = 32 * kMiB;
 constexpr Duration kReachTime = 1s;
 
 }  // namespace
 
-LogKeeper::LogKeeper(Control& control, Segments& segments, const Watermark& flushed, const LogOptions& options)
+LogKeeper::LogKeeper(Control& control, Segments& segments, const Watermark& flushed,
+                     const LogOptions& options)
     : control_(control),
       segments_(segments),
       flushed_(flushed),
@@ -66,9 +69,10 @@ std::uint64_t LogKeeper::wanted_ahead() const {
   return std::clamp(recent_bytes_ / 4, size / 2, 4 * size);
 }
 
-// Retention gives log up in bursts, so recycling needs room for more than is wanted at once.
+// Retention gives log up in bursts and load comes back after a lull, so recycling keeps more than is
+// wanted at once.
 std::uint64_t LogKeeper::most_ahead(Space space) const {
-  std::uint64_t extra = std::min(2 * recent_bytes_, kGiB);
+  std::uint64_t extra = std::min({4 * peak_bytes_, kMostSpareBytes, space.free_bytes / 8});
   if (options_.limit_bytes != 0) extra = std::min(extra, options_.limit_bytes / 4);
   if (space.free_bytes < 2 * space.reserve_bytes) extra = 0;
   return wanted_ahead() + extra;
@@ -132,17 +136,20 @@ Result<bool> LogKeeper::step() {
 
 void LogKeeper::measure_rate(Lsn flushed) {
   const Instant time = now();
-  const double decay = std::exp(-to_seconds(time - measured_at_) / kRateSeconds);
-  recent_bytes_ = static_cast<std::uint64_t>(static_cast<double>(recent_bytes_) * decay) +
-                  flushed.bytes_since(measured_);
+  const auto decayed = [&](std::uint64_t bytes, double seconds) {
+    return static_cast<std::uint64_t>(static_cast<double>(bytes) *
+                                      std::exp(-to_seconds(time - measured_at_) / seconds));
+  };
+  recent_bytes_ = decayed(recent_bytes_, kRateSeconds) + flushed.bytes_since(measured_);
+  peak_bytes_ = std::max(decayed(peak_bytes_, kPeakSeconds), recent_bytes_.load());
   measured_ = flushed;
   measured_at_ = time;
 }
 
 void LogKeeper::update_admission(Lsn flushed, Space space) {
-  const Lsn by_disk = space.free_bytes < space.reserve_bytes
-                          ? Lsn()
-                          : std::max(flushed, segments_.extent().end) + (space.free_bytes - space.reserve_bytes);
+  const Lsn by_disk = space.free_bytes < space.reserve_bytes ? Lsn()
+                                                             : std::max(flushed, segments_.extent().end) +
+                                                                   (space.free_bytes - space.reserve_bytes);
   const Lsn needed_from = retention_.deletable(control_.state().redo);
   const Lsn by_limit = options_.limit_bytes == 0 ? Lsn::max() : needed_from + options_.limit_bytes;
   limited_by_disk_ = by_disk < by_limit;
@@ -161,7 +168,8 @@ Result<> LogKeeper::record_reach(Lsn flushed) {
 Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
   const std::uint64_t size = segment_bytes();
   const Lsn until = flushed + wanted_ahead();
-  if (segments_.extent().end >= until) return segments_.drop_spare(flushed + 2 * most_ahead(space) + size);
+  if (segments_.extent().end >= until)
+    return segments_.drop_spare(flushed + most_ahead(space) * 5 / 4 + size);
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
   TRY(segments_.extend(until, size, size <= kLargestZeroedBytes));
   return true;

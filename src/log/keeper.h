@@ -68,7 +68,8 @@ class LogKeeper {
   std::atomic<std::uint64_t> recent_bytes_ = 0;  // The log written lately; older bytes count ever less.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
-  std::mutex step_mutex_;  // Guards the next four.
+  std::mutex step_mutex_;         // Guards the next five.
+  std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
   Lsn measured_;
   Instant measured_at_ = now();
   Lsn reach_recorded_;

@@ -30,7 +30,7 @@ Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
                 segments.extent().end);
   }
   Lsn end = vouched;
-  const AlignedBuffer buffer(kScanBytes);
+  const AlignedBuffer buffer(kScanBytes, AlignedBuffer::Pages::kSmall);
   for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kScanBytes)) {
     const ByteView bytes(buffer.data(), TRY(read_unaligned(segments, end, buffer.span().first(size))));
     const std::size_t intact = intact_prefix(bytes, end, state.history);

@@ -30,7 +30,7 @@ LogRing::LogRing(std::uint64_t bytes) : bytes_(std::bit_ceil(std::max(bytes, 8 *
 
 void LogRing::reset(Lsn end, ByteView last_block) {
   const std::lock_guard lock(floor_latch_);
-  links_ = AlignedBuffer(kLinkCount * sizeof(std::uint64_t));
+  links_ = AlignedBuffer(kLinkCount * sizeof(std::uint64_t), AlignedBuffer::Pages::kSmall);
   floor_ = block_start(end);
   copy_in(floor_, last_block);
   room_.reset(floor_ + bytes_.size());
@@ -38,7 +38,8 @@ void LogRing::reset(Lsn end, ByteView last_block) {
 }
 
 std::atomic_ref<std::uint64_t> LogRing::link_from(std::uint64_t start) const {
-  return std::atomic_ref(reinterpret_cast<std::uint64_t*>(links_.data())[start / kLinkGranuleBytes % kLinkCount]);
+  return std::atomic_ref(
+      reinterpret_cast<std::uint64_t*>(links_.data())[start / kLinkGranuleBytes % kLinkCount]);
 }
 
 std::array<ByteView, 2> LogRing::view(Lsn from, Lsn to) const {
