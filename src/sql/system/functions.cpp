@@ -38,7 +38,7 @@ Value expression(const Call& call) {
 }
 
 Value index_text(const Call& call) {
-  const std::optional<Relation> relation = relation_with_oid(catalog_of(call), call.oid(0));
+  const std::optional<ListedRelation> relation = relation_with_oid(catalog_of(call), call.oid(0));
   if (!relation || relation->index == nullptr) return {};
   const std::int64_t position = call.args.size() > 1 ? call.integer(1) : 0;
   if (position == 0)
@@ -50,8 +50,8 @@ Value index_text(const Call& call) {
 }
 
 Value constraint_text(const Call& call) {
-  const std::vector<Constraint> all = list_constraints(catalog_of(call));
-  const auto found = std::ranges::find(all, call.oid(0), &Constraint::oid);
+  const std::vector<ListedConstraint> all = list_constraints(catalog_of(call));
+  const auto found = std::ranges::find(all, call.oid(0), &ListedConstraint::oid);
   return found == all.end() ? Value() : call.keep(found->definition(flag(call, 1), call.environment()));
 }
 
@@ -63,7 +63,7 @@ Value description(const Call& call, std::int64_t column) {
 }
 
 Value is_visible(const Call& call) {
-  const std::optional<Relation> relation = relation_with_oid(catalog_of(call), call.oid(0));
+  const std::optional<ListedRelation> relation = relation_with_oid(catalog_of(call), call.oid(0));
   if (!relation) return {};
   try {
     return Value::boolean(call.environment().find_relation(quote_identifier(relation->name)) ==

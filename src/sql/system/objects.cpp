@@ -8,7 +8,7 @@
 namespace tideline::sql {
 namespace {
 
-Relation relation_of(const Table& table) {
+ListedRelation relation_of(const Table& table) {
   return {.oid = table.oid,
           .name = table.name,
           .kind = 'r',
@@ -18,7 +18,7 @@ Relation relation_of(const Table& table) {
           .table = &table};
 }
 
-Relation relation_of(const Table& table, const Index& index) {
+ListedRelation relation_of(const Table& table, const Index& index) {
   return {.oid = index.oid,
           .name = index.name,
           .kind = 'i',
@@ -29,7 +29,7 @@ Relation relation_of(const Table& table, const Index& index) {
           .index = &index};
 }
 
-Relation relation_of(const Sequence& sequence) {
+ListedRelation relation_of(const Sequence& sequence) {
   return {.oid = sequence.oid,
           .name = sequence.name,
           .kind = 'S',
@@ -39,7 +39,7 @@ Relation relation_of(const Sequence& sequence) {
           .sequence = &sequence};
 }
 
-Relation relation_of(const Catalog& catalog, const SystemView& view) {
+ListedRelation relation_of(const Catalog& catalog, const SystemView& view) {
   return {.oid = view.oid,
           .name = view.name,
           .kind = 'v',
@@ -65,7 +65,7 @@ std::string_view nulls_clause(const Index& index) {
 
 }  // namespace
 
-std::vector<Attribute> Relation::attributes() const {
+std::vector<Attribute> ListedRelation::attributes() const {
   std::vector<Attribute> all;
   if (index != nullptr) {
     for (const KeyPart& part : index->parts)
@@ -79,7 +79,7 @@ std::vector<Attribute> Relation::attributes() const {
   return all;
 }
 
-std::vector<std::uint16_t> Constraint::columns() const {
+std::vector<std::uint16_t> ListedConstraint::columns() const {
   std::vector<std::uint16_t> used;
   if (index != nullptr) {
     for (const KeyPart& part : index->parts) used.push_back(part.column);
@@ -93,15 +93,15 @@ std::vector<std::uint16_t> Constraint::columns() const {
   return used;
 }
 
-std::string Constraint::definition(bool pretty, const FormatContext& names) const {
+std::string ListedConstraint::definition(bool pretty, const FormatContext& names) const {
   if (check != nullptr)
     return fmt::format("CHECK ({})", deparse(*check->condition.bound, table->column_names(), pretty, &names));
   return fmt::format("{}{} ({})", index->primary ? "PRIMARY KEY" : "UNIQUE", nulls_clause(*index),
                      key_list(*table, *index));
 }
 
-std::vector<Relation> list_relations(const Catalog& catalog) {
-  std::vector<Relation> all;
+std::vector<ListedRelation> list_relations(const Catalog& catalog) {
+  std::vector<ListedRelation> all;
   for (const auto& [oid, table] : catalog.tables) {
     all.push_back(relation_of(*table));
     for (const Index& index : table->indexes) all.push_back(relation_of(*table, index));
@@ -111,16 +111,16 @@ std::vector<Relation> list_relations(const Catalog& catalog) {
   return all;
 }
 
-std::optional<Relation> relation_with_oid(const Catalog& catalog, Oid oid) {
+std::optional<ListedRelation> relation_with_oid(const Catalog& catalog, Oid oid) {
   if (const Table* table = catalog.find_table(oid)) return relation_of(*table);
   if (const Sequence* sequence = catalog.find_sequence(oid)) return relation_of(*sequence);
-  const std::vector<Relation> all = list_relations(catalog);
-  const auto found = std::ranges::find(all, oid, &Relation::oid);
+  const std::vector<ListedRelation> all = list_relations(catalog);
+  const auto found = std::ranges::find(all, oid, &ListedRelation::oid);
   return found == all.end() ? std::nullopt : std::optional(*found);
 }
 
-std::vector<Constraint> list_constraints(const Catalog& catalog) {
-  std::vector<Constraint> all;
+std::vector<ListedConstraint> list_constraints(const Catalog& catalog) {
+  std::vector<ListedConstraint> all;
   for (const auto& [oid, table] : catalog.tables) {
     for (const Index& index : table->indexes) {
       if (index.constraint_oid != 0)
@@ -138,7 +138,7 @@ std::vector<Description> list_descriptions(const Catalog& catalog) {
   const auto add = [&all](const Description& description) {
     if (!description.text.empty()) all.push_back(description);
   };
-  for (const Relation& relation : list_relations(catalog))
+  for (const ListedRelation& relation : list_relations(catalog))
     add({relation.oid, kPgClassOid, 0, relation.comment});
   for (const auto& [oid, table] : catalog.tables) {
     int number = 0;

@@ -20,7 +20,7 @@ struct Attribute {
 };
 
 // A row of pg_class. It points into the Catalog.
-struct Relation {
+struct ListedRelation {
   [[nodiscard]] std::vector<Attribute> attributes() const;
 
   Oid oid = 0;
@@ -36,7 +36,7 @@ struct Relation {
 };
 
 // A row of pg_constraint: a key or a check.
-struct Constraint {
+struct ListedConstraint {
   [[nodiscard]] std::vector<std::uint16_t> columns() const;
   [[nodiscard]] std::string definition(bool pretty, const FormatContext& names) const;
 
@@ -55,9 +55,9 @@ struct Description {
   std::string_view text;
 };
 
-[[nodiscard]] std::vector<Relation> list_relations(const Catalog& catalog);
-[[nodiscard]] std::optional<Relation> relation_with_oid(const Catalog& catalog, Oid oid);
-[[nodiscard]] std::vector<Constraint> list_constraints(const Catalog& catalog);
+[[nodiscard]] std::vector<ListedRelation> list_relations(const Catalog& catalog);
+[[nodiscard]] std::optional<ListedRelation> relation_with_oid(const Catalog& catalog, Oid oid);
+[[nodiscard]] std::vector<ListedConstraint> list_constraints(const Catalog& catalog);
 [[nodiscard]] std::vector<Description> list_descriptions(const Catalog& catalog);
 // The first superuser, who owns what is built in.
 [[nodiscard]] Oid system_owner(const Catalog& catalog);

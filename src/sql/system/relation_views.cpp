@@ -7,21 +7,22 @@ namespace {
 using enum TypeId;
 
 template <char Kind>
-std::vector<Relation> relations_of_kind(const Catalog& catalog, Environment& /*environment*/) {
-  std::vector<Relation> all = list_relations(catalog);
-  std::erase_if(all, [](const Relation& relation) { return relation.kind != Kind; });
+std::vector<ListedRelation> relations_of_kind(const Catalog& catalog, Environment& /*environment*/) {
+  std::vector<ListedRelation> all = list_relations(catalog);
+  std::erase_if(all, [](const ListedRelation& relation) { return relation.kind != Kind; });
   return all;
 }
 
 SystemView pg_class() {
-  using R = const Relation&;
-  return ViewBuilder<Relation>(kPgClassOid, "pg_class",
-                               [](const Catalog& catalog, Environment&) { return list_relations(catalog); })
-      .column("oid", kOid, &Relation::oid)
-      .column("relname", kName, &Relation::name)
-      .column("relnamespace", kOid, &Relation::schema)
-      .column("relowner", kOid, &Relation::owner)
-      .column("relkind", kChar, &Relation::kind)
+  using R = const ListedRelation&;
+  return ViewBuilder<ListedRelation>(
+             kPgClassOid, "pg_class",
+             [](const Catalog& catalog, Environment&) { return list_relations(catalog); })
+      .column("oid", kOid, &ListedRelation::oid)
+      .column("relname", kName, &ListedRelation::name)
+      .column("relnamespace", kOid, &ListedRelation::schema)
+      .column("relowner", kOid, &ListedRelation::owner)
+      .column("relkind", kChar, &ListedRelation::kind)
       .column("relam", kOid,
               [](R r) {
                 return r.index != nullptr ? kBtreeMethodOid : (r.table != nullptr ? kHeapMethodOid : 0);
@@ -53,7 +54,7 @@ struct NumberedAttribute : Attribute {
 
 std::vector<NumberedAttribute> list_attributes(const Catalog& catalog, Environment& /*environment*/) {
   std::vector<NumberedAttribute> all;
-  for (const Relation& relation : list_relations(catalog)) {
+  for (const ListedRelation& relation : list_relations(catalog)) {
     int number = 0;
     for (const Attribute& attribute : relation.attributes())
       all.push_back({attribute, relation.oid, ++number});
@@ -94,10 +95,10 @@ SystemView pg_attrdef() {
 }
 
 SystemView pg_index() {
-  using R = const Relation&;
+  using R = const ListedRelation&;
   const auto key_size = [](R r) { return r.index->parts.size(); };
-  return ViewBuilder<Relation>(2610, "pg_index", relations_of_kind<'i'>)
-      .column("indexrelid", kOid, &Relation::oid)
+  return ViewBuilder<ListedRelation>(2610, "pg_index", relations_of_kind<'i'>)
+      .column("indexrelid", kOid, &ListedRelation::oid)
       .column("indrelid", kOid, [](R r) { return r.table->oid; })
       .column("indnatts", kInt2, key_size)
       .column("indnkeyatts", kInt2, key_size)
@@ -118,12 +119,12 @@ SystemView pg_index() {
 }
 
 SystemView pg_constraint() {
-  using R = const Constraint&;
-  return ViewBuilder<Constraint>(
+  using R = const ListedConstraint&;
+  return ViewBuilder<ListedConstraint>(
              kPgConstraintOid, "pg_constraint",
              [](const Catalog& catalog, Environment&) { return list_constraints(catalog); })
-      .column("oid", kOid, &Constraint::oid)
-      .column("conname", kName, &Constraint::name)
+      .column("oid", kOid, &ListedConstraint::oid)
+      .column("conname", kName, &ListedConstraint::name)
       .column("connamespace", kOid, kPublicSchemaOid)
       .column("contype", kChar, [](R r) { return r.check != nullptr ? 'c' : (r.index->primary ? 'p' : 'u'); })
       .column("conrelid", kOid, [](R r) { return r.table->oid; })
@@ -141,9 +142,9 @@ SystemView pg_constraint() {
 }
 
 SystemView pg_sequence() {
-  using R = const Relation&;
-  return ViewBuilder<Relation>(2224, "pg_sequence", relations_of_kind<'S'>)
-      .column("seqrelid", kOid, &Relation::oid)
+  using R = const ListedRelation&;
+  return ViewBuilder<ListedRelation>(2224, "pg_sequence", relations_of_kind<'S'>)
+      .column("seqrelid", kOid, &ListedRelation::oid)
       .column("seqtypid", kOid, [](R r) { return static_cast<Oid>(r.sequence->type); })
       .column("seqstart", kInt8, [](R r) { return r.sequence->rules.start; })
       .column("seqincrement", kInt8, [](R r) { return r.sequence->rules.increment; })
@@ -156,15 +157,15 @@ SystemView pg_sequence() {
 
 // Only that of a sequence on the column that owns it.
 SystemView pg_depend() {
-  using R = const Relation&;
+  using R = const ListedRelation&;
   const auto owned = [](const Catalog& catalog, Environment& environment) {
-    std::vector<Relation> all = relations_of_kind<'S'>(catalog, environment);
+    std::vector<ListedRelation> all = relations_of_kind<'S'>(catalog, environment);
     std::erase_if(all, [](R r) { return r.sequence->owning_table == 0; });
     return all;
   };
-  return ViewBuilder<Relation>(2608, "pg_depend", owned)
+  return ViewBuilder<ListedRelation>(2608, "pg_depend", owned)
       .column("classid", kOid, kPgClassOid)
-      .column("objid", kOid, &Relation::oid)
+      .column("objid", kOid, &ListedRelation::oid)
       .column("objsubid", kInt4, 0)
       .column("refclassid", kOid, kPgClassOid)
       .column("refobjid", kOid, [](R r) { return r.sequence->owning_table; })
@@ -185,14 +186,14 @@ SystemView pg_description() {
 }
 
 struct Summary {
-  Relation relation;
+  ListedRelation relation;
   std::string text;  // A table's owner, or an index's definition.
 };
 
 template <char Kind>
 std::vector<Summary> summaries(const Catalog& catalog, Environment& environment) {
   std::vector<Summary> all;
-  for (const Relation& r : relations_of_kind<Kind>(catalog, environment)) {
+  for (const ListedRelation& r : relations_of_kind<Kind>(catalog, environment)) {
     all.push_back({r, r.index != nullptr ? index_definition(*r.table, *r.index, false, environment)
                                          : role_name(catalog, r.owner)});
   }
