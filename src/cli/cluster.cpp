@@ -102,7 +102,8 @@ Result<> reconfigure(const LocalShard& shard, const UpFlags& flags) {
   const Config after =
       TRY(ShardChoice{.dir = dir, .settings = settings_for("", flags.all_settings())}.load());
   if (before.repo != after.repo || before.shard != after.shard) {
-    return fail(ErrorCode::kInvalid, "{} holds the shard {}, which archives to {}; neither can change", dir,
+    return fail(ErrorCode::kInvalid,
+                "{} holds the shard {}, which archives to {}; `cluster up` changes neither", dir,
                 before.shard, before.repo);
   }
   return shard.change_settings(flags.all_settings());

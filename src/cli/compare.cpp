@@ -25,7 +25,7 @@ Result<PageComparison> compare_nodes(const ShardLink& link, const Survey& survey
     if (!node.serves()) {
       return fail(ErrorCode::kUnavailable, "{}; every node must serve to be compared", node.describe());
     }
-    sources.push_back(RemotePages::at(identity, node.member.peer));
+    sources.push_back(RemotePages::at(identity, node.member.peer, {.reports_damage = true}));
     nodes.insert(&node == primary ? nodes.begin() : nodes.end(), {node.member.name, sources.back().get()});
   }
   ProgressLine progress;

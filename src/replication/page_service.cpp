@@ -44,8 +44,8 @@ void shorten(std::vector<PageRange>& ranges) {
   }
 }
 
-Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t service_id, const Message& request,
-                ByteSpan buffer) {
+Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t service_id,
+                const Message& request, ByteSpan buffer) {
   Decoder in(request.payload);
   if (const auto expected = in.get<std::uint64_t>(); expected != 0 && expected != service_id) {
     return fail(ErrorCode::kUnavailable, "it has restarted or changed its role since the copy began");
@@ -54,7 +54,11 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
   ByteSpan bulk;
   if (request.type == kBegin && in.rest().size() == sizeof(Lsn)) {
     const CopyStart start = TRY(source.begin(in.get<Lsn>()));
-    Encoder(reply).put(service_id).put(start.replay_start).put(start.page_count).put_raw(start.history.encode());
+    Encoder(reply)
+        .put(service_id)
+        .put(start.replay_start)
+        .put(start.page_count)
+        .put_raw(start.history.encode());
   } else if (request.type == kChangedSince && in.rest().size() == sizeof(Lsn)) {
     auto ranges = TRY(source.changed_since(in.get<Lsn>()));
     shorten(ranges);
@@ -133,7 +137,9 @@ class PooledPages final : public RemotePages {
     forget_idle();
     if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "reading pages was interrupted");
     // The source's own damage or shutdown says nothing about the caller, who can try another.
-    const bool lasting = reply.error().code == ErrorCode::kDenied || reply.error().code == ErrorCode::kUnsupported;
+    const bool lasting = reply.error().code == ErrorCode::kDenied ||
+                         reply.error().code == ErrorCode::kUnsupported ||
+                         (options_.reports_damage && reply.error().code == ErrorCode::kCorrupt);
     return fail(lasting ? reply.error().code : ErrorCode::kUnavailable, "reading pages from {}: {}",
                 node_.to_string(), reply.error().message);
   }
@@ -184,16 +190,17 @@ class PooledPages final : public RemotePages {
 
 std::unique_ptr<PeerService> serve_pages(PeerServer& server, PageSource& source) {
   const std::uint64_t service_id = random_id() | 1;
-  return server.serve(Purpose::kPages,
-                      [&source, service_id](PeerConnection& connection, const std::stop_token&) -> Result<> {
-                        const AlignedBuffer buffer(kPagesPerRead * kPageBytes);
-                        while (true) {
-                          TRY(answer(connection, source, service_id, TRY(connection.receive()), buffer.span()));
-                        }
-                      });
+  return server.serve(
+      Purpose::kPages, [&source, service_id](PeerConnection& connection, const std::stop_token&) -> Result<> {
+        const AlignedBuffer buffer(kPagesPerRead * kPageBytes);
+        while (true) {
+          TRY(answer(connection, source, service_id, TRY(connection.receive()), buffer.span()));
+        }
+      });
 }
 
-std::unique_ptr<RemotePages> RemotePages::at(PeerIdentity self, Address node, const RemotePageOptions& options) {
+std::unique_ptr<RemotePages> RemotePages::at(PeerIdentity self, Address node,
+                                             const RemotePageOptions& options) {
   return std::make_unique<PooledPages>(std::move(self), std::move(node), options);
 }
 

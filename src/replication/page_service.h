@@ -14,6 +14,7 @@ namespace tideline {
 struct RemotePageOptions {
   Duration connect_timeout = 2s;
   Duration request_timeout = 30s;
+  bool reports_damage = false;  // For a comparison: the source's own damage is kCorrupt, not kUnavailable.
 };
 
 // Connects on first use, with a pooled connection for each concurrent call. Once the source has
