@@ -66,6 +66,7 @@ void PageCache::prefetch(std::span<const PageId> pages) {
 Lsn PageCache::applied() const { return parts_->position.applied(); }
 bool PageCache::writable() const { return parts_->position.writable; }
 Log& PageCache::log() const { return parts_->log; }
+std::size_t PageCache::capacity_pages() const { return parts_->table.capacity(); }
 PageSource& PageCache::source() { return parts_->source; }
 std::optional<Error> PageCache::damage() const { return parts_->loader.damage(); }
 

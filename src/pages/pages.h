@@ -48,6 +48,7 @@ class PageCache {
   [[nodiscard]] Lsn applied() const;
   [[nodiscard]] bool writable() const;
   [[nodiscard]] Log& log() const;
+  [[nodiscard]] std::size_t capacity_pages() const;
 
   // Requires that replay has reached the log's end and stopped.
   void start_writing();

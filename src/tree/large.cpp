@@ -1,5 +1,7 @@
 #include "tree/large.h"
 
+#include <algorithm>
+
 #include "base/fault.h"
 
 namespace tideline {
@@ -18,37 +20,20 @@ constexpr bool is_indirect(std::size_t value_bytes) {
   return list_bytes(value_bytes) > kMaxListedPages * sizeof(PageNumber);
 }
 
-Result<> write_pages(Space& space, Owner owner, ByteView bytes, Bytes& list,
-                     const std::function<Result<>(Space::Claim&)>& record) {
-  for (std::size_t at = 0; at < bytes.size(); at += kPayloadBytes) {
-    TRY(fault_point("tree.large.before_page"));
-    Space::Claim claim = TRY(space.reserve(owner));
-    TRY(record(claim));
-    // A record of its own keeps the copying out from under the map's latch.
-    const WriteLatch page(claim.page());
-    Change change(space.cache());
-    change.clear(page);
-    change.set(page, 0, PageKind::kLargeValue);
-    change.write(page, kPayloadOffset, bytes.substr(at, kPayloadBytes));
-    change.commit();
-    Encoder(list).put(claim.number());
-  }
-  return {};
-}
-
 void append_pages(ByteView list, std::vector<PageNumber>& pages) {
   for (Decoder in(list); !in.rest().empty();) pages.push_back(in.get<PageNumber>());
 }
 
-Result<> read_pages(PageCache& cache, ByteView list, std::size_t size, Bytes& bytes) {
+Result<> read_pages(PageCache& cache, std::span<const PageNumber> pages, std::size_t size, Bytes& bytes) {
   bytes.clear();
   bytes.reserve(size);
   std::array<PageId, kMaxListedPages> batch;  // NOLINT(*-member-init)
-  for (Decoder in(list); !in.rest().empty();) {
-    std::size_t count = 0;
-    while (count < batch.size() && !in.rest().empty()) batch[count++] = page_id(in.get<PageNumber>());
-    if (count > 1) cache.prefetch({batch.data(), count});
-    for (const PageId id : std::span(batch.data(), count)) {
+  while (!pages.empty()) {
+    const std::span ids(batch.data(), std::min(batch.size(), pages.size()));
+    std::ranges::transform(pages.first(ids.size()), ids.begin(), page_id);
+    pages = pages.subspan(ids.size());
+    if (ids.size() > 1) cache.prefetch(ids);
+    for (const PageId id : ids) {
       const PagePin pin = TRY(cache.pin(id));
       const ReadLatch page(pin);
       if (kind_of(page.body()) != PageKind::kLargeValue) {
@@ -61,37 +46,72 @@ Result<> read_pages(PageCache& cache, ByteView list, std::size_t size, Bytes& by
   return {};
 }
 
-}  // namespace
-
-Result<> write_large_value(Space& space, Owner owner, ByteView value, Bytes& reference,
-                           const std::function<Result<>(Space::Claim&)>& record) {
-  CHECK(!is_indirect(list_bytes(value.size())));
-  reference = bytes_of(static_cast<ValueSize>(value.size()));
-  if (!is_indirect(value.size())) return write_pages(space, owner, value, reference, record);
-  Bytes list;
-  TRY(write_pages(space, owner, value, list, record));
-  return write_pages(space, owner, list, reference, record);
-}
-
-Result<> read_large_value(PageCache& cache, ByteView reference, Bytes& value) {
-  Decoder in(reference);
-  const auto size = in.get<ValueSize>();
-  if (!is_indirect(size)) return read_pages(cache, in.rest(), size, value);
-  Bytes list;
-  TRY(read_pages(cache, in.rest(), list_bytes(size), list));
-  return read_pages(cache, list, size, value);
-}
-
-Result<> list_large_value(PageCache& cache, ByteView reference, std::vector<PageNumber>& pages) {
+// The pages that hold the value's own bytes.
+Result<> list_payload_pages(PageCache& cache, ByteView reference, std::vector<PageNumber>& pages) {
   Decoder in(reference);
   const auto size = in.get<ValueSize>();
   pages.clear();
   append_pages(in.rest(), pages);
   if (!is_indirect(size)) return {};
   Bytes list;
-  TRY(read_pages(cache, in.rest(), list_bytes(size), list));
+  TRY(read_pages(cache, pages, list_bytes(size), list));
+  pages.clear();
   append_pages(list, pages);
   return {};
+}
+
+}  // namespace
+
+Result<> LargeValue::read(PageCache& cache, ByteView reference) {
+  TRY(list_payload_pages(cache, reference, pages));
+  return read_pages(cache, pages, Decoder(reference).get<ValueSize>(), bytes);
+}
+
+Result<> list_large_value(PageCache& cache, ByteView reference, std::vector<PageNumber>& pages) {
+  TRY(list_payload_pages(cache, reference, pages));
+  Decoder in(reference);
+  if (is_indirect(in.get<ValueSize>())) append_pages(in.rest(), pages);
+  return {};
+}
+
+Result<> LargeWriter::write(ByteView value, const LargeValue* earlier, Bytes& reference) {
+  CHECK(!is_indirect(list_bytes(value.size())));
+  reference = bytes_of(static_cast<ValueSize>(value.size()));
+  if (!is_indirect(value.size())) return write_pages(value, earlier, reference);
+  Bytes list;
+  TRY(write_pages(value, earlier, list));
+  return write_pages(list, nullptr, reference);
+}
+
+Result<> LargeWriter::write_pages(ByteView bytes, const LargeValue* earlier, Bytes& list) {
+  for (std::size_t index = 0; index * kPayloadBytes < bytes.size(); ++index) {
+    const std::size_t at = index * kPayloadBytes;
+    const ByteView payload = bytes.substr(at, kPayloadBytes);
+    const bool same = earlier != nullptr && index < earlier->pages.size() &&
+                      ByteView(earlier->bytes).substr(at, kPayloadBytes) == payload;
+    if (same) shared_.push_back(earlier->pages[index]);
+    Encoder(list).put(same ? earlier->pages[index] : TRY(write_page(payload)));
+  }
+  return {};
+}
+
+Result<PageNumber> LargeWriter::write_page(ByteView payload) {
+  TRY(fault_point("tree.large.before_page"));
+  Space::Claim claim = TRY(space_.reserve(owner_));
+  TRY(record_(claim));
+  // A record of its own keeps the copying out from under the map's latch.
+  const WriteLatch page(claim.page());
+  Change change(space_.cache());
+  change.clear(page);
+  change.set(page, 0, PageKind::kLargeValue);
+  change.write(page, kPayloadOffset, payload);
+  change.commit();
+  return claim.number();
+}
+
+std::vector<PageNumber> LargeWriter::take_shared_pages() {
+  std::ranges::sort(shared_);
+  return std::move(shared_);
 }
 
 }  // namespace tideline

@@ -61,6 +61,13 @@ class Boundaries {
 
 }  // namespace
 
+std::uint16_t Node::digest_of(ByteView key) const {
+  if (level() == 0) return hash_of(key);
+  const ByteView lower = low();
+  const std::size_t shared = std::ranges::mismatch(lower, high()).in1 - lower.begin();
+  return static_cast<std::uint16_t>(head_of(key.substr(std::min(shared, key.size()))) >> 48);
+}
+
 bool Node::covers(Target target) const {
   const ByteView upper = high();
   if (!target.just_before) return !before(target.key, low()) && (upper.empty() || before(target.key, upper));
@@ -101,7 +108,7 @@ std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, By
 std::optional<std::size_t> Node::find(ByteView wanted) const {
   const std::uint16_t hash = hash_of(wanted);
   for (std::size_t index = 0, entries = count(); index < entries; ++index) {
-    if (slot(kFenceSlots + index).hash == hash && key(index) == wanted) return index;
+    if (slot(kFenceSlots + index).digest == hash && key(index) == wanted) return index;
   }
   return std::nullopt;
 }
@@ -110,8 +117,13 @@ std::size_t Node::child_index(Target target) const {
   std::size_t first = 0;
   std::size_t past = count();
   if (target.just_before && target.key.empty()) return past - 1;
+  const std::uint16_t wanted = digest_of(target.key);
   while (past - first > 1) {
     const std::size_t middle = (first + past) / 2;
+    if (const std::uint16_t digest = slot(kFenceSlots + middle).digest; digest != wanted) {
+      (digest < wanted ? first : past) = middle;
+      continue;
+    }
     const bool reached =
         target.just_before ? before(key(middle), target.key) : !before(target.key, key(middle));
     (reached ? first : past) = middle;
@@ -144,12 +156,19 @@ void NodeEditor::start(TreeId tree, unsigned level) {
   put(0, bytes_of(NodeHeader{.level = static_cast<std::uint8_t>(level), .tree_serial = serial_of(tree)}));
 }
 
+void NodeEditor::set_fence(std::size_t number, ByteView fence) {
+  rewrite(number, {fence});
+  for (std::size_t index = 0; level() > 0 && index < count(); ++index) {
+    put(slot_offset(kFenceSlots + index) + offsetof(Slot, digest), bytes_of(digest_of(key(index))));
+  }
+}
+
 void NodeEditor::insert(std::size_t index, ByteView key, ByteView value) {
   const auto key_size = static_cast<std::uint16_t>(key.size());
   const Parts parts = {bytes_of(key_size), key, value};
   const std::size_t size = total_size(parts);
   const Slot added{static_cast<std::uint16_t>(place(size, kNoSlot)), static_cast<std::uint16_t>(size),
-                   level() == 0 ? hash_of(key) : std::uint16_t{0}};
+                   digest_of(key)};
   const std::size_t at = slot_offset(kFenceSlots + index);
   const std::size_t entries = count();
   set_count(entries + 1);

@@ -38,7 +38,9 @@ struct NodeHeader {
 struct Slot {
   std::uint16_t offset;
   std::uint16_t size;
-  std::uint16_t hash;
+  // Spares most visits to the cell. In a leaf it is a hash of the key; in an inner node, the two bytes
+  // after the prefix that the fences, and so all keys between them, share.
+  std::uint16_t digest;
 };
 
 inline constexpr std::size_t kFenceSlots = 2;
@@ -111,6 +113,7 @@ class Node {
     return {body_ + place.offset, place.size};
   }
   [[nodiscard]] const char* body() const { return body_; }
+  [[nodiscard]] std::uint16_t digest_of(ByteView key) const;
 
  private:
   const char* body_;
@@ -125,8 +128,8 @@ class NodeEditor : public Node {
 
   // Makes a zeroed body an empty node without bounds.
   void start(TreeId tree, unsigned level);
-  void set_low(ByteView key) { rewrite(0, {key}); }
-  void set_high(ByteView key) { rewrite(1, {key}); }
+  void set_low(ByteView key) { set_fence(0, key); }
+  void set_high(ByteView key) { set_fence(1, key); }
 
   void append(ByteView key, ByteView value) { insert(count(), key, value); }
   void insert(std::size_t index, ByteView key, ByteView value);
@@ -143,6 +146,7 @@ class NodeEditor : public Node {
   void put(std::size_t offset, ByteView bytes);
   void put_cell(std::size_t offset, Parts parts);
   void set_count(std::size_t count);
+  void set_fence(std::size_t number, ByteView fence);
   void rewrite(std::size_t number, Parts parts);
   // Where a cell can go: instead of that of slot `replaced`, or with a new slot.
   std::size_t place(std::size_t size, std::size_t replaced);

@@ -106,6 +106,7 @@ Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, Versi
       has_backlog_ = true;
       return progress.newest;
     }
+    TRY(database_.waits.check_running());
     TRY(batch_.read(database_.cache, progress.at, end));
     to_free_.clear();
     // A failure leaves `progress` as it was, to go over the batch again.

@@ -8,7 +8,7 @@ namespace tideline::txn {
 Database::Database(PageCache& cache, DatabaseOptions options)
     : parts_(std::make_unique<Parts>(cache, std::move(options))) {}
 
-Database::~Database() = default;
+Database::~Database() { interrupt(); }
 
 Result<> Database::start_writing() {
   PageCache& cache = parts_->cache;

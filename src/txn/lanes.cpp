@@ -7,6 +7,8 @@ namespace tideline::txn {
 namespace {
 
 constexpr std::uint64_t kNumbersPerRange = 1 << 20;
+// An open writer keeps up to two pages pinned. Were they all pinned, nobody could finish.
+constexpr std::size_t kCachePagesPerWriter = 8;
 
 struct DirectoryEntry {
   PageNumber first;
@@ -46,7 +48,10 @@ std::optional<Lsn> RecentCommits::find(TransactionId transaction) const {
 }
 
 Lanes::Lanes(Space& space, std::uint64_t transaction_count)
-    : space_(space), logged_numbers_(transaction_count), next_number_(transaction_count) {}
+    : space_(space),
+      limit_(std::min(kMaxWriters, space.cache().capacity_pages() / kCachePagesPerWriter)),
+      logged_numbers_(transaction_count),
+      next_number_(transaction_count) {}
 
 Result<std::unique_ptr<Lanes>> Lanes::open(Space& space, std::uint64_t transaction_count) {
   std::unique_ptr<Lanes> lanes(new Lanes(space, transaction_count));
@@ -79,7 +84,7 @@ Result<> Lanes::load_lane(std::size_t lane) {
 }
 
 Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
-  for (std::size_t tried = 0; tried <= kMaxWriters; ++tried) {
+  for (std::size_t tried = 0; tried <= limit_; ++tried) {
     const std::size_t index = tried == 0 ? preferred : tried - 1;
     Lane& lane = lanes_[index];
     // Clean-up must see the lane as taken before the number is, so it first shows one that is no higher.
@@ -98,8 +103,10 @@ Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
     lane.active.store(make_transaction_id(number, index), std::memory_order_release);
     return make_transaction_id(number, index);
   }
-  return fail(ErrorCode::kTooLarge, "{} transactions are already writing; try again when one has ended",
-              kMaxWriters);
+  return fail(ErrorCode::kTooLarge,
+              "{} transactions are already writing, the most that this node and its cache_size allow; try "
+              "again when one has ended",
+              limit_);
 }
 
 Result<> Lanes::log_numbers_through(std::uint64_t number) {

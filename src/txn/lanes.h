@@ -83,6 +83,7 @@ class Lanes {
   Result<> log_numbers_through(std::uint64_t number);
 
   Space& space_;
+  const std::size_t limit_;
   std::atomic<std::size_t> count_ = 0;
   std::atomic<std::uint64_t> logged_numbers_;
   std::mutex logging_numbers_;

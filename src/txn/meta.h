@@ -21,7 +21,7 @@ struct Meta {
   std::uint32_t next_tree_serial = 64;
   std::uint64_t catalog_version = 1;
   std::uint64_t transaction_count = 1;  // No transaction's number has reached this.
-  TransactionId settled{};              // Earlier ones committed behind the horizon, or left no row behind.
+  TransactionId settled{1};             // Earlier ones committed behind the horizon, or left no row behind.
   Lsn horizon;                          // Raised before anything that an older snapshot needs is removed.
 };
 static_assert(sizeof(Meta) == 40);

@@ -1,6 +1,5 @@
 #include "txn/reader.h"
 
-#include "tree/large.h"
 #include "txn/meta.h"
 
 namespace tideline::txn {
@@ -27,7 +26,8 @@ Result<> VersionReader::read_record(const View& view, VersionRef at, Bytes& reco
 }
 
 Result<RowRecord> VersionReader::record_of(const View& view, const RowHeader& version) {
-  TRY(read_record(view, version.undo, record_));
+  if (std::exchange(record_for_, {}) != version) TRY(read_record(view, version.undo, record_));
+  record_for_ = version;
   return RowRecord::decode(record_);
 }
 
@@ -70,11 +70,12 @@ Result<bool> VersionReader::rewind(const View& view, Bytes& stored) {
 
 Result<> VersionReader::fill(const View& view, ByteView stored, Row& row) {
   row.header = header_of(stored);
+  row.large_for = {};
   row.value = row.keys_only ? ByteView() : value_of(stored);
   if (row.keys_only || !row.header.has(RowHeader::kLarge)) return {};
-  if (auto read = read_large_value(cache_, row.value, row.large_storage); !read)
-    return explain(view, read.error());
-  row.value = row.large_storage;
+  if (auto read = row.large.read(cache_, row.value); !read) return explain(view, read.error());
+  row.large_for = row.header;
+  row.value = row.large.bytes;
   return confirm(view);
 }
 

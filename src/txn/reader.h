@@ -54,6 +54,7 @@ class VersionReader {
 
   PageCache& cache_;
   std::pair<TransactionId, Lsn> remembered_;
+  RowHeader record_for_;  // Whose record was read last.
   Bytes record_;
   Bytes status_;
 };

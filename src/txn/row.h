@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "tree/ids.h"
+#include "tree/large_value.h"
 
 namespace tideline::txn {
 
@@ -54,7 +55,8 @@ struct Row {
   bool keys_only = false;
   Bytes key_storage;
   Bytes stored;  // The header and the value, as in the tree.
-  Bytes large_storage;
+  LargeValue large;
+  RowHeader large_for;  // The version that `large` is of.
 };
 
 }  // namespace tideline::txn

@@ -66,6 +66,7 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
   for (VersionRef at = since.next_version.page != 0 ? since.next_version : lane.status(); at != end;
        at = batch.following()) {
     TRY(fault_point("txn.savepoint.undo"));
+    TRY(database.waits.check_running());
     TRY(batch.read(database.cache, at, end));
     while (const auto entry = batch.next()) {
       const RecordType type = type_of(entry->record);

@@ -227,8 +227,13 @@ void Waits::stop() {
   for (Waiter* waiter : sessions_) waiter->wake.notify_one();
 }
 
-Result<> Waits::check_interrupt(const Waiter& waiter) const {
+Result<> Waits::check_running() const {
   if (stopped_.load()) return fail(ErrorCode::kStopped, "this node is stopping or has changed its role");
+  return {};
+}
+
+Result<> Waits::check_interrupt(const Waiter& waiter) const {
+  TRY(check_running());
   if (waiter.cancelled.load()) return fail(ErrorCode::kCancelled, "canceling statement due to user request");
   if (waiter.limits.deadline != kNever && now() >= waiter.limits.deadline) {
     return fail(ErrorCode::kTimeout, "canceling statement due to statement timeout");

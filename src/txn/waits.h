@@ -84,6 +84,7 @@ class Waits {
 
   void cancel(Waiter& waiter);
   void stop();
+  [[nodiscard]] Result<> check_running() const;
   [[nodiscard]] Result<> check_interrupt(const Waiter& waiter) const;
 
   // The least of `now` and every session's snapshots.

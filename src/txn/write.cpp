@@ -1,4 +1,6 @@
 // Inserting, updating, erasing and locking rows.
+#include <algorithm>
+
 #include "tree/large.h"
 #include "txn/state.h"
 #include "txn/undo.h"
@@ -31,6 +33,7 @@ struct NewVersion {
   std::optional<Operation> operation;  // Empty for a lock.
   std::uint8_t flags = 0;
   std::optional<ByteView> value;  // Empty keeps the present one.
+  const LargeValue* replaces = nullptr;
 };
 
 // What happened to a row after the version that the caller saw.
@@ -38,7 +41,12 @@ struct Aftermath {
   bool changed = false;
   bool changed_by_us = false;
   bool erased = false;
-  std::optional<Bytes> moved_to;
+  struct Move {
+    Bytes to;
+    TransactionId writer;
+    std::uint64_t write_number;
+  };
+  std::optional<Move> move;
 };
 
 // One write to one tree.
@@ -88,7 +96,8 @@ class RowWriter {
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
   Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
-  Result<Outcome> follow(Bytes key, Row& row);
+  Result<std::optional<RowHeader>> find_arrival(RowHeader newest, const Aftermath::Move& move);
+  Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after);
   // Releases the latch.
   Result<> hand_back(Newest& newest, Row& row);
 
@@ -99,6 +108,7 @@ class RowWriter {
   Savepoint start_;
   Primary* primary_ = nullptr;
   Bytes replaced_reference_;
+  std::vector<PageNumber> shared_pages_;  // Sorted.
 };
 
 Result<> RowWriter::store_if_large(NewVersion& version) {
@@ -107,12 +117,13 @@ Result<> RowWriter::store_if_large(NewVersion& version) {
     return fail(ErrorCode::kTooLarge, "a row of {} bytes exceeds the limit of {}", version.value->size(),
                 kMaxValueBytes);
   }
-  TRY(write_large_value(
-      *primary_->space, serial_of(tree_.id()), *version.value, state_.large_reference,
-      [this](Space::Claim& claim) -> Result<> {
-        TRY(state_.prepare_write(tree_.id(), false));
-        return state_.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree_.id(), claim.number()), &claim);
-      }));
+  const auto record = [this](Space::Claim& claim) -> Result<> {
+    TRY(state_.prepare_write(tree_.id(), false));
+    return state_.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree_.id(), claim.number()), &claim);
+  };
+  LargeWriter writer(*primary_->space, serial_of(tree_.id()), record);
+  TRY(writer.write(*version.value, version.replaces, state_.large_reference));
+  shared_pages_ = writer.take_shared_pages();
   version.value = state_.large_reference;
   version.flags |= RowHeader::kLarge;
   return {};
@@ -122,6 +133,7 @@ Result<> RowWriter::give_up_replaced_pages() {
   if (replaced_reference_.empty()) return {};
   TRY(list_large_value(tree_.cache(), replaced_reference_, state_.large_pages));
   for (const PageNumber page : state_.large_pages) {
+    if (std::ranges::binary_search(shared_pages_, page)) continue;
     TRY(state_.append(SpaceRecord::of(RecordType::kFreeIfCommitted, tree_.id(), page)));
   }
   return {};
@@ -252,35 +264,53 @@ Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
       after.changed = true;
       after.changed_by_us = after.changed_by_us || header.writer == reader_.own.id;
     }
+    const bool settled = header.writer < view_.settled;
+    const RowRecord record = settled ? RowRecord() : TRY(reader_.record_of(view_, header));
     // The earliest erasure is the one that ended the row that was seen.
     if (header.has(RowHeader::kErased)) {
       after.erased = true;
-      after.moved_to = header.has(RowHeader::kMoved) ? std::optional<Bytes>(value_of(stored)) : std::nullopt;
+      after.move.reset();
+      if (header.has(RowHeader::kMoved))
+        after.move = {Bytes(value_of(stored)), header.writer, record.write_number};
     }
-    if (header.writer < view_.settled) break;
-    const RowRecord record = TRY(reader_.record_of(view_, header));
     if (!record.previous) break;
     TRY(record.undo(stored));
   }
   return after;
 }
 
-Result<Outcome> RowWriter::follow(Bytes key, Row& row) {
-  while (true) {
-    state_.database.waits.leave_queue(state_.waiter);
-    TRY(state_.database.waits.check_interrupt(state_.waiter));
-    Newest newest = TRY(latch_newest(key, 0));
-    if (newest.index && newest.header.has(RowHeader::kMoved)) {
-      key = value_of(newest.stored);
-      continue;
+// The version with which a moved row began under its new key. Other rows may have had the key since.
+Result<std::optional<RowHeader>> RowWriter::find_arrival(RowHeader newest, const Aftermath::Move& move) {
+  std::optional<RowHeader> arrival;
+  for (RowHeader header = newest; header.writer >= view_.settled;) {
+    const RowRecord record = TRY(reader_.record_of(view_, header));
+    if (header.writer == move.writer && record.write_number > move.write_number) {
+      arrival = header;
+    } else if (arrival) {
+      break;
     }
-    if (!newest.exists()) return Outcome::kGone;
-    if (newest.header.writer == reader_.own.id && !newest.header.has(RowHeader::kLockOnly))
-      return Outcome::kOwnWrite;
-    row.key = row.key_storage = std::move(key);
-    TRY(hand_back(newest, row));
-    return Outcome::kChanged;
+    header = record.previous.value_or(RowHeader());
   }
+  return arrival;
+}
+
+// Brings the row up to its newest version, under whatever key that is.
+Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after) {
+  while (after.move && !after.changed_by_us) {
+    state_.database.waits.leave_queue(state_.waiter);
+    row.key = row.key_storage = after.move->to;
+    Newest newest = TRY(latch_newest(row.key, 0));
+    stored = newest.stored;
+    newest.leaf.latch.release();
+    const auto arrival = TRY(find_arrival(newest.header, *after.move));
+    if (!arrival) return Outcome::kGone;
+    after = TRY(trace_back(stored, *arrival));
+  }
+  if (after.changed_by_us) return Outcome::kOwnWrite;
+  if (after.erased) return Outcome::kGone;
+  row.stored = std::move(stored);
+  TRY(reader_.fill(view_, row.stored, row));
+  return Outcome::kChanged;
 }
 
 Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
@@ -300,6 +330,7 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
       const bool locking = !version.operation;
       const auto header = locking && own ? newest.header : TRY(put(newest, row.key, version));
       if (!header) continue;
+      if (locking && row.large_for == row.header) row.large_for = *header;
       if (locking) row.header = *header;
       return Outcome::kDone;
     }
@@ -314,13 +345,8 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
         expected = newest.header;
         continue;
       }
-      if (after.changed_by_us) return Outcome::kOwnWrite;
-      TRY(unless_repeatable());
-      if (after.moved_to) return follow(*after.moved_to, row);
-      if (after.erased) return Outcome::kGone;
-      row.stored = std::move(stored);
-      TRY(reader_.fill(view_, row.stored, row));
-      return Outcome::kChanged;
+      if (!after.changed_by_us) TRY(unless_repeatable());
+      return catch_up(row, std::move(stored), after);
     }
     TRY(unless_repeatable());
     TRY(hand_back(newest, row));
@@ -356,7 +382,8 @@ Result<bool> Transaction::insert(const Snapshot& snapshot, TreeId tree, ByteView
 }
 
 Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value) {
-  return replace_row(*state_, snapshot, tree, row, {.operation = Operation::kUpdate, .value = value});
+  const LargeValue* replaces = row.large_for == row.header ? &row.large : nullptr;
+  return replace_row(*state_, snapshot, tree, row, {Operation::kUpdate, 0, value, replaces});
 }
 
 Result<Outcome> Transaction::lock(const Snapshot& snapshot, TreeId tree, Row& row) {

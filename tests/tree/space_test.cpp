@@ -37,13 +37,13 @@ TEST_F(SpaceTest, LargeValuesReadBackAndListAllTheirPages) {
     for (std::size_t at = 0; at < size; at += 97) value[at] = static_cast<char>(random());
     const std::uint64_t used_before = used_pages();
     Bytes reference;
-    must(
-        write_large_value(*space, 100, value, reference, [&](Space::Claim& claim) { return record(claim); }));
+    LargeWriter writer(*space, 100, [&](Space::Claim& claim) { return record(claim); });
+    must(writer.write(value, nullptr, reference));
     EXPECT_LT(reference.size(), 300);
 
-    Bytes read;
-    must(read_large_value(*storage.cache, reference, read));
-    EXPECT_TRUE(read == value) << size;
+    LargeValue read;
+    must(read.read(*storage.cache, reference));
+    EXPECT_TRUE(read.bytes == value) << size;
     std::vector<PageNumber> pages;
     must(list_large_value(*storage.cache, reference, pages));
     EXPECT_EQ(std::set(pages.begin(), pages.end()).size(), used_pages() - used_before);

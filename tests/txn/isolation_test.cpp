@@ -69,11 +69,13 @@ TEST_F(IsolationTest, AWaitingUpdateFollowsARowToItsNewKey) {
     ASSERT_TRUE(must(first.txn.get(snapshot, table, from, row)));
     ASSERT_EQ(must(first.txn.erase(snapshot, table, row, to)), Outcome::kDone);
     must(first.insert(table, to, "moved"));
+    must(first.insert(table, from, "another row"));
   }
   auto waiting = blocked([&] { return second.append(table, "a", "!"); });
   first.commit();
   EXPECT_TRUE(must(waiting.get()));
-  EXPECT_EQ(second.all(table), (Contents{{"b", "2"}, {"z", "moved!"}}));
+  EXPECT_EQ(second.all(table),
+            (Contents{{"a", "another row"}, {"b", "2"}, {"m", "another row"}, {"z", "moved!"}}));
 }
 
 TEST_F(IsolationTest, RepeatableReadFailsOnAChangeButNotOnAMereLock) {

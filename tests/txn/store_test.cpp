@@ -47,6 +47,35 @@ TEST_F(StoreTest, RewritingARowTakesNoLastingSpace) {
   EXPECT_EQ(node.used_pages(), 2);
 }
 
+TEST_F(StoreTest, ASmallChangeToALargeValueLogsLittle) {
+  Client client(node);
+  Bytes value(4 * kMiB, 'v');
+  must(client.set(table, "a", value));
+  client.commit();
+  node.clean_up();
+  const std::uint64_t pages = node.used_pages();
+  const Lsn start = node.storage.log->end();
+  value[100000] = 'w';
+  must(client.set(table, "a", value));
+  client.commit();
+  node.clean_up();
+  EXPECT_LT(node.storage.log->end().bytes_since(start), 2 * kPageBytes);
+  EXPECT_EQ(node.used_pages(), pages);
+  EXPECT_TRUE(client.get(table, "a") == value);
+}
+
+TEST(WriterLimitTest, WritersAreRefusedBeforeTheyPinTheWholeCache) {
+  TestNode node({}, kMiB);
+  node.lead();
+  std::list<Client> clients;
+  Result<bool> inserted = true;
+  while (inserted)
+    inserted = clients.emplace_back(node).insert(catalog_tree(0), numbered_key(clients.size()), "");
+  EXPECT_TRUE(fails_with(inserted, ErrorCode::kTooLarge));
+  clients.front().commit();
+  EXPECT_TRUE(must(clients.back().insert(catalog_tree(0), "last", "")));
+}
+
 TEST_F(StoreTest, ATombstoneUnderAnAbortedInsertionIsStillRemoved) {
   Client eraser(node);
   Client inserter(node);
