@@ -1,0 +1,129 @@
+// However a query is run, through indexes, in memory or spilling, it must give the same rows.
+#include <random>
+
+#include "sql/engine_fixture.h"
+
+namespace tideline::sql_test {
+namespace {
+
+class IndexTest : public EngineTest {
+ protected:
+  std::string pick(std::initializer_list<std::string_view> choices) {
+    return std::string(choices.begin()[random_() % choices.size()]);
+  }
+  std::string value() { return random_() % 12 == 0 ? "NULL" : std::to_string(random_() % 8); }
+  std::string column() { return pick({"a", "b", "c", "d"}); }
+
+  std::string condition() {
+    switch (random_() % 6) {
+      case 0:
+        return fmt::format("{} IN ({}, {}, {})", column(), value(), value(), value());
+      case 1:
+        return fmt::format("{} IS {}", column(), pick({"NULL", "NOT NULL"}));
+      case 2:
+        return fmt::format("{} IN (SELECT c FROM @ WHERE b = {} AND d = 1)", column(), value());
+      case 3:
+        return fmt::format("{} = {}", column(), value());
+      default:
+        return fmt::format("{} {} {}", column(), pick({"<", "<=", ">", ">="}), value());
+    }
+  }
+
+  std::string where() {
+    std::string text = condition();
+    while (random_() % 2 == 0) text += " AND " + condition();
+    return text;
+  }
+
+  std::string statement() {
+    std::string order = column() + pick({"", " DESC", " NULLS FIRST", " DESC NULLS LAST"});
+    if (random_() % 2 == 0) order += ", " + column() + pick({"", " DESC"});
+    const std::string shown = order.substr(0, 1);
+    switch (random_() % 8) {
+      case 0:
+        return fmt::format("UPDATE @ SET {} = {} WHERE {} AND id % 7 = {}", pick({"b", "c", "d"}), value(),
+                           where(), value());
+      case 1:
+        return fmt::format("SELECT min({}), max({}) FROM @ WHERE {}", column(), column(), where());
+      case 2:
+        return fmt::format("SELECT {0}, count(*) FROM @ WHERE {1} GROUP BY {0} ORDER BY 1", column(),
+                           where());
+      case 3:
+        return fmt::format(
+            "SELECT count(*), sum(y.id) FROM (SELECT * FROM @ WHERE {}) x {} JOIN @ y ON x.{} = y.{} AND "
+            "x.{} {} y.{}",
+            where(), pick({"", "LEFT"}), column(), column(), column(), pick({"=", "<"}), column());
+      case 4:
+        return fmt::format("SELECT id, b FROM @ WHERE {} ORDER BY id", where());
+      default:
+        return fmt::format("SELECT {} FROM @ WHERE {} ORDER BY {} LIMIT 20", shown, where(), order);
+    }
+  }
+
+  std::string on(std::string_view table, std::string text) {
+    for (std::size_t at = text.find('@'); at != std::string::npos; at = text.find('@'))
+      text.replace(at, 1, table);
+    return sql(text);
+  }
+
+ private:
+  std::mt19937 random_{7};  // NOLINT(cert-msc*)
+};
+
+TEST_F(IndexTest, GivesWhatAScanGives) {
+  given(R"(CREATE TABLE plain (id int, a int, b smallint, c numeric, d bigint);
+           CREATE TABLE indexed (id int, a int, b smallint, c numeric, d bigint, PRIMARY KEY (a, id));
+           CREATE INDEX ON indexed (b, c DESC); CREATE INDEX ON indexed (c NULLS FIRST);
+           CREATE UNIQUE INDEX ON indexed (d DESC NULLS LAST, id); CREATE INDEX ON indexed (b) WHERE d = 1)");
+  for (int id = 0; id < 200; ++id) {
+    const std::string insert =
+        fmt::format("INSERT INTO @ VALUES ({}, {}, {}, {}, {})", id, id % 8, value(), value(), value());
+    ASSERT_EQ(on("plain", insert), on("indexed", insert));
+  }
+  for (int i = 0; i < 3000; ++i) {
+    const std::string text = statement();
+    ASSERT_EQ(on("plain", text), on("indexed", text)) << text;
+    ASSERT_EQ(sql.error.message, "") << text;
+  }
+}
+
+class SpillTest : public EngineTest {
+ protected:
+  SpillTest() : EngineTest({.work_memory_bytes = 0}) {
+    // `other` is a permutation of `id`, as 7919 is prime.
+    given(R"(CREATE TABLE t (id int PRIMARY KEY, other int, pair int, pad text);
+             INSERT INTO t SELECT i, i * 7919 % 40000, i / 2, repeat(md5(i::text), 8) FROM generate_series(0, 39999) i)");
+  }
+};
+
+TEST_F(SpillTest, Sorts) {
+  expect({{"SELECT count(*) FROM (SELECT other, pad, row_number() OVER (ORDER BY other) AS n FROM t) s WHERE "
+           "n = other + 1",
+           "40000"},
+          {"SELECT other, length(pad) FROM t ORDER BY other DESC LIMIT 2 OFFSET 30000", "9999|256;9998|256"},
+          {"SELECT other FROM t ORDER BY other DESC LIMIT 2", "39999;39998"},
+          {"CREATE UNIQUE INDEX ON t (pad); SELECT id FROM t WHERE pad = repeat(md5('77'), 8)", "77"}});
+  EXPECT_TRUE(must(list_directory(node.storage.dir.path() / "temporary")).empty());
+}
+
+TEST_F(SpillTest, Groups) {
+  expect({{"SELECT count(*), min(n), max(n) FROM (SELECT count(*) AS n FROM t GROUP BY other / 2) s",
+           "20000|2|2"},
+          {"SELECT count(DISTINCT pad), count(DISTINCT pair) FROM t", "40000|20000"},
+          {"SELECT count(*) FROM (SELECT DISTINCT pair FROM t) s", "20000"}});
+}
+
+TEST_F(SpillTest, Joins) {
+  expect({{"SELECT count(*), sum(b.id) FROM t a JOIN t b ON a.other = b.pair", "40000|799980000"},
+          {"SELECT count(*), count(b.pad) FROM t a LEFT JOIN t b ON b.id = a.other + 10000", "40000|30000"},
+          {"SELECT count(*) FROM (SELECT a.id FROM t a JOIN t b ON a.other = b.pair GROUP BY a.id HAVING "
+           "count(*) = 2) s",
+           "20000"},
+          {"SELECT count(*) FROM t WHERE other NOT IN (SELECT pair FROM t)", "20000"},
+          {"SELECT count(*) FROM t WHERE id IN (SELECT pair FROM t)", "20000"},
+          {"SELECT count(*) FROM t a WHERE EXISTS (SELECT FROM t b WHERE b.pair = a.other)", "20000"},
+          {"SELECT count(b.pad) FROM t a JOIN t b ON a.id > b.pair WHERE a.id < 3", "6"}});
+}
+
+}  // namespace
+}  // namespace tideline::sql_test
