@@ -6,7 +6,9 @@
 namespace tideline::sql {
 
 void release_large_buffers(txn::Row& row) {
-  if (row.large_storage.capacity() > 64 * kKiB) Bytes().swap(row.large_storage);
+  if (row.large.bytes.capacity() <= 64 * kKiB) return;
+  Bytes().swap(row.large.bytes);
+  row.large.pages.clear();
 }
 
 TableScan::TableScan(Slots& slots, const TableSlots& source, AccessPath path, ExprPtr filter)
