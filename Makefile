@@ -1,6 +1,6 @@
 # Each target installs what a fresh Debian 12 machine lacks. ARGS goes to the demo, the benchmarks,
-# pytest or scripts/lint.sh.
-.PHONY: build test demo bench package lint sanitize sanitize-address sanitize-thread clean
+# pytest, the torture run or scripts/lint.sh.
+.PHONY: build test torture demo bench package lint sanitize sanitize-address sanitize-thread clean
 .NOTPARALLEL:
 
 ifndef JOBS
@@ -28,6 +28,11 @@ test: build/build.ninja
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
 	$(if $(wildcard tests/*/*.py),$(PYTHON) -m pytest $(ARGS))
+
+torture: build
+	@scripts/install.sh run
+	ninja -C build torture_shim
+	$(PYTHON) -m tests.torture run $(ARGS)
 
 demo: build
 	@scripts/install.sh run

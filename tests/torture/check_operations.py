@@ -1,0 +1,170 @@
+"""Checks backups, rewinds, the log's retention and liveness, from what the commands reported."""
+
+import bisect
+import itertools
+import math
+import re
+from collections.abc import Iterator
+
+from .check_commits import Violation
+from .record import Event, Events, position
+from .shard import SERVING
+
+# What a client may be told while nodes fail: a lost connection, a conflict, a refusal, or a shutdown.
+EXPECTED_ERRORS = ("08", "25006", "40", "53100", "57P", "72000")
+IO_ERRORS = ("58030", "XX001")
+DISK_FAULTS = ("failed sync", "disk full")
+BUG_MESSAGE = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
+
+
+def check_operations(events: Events) -> Iterator[Violation]:
+    for check in (
+        check_liveness,
+        check_processes,
+        check_errors,
+        check_backups,
+        check_rewinds,
+        check_retention,
+    ):
+        yield from check(events)
+
+
+def during(events: Events, faults: list[Event], moment: float) -> bool:
+    """Whether one of the faults came earlier in the episode that holds the moment."""
+    episodes = [episode["ended"] for episode in events["episode"]]
+    started = max((start for start in episodes if start <= moment), default=-math.inf)
+    return any(started <= fault["ended"] <= moment for fault in faults)
+
+
+def damage_to(events: Events, node: str | None) -> list[Event]:
+    return [fault for fault in events["fault"] if fault.get("damage") and node in (None, *fault["nodes"])]
+
+
+def rejoins(events: Events) -> Iterator[tuple[Event, Event]]:
+    """Each rejoin once: the status that first showed it, and the node's part of that."""
+    seen = set()
+    for sample in events["status"]:
+        for node in sample["nodes"].values():
+            key = (node["name"], node["pid"], str(node["last_rejoin"]))
+            if node["last_rejoin"] and key not in seen:
+                seen.add(key)
+                yield sample, node
+
+
+def check_liveness(events: Events) -> Iterator[Violation]:
+    for stuck in events["stuck"]:
+        yield "stuck", stuck["why"]
+    repairs = [
+        (sample, node) for sample, node in rejoins(events) if node["last_rejoin"]["method"] == "resync"
+    ]
+    for sample in events["status"]:
+        repairs += [(sample, n) for n in sample["nodes"].values() if n["state"] in ("resyncing", "unusable")]
+    for sample, node in repairs:
+        if not during(events, damage_to(events, node["name"]), sample["ended"]):
+            yield "needless resync", f"at {sample['ended']}: {node}"
+
+
+def check_processes(events: Events) -> Iterator[Violation]:
+    for messages in events["messages"]:
+        text = messages["text"]
+        if bug := BUG_MESSAGE.search(text):
+            yield "crash", f"{messages['node']} before {messages['ended']}: {bug[0]}"
+        elif messages.get("unasked") and not messages["may_stop"] and "event=fault.crash" not in text:
+            yield "crash", f"{messages['node']} ended by itself before {messages['ended']}: {text[-600:]}"
+    for command in events["command"]:
+        killed = command["code"] < 0 and not command["interrupted"]
+        if killed or BUG_MESSAGE.search(command["errors"]):
+            yield "crash", f"{command}"
+        elif command["must"] and command["code"] != 0:
+            yield "command failed", f"{command}"
+
+
+def check_errors(events: Events) -> Iterator[Violation]:
+    excuses = damage_to(events, None) + [fault for fault in events["fault"] if fault["fault"] in DISK_FAULTS]
+    for request in (*events["write"], *events["read"]):
+        state = request.get("sqlstate") or ""
+        if request.get("audit") and "error" in request:
+            yield "audit failed", f"{request['node']}: {state} {request['error']}"
+        elif state and not state.startswith(EXPECTED_ERRORS):
+            if state not in IO_ERRORS or not during(events, excuses, request["ended"]):
+                yield (
+                    "unexpected error",
+                    f"{request['node']} at {request['ended']}: {state} {request['error']}",
+                )
+
+
+def check_backups(events: Events) -> Iterator[Violation]:
+    """That each complete backup restores is checked with the reads, since each is restored."""
+    listings = events["backups"]
+    for made in events["backup"]:
+        listing = next((listing for listing in listings if listing["began"] > made["ended"]), None)
+        states = {backup["id"]: backup["state"] for backup in listing["listed"]} if listing else {}
+        # Expiry takes a backup only when two newer ones are complete.
+        if listing and states.get(made["id"]) != "complete" and list(states.values()).count("complete") < 2:
+            yield "backup not listed", f"{made} is not complete in {listing}"
+    for earlier, later in itertools.pairwise(listings):
+        had, has = (any(b["state"] == "complete" for b in each["listed"]) for each in (earlier, later))
+        if had and not has:
+            yield "backup not listed", f"the last complete backup went between {earlier} and {later}"
+
+
+def check_rewinds(events: Events) -> Iterator[Violation]:
+    for comparison in events["comparison"]:
+        if not comparison["same"]:
+            yield "pages differ", f"{comparison}"
+    reads = sorted((read for read in events["read"] if read["answers"]), key=lambda read: read["began"])
+    starts = [read["began"] for read in reads]
+    for earlier, later in itertools.pairwise(events["status"]):
+        for name, node in earlier["nodes"].items():
+            again = later["nodes"][name]
+            if node["state"] in ("rewinding", "resyncing", "unusable") and all(
+                node[fact] == again[fact] for fact in ("state", "pid", "timeline")
+            ):
+                span = reads[bisect.bisect(starts, earlier["ended"]) : bisect.bisect(starts, later["began"])]
+                if any(read["node"] == name and read["ended"] < later["began"] for read in span):
+                    yield "served too early", f"{name} answered at {earlier['ended']}, as {node}"
+
+
+def log_start(node: Event) -> int:
+    return max(position(node["log_start_lsn"]), node["oldest_segment"] or 0)
+
+
+def archive_end(sample: Event) -> int:
+    return max(position(sample["archived_lsn"]), position((sample["restorable"] or {}).get("to_lsn", "0/0")))
+
+
+def check_retention(events: Events) -> Iterator[Violation]:
+    """Where a serving node's log starts must be behind the archive and every replica.
+
+    A status is not one instant, so each deletion is held against the needs in the next status. A
+    replica that is down can have flushed no more than the primary had when that was first seen. The
+    log that a backup needs is in the archive, and restoring the backup shows that it stayed there.
+    """
+    samples = events["status"]
+    archived = 0
+    flushed: dict[str, int] = {}
+    known_down: set[str] = set()
+    for before, sample, after in zip(samples, samples[1:], samples[2:], strict=False):
+        archived = max(archived, archive_end(after))
+        primary = after["nodes"].get(after["primary"])
+        bounded = set()
+        for name, node in after["nodes"].items():
+            if node["flushed_lsn"] or node["pid"] or sample["nodes"][name]["pid"]:
+                known_down.discard(name)
+            if node["flushed_lsn"]:
+                flushed[name] = max(flushed.get(name, 0), position(node["flushed_lsn"]))
+                bounded.add(name)
+            elif not node["pid"] and not sample["nodes"][name]["pid"] and primary and name not in known_down:
+                flushed[name] = max(flushed.get(name, 0), position(primary["flushed_lsn"]))
+                known_down.add(name)
+        for name, node in sample["nodes"].items():
+            earlier = before["nodes"][name]
+            serving = node["state"] in SERVING and earlier["state"] in SERVING
+            steady = serving and all(node[fact] == earlier[fact] for fact in ("pid", "last_rejoin"))
+            if not steady or log_start(node) <= log_start(earlier):
+                continue
+            needs = {f"replica {other}": flushed[other] for other in bounded | known_down}
+            needs |= {"the archive": archived} if primary or after["restorable"] else {}
+            for holder, need in needs.items():
+                if log_start(node) > need:
+                    yield "log deleted", f"at {sample['ended']} {holder} needed {need:X}, but {node}"

@@ -1,0 +1,290 @@
+"""Stories of failure. Each starts on a whole shard, and loses at most one disk."""
+
+import re
+import signal
+import time
+from collections.abc import Callable
+
+from .driver import Driver
+from .litter import littering
+from .shard import ROOT, Stuck
+
+PAGE = 8192
+
+
+def diverge(driver: Driver) -> str:
+    """Lets the primary run ahead alone, and waits for its successor. Gives the old primary."""
+    rng, machines, old = driver.rng, driver.machines, driver.primary()
+    standbys, connection = driver.others(old), driver.prepare_write(old)
+    if frozen := rng.random() < 0.3:
+        driver.pause(*standbys)
+    else:
+        driver.cut([old], standbys, both_ways=rng.random() < 0.7)
+    driver.write(connection, bulk=True, seconds=4)
+    driver.sleep(0.4, 1.2)
+    rng.choice([driver.crash, driver.crash, driver.pause, lambda _: None])(old)
+    if frozen:
+        driver.cut([old], standbys, both_ways=True)
+        machines.send(signal.SIGCONT, *standbys)
+    if (new := driver.await_new_primary(old)) and rng.random() < 0.4:
+        driver.write(driver.prepare_write(new), bulk=True)
+    driver.sleep(0, 0.7)
+    return old
+
+
+def bring_back(driver: Driver, name: str, fault_points: str = "") -> None:
+    if fault_points and driver.machines.lives(name):
+        driver.crash(name)
+    driver.machines.links.heal(deliver_late=driver.rng.random() < 0.2)
+    driver.machines.send(signal.SIGCONT, name)
+    driver.machines.start(name, fault_points)
+
+
+def litter(driver: Driver, name: str) -> None:
+    driver.machines.note("litter", name)
+    driver.cleanups.enter_context(littering(driver.machines.disks[name].data, driver.rng.getrandbits(32), 2))
+
+
+def slow_rewind(driver: Driver) -> str:
+    """Returns in mid-rewind, if there are pages to copy."""
+    old = diverge(driver)
+    driver.machines.disks[old]["bytes_per_second"] = 15_000_000
+    bring_back(driver, old)
+    driver.observer.until(lambda sample: sample["nodes"][old]["state"] in ("rewinding", "standby"), 3)
+    driver.sleep(0, 0.5)
+    return old
+
+
+def plain_rewind(driver: Driver) -> None:
+    diverge(driver)
+
+
+def littered_rewind(driver: Driver) -> None:
+    litter(driver, driver.primary())
+    diverge(driver)
+
+
+def rewind_by_hand(driver: Driver) -> None:
+    old = diverge(driver)
+    driver.crash(old)
+    driver.machines.disks[old].settle()  # The command writes without the shim.
+    for _ in range(2):
+        driver.shard.run("rewind", old, interrupt=(driver.rng.choice([0.03, 0.06, 0.1, 10]), signal.SIGKILL))
+
+
+def interrupted_rewind(driver: Driver) -> None:
+    old = slow_rewind(driver)
+    for _ in range(driver.rng.randint(1, 3)):
+        driver.rng.choice([driver.crash, driver.disturb])(old)
+        driver.sleep(0, 0.3)
+        driver.machines.start(old)
+        driver.sleep(0.05, 0.8)
+
+
+def failover_inside_rewind(driver: Driver) -> None:
+    old = slow_rewind(driver)
+    if driver.rng.random() < 0.5:
+        driver.crash(driver.primary())
+    else:
+        diverge(driver)
+    if driver.rng.random() < 0.3:
+        driver.crash(old)
+    driver.sleep(0, 1)
+
+
+def two_forks(driver: Driver) -> None:
+    """The first old primary returns only after its successor has diverged too."""
+    driver.crash(diverge(driver))
+    driver.machines.links.heal(deliver_late=False)
+    driver.sleep(0.5, 1)
+    diverge(driver)
+
+
+def disturbed_rewind(driver: Driver) -> None:
+    old = diverge(driver)
+    driver.disturb(driver.rng.choice([old, driver.victim()]))
+    driver.machines.start(old)
+    driver.sleep(0.5, 2)
+
+
+def storm(driver: Driver) -> None:
+    for _ in range(driver.rng.randint(1, 7)):
+        driver.disturb(driver.victim())
+        driver.sleep(0, driver.rng.choice([0.1, 1, 3]))
+        if driver.rng.random() < 0.4:
+            driver.revive()
+        if driver.rng.random() < 0.25:
+            driver.machines.heal(deliver_late=driver.rng.random() < 0.5)
+
+
+def whole_shard_crash(driver: Driver) -> None:
+    driver.write(driver.prepare_write(driver.primary()), bulk=driver.rng.random() < 0.5)
+    for _ in range(driver.rng.randint(1, 2)):
+        driver.sleep(0, 0.4)
+        driver.crash(*driver.names)
+        for name in driver.rng.sample(driver.names, len(driver.names)):
+            driver.machines.start(name)
+            driver.sleep(0, driver.rng.choice([0, 0.1, 1]))
+
+
+def switchovers(driver: Driver) -> None:
+    for _ in range(driver.rng.randint(1, 3)):
+        to = driver.rng.choice([None, *driver.others(driver.primary())])
+        switching = driver.pool.submit(driver.switch_over, to)
+        if driver.rng.random() < 0.4:
+            driver.sleep(0, 0.08)
+            driver.crash(driver.rng.choice([driver.primary(), to or driver.victim()]))
+            driver.revive()
+        switching.result()
+        driver.sleep(0, 0.5)
+
+
+def polite_stop(driver: Driver) -> None:
+    name = driver.victim()
+    driver.machines.note("stop", name)
+    driver.machines.kill(name, number=signal.SIGTERM)
+    driver.sleep(0, 1)
+
+
+def full_disks(driver: Driver) -> None:
+    for name in driver.rng.choice([[driver.primary()], [driver.victim()], driver.names]):
+        driver.fill_disk(name)
+    for _ in range(3):
+        driver.write(driver.prepare_write(driver.primary()), bulk=True)
+        driver.sleep(0.5, 1.5)
+    if driver.rng.random() < 0.5:
+        driver.crash(driver.primary())
+        driver.revive()
+        driver.sleep(1, 2)
+
+
+def long_absence(driver: Driver) -> None:
+    """Enough log is written that it would be deleted, were it not needed."""
+    if driver.rng.random() < 0.5:
+        driver.break_repository()
+    else:
+        driver.crash(driver.rng.choice(driver.others(driver.primary())))
+    for _ in range(driver.rng.randint(4, 12)):
+        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
+        driver.sleep(0.1, 0.4)
+    if driver.rng.random() < 0.5:
+        diverge(driver)
+
+
+def lost_disk(driver: Driver) -> None:
+    machines, name, earlier = driver.machines, driver.victim(), None
+    if driver.rng.random() < 0.6:
+        driver.crash(name)
+        earlier = machines.copy_disk(name)
+        driver.recover()
+        driver.rng.choice([lambda: driver.switch_over(name), lambda: diverge(driver), lambda: None])()
+        driver.recover()
+        driver.sleep(0, 1)
+    driver.crash(*{name, *driver.rng.choice([[], [driver.victim()], driver.names])})
+    machines.note("old disk" if earlier else "empty disk", name, damage=True)
+    machines.replace_disk(name, earlier)
+    machines.start(name)
+    driver.sleep(0, 1.5)
+
+
+def damaged_disk(driver: Driver) -> None:
+    rng, machines, name = driver.rng, driver.machines, driver.victim()
+    part = rng.choice(["pages/*.pages", "pages/*.pages", "log/*[0-9a-f].log"])
+    if stopped := part.startswith("log") or rng.random() < 0.5:
+        driver.crash(name)
+    machines.note("damaged " + part.split("/")[0], name, damage=True)
+    if not stopped:
+        machines.process(name).may_stop = True
+    for path in sorted(machines.disks[name].data.glob(part)):
+        with path.open("r+b") as file:
+            for _ in range(rng.choice([1, 20])):
+                file.seek(rng.randrange(path.stat().st_size - PAGE))
+                file.write(rng.randbytes(rng.choice([1, 512, PAGE])))
+    machines.start(name)
+    driver.sleep(1, 3)
+    resync(driver, name)
+
+
+def resync(driver: Driver, name: str) -> None:
+    deadline = time.monotonic() + driver.shard.patience
+    while time.monotonic() < deadline:
+        driver.revive()
+        if driver.primary() == name:
+            driver.switch_over()
+        if driver.shard.run("resync", name):
+            return
+        time.sleep(0.3)
+    raise Stuck(f"{name} cannot be resynced")
+
+
+def named_fault_points() -> list[str]:
+    sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
+    return sorted(set(re.findall(r'fault_point\("([a-z_.]+)"\)', sources)))
+
+
+def restart_armed(driver: Driver, name: str, armed: str) -> None:
+    driver.machines.kill(name)
+    driver.machines.start(name, armed)
+    driver.await_serving(name)
+
+
+def crash_at(driver: Driver, point: str) -> None:
+    """Arms the point, and does what should reach it. It stays armed until the node ends."""
+    rng, machines, area = driver.rng, driver.machines, point.split(".")[0]
+    frequent = area in ("control", "file", "pages", "peer", "replay", "stream", "tree") or point == "log.sync"
+    armed = f"{point}=crash@{rng.choice([1, 2, 5, 20]) if frequent else rng.choice([1, 1, 1, 2])}"
+    name = rng.choice(driver.others(driver.primary()))
+    machines.note("armed fault point", point=armed)
+    if area == "rewind" or area in ("control", "file", "pages") and rng.random() < 0.5:
+        name = diverge(driver)
+        bring_back(driver, name, armed)
+    elif area == "resync" or point.startswith("log.restart"):
+        restart_armed(driver, name, armed)
+        machines.note("resync", name, damage=True)
+        driver.shard.run("resync", name)
+    elif area in ("election", "fence", "promotion") or point == "log.before_timeline_record":
+        for name in rng.sample(driver.others(driver.primary()), rng.randint(2, len(driver.names) - 1)):
+            restart_armed(driver, name, armed)
+        diverge(driver)
+        return
+    else:
+        restart_armed(driver, name, armed)
+        if machines.lives(name):
+            driver.switch_over(name)
+            driver.write(driver.prepare_write(name), bulk=True)
+        if area in ("backup", "repo"):
+            driver.shard.run("backup", "create", "--from", name, interrupt=(5, signal.SIGINT))
+        elif area == "switchover":
+            driver.switch_over()
+        elif area == "sync_set":
+            nodes = driver.observer.samples[-1]["nodes"]
+            driver.crash(*[each for each in nodes if nodes[each]["sync"]][:1])
+    if not machines.process(name).lives(wait=3) if machines.lives(name) else True:
+        machines.lose_power(rng, name)
+
+
+def crash_at_a_fault_point(driver: Driver) -> None:
+    points = named_fault_points()
+    in_rewind = [point for point in points if point.startswith("rewind.")]
+    crash_at(driver, driver.rng.choice(points + in_rewind * 2))
+
+
+Episode = Callable[[Driver], None]
+WEIGHTS: dict[Episode, int] = {
+    plain_rewind: 1,
+    littered_rewind: 2,
+    rewind_by_hand: 1,
+    interrupted_rewind: 3,
+    failover_inside_rewind: 3,
+    two_forks: 1,
+    disturbed_rewind: 2,
+    storm: 5,
+    whole_shard_crash: 2,
+    switchovers: 1,
+    polite_stop: 1,
+    full_disks: 1,
+    long_absence: 1,
+    lost_disk: 2,
+    damaged_disk: 1,
+    crash_at_a_fault_point: 6,
+}

@@ -1,0 +1,99 @@
+"""A relay on every link between nodes, and from each node to etcd, so that links can be cut."""
+
+import contextlib
+import socket
+import threading
+from collections.abc import Iterable
+
+Address = tuple[str, int]
+Direction = tuple[str, str]  # Sender and receiver.
+
+
+class Links:
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._silent: set[Direction] = set()
+        self._refused: set[Direction] = set()
+        self._open: dict[socket.socket, Direction] = {}
+        self._listeners: list[socket.socket] = []
+
+    def route(self, caller: str, callee: str, address: Address) -> str:
+        """Gives the address that `caller` must dial."""
+        listener = socket.create_server(("127.0.0.1", 0))
+        self._listeners.append(listener)
+        threading.Thread(target=self._accept, args=(listener, (caller, callee), address), daemon=True).start()
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def cut(self, directions: Iterable[Direction], loudly: bool = False) -> None:
+        """Holds back all that is sent; or, loudly, breaks the connections and refuses new ones."""
+        with self._changed:
+            (self._refused if loudly else self._silent).update(directions)
+            self._break(self._refused)
+
+    def mend(self, links: Iterable[Direction]) -> None:
+        with self._changed:
+            self._silent -= {direction for link in links for direction in (link, link[::-1])}
+            self._changed.notify_all()
+
+    def heal(self, deliver_late: bool) -> None:
+        with self._changed:
+            if not deliver_late:
+                self._break(self._silent)
+            self._silent.clear()
+            self._refused.clear()
+            self._changed.notify_all()
+
+    def close(self) -> None:
+        self.heal(deliver_late=False)
+        for listener in self._listeners:
+            hang_up(listener)
+            listener.close()
+
+    def _break(self, directions: set[Direction]) -> None:
+        for link, direction in self._open.items():
+            if direction in directions or direction[::-1] in directions:
+                hang_up(link)
+
+    def _accept(self, listener: socket.socket, direction: Direction, address: Address) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                caller, _ = listener.accept()
+                threading.Thread(target=self._relay, args=(caller, direction, address), daemon=True).start()
+
+    def _await_open(self, direction: Direction) -> None:
+        if direction in self._silent:
+            with self._changed:
+                self._changed.wait_for(lambda: direction not in self._silent)
+
+    def _relay(self, caller: socket.socket, direction: Direction, address: Address) -> None:
+        with caller, socket.socket() as callee:
+            with self._changed:
+                if {direction, direction[::-1]} & self._refused:
+                    return
+                self._open |= {caller: direction, callee: direction}
+            self._await_open(direction)
+            if callee.connect_ex(address) == 0:
+                back = threading.Thread(
+                    target=self._pump, args=(callee, caller, direction[::-1]), daemon=True
+                )
+                back.start()
+                self._pump(caller, callee, direction)
+                back.join()
+            else:
+                self._await_open(direction[::-1])  # A refusal has to cross the link too.
+            with self._changed:
+                del self._open[caller], self._open[callee]
+
+    def _pump(self, source: socket.socket, sink: socket.socket, direction: Direction) -> None:
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 18):
+                self._await_open(direction)
+                sink.sendall(data)
+        self._await_open(direction)
+        hang_up(sink)
+
+
+def hang_up(link: socket.socket) -> None:
+    with contextlib.suppress(OSError):
+        link.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,173 @@
+"""A shard on this machine, with every node's process, disk and links in the fault driver's hands."""
+
+import contextlib
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import time
+import tomllib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .disk import Disk
+from .links import Address, Links
+from .shard import ROOT, Shard, Stuck
+
+SHIM = Path(os.environ.get("TIDELINE_SHIM", ROOT / "build/bin/torture_shim.so"))
+ETCD = "etcd"
+
+
+@dataclass
+class Process:
+    pid: int
+    handle: int | None  # A pidfd, so that no signal can reach a stranger. None if it was gone at once.
+    log_offset: int
+    armed: bool
+    may_stop: bool  # An I/O error was arranged, after which stopping is right.
+
+    def lives(self, wait: float = 0) -> bool:
+        return self.handle is not None and not select.select([self.handle], [], [], wait)[0]
+
+    def send(self, number: signal.Signals) -> None:
+        if self.handle is not None:
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(self.handle, number)
+
+
+def address_in(text: str) -> Address:
+    host, port = text.split("/")[-1].split(":")
+    return host, int(port)
+
+
+class Machines:
+    def __init__(self, shard: Shard, folder: Path) -> None:
+        self.shard, self.folder, self.recorder = shard, folder, shard.recorder
+        self.links = Links()
+        self.names: list[str] = []
+        self.disks: dict[str, Disk] = {}
+        self.unshimmed: set[str] = set()  # These use io_uring, and their disks never fail.
+        self._routes: dict[str, list[str]] = {ETCD: []}
+        self._processes: dict[str, Process] = {}
+
+    def set_up(self, port: int, standbys: int, settings: dict[str, str]) -> None:
+        """Makes the shard, and starts it again with its links relayed."""
+        flags = set_flags(f"{key}={value}" for key, value in settings.items())
+        self.shard.require("cluster", "up", "--port", port, "--standbys", standbys, *flags)
+        status = self.shard.require("status", "--json").json()
+        self.shard.require("cluster", "down")
+        [etcd] = tomllib.loads((self.folder / "shard.toml").read_text())["etcd_endpoints"]
+        peers = {node["name"]: address_in(node["peer_address"]) for node in status["nodes"]}
+        self.names = list(peers)
+        for node in status["nodes"]:
+            name = node["name"]
+            routes = [f"{to}={self.links.route(name, to, peers[to])}" for to in peers if to != name]
+            to_etcd = self.links.route(name, ETCD, address_in(etcd))
+            self._routes[name] = [f"etcd_endpoints=https://{to_etcd}"]
+            self._routes[name] += [f"peer_routes={','.join(routes)}"] if routes else []
+            self.disks[name] = Disk(Path(node["data_dir"]), status["repo"], SHIM)
+        for name in [ETCD, *self.names]:
+            self.start(name)
+
+    def tear_down(self) -> None:
+        self.kill(*self._processes)
+        self.links.close()
+        self.shard.run("cluster", "down")
+        for disk in self.disks.values():
+            disk.close()
+
+    def note(self, fault: str, *nodes: str, **facts: Any) -> None:
+        self.recorder.add("fault", fault=fault, nodes=nodes, **facts)
+
+    def process(self, name: str) -> Process:
+        return self._processes[name]
+
+    def lives(self, name: str) -> bool:
+        return name in self._processes and self._processes[name].lives()
+
+    def start(self, name: str, fault_points: str = "") -> None:
+        if self.lives(name):
+            return
+        self.kill(name)
+        environment = {} if name == ETCD or name in self.unshimmed else self.disks[name].environment
+        environment = environment | {"TIDELINE_FAULTS": fault_points}
+        offset = self._log(name).stat().st_size
+        started = self.shard.run("cluster", "start", name, *set_flags(self._routes[name]), env=environment)
+        pid, handle = int((self.folder / f"{name}.pid").read_text().split()[0]), None
+        if started:
+            with contextlib.suppress(ProcessLookupError):
+                handle = os.pidfd_open(pid)
+        failing = name != ETCD and self.disks[name]["failing_sync"] > 0
+        self._processes[name] = Process(pid, handle, offset, bool(fault_points), failing)
+        self.recorder.add("start", node=name, pid=pid, fault_points=fault_points)
+
+    def kill(self, *names: str, number: signal.Signals = signal.SIGKILL) -> None:
+        """Ends them together, and records what each said and whether it had ended by itself."""
+        processes = {name: self._processes.pop(name) for name in names if name in self._processes}
+        unasked = {name for name, process in processes.items() if not process.lives()}
+        for process in processes.values():
+            process.send(number)
+            process.send(signal.SIGCONT)
+        for name, process in processes.items():
+            if process.lives(wait=self.shard.patience):
+                self._processes[name] = process
+                raise Stuck(f"{name} did not end on {number.name}")
+            if process.handle is not None:
+                os.close(process.handle)
+            if name != ETCD:
+                text = self._log(name).read_bytes()[process.log_offset :].decode(errors="replace")
+                self.recorder.add(
+                    "messages", node=name, text=text, unasked=name in unasked, may_stop=process.may_stop
+                )
+
+    def lose_power(self, rng: random.Random, *names: str) -> None:
+        self.kill(*names)
+        for name in names:
+            fates = rng.choice([("drop",), ("tear",), ("keep", "drop", "tear"), ("keep", "drop")])
+            operations = self.disks[name].lose_power(random.Random(rng.random()), fates)
+            self.note("power loss", name, fates=fates, operations=operations)
+
+    def send(self, number: signal.Signals, *names: str) -> None:
+        for name in set(names) & self._processes.keys():
+            self._processes[name].send(number)
+
+    def copy_disk(self, name: str) -> Path:
+        """The node must be down."""
+        copy = self.folder / f"{name}.earlier"
+        subprocess.run(["cp", "-a", self.disks[name].data, copy], check=True)
+        return copy
+
+    def replace_disk(self, name: str, other: Path | None) -> None:
+        self.kill(name)
+        disk = self.disks[name]
+        disk.settle()
+        shutil.rmtree(disk.data)
+        if other:
+            other.rename(disk.data)
+            os.sync()
+
+    def heal(self, deliver_late: bool) -> None:
+        self.links.heal(deliver_late)
+        self.send(signal.SIGCONT, *self._processes)
+        for disk in self.disks.values():
+            disk.mend()
+
+    def save_stacks(self) -> None:
+        if debugger := shutil.which("gdb"):
+            for name in filter(self.lives, self.names):
+                with (self.folder / f"{name}.{time.monotonic():.0f}.stacks").open("w") as out:
+                    command = ["-p", str(self.process(name).pid), "-batch", "-ex", "thread apply all bt"]
+                    subprocess.run(
+                        [debugger, "-iex", "set debuginfod enabled off", *command], stdout=out, stderr=out
+                    )
+
+    def _log(self, name: str) -> Path:
+        return self.folder / f"{name}.log"
+
+
+def set_flags(settings: Iterable[str]) -> list[str]:
+    return [word for setting in settings for word in ("--set", setting)]

@@ -1,0 +1,140 @@
+"""A shard as its operator sees it: through the documented commands alone."""
+
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from .record import Event, Recorder
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
+SERVING = ("primary", "standby")
+NODE_FACTS = (
+    "name state reason pid timeline flushed_lsn replayed_lsn last_rejoin refusing_writes sync".split()
+)
+
+
+class Stuck(Exception):
+    """The shard did not do, in time, what it must do unaided."""
+
+
+@dataclass
+class Outcome:
+    code: int
+    output: str
+    errors: str
+
+    def __bool__(self) -> bool:
+        return self.code == 0
+
+    def json(self) -> Any:
+        return json.loads(self.output)
+
+
+class Shard:
+    def __init__(self, flags: list[str], recorder: Recorder, patience: float) -> None:
+        self.flags, self.recorder, self.patience = flags, recorder, patience
+
+    def run(
+        self,
+        *words: object,
+        must: bool = False,
+        env: dict[str, str] | None = None,
+        interrupt: tuple[float, signal.Signals] | None = None,
+    ) -> Outcome:
+        """`must`: no fault excuses a failure. `interrupt`: when to send the command which signal."""
+        command, began = [*map(str, words), *self.flags], time.monotonic()
+        after, number = interrupt or (self.patience, signal.SIGKILL)
+        pipes: Any = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with subprocess.Popen(
+            [PROGRAM, *command], text=True, env=os.environ | (env or {}), **pipes
+        ) as process:
+            try:
+                output, errors = process.communicate(timeout=after)
+                interrupted = False
+            except subprocess.TimeoutExpired:
+                process.send_signal(number)
+                output, errors = process.communicate()
+                interrupted = True
+        outcome = Outcome(process.returncode, output, errors)
+        if command[0] != "status" or not outcome:
+            facts = {"code": outcome.code, "errors": errors[-3000:], "interrupted": interrupted, "must": must}
+            self.recorder.add("command", words=command, began=began, **facts)
+        return outcome
+
+    def require(self, *words: object) -> Outcome:
+        if outcome := self.run(*words):
+            return outcome
+        raise Stuck(f"tideline {' '.join(map(str, words))}: {outcome.errors}")
+
+    def conninfos(self) -> dict[str, str]:
+        return {node["name"]: node["conninfo"] for node in self.require("status", "--json").json()["nodes"]}
+
+
+class Observer(threading.Thread):
+    """Records `status` a few times a second."""
+
+    def __init__(self, shard: Shard) -> None:
+        super().__init__(daemon=True)
+        self.shard, self.stopping = shard, threading.Event()
+        self.samples: list[Event] = []
+        self.start()
+
+    def run(self) -> None:
+        while not self.stopping.wait(0.15):
+            began = time.monotonic()
+            if outcome := self.shard.run("status", "--json"):
+                status = outcome.json()
+                facts = {key: status[key] for key in ("primary", "timeline", "saved_lsn", "archived_lsn")}
+                facts["nodes"] = {node["name"]: node_facts(node) for node in status["nodes"]}
+                facts["restorable"] = status["restorable"]
+                self.samples.append(self.shard.recorder.add("status", began=began, **facts))
+
+    def until(self, holds: Callable[[Event], Any], seconds: float) -> Event | None:
+        """The first status from now on of which it holds."""
+        asked = time.monotonic()
+        while time.monotonic() < asked + seconds:
+            if self.samples and (sample := self.samples[-1])["began"] > asked and holds(sample):
+                return sample
+            time.sleep(0.02)
+        return None
+
+
+def node_facts(node: Event) -> Event:
+    """Where the data folder is in reach, the log's start is taken from its files too."""
+    facts = {key: node.get(key) for key in NODE_FACTS}
+    facts["log_start_lsn"] = node.get("log", {}).get("start_lsn")
+    segments = Path(node["data_dir"] or os.devnull).glob("log/" + "[0-9a-f]" * 16 + ".log")
+    try:
+        facts["oldest_segment"] = min((int(segment.stem, 16) for segment in segments), default=None)
+    except OSError:
+        facts["oldest_segment"] = None
+    return facts
+
+
+def is_whole(sample: Event) -> bool:
+    states = [node["state"] for node in sample["nodes"].values()]
+    return bool(sample["primary"]) and states.count("primary") == 1 and set(states) <= set(SERVING)
+
+
+def free_ports(count: int) -> int:
+    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
+    while True:
+        first = random.SystemRandom().randrange(16000, 32000, count)
+        try:
+            with ExitStack() as sockets:
+                for port in range(first, first + count):
+                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+        except OSError:
+            continue

@@ -1,0 +1,367 @@
+// Loaded into a node with LD_PRELOAD. It makes disk, repository and wall clock misbehave as the
+// control file says, and journals what is not yet synced, so that disk.py can undo it after a kill.
+//
+// A journal is named "<inode>.<generation>". A sync starts a new generation, and removes the older
+// ones when it succeeds. Journals outlive the process, as unsynced writes do.
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstdarg>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <ranges>
+#include <string>
+#include <utility>
+#include <vector>
+
+// The C library's own function.
+#define REAL(name)                                                                       \
+  [] {                                                                                   \
+    static const auto real = reinterpret_cast<decltype(&name)>(dlsym(RTLD_NEXT, #name)); \
+    return real;                                                                         \
+  }()
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// In the order of disk.KNOBS.
+struct Control {
+  std::atomic<std::int64_t> disk_full;
+  std::atomic<std::int64_t> failing_sync;  // Counts down; the sync that takes it to zero fails.
+  std::atomic<std::int64_t> delay_microseconds;
+  std::atomic<std::int64_t> bytes_per_second;  // For page writes; 0 is no limit.
+  std::atomic<std::int64_t> clock_seconds;
+  std::atomic<std::int64_t> repository_errno;
+  std::atomic<std::int64_t> repository_hangs;
+  std::atomic<std::int64_t> journaling;
+  std::atomic<std::int64_t> generation;
+};
+
+enum class Kind : std::uint8_t { kWrite, kCreate, kRename, kRemove };
+
+// Followed by `length` bytes: what a write replaced, or three paths that each end in NUL.
+struct Entry {
+  std::int64_t kind;
+  std::int64_t offset;
+  std::int64_t old_size;
+  std::int64_t length;
+};
+
+struct Journal {
+  std::mutex mutex;                // Held across an operation and its entry.
+  std::vector<std::string> files;  // Oldest first, with the victims that they keep alive.
+  std::string current;
+};
+
+std::string setting(const char* name) {
+  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return value != nullptr ? value : "";
+}
+
+struct State {
+  State() {
+    const int file = REAL(open)((journals + "/control").c_str(), O_RDWR | O_CLOEXEC);
+    void* shared = mmap(nullptr, sizeof(Control), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (shared == MAP_FAILED) std::abort();
+    close(file);
+    control = static_cast<Control*>(shared);
+    for (const std::string& folder : {journals, victims}) {
+      for (const fs::path& path : fs::directory_iterator(folder)) {
+        by_inode[std::strtoull(path.filename().c_str(), nullptr, 10)].files.push_back(path);
+      }
+    }
+    for (auto& [inode, journal] : by_inode) std::ranges::sort(journal.files);
+  }
+
+  const std::string data = setting("TORTURE_DATA");
+  const std::string repository = setting("TORTURE_REPOSITORY");
+  const std::string journals = setting("TORTURE_JOURNALS");
+  const std::string victims = setting("TORTURE_VICTIMS");  // On the data's file system, for hard links.
+  Control* control;
+  std::mutex mutex;  // Guards the map, whose items never go.
+  std::map<ino_t, Journal> by_inode;
+  std::mutex bandwidth;
+};
+
+// Null until the library is initialised, since sanitizers call in before that.
+State* state = nullptr;
+[[gnu::constructor]] void initialise() { state = new State; }
+
+bool within(std::string_view path, std::string_view folder) {
+  return path.starts_with(folder) && (path.size() == folder.size() || path[folder.size()] == '/');
+}
+
+std::string path_of(int descriptor) {
+  std::error_code unknown;
+  return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), unknown);
+}
+
+bool is_data(std::string_view path) { return state != nullptr && within(path, state->data); }
+
+int failure(std::int64_t number) {
+  errno = static_cast<int>(number);
+  return -1;
+}
+
+// Sets errno when true.
+bool repository_fails(std::string_view path) {
+  if (state == nullptr || !within(path, state->repository)) return false;
+  while (state->control->repository_hangs != 0) usleep(10'000);
+  const std::int64_t number = state->control->repository_errno;
+  return number != 0 && failure(number) != 0;
+}
+
+struct stat facts_of(int descriptor) {
+  struct stat facts{};
+  fstat(descriptor, &facts);
+  return facts;
+}
+
+ino_t inode_of(const fs::path& path) {
+  struct stat facts{};
+  return lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
+Journal& journal_of(ino_t inode) {
+  const std::lock_guard lock(state->mutex);
+  return state->by_inode[inode];
+}
+
+std::string new_name(const std::string& folder, ino_t inode) {
+  constexpr std::int64_t kSameWidth = 1'000'000'000'000;
+  return folder + "/" + std::to_string(inode) + "." +
+         std::to_string(kSameWidth + ++state->control->generation);
+}
+
+void append(Journal& journal, ino_t inode, Entry entry, std::string_view bytes) {
+  if (state->control->journaling == 0) return;
+  if (journal.current.empty()) journal.files.push_back(journal.current = new_name(state->journals, inode));
+  const int file = REAL(open)(journal.current.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  entry.length = std::ssize(bytes);
+  const std::array<iovec, 2> parts{{{&entry, sizeof entry}, {const_cast<char*>(bytes.data()), bytes.size()}}};
+  if (writev(file, parts.data(), 2) != static_cast<ssize_t>(sizeof entry + bytes.size())) std::abort();
+  close(file);
+  // A kill can cut an entry short, so the next process starts a file of its own.
+}
+
+void forget(const std::vector<std::string>& files) {
+  for (const std::string& file : files) REAL(unlink)(file.c_str());
+}
+
+// Direct I/O needs aligned memory.
+std::unique_ptr<char, decltype(&std::free)> aligned(std::size_t size) {
+  constexpr std::size_t kAlignment = 4096;
+  const std::size_t room = (size / kAlignment + 1) * kAlignment;
+  return {static_cast<char*>(std::memset(std::aligned_alloc(kAlignment, room), 0, room)), &std::free};
+}
+
+void slow_down(std::string_view path, std::int64_t bytes) {
+  if (const std::int64_t delay = state->control->delay_microseconds; delay > 0) usleep(delay);
+  if (const std::int64_t rate = state->control->bytes_per_second; rate > 0 && path.ends_with(".pages")) {
+    const std::lock_guard one_at_a_time(state->bandwidth);
+    usleep(bytes * 1'000'000 / rate);
+  }
+}
+
+// Runs `change`, which overwrites `length` bytes at `offset` and makes the file at least `end` long.
+template <class Change>
+auto change_file(int descriptor, off_t offset, std::size_t length, off_t end, Change change)
+    -> decltype(change()) {
+  const std::string path = state != nullptr ? path_of(descriptor) : "";
+  if (repository_fails(path)) return -1;
+  if (!is_data(path)) return change();
+  slow_down(path, static_cast<std::int64_t>(length));
+  if (state->control->disk_full != 0 && end > facts_of(descriptor).st_size) return failure(ENOSPC);
+  if (state->control->journaling == 0) return change();
+  const ino_t inode = facts_of(descriptor).st_ino;
+  Journal& journal = journal_of(inode);
+  const std::lock_guard lock(journal.mutex);
+  const auto old = aligned(length);
+  if (pread(descriptor, old.get(), length, offset) < 0) return change();  // Which fails as well.
+  append(journal, inode, {static_cast<int>(Kind::kWrite), offset, facts_of(descriptor).st_size, 0},
+         {old.get(), length});
+  return change();
+}
+
+// Runs `change`, which gives `to` a new file or none, and may take the name `from` away.
+template <class Change>
+int change_folder(Kind kind, const char* from, const char* to, Change change) {
+  if (repository_fails(to)) return -1;
+  if (!is_data(to) || state->control->journaling == 0) return change();
+  const ino_t folder = inode_of(fs::path(to).parent_path());
+  Journal& journal = journal_of(folder);
+  const std::lock_guard lock(journal.mutex);
+  std::string victim;
+  if (inode_of(to) != 0) {
+    if (kind == Kind::kCreate) return change();
+    journal.files.push_back(victim = new_name(state->victims, folder));
+    if (link(to, victim.c_str()) != 0) return change();
+  }
+  const int outcome = change();
+  if (outcome < 0) return outcome;
+  append(journal, folder, {static_cast<int>(kind), 0, 0, 0},
+         std::string(from) + '\0' + to + '\0' + victim + '\0');
+  return outcome;
+}
+
+// As Linux does after a failed write-back: the data is gone, and the next sync succeeds.
+void drop_unsynced(int descriptor, const std::vector<std::string>& files) {
+  for (const std::string& file : files | std::views::reverse) {
+    std::ifstream in(file, std::ios::binary);
+    const std::string text(std::istreambuf_iterator<char>(in), {});
+    std::vector<std::pair<Entry, const char*>> entries;
+    for (std::size_t at = 0; at + sizeof(Entry) <= text.size();) {
+      Entry entry{};
+      std::memcpy(&entry, &text[at], sizeof entry);
+      at += sizeof entry + entry.length;
+      if (at <= text.size()) entries.emplace_back(entry, &text[at - entry.length]);
+    }
+    for (const auto& [entry, bytes] : entries | std::views::reverse) {
+      const auto old = aligned(entry.length);
+      std::memcpy(old.get(), bytes, entry.length);
+      REAL(pwrite)(descriptor, old.get(), entry.length, entry.offset);
+    }
+  }
+}
+
+int sync_file(int descriptor, int (*real)(int)) {
+  const std::string path = state != nullptr ? path_of(descriptor) : "";
+  if (repository_fails(path)) return -1;
+  if (!is_data(path)) return real(descriptor);
+  const struct stat facts = facts_of(descriptor);
+  Journal& journal = journal_of(facts.st_ino);
+  std::unique_lock lock(journal.mutex);
+  journal.current.clear();
+  const std::vector<std::string> covered = journal.files;
+  const bool fails = state->control->failing_sync > 0 && --state->control->failing_sync == 0;
+  if (fails && S_ISDIR(facts.st_mode)) return failure(EIO);
+  if (fails) {
+    drop_unsynced(descriptor, covered);
+  } else {
+    lock.unlock();
+    slow_down(path, 0);
+    if (real(descriptor) != 0) return -1;
+    lock.lock();
+  }
+  forget(covered);
+  std::erase_if(journal.files,
+                [&](const std::string& file) { return std::ranges::count(covered, file) > 0; });
+  return fails ? failure(EIO) : 0;
+}
+
+// A new file may have the inode of one that was removed unsynced.
+void forget_inode(ino_t inode) {
+  Journal& journal = journal_of(inode);
+  const std::lock_guard lock(journal.mutex);
+  forget(std::exchange(journal.files, {}));
+  journal.current.clear();
+}
+
+template <class Create>
+int create(const char* path, Create real) {
+  const bool is_new = is_data(path) && inode_of(path) == 0;
+  if (is_new && state->control->disk_full != 0) return failure(ENOSPC);
+  const int outcome = change_folder(Kind::kCreate, "", path, real);
+  if (is_new && outcome >= 0) forget_inode(inode_of(path));
+  return outcome;
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" {
+
+int open(const char* path, int flags, ...) {
+  if ((flags & O_CREAT) == 0 && (flags & O_TMPFILE) != O_TMPFILE) {
+    return repository_fails(path) ? -1 : REAL(open)(path, flags);
+  }
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  return create(path, [&] { return REAL(open)(path, flags, mode); });
+}
+
+int mkdir(const char* path, mode_t mode) {
+  return create(path, [&] { return REAL(mkdir)(path, mode); });
+}
+
+int rename(const char* from, const char* to) {
+  return change_folder(Kind::kRename, from, to, [&] { return REAL(rename)(from, to); });
+}
+
+int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
+  return change_folder(Kind::kRename, from, to,
+                       [&] { return REAL(renameat2)(from_folder, from, to_folder, to, flags); });
+}
+
+int unlink(const char* path) {
+  return change_folder(Kind::kRemove, "", path, [&] { return REAL(unlink)(path); });
+}
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t offset) {
+  return change_file(descriptor, offset, length, offset + static_cast<off_t>(length),
+                     [&] { return REAL(pwrite)(descriptor, bytes, length, offset); });
+}
+
+ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  std::size_t length = 0;
+  for (int part = 0; part < count; ++part) length += parts[part].iov_len;
+  return change_file(descriptor, offset, length, offset + static_cast<off_t>(length),
+                     [&] { return REAL(pwritev)(descriptor, parts, count, offset); });
+}
+
+// A write that syncs itself is taken as a write and then a sync.
+ssize_t pwritev2(int descriptor, const iovec* parts, int count, off_t offset, int flags) {
+  const ssize_t written = pwritev(descriptor, parts, count, offset);
+  return written >= 0 && (flags & (RWF_DSYNC | RWF_SYNC)) != 0 && fdatasync(descriptor) != 0 ? -1 : written;
+}
+
+int posix_fallocate(int descriptor, off_t offset, off_t length) {
+  const int outcome = change_file(descriptor, offset, 0, offset + length, [&] {
+    const int number = REAL(posix_fallocate)(descriptor, offset, length);
+    return number == 0 ? 0 : failure(number);
+  });
+  return outcome == 0 ? 0 : errno;
+}
+
+int ftruncate(int descriptor, off_t size) {
+  const off_t cut = std::max<off_t>(facts_of(descriptor).st_size - size, 0);
+  return change_file(descriptor, size, cut, 0, [&] { return REAL(ftruncate)(descriptor, size); });
+}
+
+int fsync(int descriptor) { return sync_file(descriptor, REAL(fsync)); }
+int fdatasync(int descriptor) { return sync_file(descriptor, REAL(fdatasync)); }
+
+int statvfs(const char* path, struct statvfs* facts) {
+  const int outcome = REAL(statvfs)(path, facts);
+  if (outcome == 0 && is_data(path) && state->control->disk_full != 0) facts->f_bavail = facts->f_bfree = 0;
+  return outcome;
+}
+
+int clock_gettime(clockid_t clock, timespec* time) {
+  const int outcome = REAL(clock_gettime)(clock, time);
+  if (clock == CLOCK_REALTIME && state != nullptr) time->tv_sec += state->control->clock_seconds;
+  return outcome;
+}
+
+}  // extern "C"
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,48 @@
+"""Short forms of the torture run and of the three failures at scale."""
+
+import pytest
+
+from . import episodes, scale
+from .trial import Plan, torture
+
+STORIES = {
+    "rewinds": [
+        episodes.interrupted_rewind,
+        episodes.failover_inside_rewind,
+        episodes.crash_at_a_fault_point,
+    ],
+    "disks": [episodes.whole_shard_crash, episodes.full_disks, episodes.lost_disk, episodes.damaged_disk],
+    "storms": [episodes.storm, episodes.switchovers, episodes.long_absence],
+}
+
+
+@pytest.fixture
+def plan(folder):
+    return Plan(folder / "trial", seed=1, patience=120, background_rate=100)
+
+
+def passed(verdict):
+    assert not verdict.violations, str(verdict)
+    assert all(verdict.counts[what] for what in ("writes acknowledged", "reads", "restores", "comparisons"))
+    return verdict.counts
+
+
+@pytest.mark.parametrize("story", STORIES)
+def test_promises_hold_under_faults(plan, story):
+    plan.episodes = STORIES[story]
+    assert passed(torture(plan))["changes of primary"]
+
+
+def test_backup_beside_a_slow_checkpoint(plan):
+    plan.seconds, plan.background_rate = 8, 2000
+    assert passed(scale.slow_checkpoint(plan))["backups complete"] == 2
+
+
+def test_rewind_among_orphans(plan):
+    counts = passed(scale.orphans(plan, rewinds=2))
+    assert counts["rejoins by rewind that copied pages"] >= 2
+    assert counts["orphans: file operations"]
+
+
+def test_more_dirty_pages_than_cache_or_disk_can_take(plan):
+    passed(scale.dirty_pages(plan, pages=10_000))

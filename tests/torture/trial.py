@@ -1,0 +1,202 @@
+"""One trial: a ledger under load, watched, backed up and restored, then audited and judged."""
+
+import contextlib
+import random
+import shutil
+import time
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import psycopg
+
+from . import ledger
+from .backups import Backups, Restorer
+from .clients import Load, Reader, Watchdog, connect
+from .driver import Driver
+from .episodes import WEIGHTS, Episode
+from .machines import Machines
+from .record import Event, Recorder, load, position
+from .shard import Observer, Shard, Stuck, free_ports, is_whole
+from .verdict import Verdict, judge
+
+
+@dataclass
+class Plan:
+    folder: Path
+    seed: int = 0
+    seconds: float = 0
+    port: int = 0  # The first of 200; 0 finds free ones.
+    standbys: int = 4
+    patience: float = 60  # Seconds after which the shard counts as stuck.
+    background_rate: int = 500
+    settings: Sequence[str] = ()
+    unshimmed: Sequence[str] = ()
+    episodes: Sequence[Episode] = ()  # Each is played once. If there are none, they are drawn.
+
+
+def seeded_settings(rng: random.Random) -> list[str]:
+    choices = {
+        "cache_size": ["16MiB"],
+        "log_buffer": ["16MiB", "32MiB"],
+        "log_limit": ["96MiB", "256MiB", "512MiB"],
+        "redo_distance": ["2MiB", "16MiB", "64MiB"],
+        "redo_time": ["300ms", "2s", "60s"],
+        "replay_threads": ["1", "2", "4"],
+        "archive_interval": ["100ms", "1s"],
+        "failover_timeout": ["400ms", "1s"],
+    }
+    return [f"{key}={rng.choice(values)}" for key, values in choices.items()]
+
+
+class Trial:
+    """Needs only the documented commands, so it works on any shard, whoever causes the faults."""
+
+    def __init__(self, shard: Shard, plan: Plan) -> None:
+        self.shard, self.plan = shard, plan
+        self.observer = Observer(shard)
+        self.nodes = shard.conninfos()
+        self.restorer = Restorer(shard, self.observer, plan.folder / "restored", plan.port + 100)
+
+    def await_whole(self) -> Event:
+        if sample := self.observer.until(is_whole, self.plan.patience):
+            return sample
+        raise Stuck(f"not every node serves: {self.observer.samples[-1:]}")
+
+    def on_primary(self) -> contextlib.closing[psycopg.Connection]:
+        return contextlib.closing(connect(self.nodes[self.await_whole()["primary"]]))
+
+    def create_ledger(self) -> None:
+        with self.on_primary() as connection:
+            for statement in ledger.SETUP:
+                connection.execute(statement)
+        self.await_replay()
+
+    @contextlib.contextmanager
+    def clients(self) -> Iterator[Load]:
+        plan = self.plan
+        clients = Load(
+            self.shard.recorder.folder, self.nodes, plan.seed, plan.patience / 20, plan.background_rate
+        )
+        try:
+            yield clients
+        finally:
+            clients.stop()
+
+    def backups(self, clients: Load) -> contextlib.AbstractContextManager[Backups]:
+        return Backups(self.restorer, clients, self.plan.seed).running()
+
+    def await_replay(self) -> int:
+        """Until all that is saved by now is replayed everywhere, and archived."""
+        goal = position(self.await_whole()["saved_lsn"])
+
+        def reached(sample: Event) -> bool:
+            replayed = [node["replayed_lsn"] or "0/0" for node in sample["nodes"].values()]
+            return is_whole(sample) and min(map(position, [sample["archived_lsn"], *replayed])) >= goal
+
+        if not self.observer.until(reached, self.plan.patience):
+            raise Stuck(f"replay or the archive has not reached {goal:X}: {self.observer.samples[-1]}")
+        return goal
+
+    def audit(self) -> None:
+        recorder = self.shard.recorder
+        with self.on_primary() as connection:
+            # This waits for any write that is still running though its client has given up.
+            connection.execute(f"SELECT id FROM accounts WHERE id < {ledger.CLIENTS} FOR UPDATE")
+            rows = connection.execute(f"SELECT {', '.join(ledger.ENTRY_COLUMNS)} FROM entries").fetchall()
+        recorder.add("entries", rows=rows)
+        end, watchdog = self.await_replay(), Watchdog()
+        for name, conninfo in self.nodes.items():
+            with contextlib.closing(connect(conninfo)) as connection:
+                Reader(name, 0, recorder, watchdog).audit(connection, self.plan.patience)
+        if (compared := self.shard.run("compare", "--json", must=True)).output:
+            recorder.add("comparison", **compared.json())
+        self.restorer.restore(self.restorer.at_position(end), None)
+
+
+@contextlib.contextmanager
+def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
+    """A new shard on this machine. If it gets stuck, that is recorded and the block ends."""
+    plan.port = plan.port or free_ports(200)
+    plan.folder.mkdir(parents=True)
+    recorder, rng = Recorder(plan.folder / "record"), random.Random(f"{plan.seed} settings")
+    shard = Shard(["--dir", str(plan.folder / "shard")], recorder, plan.patience)
+    machines = Machines(shard, plan.folder / "shard")
+    machines.unshimmed = set(plan.unshimmed)
+    settings = [*seeded_settings(rng), *plan.settings]
+    recorder.add("plan", settings=settings, unshimmed=list(machines.unshimmed), wall_clock=time.time())
+    with contextlib.ExitStack() as cleanups:
+        cleanups.callback(machines.tear_down)
+        machines.set_up(plan.port, plan.standbys, dict(each.split("=") for each in settings))
+        trial = Trial(shard, plan)
+        cleanups.callback(trial.observer.join)
+        cleanups.callback(trial.observer.stopping.set)
+        driver = Driver(machines, trial.observer, plan.seed)
+        cleanups.callback(driver.pool.shutdown)
+        cleanups.enter_context(driver.cleanups)
+        try:
+            trial.create_ledger()
+            yield trial, driver
+            trial.audit()
+        except (Stuck, psycopg.Error) as error:
+            recorder.add("stuck", why=str(error))
+
+
+def draw_episodes(plan: Plan) -> Iterator[Episode]:
+    """Deals from a shuffled deck, so that a short run has some of every kind."""
+    rng, deadline = random.Random(f"{plan.seed} episodes"), time.monotonic() + plan.seconds
+    deck = [episode for episode, weight in WEIGHTS.items() for _ in range(weight)]
+    while True:
+        for episode in rng.sample(deck, len(deck)):
+            if time.monotonic() > deadline:
+                return
+            yield episode
+
+
+def torture(plan: Plan, quiet: bool = False) -> Verdict:
+    if not plan.episodes and plan.seed % 3 == 0:
+        plan.unshimmed = [f"n{plan.seed % 5 + 1}"]
+    with local_trial(plan) as (trial, driver), trial.clients() as clients, trial.backups(clients) as backups:
+        driver.clocks_jumped = lambda: setattr(backups, "clocks_are_true", False)
+        try:
+            for number, episode in enumerate(plan.episodes or draw_episodes(plan), 1):
+                if not quiet:
+                    print(f"{time.strftime('%T')} seed {plan.seed}, {number}: {episode.__name__}", flush=True)
+                driver.rng.seed(f"{plan.seed} {number}")
+                driver.machines.recorder.add("episode", name=episode.__name__, number=number)
+                episode(driver)
+                driver.recover()
+                driver.cleanups.close()
+                driver.compare()
+            driver.disarm()
+        except Stuck:
+            driver.machines.save_stacks()
+            raise
+    return conclude(plan.folder)
+
+
+def watch(flags: list[str], plan: Plan) -> Verdict:
+    """On an existing shard with no ledger yet. Its faults must end by the time that the seconds do."""
+    plan.port = plan.port or free_ports(200)
+    plan.folder.mkdir(parents=True)
+    trial = Trial(Shard(flags, Recorder(plan.folder / "record"), plan.patience), plan)
+    try:
+        trial.create_ledger()
+        print("The load is running.", flush=True)
+        with trial.clients() as clients, trial.backups(clients):
+            time.sleep(plan.seconds)
+            trial.await_whole()
+        trial.audit()
+    except (Stuck, psycopg.Error) as error:
+        trial.shard.recorder.add("stuck", why=str(error))
+    trial.observer.stopping.set()
+    trial.observer.join()
+    return conclude(plan.folder)
+
+
+def conclude(folder: Path) -> Verdict:
+    """Keeps the folder only as evidence of a violation."""
+    verdict = judge(load(folder / "record"))
+    if not verdict.violations:
+        shutil.rmtree(folder)
+    return verdict
