@@ -4,10 +4,38 @@
 
 #include <algorithm>
 
+#ifdef __x86_64__
+#include <nmmintrin.h>
+#endif
+
 namespace tideline {
+
+#ifdef __x86_64__
+namespace {
+
+// Most edits and records are this short, and the library spends longer setting up than this takes.
+constexpr std::size_t kShortBytes = 128;
+
+[[gnu::target("sse4.2")]] std::uint32_t short_crc(ByteView bytes, std::uint64_t state) {
+  for (; bytes.size() >= 8; bytes.remove_prefix(8))
+    state = _mm_crc32_u64(state, load<std::uint64_t>(bytes.data()));
+  auto narrow = static_cast<std::uint32_t>(state);
+  if (bytes.size() >= 4) {
+    narrow = _mm_crc32_u32(narrow, load<std::uint32_t>(bytes.data()));
+    bytes.remove_prefix(4);
+  }
+  for (const char byte : bytes) narrow = _mm_crc32_u8(narrow, static_cast<std::uint8_t>(byte));
+  return narrow;
+}
+
+}  // namespace
+#endif
 
 std::uint32_t crc32c(ByteView bytes, std::uint32_t previous) {
   std::uint32_t state = ~previous;
+#ifdef __x86_64__
+  if (bytes.size() <= kShortBytes && __builtin_cpu_supports("sse4.2")) return ~short_crc(bytes, state);
+#endif
   while (!bytes.empty()) {
     const std::size_t size = std::min<std::size_t>(bytes.size(), kGiB);
     // The library only reads its buffer.
