@@ -203,6 +203,13 @@ class Drill:
             name: [round(at - origin, 2) for at in span] for name, span in self.spans.items()
         }
 
+    def stop(self) -> None:
+        for heartbeat in self.heartbeats:
+            heartbeat.stopped.set()
+        for load in self.loads:
+            load.process.kill()
+        self.shard.down()
+
     def run(self) -> Result:
         try:
             self.start_shard()
@@ -216,11 +223,7 @@ class Drill:
             self.result["failed"] = f"{error} {str(getattr(error, 'stderr', None) or '')[-600:]}".strip()
             self.screen.done(self.result["failed"], "✗")
         finally:
-            for heartbeat in self.heartbeats:
-                heartbeat.stopped.set()
-            for load in self.loads:
-                load.process.kill()
-            self.shard.down()
+            self.stop()
         return self.result
 
 

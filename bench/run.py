@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""All benchmarks, beside PostgreSQL: the peak drill, SQL, and backup and restore."""
+"""All benchmarks, beside PostgreSQL: the peak drill, switchovers, SQL, and backup and restore."""
 
 import argparse
 import json
@@ -13,7 +13,7 @@ import plot
 import tools
 from screen import Result, Screen, table
 
-PARTS = ("drill", "sql", "backup")
+PARTS = ("drill", "switchover", "sql", "backup")
 
 
 def run_drills(args: argparse.Namespace) -> bool:

@@ -106,6 +106,15 @@ Result<> reconfigure(const LocalShard& shard, const UpFlags& flags) {
                 "{} holds the shard {}, which archives to {}; `cluster up` changes neither", dir,
                 before.shard, before.repo);
   }
+  for (const std::string& name : shard.node_names()) {
+    const Config node = TRY(shard.node_config(name));
+    const Config changed = TRY(shard.node_config(name, settings_for(name, flags.settings)));
+    if (member_of(node) != member_of(changed) || node.data_dir != changed.data_dir ||
+        before.zone != after.zone) {
+      return fail(ErrorCode::kInvalid,
+                  "a node's zone, addresses and folder are fixed; use `tideline node replace {}`", name);
+    }
+  }
   return shard.change_settings(flags.all_settings());
 }
 

@@ -160,9 +160,9 @@ Result<> LocalShard::check_node(const std::string& name) const {
   return {};
 }
 
-Result<Config> LocalShard::node_config(const std::string& name) const {
+Result<Config> LocalShard::node_config(const std::string& name, const Settings& overrides) const {
   TRY(check_node(name));
-  return Config::load(node_file(name));
+  return Config::load(node_file(name), overrides);
 }
 
 Result<std::uint16_t> LocalShard::first_port() const {
@@ -187,8 +187,7 @@ Result<> LocalShard::start_etcd() const {
 }
 
 Result<> LocalShard::start_node(const std::string& name, const Settings& settings) const {
-  TRY(TRY(node_config(name)).check_for_serving());
-  TRY(check_settings(settings, {}));
+  TRY(TRY(node_config(name, settings)).check_for_serving());
   std::vector<std::string> command = {own_program(), "serve", "--config", node_file(name)};
   for (const std::string& setting : settings) command.insert(command.end(), {"--set", setting});
   return process(name).start(command);

@@ -38,7 +38,8 @@ class LocalShard {
   // In the order n1, n2, ..., n10.
   [[nodiscard]] std::vector<std::string> node_names() const;
   [[nodiscard]] Result<> check_node(const std::string& name) const;
-  [[nodiscard]] Result<Config> node_config(const std::string& name) const;
+  [[nodiscard]] Result<Config> node_config(const std::string& name,
+                                           const std::vector<std::string>& overrides = {}) const;
   [[nodiscard]] Result<std::uint16_t> first_port() const;
   // "n6" after n5, past the names of retired nodes too.
   [[nodiscard]] std::string unused_name() const;

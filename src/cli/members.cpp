@@ -21,7 +21,12 @@ class Membership {
       : flags_(flags), link_(std::move(link)), kit_(flags.shard.file().parent_path()) {}
 
   Result<> add() {
-    const std::string name = TRY(admit(TRY(new_place(""))));
+    const NodePlace place = TRY(new_place(""));
+    const Survey survey = link_.survey();
+    if (const auto present = survey.require_member(place.name); present && (*present)->serves()) {
+      return fail(ErrorCode::kExists, "{} is already a member; choose another name", place.name);
+    }
+    const std::string name = TRY(admit(place));
     return link_.local() ? await(name) : Result<>();
   }
 

@@ -57,7 +57,14 @@ Result<> rewind_node(const Flags& flags) {
 
 Result<> resync_node(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
+  if (const auto& local = link.local()) {
+    const File lock = TRY(local->lock());
+    TRY(local->start_node(flags.node));
+  }
   const Survey survey = link.survey();
+  if (const auto& local = link.local(); local && !local->process(flags.node).pid()) {
+    return fail(local->process(flags.node).obituary());
+  }
   const Json rejoin =
       TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));
   if (flags.json) {

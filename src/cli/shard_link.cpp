@@ -12,6 +12,7 @@ namespace tideline::cli {
 namespace {
 
 constexpr Duration kNodePatience = 2s;
+constexpr Duration kStartPatience = 500ms;
 constexpr Duration kEtcdPatience = 2s;
 
 // Each node is asked once, on a thread of its own, as soon as its address is known.
@@ -145,12 +146,17 @@ std::vector<Member> ShardLink::known_members() const {
 }
 
 NodeView ShardLink::look_at(const Member& member) const {
-  if (local_ && local_->check_node(member.name)) {
-    const DetachedProcess process = local_->process(member.name);
-    if (!process.pid()) return {.member = member, .silence = "its process is not running"};
-    if (process.frozen()) return {.member = member, .silence = "its process is frozen"};
+  const bool is_local = local_ && local_->check_node(member.name);
+  Result<Json> status;
+  // A process that has only just been started does not listen yet.
+  for (const Instant deadline = now() + kStartPatience;; sleep_for(5ms)) {
+    if (is_local && !local_->process(member.name).pid())
+      return {.member = member, .silence = "its process is not running"};
+    if (is_local && local_->process(member.name).frozen())
+      return {.member = member, .silence = "its process is frozen"};
+    status = call(member, "status", Json::object(), {.silence_limit = kNodePatience});
+    if (status || status.error().code != ErrorCode::kUnavailable || !is_local || now() > deadline) break;
   }
-  auto status = call(member, "status", Json::object(), {.silence_limit = kNodePatience});
   if (!status) return {.member = member, .silence = status.error().message};
   if (status->value("name", "") != member.name)
     return {.member = member, .silence = "another node has its address"};

@@ -1,0 +1,93 @@
+#!/usr/bin/env python3
+"""How long writes pause in a switchover under load, and whether any client is left unsure of a commit.
+
+pgbench supplies the load, and cannot reconnect. The pause is the longest gap between the commits of one
+more client, which reconnects at once through the list of all nodes.
+"""
+
+import json
+import shutil
+import statistics
+import sys
+import threading
+import time
+from contextlib import suppress
+from itertools import pairwise
+
+import drill
+import psycopg
+import tools
+from screen import Screen
+from shards import Tideline
+
+
+class Prober(threading.Thread):
+    def __init__(self, conninfo: str) -> None:
+        super().__init__(daemon=True)
+        self.conninfo, self.stopped = conninfo, threading.Event()
+        self.commits: list[float] = []
+        self.start()
+
+    def run(self) -> None:
+        while not self.stopped.wait(0.005):
+            with suppress(psycopg.Error), psycopg.connect(self.conninfo, autocommit=True) as connection:
+                while not self.stopped.wait(0.002):
+                    connection.execute("INSERT INTO drill_batch VALUES (%s, '')", [time.time_ns()])
+                    self.commits.append(time.time())
+
+    def longest_gap_s(self, since: float) -> float:
+        self.stopped.set()
+        self.join()
+        return max(later - earlier for earlier, later in pairwise(self.commits) if later > since)
+
+
+def switch_once(rig: drill.Drill, shard: Tideline) -> dict[str, float]:
+    rig.screen.step(f"Switching over from {shard.primary()} under load")
+    stored = rig.count(shard.conninfo())
+    load, prober = rig.start_load(rig.args.limit, rig.args.rate), Prober(shard.conninfo())
+    time.sleep(rig.args.seconds)
+    began = time.time()
+    shard.run("switchover")
+    ended = time.time()
+    rig.wait_until("a commit on the new primary", lambda: prober.commits[-1] > ended)
+    figures = {"pause_s": round(prober.longest_gap_s(began), 3)}
+    load.stop()
+    figures["tps"] = load.window(began - rig.args.seconds / 2, began)["tps"]
+    figures["unsure_commits"] = rig.count(shard.conninfo()) - stored - len(load.acknowledged)
+    rig.heartbeats[-1].stop()
+    rig.find_primary()
+    rig.await_standbys()
+    rig.screen.done(f"writes paused {figures['pause_s']} s at {figures['tps']:,} a second")
+    return figures
+
+
+def main() -> int:
+    parser = drill.make_parser(__doc__)
+    parser.add_argument("--rounds", type=int, default=5, help="how many switchovers")
+    parser.set_defaults(system="tideline", seconds=6, cache_mb=min(4096, tools.memory_mb() // 12))
+    parser.set_defaults(clients=min(128, 8 * tools.cores()))
+    args = parser.parse_args()
+    args.var = args.var or ["accounts=1000000"]
+    args.port = args.port or tools.free_ports()
+    tools.prepare_path()
+    args.dir.mkdir(parents=True)
+    rig = drill.Drill(args, Screen())
+    assert isinstance(rig.shard, Tideline)
+    try:
+        rig.start_shard()
+        rounds = [switch_once(rig, rig.shard) for _ in range(args.rounds)]
+    finally:
+        rig.stop()
+        if not args.keep:
+            shutil.rmtree(args.dir)
+    pauses = [each["pause_s"] for each in rounds]
+    print(
+        json.dumps(
+            {"median_pause_s": statistics.median(pauses), "worst_pause_s": max(pauses), "rounds": rounds}
+        )
+    )
+    return 1 if any(each["unsure_commits"] for each in rounds) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
