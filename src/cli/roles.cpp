@@ -21,22 +21,21 @@ struct Flags {
 Result<> report_new_primary(const Flags& flags, const ShardLink& link, const Survey& survey,
                             const std::string& name, Instant began) {
   const Member member = TRY(survey.require_member(name))->member;
-  for (const Instant deadline = now() + 60s;; sleep_for(10ms)) {
-    const NodeView node = link.look_at(member);
-    if (node.state() != "primary") {
-      if (now() < deadline) continue;
-      return fail(ErrorCode::kTimeout, "{} was elected, but {}; see `tideline status`", name,
-                  node.describe());
-    }
-    const Json& timeline = node.status.at("timeline");
-    if (flags.json) {
-      print_json({{"primary", name}, {"timeline", timeline}, {"seconds", to_seconds(now() - began)}});
-    } else {
-      fmt::print("{} is the primary, on timeline {}, after {}.\n", name, timeline.dump(),
-                 format_duration(now() - began));
-    }
-    return {};
+  const NodeView node = link.look_at(member);
+  if (node.state() != "primary" && node.state() != "catching_up") {
+    return fail(ErrorCode::kUnavailable, "{} was elected, but {}; see `tideline status`", name,
+                node.describe());
   }
+  const Json& timeline = node.status.at("timeline");
+  if (flags.json) {
+    print_json({{"primary", name}, {"timeline", timeline}, {"seconds", to_seconds(now() - began)}});
+  } else {
+    fmt::print("{} is the primary, on timeline {}, after {}.\n", name, timeline.dump(),
+               format_duration(now() - began));
+  }
+  // After a loss of data, a primary lets clients in only once it has a standby.
+  if (node.state() != "primary") fmt::print(stderr, "{}\n", node.describe());
+  return {};
 }
 
 Result<> switchover(const Flags& flags) {

@@ -14,6 +14,23 @@ constexpr Duration kSpaceGap = 500ms;
 constexpr Duration kGrowthWindow = 60s;  // Longer than a checkpoint cycle, which frees log in bursts.
 constexpr double kLongestForecastSeconds = 365.0 * 24 * 3600;
 
+struct SpaceSample {
+  Instant at;
+  double room_bytes;
+  double kept_log_bytes;
+};
+
+std::optional<Duration> forecast(const SpaceSample& first, const SpaceSample& last) {
+  double shrunk = first.room_bytes - last.room_bytes;
+  // Other programs use the disk in bursts, so a short look counts only this node's log.
+  if (last.at - first.at < kGrowthWindow)
+    shrunk = std::min(shrunk, last.kept_log_bytes - first.kept_log_bytes);
+  if (shrunk <= 0) return std::nullopt;
+  const double seconds = last.room_bytes / shrunk * to_seconds(last.at - first.at);
+  if (seconds >= kLongestForecastSeconds) return std::nullopt;
+  return std::chrono::seconds(static_cast<std::int64_t>(seconds));
+}
+
 }  // namespace
 
 Housekeeping::Housekeeping(Context& node)
@@ -29,32 +46,24 @@ std::optional<Duration> Housekeeping::time_until_full() const {
 }
 
 void Housekeeping::watch_record(const std::stop_token& stop) {
-  while (sleep_for(kRecordGap, stop)) {
-    (void)node_.records.refresh(stop);
-    if (node_.joined) node_.records.keep_copy();
-  }
+  while (sleep_for(kRecordGap, stop)) (void)node_.records.refresh(stop);
 }
 
 void Housekeeping::watch_space(const std::stop_token& stop) {
-  std::deque<std::pair<Instant, std::uint64_t>> rooms;
+  std::deque<SpaceSample> samples;
   for (bool refusing = false; sleep_for(kSpaceGap, stop);) {
     Result<> admitted;
     if (const auto log = node_.storage.borrow_log()) {
-      rooms.emplace_back(now(), log->statistics().room_bytes);
+      samples.push_back({now(), static_cast<double>(log->statistics().room_bytes),
+                         static_cast<double>(log->end().bytes_since(log->start()))});
       admitted = log->admit();
     } else {
       continue;
     }
-    while (rooms.front().first < rooms.back().first - kGrowthWindow) rooms.pop_front();
-    const auto room = static_cast<double>(rooms.back().second);
-    const double shrunk = static_cast<double>(rooms.front().second) - room;
-    const double seconds = shrunk > 0 ? room / shrunk * to_seconds(rooms.back().first - rooms.front().first)
-                                      : kLongestForecastSeconds;
+    while (samples.size() > 1 && samples[1].at < samples.back().at - kGrowthWindow) samples.pop_front();
     {
       const std::scoped_lock lock(mutex_);
-      time_until_full_.reset();
-      if (seconds < kLongestForecastSeconds)
-        time_until_full_ = std::chrono::seconds(static_cast<std::int64_t>(seconds));
+      time_until_full_ = forecast(samples.front(), samples.back());
     }
 
     if (!admitted && !refusing) report_warning("space.short", "{}", admitted.error().message);

@@ -1,7 +1,5 @@
 #include "node/node.h"
 
-#include <sys/resource.h>
-
 #include "base/thread.h"
 #include "node/handover.h"
 #include "node/housekeeping.h"
@@ -236,18 +234,9 @@ class RunningNode final : public Node {
   std::jthread role_thread_;
 };
 
-// Every client connection and every page file takes a descriptor.
-void allow_many_files() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  (void)setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Node>> Node::start(const Config& config) {
-  allow_many_files();
   const PeerIdentity identity = TRY(peer_identity(config, ""));
   if (!config.repo.empty()) TRY(repo::Repository::open(repository_options(config)));
   auto control = TRY(Control::open(config.data_dir));

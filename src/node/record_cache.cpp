@@ -1,6 +1,7 @@
 #include "node/record_cache.h"
 
 #include "base/logging.h"
+#include "base/thread.h"
 #include "node/settings.h"
 
 namespace tideline {
@@ -48,6 +49,7 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
     const std::scoped_lock lock(mutex_);
     shard_id_ = record->id;
     if (!known_ || record->generation >= known_->generation) known_ = *record;
+    if (record->generation != copied_generation_) read_.ring();
   }
   on_read_(*record);
   return record;
@@ -93,10 +95,16 @@ std::string RecordCache::error() const {
   return error_;
 }
 
-void RecordCache::keep_copy() {
+void RecordCache::start_copying() {
+  copier_ = start_thread("record-copy", [this](const std::stop_token& stop) {
+    for (write_copy(); !stop.stop_requested(); write_copy()) read_.sleep(1h, stop);
+  });
+}
+
+void RecordCache::write_copy() {
   const std::optional<ShardRecord> record = known();
   if (!record || record->generation == copied_generation_) return;
-  // On a full disk the old copy stays, and the next call tries again.
+  // On a full disk the old copy stays, and the next read tries again.
   if (replace_file(copy_path_, record->encode())) copied_generation_ = record->generation;
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "node/config.h"
+#include "node/waiting.h"
 #include "shard/record.h"
 
 namespace tideline {
@@ -30,24 +33,28 @@ class RecordCache {
   [[nodiscard]] std::optional<ShardRecord> known() const;
   // Why the last refresh failed; empty if it did not.
   [[nodiscard]] std::string error() const;
-  // Writes the copy in the data folder if it is stale. One caller at a time.
-  void keep_copy();
+  // From now on, a thread keeps the copy in the data folder current.
+  void start_copying();
 
  private:
   [[nodiscard]] std::uint64_t generation() const;
   [[nodiscard]] Result<> check(const ShardRecord& record, std::uint64_t seen_before) const;
+  void write_copy();
   Result<ShardRecord> note(Result<ShardRecord> record);
 
   ShardStore store_;
   const std::string shard_;
   const Path copy_path_;
   const std::function<void(const ShardRecord&)> on_read_;
-  std::uint64_t copied_generation_ = 0;
+  std::atomic<std::uint64_t> copied_generation_ = 0;
 
-  mutable std::mutex mutex_;  // Guards all below.
+  mutable std::mutex mutex_;  // Guards the next three.
   std::string shard_id_;
   std::optional<ShardRecord> known_;
   std::string error_;
+
+  Doorbell read_;
+  std::jthread copier_;
 };
 
 }  // namespace tideline

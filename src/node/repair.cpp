@@ -54,7 +54,11 @@ Result<RewindPlan> rewind_from(Storage& storage, PageSource& source, const Prima
   TRY(storage.control().update([&](ControlState& state) { state.promised = primary.history.newest(); }));
   RewindPlan plan;
   TRY(storage.reshaping([&]() -> Result<> {
-    plan = TRY(rewind(storage.control(), storage.log(), source, progress, stop));
+    auto done = rewind(storage.control(), storage.log(), source, progress, stop);
+    // choose_repair() has ruled out the one innocent reason for missing log.
+    if (!done && done.error().code == ErrorCode::kNotFound)
+      return fail(ErrorCode::kCorrupt, "{}", done.error().message);
+    plan = TRY(std::move(done));
     return {};
   }));
   TRY(storage.reopen_log_saved_past(plan.fork));

@@ -13,6 +13,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kRetryAfterError = 500ms;
+constexpr int kClaimTries = 10;
 
 // Once the claim is made, this returns only when the node has lost or been deposed.
 Result<> stand_for_election(Context& node, const ShardRecord& record, Reports probed, Order* order,
@@ -114,7 +115,7 @@ class Search {
   std::set<std::string> explained_;
 };
 
-Result<> obey(Context& node, const Turn& turn) {
+Result<> try_to_obey(Context& node, const Turn& turn) {
   Order& order = *turn.order;
   const ShardRecord known = *node.records.known();
   const Canvass answers =
@@ -127,6 +128,16 @@ Result<> obey(Context& node, const Turn& turn) {
   const bool lossy = order.mandate() == Mandate::kAcceptDataLoss;
   return stand_for_election(node, record, answers.reports, &order,
                             lossy ? "an operator accepted the loss of data" : "it was asked to take over");
+}
+
+// A live primary changes the record when this node leaves its stream, so the first claim often loses.
+Result<> obey(Context& node, const Turn& turn) {
+  for (int tries = 1;; ++tries) {
+    const Result<> outcome = try_to_obey(node, turn);
+    if (outcome.error().code != ErrorCode::kConflict || turn.stop.stop_requested() || tries == kClaimTries) {
+      return outcome;
+    }
+  }
 }
 
 // Opens the log in every state, since even an unusable node reports and hands out what it has.
@@ -174,6 +185,7 @@ Result<> join_shard(Context& node) {
     node.repository = TRY(repo::Repository::open(repository_options(node.config, shard_id)));
   node.peer_server = TRY(PeerServer::start(identity, node.config.peer_listen));
   node.peers = std::make_unique<Peers>(node.config, identity);
+  node.records.start_copying();
   node.joined = true;
   return {};
 }

@@ -26,6 +26,8 @@ struct NodeReport {
 
   Lsn archived;                         // As far as it has heard.
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
+
+  bool operator==(const NodeReport&) const = default;
 };
 
 using Reports = std::span<const NodeReport>;

@@ -1,0 +1,85 @@
+#include "node/standing.h"
+
+#include "base/thread.h"
+#include "node/lender.h"
+#include "node/messages.h"
+#include "support/support.h"
+
+namespace tideline {
+namespace {
+
+constexpr Timeline kFirst{1, 11};
+constexpr Timeline kSecond{2, 22};
+
+TEST(Standing, ANewerPromiseStopsTheTurnBeforeItReturns) {
+  Standing standing("n2", [](NodeReport&) {});
+  standing.promise(kFirst, "n1");
+  const Turn turn = *standing.begin_turn();
+  bool acknowledging = true;
+  const std::stop_callback fence(turn.stop, [&] { acknowledging = false; });
+  standing.promise(kFirst, "n1");
+  EXPECT_TRUE(acknowledging);
+  standing.promise(kSecond, "n3");
+  EXPECT_FALSE(acknowledging);
+  standing.promise(kFirst, "n1");
+  EXPECT_EQ(standing.begin_turn()->leader, "n3");
+  EXPECT_TRUE(fails_with(standing.begin_own_turn(kFirst), ErrorCode::kConflict));
+}
+
+TEST(Standing, IsTrustedByWhatItFlushedOnTheSameConnection) {
+  Standing standing("n2", [](NodeReport&) {});
+  Watermark flushed(Lsn(50));
+  standing.set_following(flushed, Lsn(100));
+  standing.set_activity(Standing::Activity::kIdle);
+  flushed.raise(Lsn(100));
+  EXPECT_FALSE(standing.report().trusted);
+  standing.set_following(flushed, Lsn(200));
+  flushed.raise(Lsn(200));
+  standing.set_activity(Standing::Activity::kIdle);
+  EXPECT_TRUE(standing.report().trusted);
+}
+
+TEST(Standing, AnOrderIsAnsweredWhenTheNodeStops) {
+  Standing standing("n2", [](NodeReport&) {});
+  auto outcome = must(standing.order(Mandate::kTakeOver));
+  EXPECT_TRUE(fails_with(standing.order(Mandate::kTakeOver), ErrorCode::kConflict));
+  standing.close();
+  EXPECT_TRUE(fails_with(outcome.get(), ErrorCode::kStopped));
+  EXPECT_FALSE(standing.begin_turn());
+}
+
+TEST(Lender, WithdrawingRecallsLoansAndWaitsForThem) {
+  int item = 0;
+  Lender<int> lender;
+  EXPECT_FALSE(lender.borrow());
+  lender.offer(item);
+  std::promise<void> borrowed;
+  const std::jthread borrower = start_thread("borrower", [&](const std::stop_token&) {
+    const auto loan = lender.borrow();
+    borrowed.set_value();
+    sleep_for(1h, loan.recalled());
+    *loan = 1;
+  });
+  borrowed.get_future().wait();
+  lender.withdraw();
+  EXPECT_EQ(item, 1);
+  EXPECT_FALSE(lender.borrow());
+}
+
+TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
+  const NodeReport report{.name = "n1",
+                          .promised = kSecond,
+                          .history = History().branch(kFirst, Lsn()),
+                          .end = Lsn(9),
+                          .ceiling = Lsn(5),
+                          .trusted = true,
+                          .serving = true,
+                          .archived = Lsn(3),
+                          .record_generation = 8};
+  const Bytes bytes = encode(report);
+  EXPECT_EQ(must(decode_report(bytes)), report);
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_report(bytes.substr(0, size)));
+}
+
+}  // namespace
+}  // namespace tideline
