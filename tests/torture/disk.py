@@ -100,17 +100,17 @@ def undo_in_folder(entry: Entry) -> None:
 def undo_writes(path: Path, writes: list[Entry], rng: random.Random, fates: tuple[str, ...]) -> None:
     """Each sector ends as one of the versions that it had since the last sync."""
     kept: set[int] = set()
-    with path.open("r+b") as file:
+    with path.open("r+b", buffering=0) as file:
         size = os.fstat(file.fileno()).st_size
         for _, offset, _, old in reversed(writes):
             chance_to_keep = {"keep": 1, "drop": 0, "tear": rng.random()}[rng.choice(fates)]
-            end = offset + len(old)
-            for sector in range(offset // SECTOR, -(-end // SECTOR)):
+            data = bytearray(old)
+            current = os.pread(file.fileno(), len(old), offset).ljust(len(old), b"\0")
+            for sector in range(offset // SECTOR, -(-(offset + len(old)) // SECTOR)):
                 if sector in kept or rng.random() < chance_to_keep:
                     kept.add(sector)
-                    continue
-                start = max(offset, sector * SECTOR)
-                file.seek(start)
-                file.write(old[start - offset : (sector + 1) * SECTOR - offset])
+                    part = slice(max(sector * SECTOR - offset, 0), (sector + 1) * SECTOR - offset)
+                    data[part] = current[part]
+            os.pwrite(file.fileno(), data, offset)
         sizes = {"keep": size, "drop": writes[0][2], "tear": rng.choice(writes)[2]}
         file.truncate(sizes[rng.choice(fates)])

@@ -148,7 +148,6 @@ class Machines:
         shutil.rmtree(disk.data)
         if other:
             other.rename(disk.data)
-            os.sync()
 
     def heal(self, deliver_late: bool) -> None:
         self.links.heal(deliver_late)

@@ -2,7 +2,8 @@
 // control file says, and journals what is not yet synced, so that disk.py can undo it after a kill.
 //
 // A journal is named "<inode>.<generation>". A sync starts a new generation, and removes the older
-// ones when it succeeds. Journals outlive the process, as unsynced writes do.
+// ones when it succeeds. Journals outlive the process, as unsynced writes do. Since they decide
+// what survives, the real disk is spared direct I/O and syncs, and many shards can share it.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -24,7 +25,6 @@
 #include <fstream>
 #include <iterator>
 #include <map>
-#include <memory>
 #include <mutex>
 #include <ranges>
 #include <string>
@@ -41,6 +41,8 @@
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr useconds_t kSyncMicroseconds = 200;
 
 // In the order of disk.KNOBS.
 struct Control {
@@ -166,13 +168,6 @@ void forget(const std::vector<std::string>& files) {
   for (const std::string& file : files) REAL(unlink)(file.c_str());
 }
 
-// Direct I/O needs aligned memory.
-std::unique_ptr<char, decltype(&std::free)> aligned(std::size_t size) {
-  constexpr std::size_t kAlignment = 4096;
-  const std::size_t room = (size / kAlignment + 1) * kAlignment;
-  return {static_cast<char*>(std::memset(std::aligned_alloc(kAlignment, room), 0, room)), &std::free};
-}
-
 void slow_down(std::string_view path, std::int64_t bytes) {
   if (const std::int64_t delay = state->control->delay_microseconds; delay > 0) usleep(delay);
   if (const std::int64_t rate = state->control->bytes_per_second; rate > 0 && path.ends_with(".pages")) {
@@ -194,10 +189,9 @@ auto change_file(int descriptor, off_t offset, std::size_t length, off_t end, Ch
   const ino_t inode = facts_of(descriptor).st_ino;
   Journal& journal = journal_of(inode);
   const std::lock_guard lock(journal.mutex);
-  const auto old = aligned(length);
-  if (pread(descriptor, old.get(), length, offset) < 0) return change();  // Which fails as well.
-  append(journal, inode, {static_cast<int>(Kind::kWrite), offset, facts_of(descriptor).st_size, 0},
-         {old.get(), length});
+  std::string old(length, '\0');
+  if (pread(descriptor, old.data(), length, offset) < 0) return change();  // Which fails as well.
+  append(journal, inode, {static_cast<int>(Kind::kWrite), offset, facts_of(descriptor).st_size, 0}, old);
   return change();
 }
 
@@ -235,9 +229,7 @@ void drop_unsynced(int descriptor, const std::vector<std::string>& files) {
       if (at <= text.size()) entries.emplace_back(entry, &text[at - entry.length]);
     }
     for (const auto& [entry, bytes] : entries | std::views::reverse) {
-      const auto old = aligned(entry.length);
-      std::memcpy(old.get(), bytes, entry.length);
-      REAL(pwrite)(descriptor, old.get(), entry.length, entry.offset);
+      REAL(pwrite)(descriptor, bytes, entry.length, entry.offset);
     }
   }
 }
@@ -258,7 +250,7 @@ int sync_file(int descriptor, int (*real)(int)) {
   } else {
     lock.unlock();
     slow_down(path, 0);
-    if (real(descriptor) != 0) return -1;
+    usleep(kSyncMicroseconds);
     lock.lock();
   }
   forget(covered);
@@ -298,6 +290,15 @@ int open(const char* path, int flags, ...) {
   const mode_t mode = va_arg(rest, mode_t);
   va_end(rest);
   return create(path, [&] { return REAL(open)(path, flags, mode); });
+}
+
+int fcntl(int descriptor, int command, ...) {
+  va_list rest;
+  va_start(rest, command);
+  long argument = va_arg(rest, long);
+  va_end(rest);
+  if (command == F_SETFL) argument &= ~O_DIRECT;
+  return REAL(fcntl)(descriptor, command, argument);
 }
 
 int mkdir(const char* path, mode_t mode) {

@@ -13,6 +13,11 @@ TOLD = ("plan", "episode", "fault", "start", "command", "recovery", "comparison"
 
 def moments(events: Events) -> Iterator[tuple[float, str]]:
     for event in (event for kind in TOLD for event in events[kind]):
+        if (
+            event.get("words", [""] * 2)[:2] in (["cluster", "start"], ["backup", "list"])
+            and not event["code"]
+        ):
+            continue
         facts = [f"{key}={value}" for key, value in event.items() if value and key not in ("type", "ended")]
         yield event["ended"], f"{event['type'].upper()} {' '.join(facts)!r}"
     before = ""
@@ -25,7 +30,7 @@ def moments(events: Events) -> Iterator[tuple[float, str]]:
     for second, count in acknowledged.items():
         yield second + 1, f"{count} writes acknowledged"
     for plan in events["plan"]:
-        for messages in events["messages"]:
+        for messages in (each for each in events["messages"] if each["node"] != "restored"):
             for stamp, text in MESSAGE.findall(messages["text"]):  # A jumped clock misplaces these.
                 since_plan = datetime.datetime.fromisoformat(stamp).timestamp() - plan["wall_clock"]
                 yield plan["ended"] + since_plan, f"  {messages['node']} {text}"
