@@ -128,7 +128,7 @@ Result<bool> LogKeeper::step() {
   measure_rate(flushed);
   const Space found = TRY(space());
   update_admission(flushed, found);
-  TRY(record_reach(flushed));
+  TRY(record_reach());
   // Retiring comes first, as it may yield the very segment that is wanted.
   const bool retired = TRY(retire(flushed, found));
   return TRY(prepare(flushed, found)) || retired;
@@ -156,7 +156,9 @@ void LogKeeper::update_admission(Lsn flushed, Space space) {
   admit_until_ = std::min(by_disk, by_limit);
 }
 
-Result<> LogKeeper::record_reach(Lsn flushed) {
+Result<> LogKeeper::record_reach() {
+  const std::lock_guard lock(positions_mutex_);
+  const Lsn flushed = flushed_.get();
   if (flushed == reach_recorded_) return {};
   if (flushed < reach_recorded_ + kReachBytes && now() < reach_recorded_at_ + kReachTime) return {};
   TRY(control_.update([&](ControlState& state) { state.log_reached = flushed; }));
@@ -179,8 +181,9 @@ Result<bool> LogKeeper::retire(Lsn flushed, Space space) {
   const std::optional<Segments::Extent> oldest = segments_.oldest();
   if (!oldest) return false;
   if (start() < oldest->end) {
+    const std::lock_guard lock(positions_mutex_);
     // A restore's redo pointer runs ahead of the log until restart_at().
-    const Lsn redo = std::min(control_.state().redo, flushed);
+    const Lsn redo = std::min(control_.state().redo, flushed_.get());
     if (retention_.deletable(redo) < oldest->end) return false;
     const Lsn floor = retention_.raise_floor(redo);
     TRY(control_.update([&](ControlState& state) { state.log_start = floor; }));

@@ -32,7 +32,10 @@ class LogKeeper {
   // Wakes the thread early once a good part of what it prepared is used.
   void note_flushed(Lsn flushed);
 
-  // Keeps the thread away while the log is cut or restarted.
+  // Keeps the thread off the control file while the log is cut. A failover waits for this, so it does
+  // not wait for slow work on files, as pause() does.
+  [[nodiscard]] std::unique_lock<std::mutex> freeze_positions() { return std::unique_lock(positions_mutex_); }
+  // Keeps the thread away altogether, for restart_at().
   [[nodiscard]] std::unique_lock<std::mutex> pause() { return std::unique_lock(step_mutex_); }
   void restart_at(Lsn start);
 
@@ -47,7 +50,7 @@ class LogKeeper {
   Result<bool> step();
   Result<bool> prepare(Lsn flushed, Space space);
   Result<bool> retire(Lsn flushed, Space space);
-  Result<> record_reach(Lsn flushed);
+  Result<> record_reach();
   void measure_rate(Lsn flushed);
   void update_admission(Lsn flushed, Space space);
 
@@ -68,6 +71,7 @@ class LogKeeper {
   std::atomic<std::uint64_t> recent_bytes_ = 0;  // The log written lately; older bytes count ever less.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
+  std::mutex positions_mutex_;  // Held from choosing a position until the control file has it.
   std::mutex step_mutex_;         // Guards the next five.
   std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
   Lsn measured_;

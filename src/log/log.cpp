@@ -98,7 +98,7 @@ class SegmentedLog final : public Log {
   using Log::adopt;
   Result<> adopt(const History& history, const std::function<void(ControlState&)>& also) override {
     TRY(drain());
-    const auto paused = keeper_.pause();
+    const auto frozen = keeper_.freeze_positions();
     const std::lock_guard lock(flush_mutex_);
     ControlState before = control_.state();
     also(before);

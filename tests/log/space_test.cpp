@@ -124,6 +124,27 @@ TEST(Space, AShortDiskRefusesWritesButStillStartsATimeline) {
   EXPECT_TRUE(eventually([&] { return node.log->admit().has_value(); }));
 }
 
+TEST(Space, AFailoverDoesNotWaitForASlowDeletion) {
+  LogNode node;
+  std::mt19937_64 random(6);
+  const Lsn fork = node.write_random(2 * kMiB, random);
+  node.write("never saved");
+  Watermark stage;
+  const ArmedFault slow_disk("log.before_retire", [&]() -> Result<> {
+    stage.raise(Lsn(1));
+    (void)stage.wait(Lsn(2));
+    return {};
+  });
+  checkpoint(node, fork);
+  node.log->retention().set_archived(fork);
+  ASSERT_TRUE(stage.wait(Lsn(1)));
+  must(node.log->adopt(History().branch({1, 11}, fork)));
+  EXPECT_EQ(node.log->end(), fork);
+  must(node.log->start_timeline({2, 22}));
+  stage.raise(Lsn(2));
+  node.close();
+}
+
 TEST(Space, AFullDiskHoldsTheFlushBackAndDropsNothing) {
   LogNode node;
   std::optional<ArmedFault> full;
