@@ -73,8 +73,9 @@ Result<Newest> read_newest(const File& file) {
     }
   }
   if (!slots[0] && !slots[1]) {
-    return fail(ErrorCode::kCorrupt, "{} is {}; resync this node", file.path().string(),
-                slots[0].error().message);
+    return fail(ErrorCode::kCorrupt,
+                "{} is {}; move the data folder away and start the node, which clones itself",
+                file.path().string(), slots[0].error().message);
   }
   const std::size_t best = !slots[0] || (slots[1] && slots[1]->sequence > slots[0]->sequence) ? 1 : 0;
   return Newest{*std::move(slots[best]), 1 - best};
@@ -95,8 +96,8 @@ Result<> create(const Path& data_dir) {
   for (const char* folder : {"pages", "log"}) {
     if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
       return fail(ErrorCode::kCorrupt,
-                  "{} has {} but no control file; empty the folder to clone the node anew", data_dir.string(),
-                  folder);
+                  "{} has {} but no control file; move it away and start the node, which clones itself",
+                  data_dir.string(), folder);
     }
   }
   const File file = TRY(File::open(data_dir / "control.new", {.create = true, .direct = true}));
