@@ -173,7 +173,7 @@ Result<> restore(const std::shared_ptr<Repository>& repository, const RestorePla
   TRY(Log::restart_closed(*control, plan.replay_start, plan.history));
   TRY(control->update([&](ControlState& state) {
     state.page_count = page_count;
-    state.consistency_point = plan.backups.empty() ? Lsn() : plan.backups.back().end;
+    state.consistency_point = plan.target;  // Once, so that no page write waits for the control file.
   }));
   {
     const auto log = TRY(Log::open(*control, {.buffer_bytes = 16 * kMiB}));

@@ -1,0 +1,194 @@
+"""Backup and restore through the real program, with real crashes."""
+
+import json
+import secrets
+import signal
+import subprocess
+
+import pytest
+from harness import PATIENCE_S, PROGRAM, Payments, eventually, position, set_flags, tideline
+
+FILL = "INSERT INTO filler SELECT n, repeat(md5(n::text), 6) FROM generate_series(1, {}) AS n"
+
+
+def fill(shard, rows=100_000):
+    shard.sql("CREATE TABLE filler (id bigint PRIMARY KEY, body text NOT NULL)")
+    shard.sql(FILL.format(rows))
+    shard.sql(Payments.TABLE)
+
+
+def start_backup(shard, *words):
+    command = [PROGRAM, "backup", "create", *words, *shard.flags]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def states(shard):
+    return [backup["state"] for backup in shard.json("backup", "list")]
+
+
+def restored(new_shard, shard, *words, name="restored"):
+    return new_shard(name).up("--from-repo", shard.dir / "repo", *words, standbys=0)
+
+
+def test_restores_to_each_kind_of_target_across_a_failover(new_shard, shard):
+    shard.sql(Payments.TABLE)
+    shard.run("backup", "create", "--from", shard.standbys()[0])
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    lsn = shard.status()["saved_lsn"]
+    old = shard.primary()
+    shard.sql("INSERT INTO payments VALUES (2, 1)")
+    shard.kill(old)
+    shard.primary(other_than=old)
+    time = shard.sql("SELECT now()")[0][0].isoformat()
+    shard.sql("INSERT INTO payments VALUES (3, 1)")
+    shard.run("restore-point", "it's three")
+    shard.sql("INSERT INTO payments VALUES (4, 1)")
+    shard.down()
+
+    plan = json.loads(tideline("restore", "--repo", shard.dir / "repo", "--dry-run", "--json").stdout)
+    assert plan["backup"] and len(plan["timelines"]) == 2 and plan["last_commit"]
+    for rows, target in enumerate(
+        [("--to-lsn", lsn), ("--to-time", time), ("--to-name", "it's three"), ()], 1
+    ):
+        copy = restored(new_shard, shard, *target, name=f"copy{rows}")
+        assert copy.sql("SELECT count(*) FROM payments") == [(rows,)]
+        copy.down()
+    assert "zone" in shard.run("restore", "--dry-run", "--to-time", "2027-01-01 10:00", check=False).stderr
+    assert "archive ends" in shard.refusal("restore", "--dry-run", "--to-lsn", "FF/0")
+
+
+@pytest.mark.parametrize(
+    "point", ["backup.after_plan", "backup.before_piece@2", "backup.before_manifest", "backup.after_manifest"]
+)
+def test_a_backup_carries_on_when_its_primary_crashes(new_shard, shard, point):
+    fill(shard)
+    victim = shard.standbys()[0]
+    name, _, visit = point.partition("@")
+    shard.run("cluster", "stop", victim)
+    shard.run("cluster", "start", victim, env={"TIDELINE_FAULTS": f"{name}=crash@{visit or 1}"})
+    shard.await_state(victim, "standby")
+    shard.run("switchover", "--to", victim)
+    with Payments(shard.conninfo()) as payments:
+        assert "Carrying on" in shard.run("backup", "create").stderr
+        payments.await_more()
+    assert states(shard) == ["complete"]
+    shard.down()
+    copy = restored(new_shard, shard)
+    payments.check(copy.conninfo())
+    assert copy.sql("SELECT count(*) FROM filler") == [(100_000,)]
+
+
+@pytest.mark.parametrize(
+    "point", ["before_history=crash", "after_history=crash", "before_chunk=crash@3", "after_chunk=crash@3"]
+)
+def test_the_archive_has_no_gap_after_a_crash_in_it(new_shard, shard, point):
+    shard.sql(Payments.TABLE)
+    victim = shard.standbys()[0]
+    shard.run("cluster", "stop", victim)
+    shard.run("cluster", "start", victim, env={"TIDELINE_FAULTS": f"archive.{point}"})
+    shard.await_state(victim, "standby")
+    with Payments(shard.conninfo()) as payments:
+        shard.run("switchover", "--to", victim, check=False)
+        shard.await_state(victim, "down")
+        payments.await_more()
+    shard.down()
+    payments.check(restored(new_shard, shard).conninfo())
+
+
+def test_an_interrupted_backup_is_not_complete(new_shard):
+    shard = new_shard().up(standbys=0)
+    fill(shard)
+    backup = start_backup(shard, "--max-rate", "1kB/s")
+    eventually("it runs", lambda: states(shard) == ["running"])
+    backup.send_signal(signal.SIGINT)
+    assert "cancelled" in backup.communicate(timeout=PATIENCE_S)[1]
+    assert backup.returncode == 1
+    assert states(shard) == ["failed"]
+    shard.run("backup", "create")
+    shard.run("backup", "expire", "--keep", 1)
+    assert states(shard) == ["complete"]
+
+
+def test_an_incremental_backup_is_small(new_shard):
+    shard = new_shard().up(standbys=0)
+    fill(shard, 300_000)
+    full = shard.json("backup", "create")
+    shard.sql("UPDATE filler SET body = md5(body) WHERE id BETWEEN 50001 AND 50600")
+    incremental = shard.json("backup", "create", "--incremental")
+    assert incremental["parent"] == full["id"]
+    assert position(incremental["start_lsn"]) > position(full["end_lsn"])
+    assert incremental["bytes"] < 0.05 * full["bytes"]
+    assert incremental["bytes_read"] < 0.05 * full["bytes_read"]
+    shard.down()
+    assert restored(new_shard, shard).sql("SELECT count(*) FROM filler WHERE length(body) = 32") == [(600,)]
+
+
+def test_verify_runs_the_checks_and_names_damage(folder, new_shard):
+    shard = new_shard().up(standbys=0)
+    fill(shard, 1000)
+    shard.run("backup", "create")
+    shard.down()
+    checks = folder / "checks.sql"
+    verify = ("backup", "verify", "--work-dir", folder, "--sql", checks)
+
+    checks.write_text("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) = 1000 FROM filler; COMMIT;")
+    report = shard.json(*verify)["report"]
+    assert "checks: passed" in (shard.dir / "repo" / report).read_text()
+    checks.write_text("SELECT 1; SELECT count(*) = 7 AS seven FROM filler")
+    assert 'statement 2 of the checks: "seven" is false' in shard.refusal(*verify)
+    checks.write_text("SELECT * FROM absent")
+    assert "absent" in shard.refusal(*verify)
+
+    piece = next(shard.dir.glob("repo/backups/*/pages/*"))
+    piece.write_bytes(piece.read_bytes()[:-1])
+    assert piece.name in shard.refusal("backup", "verify", "--work-dir", folder)
+    assert piece.name in shard.refusal("restore", "--into", folder / "half")
+    assert not list(folder.glob("tideline-verify-*"))
+
+
+def test_an_absent_repository_stalls_nothing_and_loses_nothing(new_shard, shard):
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    (shard.dir / "repo").rename(shard.dir / "away")
+    with Payments(shard.conninfo()) as payments:
+        shard.run("switchover")
+        payments.await_more()
+    assert not (shard.dir / "repo").exists()
+    (shard.dir / "away").rename(shard.dir / "repo")
+    shard.await_archive()
+    payments.check(restored(new_shard, shard).conninfo())
+
+
+def test_a_lost_repository_can_be_begun_anew(new_shard, shard):
+    fill(shard, 1000)
+    shard.await_archive()
+    (shard.dir / "repo").rename(shard.dir / "lost")
+    shard.run("backup", "init")
+    shard.run("switchover")
+    shard.run("backup", "create")
+    assert restored(new_shard, shard).sql("SELECT count(*) FROM filler") == [(1000,)]
+
+
+def test_only_an_encrypted_bucket_and_its_key_are_left(folder, new_shard, s3):
+    key, wrong = folder / "key", folder / "wrong"
+    for path in (key, wrong):
+        path.touch(0o600)
+        path.write_text(secrets.token_hex(32))
+    url = "s3://backups/ledger"
+    shard = new_shard().up(
+        "--repo", url, standbys=0, settings=[*s3, f"repo_key_file={key}", "repo_compression=0"]
+    )
+    fill(shard, 1000)
+    shard.run("backup", "create")
+    shard.sql("INSERT INTO filler VALUES (0, 'a secret of Larkspur')")
+    shard.down()
+    assert not any(
+        b"Larkspur" in path.read_bytes() for path in (folder / "minio").rglob("*") if path.is_file()
+    )
+
+    listing = ("backup", "list", "--repo", url, *set_flags(s3))
+    assert "is encrypted" in tideline(*listing, check=False).stderr
+    assert "wrong key" in tideline(*listing, "--key-file", wrong, check=False).stderr
+    assert "complete" in tideline(*listing, "--key-file", key).stdout
+    copy = new_shard("copy").up("--from-repo", url, standbys=0, settings=[*s3, f"repo_key_file={key}"])
+    assert copy.sql("SELECT body FROM filler WHERE id = 0") == [("a secret of Larkspur",)]
