@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
+constexpr Duration kReconnectGrace = 1s;
 
 Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
 
@@ -69,6 +70,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (node_.standing.view().serving()) node_.standing.set_state(NodeState::kPrimary, reason);
   std::optional<std::stop_callback<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&runtime] { runtime.interrupt(); });
+  runtime.database().set_standby_horizon(Lsn());
   TRY(runtime.promote(*sender_, node_.peers->self().shard_id));
   interrupt.reset();
   TRY(fault_point("promotion.writable"));
@@ -161,11 +163,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
     }
 
     const std::vector<StandbyProgress> standbys = sender_->standbys();
-    Lsn horizon = Lsn::max();
-    for (const StandbyProgress& standby : standbys) {
-      if (standby.connected && standby.serving) horizon = std::min(horizon, standby.oldest_snapshot);
-    }
-    runtime.database().set_standby_horizon(horizon);
+    runtime.database().set_standby_horizon(standby_horizon(standbys));
     hold_log_for_members(standbys);
 
     const Lsn written = log.written().get();
@@ -175,6 +173,21 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   if (node_.stopping.stop_requested()) return fail(ErrorCode::kStopped, "the node is stopping");
   const std::string successor = node_.standing.view().leader;
   return fail(ErrorCode::kStopped, "deposed by {}", successor.empty() ? "a recovery of etcd" : successor);
+}
+
+// A report outlasts its connection for a moment, so that a standby's queries survive a failover or a
+// reconnection.
+Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
+  const Instant time = now();
+  for (const StandbyProgress& standby : standbys) {
+    if (standby.connected && standby.serving)
+      snapshot_reports_[standby.name] = {standby.oldest_snapshot, time};
+  }
+  Lsn horizon = time < elected_at_ + kReconnectGrace ? Lsn() : Lsn::max();
+  for (const auto& [name, report] : snapshot_reports_) {
+    if (time < report.second + kReconnectGrace) horizon = std::min(horizon, report.first);
+  }
+  return horizon;
 }
 
 // A member that has not reported on this timeline keeps all the log that is left.

@@ -39,6 +39,7 @@ class Leader {
   [[nodiscard]] Result<Names> first_sync_set(Lsn started);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
+  [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
   void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
 
   Context& node_;
@@ -54,6 +55,8 @@ class Leader {
   std::unique_ptr<repo::Archiver> archiver_;
   std::unique_ptr<repo::Scheduler> scheduler_;
   std::map<std::string, Retention::Hold> member_holds_;
+  const Instant elected_at_ = now();
+  std::map<std::string, std::pair<Lsn, Instant>> snapshot_reports_;
 };
 
 }  // namespace tideline
