@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import LocalShard, eventually, free_ports, require_tool
+from postgres import running_postgres
 
 
 @pytest.fixture
@@ -37,6 +38,19 @@ def new_shard(folder):
 def shard(new_shard):
     """A primary and two standbys."""
     return new_shard().up()
+
+
+@pytest.fixture
+def lone_node(new_shard):
+    """A shard without standbys."""
+    return new_shard().up(standbys=0)
+
+
+@pytest.fixture
+def postgres(folder):
+    """The conninfo of a fresh PostgreSQL 18."""
+    with running_postgres(folder / "postgres") as conninfo:
+        yield conninfo
 
 
 @pytest.fixture

@@ -334,6 +334,9 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   }
   if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty()) {  // As in date(created_at).
     const std::optional<TypeId> type = find_type(name);
+    if (type && args[0]->kind == ExprKind::kParameter && args[0]->type.id == kUnknown) {
+      throw unsupported(fmt::format("{}() of a parameter without a type", name), node.location);
+    }
     if (ExprPtr cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : nullptr) return cast;
   }
   ExprPtr result = binder_.bind_function(name, std::move(args), node.location);

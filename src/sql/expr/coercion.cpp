@@ -148,7 +148,10 @@ Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
 // Leaves out a cast that changes nothing, so that the planner sees the column beneath.
 ExprPtr ExprBinder::comparison_operand(const ExprPtr& expr, TypeId type) {
   ExprPtr coerced = try_coerce(expr, type, Coercion::kImplicit);
-  if (coerced == expr || coerced->kind != ExprKind::kCast || coerced->converter != nullptr) return coerced;
+  if (coerced->kind != ExprKind::kCast || coerced->converter != nullptr) return coerced;
+  // Dumps spell out this one, and a partial index must still match the queries that do not.
+  if (coerced->type == kText && coerced->args[0]->type.id == kVarchar) return coerced->args[0];
+  if (coerced == expr) return expr;
   return comparator_for(expr->type.id) == comparator_for(type) ? expr : coerced;
 }
 

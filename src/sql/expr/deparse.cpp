@@ -67,8 +67,8 @@ class Deparser {
   [[nodiscard]] std::string compared(const Expr& parent, std::size_t i) const {
     const Expr& node = *parent.args[i];
     if (node.type.id == TypeId::kVarchar) return cast(node, TypeId::kText);
-    if (i == 1 && parent.kind != kCompare && parent.kind != kIsDistinct &&
-        node.type.id == array_of(TypeId::kVarchar)) {
+    // Only for display: bound again, the cast would move onto each element.
+    if (names_ != nullptr && parent.kind != kCompare && node.type.id == array_of(TypeId::kVarchar)) {
       return cast(node, array_of(TypeId::kText));
     }
     return operand(parent, i);

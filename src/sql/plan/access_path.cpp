@@ -175,13 +175,15 @@ class PathFinder {
   // Whether the path gives the wanted order, in one direction or the other.
   bool find_direction(AccessPath& path) const {
     if (order_.keys.empty()) return false;
+    // One row is in any order of its own columns, but a join may repeat it with another table's.
+    const auto is_own = [&](const SortKey& key) { return is_own_column(*key.expr); };
+    if (!std::ranges::all_of(order_.keys, is_own)) return false;
     if (path.whole_keys && !path.any_of) return true;
     const std::vector<KeyPart> parts = entry_parts(*path.index);
     const auto is_fixed = [&](Slot slot) { return find(slot, Kind::kEqual) != nullptr; };
     std::optional<bool> backward;
     std::size_t next = path.equal.size();
     for (const SortKey& key : order_.keys) {
-      if (!is_own_column(*key.expr)) return false;
       if (is_fixed(key.expr->index)) continue;
       while (next < parts.size() && is_fixed(relation_.first + parts[next].column)) ++next;
       if (next == parts.size() || relation_.first + parts[next].column != key.expr->index) return false;

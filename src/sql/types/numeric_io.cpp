@@ -166,7 +166,8 @@ void write_numeric_binary(Value value, Bytes& out) {
   put_big_endian(static_cast<std::uint16_t>(groups), out);
   put_big_endian(static_cast<std::int16_t>(groups == 0 ? 0 : (number.exponent >> 2) + groups - 1), out);
   put_big_endian(kBinarySigns[static_cast<std::size_t>(number.kind)], out);
-  put_big_endian(static_cast<std::uint16_t>(number.scale), out);
+  const bool infinite = number.kind == kInfinity || number.kind == kMinusInfinity;
+  put_big_endian(static_cast<std::uint16_t>(infinite ? 32 : number.scale), out);  // As PostgreSQL sends it.
   for (std::size_t at = 0; at < number.digits.size(); at += 4) {
     std::uint16_t group = 0;
     std::from_chars(&number.digits[at], &number.digits[at] + 4, group);

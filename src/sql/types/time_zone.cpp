@@ -65,7 +65,8 @@ std::optional<std::int32_t> posix_offset(std::string_view text) {
     seconds += part * unit;
     text = {end, text.end()};
     if (text.empty()) return east ? seconds : -seconds;
-    if (is_letter(text[0])) throw unsupported("a POSIX time zone with daylight-saving rules");
+    if (!std::string_view(":,+-").contains(text[0]))
+      throw unsupported("a POSIX time zone with daylight-saving rules");
     if (text[0] != ':') return std::nullopt;
     text.remove_prefix(1);
   }

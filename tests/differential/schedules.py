@@ -1,0 +1,143 @@
+"""Two sessions, stepped through the same random interleaving on both servers.
+
+PostgreSQL goes first and shows which steps wait. Tideline must wait at the same steps, and give
+the same answers.
+"""
+
+from collections import Counter
+
+from harness import eventually
+from peers import Peer, Statement, Tally
+
+KEYS = 4
+STEPS = 30
+
+
+def step(rng, in_transaction):
+    key, tag, level = (
+        rng.randrange(KEYS),
+        rng.randrange(2 * KEYS),
+        rng.choice(["READ COMMITTED", "REPEATABLE READ"]),
+    )
+    if not in_transaction and rng.random() < 0.8:
+        return f"BEGIN ISOLATION LEVEL {level}"
+    insert = f"INSERT INTO accounts AS a VALUES ({key}, {rng.randrange(9)}, {tag})"
+    return rng.choice(
+        [
+            *["COMMIT"] * 3,
+            "ROLLBACK",
+            "SAVEPOINT s",
+            "ROLLBACK TO s",
+            "SELECT * FROM accounts ORDER BY id",
+            f"SELECT sum(balance) FROM accounts WHERE tag >= {tag}",
+            f"SELECT * FROM accounts WHERE id = {key} FOR UPDATE",
+            "SELECT * FROM accounts WHERE balance > 3 ORDER BY id FOR UPDATE",
+            f"UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING *",
+            f"UPDATE accounts SET balance = balance - 4 WHERE id = {key} AND balance >= 4 RETURNING *",
+            f"UPDATE accounts SET balance = balance + 2 WHERE tag = {tag} RETURNING *",
+            f"UPDATE accounts SET tag = {tag} WHERE id = {key}",
+            f"DELETE FROM accounts WHERE id = {key} RETURNING *",
+            insert,
+            f"{insert} ON CONFLICT DO NOTHING RETURNING *",
+            f"{insert} ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance RETURNING *",
+            f"{insert} ON CONFLICT (tag) DO UPDATE SET balance = 0 WHERE a.balance > 2 RETURNING *",
+        ]
+    )
+
+
+class Parted(Exception):
+    """The servers went different ways, both of them right. The schedule ends there."""
+
+
+def unwind(peers):
+    """Rolls back each session once it has answered, and gives their answers."""
+    answers = {}
+    while left := [peer for peer in peers if peer not in answers]:
+        peer = eventually("an answer", lambda: next((peer for peer in left if peer.finished(0.01)), None))
+        answers[peer] = peer.receive(Statement(""))
+        peer.run("ROLLBACK")
+    return [answers[peer] for peer in peers]
+
+
+def met_duplicate(text, answer):
+    """PostgreSQL first waits for any writer of the other row; Tideline only if it changed the key."""
+    return answer.state == "23505" or ("DO NOTHING" in text and answer.tag == b"INSERT 0 0")
+
+
+class Schedules:
+    def __init__(self, tideline, postgres, waits_in_tideline):
+        self.ours, self.theirs = [Peer(tideline), Peer(tideline)], [Peer(postgres), Peer(postgres)]
+        self.watcher, self.waits_in_tideline, self.tally = Peer(postgres), waits_in_tideline, Tally()
+        self.history, self.running, self.events = [], ["", ""], Counter()
+
+    def waits_in_postgres(self, pid):
+        return self.watcher.run(f"SELECT pg_blocking_pids({pid}) <> '{{}}'").rows == [[b"t"]]
+
+    def story(self):
+        return "\n".join(self.history)
+
+    def outcome(self, peer, waits, may_wait):
+        """An answer, or None once the statement waits for a lock."""
+        pid = peer.connection.backend_pid
+        eventually(f"an end to {self.story()}", lambda: peer.finished(0.01) or (may_wait and waits(pid)))
+        return peer.receive(Statement("")) if peer.finished() else None
+
+    def settle(self, who, may_wait):
+        """Lets a session's statement finish or start to wait. Gives (agreed, waiting)."""
+        theirs = self.outcome(self.theirs[who], self.waits_in_postgres, may_wait)
+        if theirs and theirs.state == "40P01":
+            # Which of the two is the victim depends on timing, on both servers.
+            answers = unwind(self.ours)
+            victims = [answer.state for answer in answers].count("40P01")
+            assert victims == 1 or met_duplicate(self.running[who], answers[who]), self.story()
+            raise Parted("deadlocks" if victims else "duplicates seen without waiting")
+        ours = self.outcome(self.ours[who], self.waits_in_tideline, may_wait)
+        if theirs and ours:
+            return self.tally.record(f"{self.story()}\nSession {who}:", ours, theirs), False
+        if ours and met_duplicate(self.running[who], ours):
+            raise Parted("duplicates seen without waiting")
+        if theirs or ours:
+            self.tally.differences.append(
+                f"{self.story()}\nSession {who}:\n  Tideline:   {ours or 'waits'}\n  PostgreSQL: {theirs or 'waits'}"
+            )
+        return theirs == ours, True
+
+    def send(self, who, text, other_waits=False):
+        self.history.append(f"{who}: {text}")
+        self.running[who] = text
+        # So that the session which closes a cycle finds it at once.
+        self.theirs[who].run(f"SET deadlock_timeout = '{'1ms' if other_waits else '1h'}'")
+        for peers in (self.theirs, self.ours):
+            peers[who].send(Statement(text))
+        return self.settle(who, may_wait=not other_waits)
+
+    def run(self, rng):
+        try:
+            self.interleave(rng)
+        except Parted as reason:
+            self.events[str(reason)] += 1
+        unwind(self.theirs)
+        unwind(self.ours)
+
+    def interleave(self, rng):
+        self.history = []
+        self.send(
+            0,
+            "DROP TABLE IF EXISTS accounts; CREATE TABLE accounts (id int PRIMARY KEY, balance int, tag int UNIQUE);"
+            f" INSERT INTO accounts SELECT n, 5, n FROM generate_series(0, {KEYS - 2}) n",
+        )
+        waiter = None
+        script = [None] * STEPS + ["COMMIT", "COMMIT", "COMMIT", "SELECT * FROM accounts ORDER BY id"]
+        for number, text in enumerate(script):
+            who = 1 - waiter if waiter is not None else number % 2 if text else rng.randrange(2)
+            in_transaction = self.theirs[who].connection.transaction_status != 0
+            agreed, waiting = self.send(
+                who, text or step(rng, in_transaction), other_waits=waiter is not None
+            )
+            self.events["waits"] += waiting
+            if agreed and waiter is not None:
+                who = waiter
+                agreed, waiting = self.settle(waiter, may_wait=True)
+            if not agreed:
+                return
+            waiter = who if waiting else None

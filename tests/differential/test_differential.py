@@ -1,0 +1,91 @@
+"""Tideline against PostgreSQL 18: the same rows, column names and types, tags and SQLSTATEs.
+
+For a long run: TIDELINE_SEEDS=1-100 pytest -s tests/differential
+"""
+
+import os
+import random
+from pathlib import Path
+
+import pytest
+from expressions import expression_statement, sample_table
+from literals import ZONES
+from peers import Pair, Tally
+from psycopg import pq
+from schedules import Schedules
+from statements import Statements
+
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("TIDELINE_SEEDS", "1-3").split("-"))
+SEEDS = range(FIRST_SEED, LAST_SEED + 1)
+CASES = sorted(Path(__file__).parent.glob("cases/*.sql"))
+
+
+def conclude(tally, most_refused=0):
+    total = tally.states.total()
+    print(
+        f"\n{total} statements, {tally.states['00000']} of them without error, {tally.refusals.total()} refused"
+    )
+    print(*(f"{count:7} {message}" for message, count in tally.refusals.most_common()), sep="\n")
+    print(*tally.differences, sep="\n")
+    assert len(tally.differences) == 0
+    assert tally.refusals.total() <= most_refused * total
+
+
+@pytest.fixture
+def servers(lone_node, postgres):
+    return lone_node.conninfo(), postgres
+
+
+def test_written_cases(servers):
+    """Each line of a file is one query."""
+    pair = Pair(*servers)
+    for path in CASES:
+        for line in path.read_text().splitlines():
+            if line and not line.startswith("--"):
+                pair.check(line)
+    assert pair.tally.states.total() > len(CASES) > 0
+    conclude(pair.tally)
+
+
+def test_expressions(servers):
+    pair = Pair(*servers)
+    for seed in SEEDS:
+        rng = random.Random(seed)
+        for statement in sample_table(rng):
+            pair.check(statement)
+        for _ in range(3000):
+            pair.check(expression_statement(rng))
+    # The generator strays a little outside what is supported, such as into comparing jsonb.
+    conclude(pair.tally, most_refused=0.03)
+
+
+def test_queries_writes_and_schema_changes(servers):
+    tally = Tally()
+    for seed in SEEDS:
+        pair, source = Pair(*servers), Statements(random.Random(seed))
+        pair.check(f"SET TIME ZONE '{ZONES[seed % len(ZONES)]}'")
+        agreed = all(map(pair.check, source.tables()))
+        for _ in range(1000):
+            # After a difference the two may hold different data.
+            failed = pair.theirs.connection.transaction_status == pq.TransactionStatus.INERROR
+            agreed = agreed and pair.check(source.next(failed))
+        pair.check("ROLLBACK")
+        tally += pair.tally
+    conclude(tally)
+
+
+def test_concurrent_schedules(servers, lone_node):
+    def waits(pid):
+        return any(
+            session["id"] == pid and session["waiting_for_lock"]
+            for session in lone_node.json("sessions", "list")
+        )
+
+    schedules = Schedules(*servers, waits)
+    for seed in SEEDS:
+        rng = random.Random(seed)
+        for _ in range(10):
+            schedules.run(rng)
+    print(f"\n{dict(schedules.events)}, {schedules.tally.states['40001']} serialization failures")
+    conclude(schedules.tally)
+    assert schedules.events["waits"] > 0
