@@ -12,7 +12,11 @@ Context::Context(Config settings, std::unique_ptr<Control> control,
       storage(config, std::move(control)),
       standing(config.name, [this](NodeReport& report) { storage.describe(report); }),
       records(config, storage.control().state().shard_id,
-              [this](const ShardRecord& record) { standing.read_from_etcd(record); }),
+              [this](const ShardRecord& record) {
+                standing.read_from_etcd(record);
+                if (!is_member(record) && standing.view().activity != Standing::Activity::kIdle)
+                  standing.end_turn();
+              }),
       clients(std::move(client_port)) {
   clients->detach(fmt::format("node {} is starting", config.name));
 }

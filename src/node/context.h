@@ -39,6 +39,10 @@ class Context {
   Lender<Runtime> serving;    // While clients are let in.
   Lender<Leader> leader;      // While this node is the recorded primary.
 
+  [[nodiscard]] bool is_member(const ShardRecord& record) const {
+    return record.has(config.name, config.peer_address);
+  }
+
   [[nodiscard]] Runtime* runtime() const { return runtime_.get(); }
   // Does nothing if it is open.
   [[nodiscard]] Result<> open_runtime();

@@ -3,6 +3,7 @@
 #include "base/fault.h"
 #include "base/logging.h"
 #include "node/repair.h"
+#include "node/standbys.h"
 #include "node/waiting.h"
 #include "replication/page_service.h"
 
@@ -43,7 +44,7 @@ class Follower {
       TRY(connect());
       const PrimaryGreeting primary = receiver_->greeting();
       const Repair repair = TRY(choose(primary));
-      if (repair == Repair::kNone || repair == Repair::kCut) return cut(primary.history);
+      if (repair == Repair::kNone || repair == Repair::kCut) return cut(primary);
       receiver_.reset();
       if (!is_recorded(primary)) {
         return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
@@ -62,8 +63,9 @@ class Follower {
 
     // The rest of the timeout is for asking the others.
     const ReceiverOptions options{.silence_limit = patience * 3 / 4};
-    receiver_ = TRY(LogReceiver::connect(node_.peers->self(), peer_route(node_.config, leader_), options,
-                                         now() + patience));
+    PeerIdentity self = node_.peers->self();
+    self.name = stream_name(self.name, node_.config.peer_address);
+    receiver_ = TRY(LogReceiver::connect(self, peer_route(node_.config, leader_), options, now() + patience));
     const Timeline timeline = receiver_->greeting().history.newest();
     node_.standing.promise(timeline, leader_.name);
     if (timeline != turn_.timeline || !node_.standing.may_follow(timeline)) {
@@ -83,7 +85,8 @@ class Follower {
     return choose_repair(node_.storage, primary, record.lossy_timeline);
   }
 
-  Result<> cut(const History& history) {
+  Result<> cut(const PrimaryGreeting& primary) {
+    const History& history = primary.history;
     Log& log = node_.storage.log();
     const Lsn fork = log.history().fork_from(history);
     if (log.saved().get() > fork) {
@@ -92,6 +95,11 @@ class Follower {
       if (needs_rewind(node_.storage.control().state(), history)) {
         return fail(ErrorCode::kConflict, "this node must rewind");
       }
+    }
+    if (log.saved().get() <= fork) {
+      // Replay of the shared log need not wait while the rest is set aside.
+      TRY(or_give_up(node_.open_runtime()));
+      log.saved().raise(std::min({fork, primary.saved, log.flushed().get()}));
     }
     // A serving standby only loses a tail that it never showed to anyone.
     const bool rewinding = fork < log.end() && !node_.standing.view().serving();

@@ -25,7 +25,7 @@ Result<Member> choose_successor(Context& node, const Leader& leader, const std::
     return fail(ErrorCode::kNotFound, "shard {} has no node {}", record.name, wanted);
   }
   for (const Instant deadline = now() + kCatchUpTime;;) {
-    std::vector<StandbyProgress> fit = leader.sender().standbys();
+    std::vector<StandbyProgress> fit = leader.standbys();
     std::erase_if(fit, [&](const StandbyProgress& standby) {
       return !standby.connected || !standby.serving ||
              now() - standby.last_heard > node.config.failover_timeout / 2 ||

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "node/repair.h"
 #include "node/repo_settings.h"
+#include "node/standbys.h"
 #include "repo/archive_reader.h"
 
 namespace tideline {
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
 constexpr Duration kReconnectGrace = 1s;
+constexpr Duration kLongestIsolation = 2s;  // etcd is read once a second.
+constexpr int kStallTimeouts = 10;
 
 Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
 
@@ -86,33 +89,37 @@ Result<> Leader::run(const std::string& why, Order* order) {
 }
 
 Result<Names> Leader::record_timeline(Lsn started) {
-  Names sync_set = victory_.alone ? Names{} : TRY(first_sync_set(started));
-  TRY(fault_point("promotion.before_record"));
-  const auto record = [&](ShardRecord& shard) {
-    return record_leadership(shard, turn_.timeline, node_.config.name, sync_set);
-  };
-  // After a swap whose outcome is unknown, only the same swap is safe to try.
-  for (Backoff pause(10ms, 500ms);;) {
-    const auto recorded = node_.records.update(record, turn_.stop);
-    if (recorded) return sync_set;
-    if (recorded.error().code != ErrorCode::kUnavailable) return fail(recorded.error());
-    node_.standing.set_reason(recorded.error().message);
+  ShardRecord record = *node_.records.known();
+  for (Backoff pause(10ms, 500ms); record.timeline != turn_.timeline;) {
+    ShardRecord next = record;
+    TRY(record_leadership(next, turn_.timeline, node_.config.name,
+                          victory_.alone ? Names{} : TRY(first_sync_set(record, started))));
+    TRY(fault_point("promotion.before_record"));
+    // Nothing is saved yet, so it does not matter which of several tries takes effect.
+    const auto stored = node_.records.swap(next, turn_.stop);
+    if (stored) return stored->sync_set;
+    if (auto read = node_.records.refresh(turn_.stop); read && read->revision != record.revision) {
+      record = *std::move(read);
+      continue;
+    }
+    node_.standing.set_reason(stored.error().message);
     if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
   }
+  return record.sync_set;
 }
 
-Result<Names> Leader::first_sync_set(Lsn started) {
-  const ShardRecord record = *node_.records.known();
+Result<Names> Leader::first_sync_set(const ShardRecord& record, Lsn started) {
   Names eligible;
   for (const Member& member : record.members) {
     if (may_be_sync(record, node_.config.name, member.name)) eligible.push_back(member.name);
   }
   // A standby that is far behind may need long, so only a lack of progress ends the wait.
   for (Lsn furthest; !turn_.stop.stop_requested();) {
-    (void)sender_->wait_for_flush(eligible, started, now() + node_.config.failover_timeout * 3, turn_.stop);
+    (void)sender_->wait_for_flush(stream_names(record, eligible), started,
+                                  now() + node_.config.failover_timeout * 3, turn_.stop);
     std::vector<StandbyFitness> holders;
     const Lsn before = furthest;
-    for (const StandbyProgress& standby : sender_->standbys()) {
+    for (const StandbyProgress& standby : standbys_of(record, *sender_)) {
       if (!standby.connected) continue;
       furthest = std::max(furthest, standby.flushed);
       if (standby.flushed >= started) holders.push_back({standby.name, Fitness::kFitToJoin});
@@ -141,28 +148,57 @@ Result<> Leader::finish_replay(Lsn started) {
   return fail(damage);
 }
 
+// Why clients should look elsewhere, although this node still leads as far as it knows.
+std::optional<std::string> Leader::reason_to_refuse_clients(const std::vector<StandbyProgress>& standbys) {
+  // Alone among several members, it could not keep the promise that a write is on two nodes.
+  if (!admitted_before_ && !sync_keeper_->filled()) {
+    return "elected; it takes writes once a standby has caught up, or the others are removed";
+  }
+  // The others have probably moved on, and clients that find this node first would wait here for ever.
+  const Instant lately = now() - node_.config.failover_timeout;
+  const auto heard = [&](const StandbyProgress& standby) { return standby.last_heard > lately; };
+  const bool alone =
+      !standbys.empty() && std::ranges::none_of(standbys, heard) && node_.records.last_read() < lately;
+  if (isolation_.observe(alone) > kLongestIsolation) {
+    return "it was the primary, but is cut off from etcd and from every standby";
+  }
+  return std::nullopt;
+}
+
+// A primary whose disk hangs still sends heartbeats, so nobody else would notice.
+Result<> Leader::check_disk(const std::vector<StandbyProgress>& standbys) {
+  const Lsn flushed = node_.storage.log().flushed().get();
+  const auto ahead = [&](const StandbyProgress& standby) {
+    return standby.connected && standby.flushed > flushed;
+  };
+  const bool stuck = std::exchange(last_flushed_, flushed) == flushed && std::ranges::any_of(standbys, ahead);
+  const Duration stalled = stall_.observe(stuck);
+  if (stalled < node_.config.failover_timeout * kStallTimeouts) return {};
+  const ShardRecord record = *node_.records.known();
+  if (record.paused || record.members.size() < 3 || !node_.records.error().empty()) return {};
+  return fail(ErrorCode::kIo, "its log has not reached the disk for {:.0f} s", to_seconds(stalled));
+}
+
 Result<> Leader::tend(const std::string& reason, Order* order) {
   Log& log = node_.storage.log();
   Runtime& runtime = *node_.runtime();
   for (bool open = false; !turn_.stop.stop_requested();) {
-    if (!open) {
-      // Alone among several members, it could not keep the promise that a write is on two nodes.
-      open = sync_keeper_->filled();
-      if (open) {
-        node_.let_clients_in(NodeState::kPrimary, reason);
-      } else {
-        node_.standing.set_reason(
-            "elected; it takes writes once a standby has caught up, or the others are removed");
-      }
-      if (order != nullptr) order->answer({});
+    const std::vector<StandbyProgress> standbys = this->standbys();
+    if (const auto refusal = reason_to_refuse_clients(standbys)) {
+      if (std::exchange(open, false)) node_.shut_clients_out(NodeState::kCatchingUp, *refusal);
+      node_.standing.set_reason(*refusal);
+    } else if (!std::exchange(open, true)) {
+      node_.let_clients_in(NodeState::kPrimary, reason);
+      admitted_before_ = true;
     }
+    if (order != nullptr) order->answer({});
+    TRY(check_disk(standbys));
     if (const std::optional<Error> damage = runtime.failure()) {
       node_.standing.end_turn();
       mark_unusable(node_.storage, *damage);
       return fail(*damage);
     }
 
-    const std::vector<StandbyProgress> standbys = sender_->standbys();
     runtime.database().set_standby_horizon(standby_horizon(standbys));
     hold_log_for_members(standbys);
 
@@ -213,12 +249,16 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   sender_->announce(node_.storage.archived(), floor);
 }
 
+std::vector<StandbyProgress> Leader::standbys() const {
+  return standbys_of(*node_.records.known(), *sender_);
+}
+
 bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
   return !archiver_ || archiver_->drain(deadline, stop);
 }
 
 void Leader::describe(NodeStatus& status) const {
-  status.standbys = sender_->standbys();
+  status.standbys = standbys();
   std::erase_if(status.log_needs, [](const Retention::Need& need) { return need.from == Lsn::max(); });
   if (scheduler_) status.repository = scheduler_->overview();
   if (!archiver_) return;

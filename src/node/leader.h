@@ -28,7 +28,7 @@ class Leader {
 
   // The rest is for other threads, through Context::leader.
   [[nodiscard]] Timeline timeline() const { return turn_.timeline; }
-  [[nodiscard]] LogSender& sender() const { return *sender_; }
+  [[nodiscard]] std::vector<StandbyProgress> standbys() const;
   [[nodiscard]] SyncKeeper& sync_keeper() const { return *sync_keeper_; }
   // Whether all that is saved now was archived in time.
   [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
@@ -36,16 +36,23 @@ class Leader {
 
  private:
   [[nodiscard]] Result<Names> record_timeline(Lsn started);
-  [[nodiscard]] Result<Names> first_sync_set(Lsn started);
+  [[nodiscard]] Result<Names> first_sync_set(const ShardRecord& record, Lsn started);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
+  [[nodiscard]] std::optional<std::string> reason_to_refuse_clients(
+      const std::vector<StandbyProgress>& standbys);
+  [[nodiscard]] Result<> check_disk(const std::vector<StandbyProgress>& standbys);
   void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
 
   Context& node_;
   const Victory victory_;
   const Turn& turn_;
   Lsn floor_;  // No member needs older log.
+  bool admitted_before_ = false;
+  Lsn last_flushed_;
+  Spell stall_;
+  Spell isolation_;
   std::string ended_because_ = "its promotion failed";
 
   Doorbell standbys_changed_;

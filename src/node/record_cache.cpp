@@ -51,6 +51,7 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
     if (!known_ || record->generation >= known_->generation) known_ = *record;
     if (record->generation != copied_generation_) read_.ring();
   }
+  last_read_ = now();
   on_read_(*record);
   return record;
 }

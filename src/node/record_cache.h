@@ -33,6 +33,8 @@ class RecordCache {
   [[nodiscard]] std::optional<ShardRecord> known() const;
   // Why the last refresh failed; empty if it did not.
   [[nodiscard]] std::string error() const;
+  // When etcd last gave or took a record.
+  [[nodiscard]] Instant last_read() const { return last_read_; }
   // From now on, a thread keeps the copy in the data folder current.
   void start_copying();
 
@@ -46,6 +48,7 @@ class RecordCache {
   const std::string shard_;
   const Path copy_path_;
   const std::function<void(const ShardRecord&)> on_read_;
+  std::atomic<Instant> last_read_{};
   std::atomic<std::uint64_t> copied_generation_ = 0;
 
   mutable std::mutex mutex_;  // Guards the next three.

@@ -76,7 +76,7 @@ class Search {
     if (leader != nullptr && leader->leading) return true;
 
     record = TRY(node_.records.refresh(turn_.stop));
-    if (record.member(node_.config.name) == nullptr) node_.standing.end_turn();
+    if (!node_.is_member(record)) node_.standing.end_turn();
     if (turn_.stop.stop_requested()) return false;
     const Candidacy candidacy = consider_claim(record, node_.config.name, answers.reports, Mandate::kNone);
     if (candidacy.verdict != Candidacy::Verdict::kClaim) {
@@ -121,6 +121,8 @@ Result<> try_to_obey(Context& node, const Turn& turn) {
   const Canvass answers =
       probe_members(node, known, order.mandate(), node.config.failover_timeout, turn.stop);
   const ShardRecord record = TRY(node.records.refresh(turn.stop));
+  if (!node.is_member(record))
+    return fail(ErrorCode::kDenied, "{} was removed from the shard", node.config.name);
   const Candidacy candidacy = consider_claim(record, node.config.name, answers.reports, order.mandate());
   if (candidacy.verdict != Candidacy::Verdict::kClaim) {
     return fail(ErrorCode::kUnavailable, "{} cannot lead: {}", node.config.name, candidacy.reason);
@@ -164,9 +166,10 @@ Result<> get_ready(Context& node) {
     }
     node.standing.end_turn();  // It began before the claimed timeline was known.
   }
-  if (node.records.known()->member(node.config.name) == nullptr) {
-    const std::string reason = fmt::format("{} is not a member of shard {}; see `tideline node add`",
-                                           node.config.name, node.config.shard);
+  if (!node.is_member(*node.records.known())) {
+    const std::string reason =
+        fmt::format("shard {} has no member {} at {}; see `tideline node add`", node.config.shard,
+                    node.config.name, node.config.peer_address.to_string());
     node.close_runtime(NodeState::kCatchingUp, reason);
     return fail(ErrorCode::kDenied, "{}", reason);
   }

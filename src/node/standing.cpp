@@ -86,7 +86,6 @@ void Standing::read_from_etcd(const ShardRecord& record) {
   promise_locked(record.claimed, record.claimant);
   allegiance_.read_from_etcd(record.claimed);
   record_generation_ = std::max(record_generation_, record.generation);
-  if (record.member(name_) == nullptr && view_.activity != Activity::kIdle) turn_.request_stop();
 }
 
 bool Standing::informed() const {

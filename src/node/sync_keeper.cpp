@@ -5,6 +5,7 @@
 #include "base/fault.h"
 #include "base/logging.h"
 #include "base/thread.h"
+#include "node/standbys.h"
 
 namespace tideline {
 namespace {
@@ -56,7 +57,8 @@ bool SyncKeeper::step(const std::stop_token& stop) {
   count();
   if (set_.steady()) return false;
   if (!set_.in_doubt() && !set_.wanted().empty() &&
-      !sender_.wait_for_flush(set_.wanted(), node_.storage.log().saved().get(), now() + kTick, stop)) {
+      !sender_.wait_for_flush(stream_names(record, set_.wanted()), node_.storage.log().saved().get(),
+                              now() + kTick, stop)) {
     return false;
   }
   if (!record_leadership(record, timeline_, node_.config.name, set_.wanted())) return false;
@@ -81,7 +83,7 @@ Names SyncKeeper::choose(ShardRecord record) {
   flushed_.note(at, log.flushed().get());
 
   std::vector<StandbyFitness> standbys;
-  for (const StandbyProgress& standby : sender_.standbys()) {
+  for (const StandbyProgress& standby : standbys_of(record, sender_)) {
     const auto keeps_up = [&](Duration silence, Duration lag) {
       return standby.connected && at - standby.last_heard < silence && standby.flushed > timeline_start &&
              standby.flushed >= flushed_.since(at - lag);
@@ -94,7 +96,10 @@ Names SyncKeeper::choose(ShardRecord record) {
   return choose_sync_set(record, node_.config.name, set_.recorded(), standbys);
 }
 
-void SyncKeeper::count() { set_.alone() ? sender_.count_only_self() : sender_.count(set_.counted()); }
+void SyncKeeper::count() {
+  if (set_.alone()) return sender_.count_only_self();
+  sender_.count(stream_names(*node_.records.known(), set_.counted()));
+}
 
 void SyncKeeper::settle(const Names& recorded) {
   if (recorded != set_.recorded()) {

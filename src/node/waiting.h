@@ -63,6 +63,21 @@ class Backoff {
   Duration longest_;
 };
 
+// How long a condition has been seen to hold. Time in which the process was frozen does not count.
+class Spell {
+ public:
+  Duration observe(bool holds) {
+    const Instant before = std::exchange(last_look_, now());
+    length_ = holds ? length_ + std::min(last_look_ - before, kLongestGap) : Duration();
+    return length_;
+  }
+
+ private:
+  static constexpr Duration kLongestGap = 250ms;
+  Instant last_look_ = now();
+  Duration length_{};
+};
+
 // Where a rising position stood a moment ago, to judge lag in time without comparing clocks.
 class PositionTrail {
  public:

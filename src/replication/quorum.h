@@ -19,6 +19,7 @@ class Quorum {
   // Whether a commit or a promotion may be waiting for this standby.
   [[nodiscard]] bool awaits(const std::string& name) const;
   void close();
+  [[nodiscard]] bool closed() const { return confirmed_.closed(); }
 
   // A standby's newest stream displaces its older ones, whose word no longer counts.
   void join(const std::string& name, std::uint64_t stream_id, const stream::Ack& first);
@@ -33,7 +34,8 @@ class Quorum {
   // Leadership is confirmed for a ticket once a counted member answers a probe of at least its number.
   [[nodiscard]] std::uint64_t take_ticket() { return ++newest_ticket_; }
   [[nodiscard]] std::uint64_t newest_ticket() const { return newest_ticket_.load(); }
-  [[nodiscard]] Result<> await_confirmation(std::uint64_t ticket, Instant deadline, const std::stop_token& stop);
+  [[nodiscard]] Result<> await_confirmation(std::uint64_t ticket, Instant deadline,
+                                            const std::stop_token& stop);
 
  private:
   struct Standby {

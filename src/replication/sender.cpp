@@ -13,7 +13,7 @@
 namespace tideline {
 namespace {
 
-constexpr Duration kStartTime = 60s;    // For a greeted standby to get its log in order.
+constexpr Duration kStartTime = 60s;     // For a greeted standby to get its log in order.
 constexpr Duration kSavedNewsGap = 2ms;  // A rising saved position is told at most this often.
 
 // One standby's stream.
@@ -38,9 +38,10 @@ class Sender final : public LogSender, LogObserver {
   Sender(PeerServer& server, Log& log, SenderOptions options)
       : log_(log), options_(std::move(options)), quorum_(log) {
     log_.observe(this);
-    lanes_ = server.serve(Purpose::kStreamLane, [this](PeerConnection& connection, const std::stop_token& stop) {
-      return serve_lane(connection, stop);
-    });
+    lanes_ =
+        server.serve(Purpose::kStreamLane, [this](PeerConnection& connection, const std::stop_token& stop) {
+          return serve_lane(connection, stop);
+        });
     streams_ = server.serve(Purpose::kStream, [this](PeerConnection& connection, const std::stop_token&) {
       return serve_stream(connection);
     });
@@ -124,7 +125,8 @@ class Sender final : public LogSender, LogObserver {
     {
       const std::lock_guard lock(followers_latch_);
       const bool verify = got_damage_.contains(connection.peer_name());
-      follower = followers_.emplace_back(std::make_shared<Follower>(++last_id_, connection, log_, options_, verify));
+      follower =
+          followers_.emplace_back(std::make_shared<Follower>(++last_id_, connection, log_, options_, verify));
     }
     Result<> outcome = converse(*follower, connection);
     {
@@ -173,8 +175,8 @@ class Sender final : public LogSender, LogObserver {
   }
 
   Result<stream::Ack> receive_ack(PeerConnection& connection) const {
-    const auto ack =
-        TRY(stream::decode<stream::Ack>(TRY(stream::receive_unless_silent(connection, options_.silence_limit))));
+    const auto ack = TRY(
+        stream::decode<stream::Ack>(TRY(stream::receive_unless_silent(connection, options_.silence_limit))));
     if (ack.flushed > log_.written().get() || ack.probe > quorum_.newest_ticket()) {
       return fail(ErrorCode::kInvalid, "{} acknowledged what was never sent", connection.peer_name());
     }
@@ -191,6 +193,8 @@ class Sender final : public LogSender, LogObserver {
 
   void beat(PeerConnection& connection, const std::stop_token& stop) {
     while (true) {
+      // Standbys must not go on hearing a primary that has given up, however long it takes to stop.
+      if (quorum_.closed()) return connection.shutdown();
       const stream::Heartbeat beat{log_.saved().get(), archived_, retention_floor_};
       if (!stream::send(connection, beat, now() + options_.silence_limit)) return;
       const Instant next = now() + options_.heartbeat;

@@ -74,6 +74,11 @@ const Member* ShardRecord::member(std::string_view node) const {
   return found == members.end() ? nullptr : &*found;
 }
 
+bool ShardRecord::has(std::string_view node, const Address& peer) const {
+  const Member* found = member(node);
+  return found != nullptr && found->peer == peer;
+}
+
 bool ShardRecord::is_sync(std::string_view node) const {
   return std::ranges::find(sync_set, node) != sync_set.end();
 }

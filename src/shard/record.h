@@ -51,6 +51,7 @@ struct ShardRecord {
   static ShardRecord fresh(std::string name, std::vector<Member> members);
 
   [[nodiscard]] const Member* member(std::string_view node) const;
+  [[nodiscard]] bool has(std::string_view node, const Address& peer) const;
   [[nodiscard]] bool is_sync(std::string_view node) const;
   [[nodiscard]] bool electing() const { return claimed != timeline; }
 

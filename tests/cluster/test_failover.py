@@ -228,3 +228,35 @@ def test_a_full_log_refuses_writes_keeps_reads_and_resumes_unaided(new_shard):
             return False
 
     eventually("writes resume", admitted)
+
+
+def test_a_primary_that_is_cut_off_from_everyone_turns_clients_away_until_that_ends(shard):
+    shard.sql(Payments.TABLE)
+    conninfo = shard.conninfo("n1")
+
+    def refused():
+        try:
+            psycopg.connect(conninfo, connect_timeout=2).close()
+        except psycopg.OperationalError as error:
+            return "catching_up" in str(error)
+
+    shard.run("cluster", "stop", "etcd")
+    shard.kill("n3")
+    shard.signal("n2", signal.SIGSTOP)
+    eventually("it turns clients away", refused)
+    shard.signal("n2", signal.SIGCONT)
+    eventually("it lets them in", lambda: not refused())
+    sql(conninfo, "INSERT INTO payments VALUES (1, 5)")  # Still without etcd.
+
+
+def test_a_primary_whose_disk_hangs_gives_way(new_shard):
+    shard = new_shard().up(settings=["failover_timeout=300ms"])
+    shard.sql(Payments.TABLE)
+    restart(shard, "n3", "log.sync=sleep:600000@200")
+    shard.await_state("n3", "standby")
+    shard.run("switchover", "--to", "n3")
+    with Payments(shard.conninfo()) as payments:
+        shard.primary(other_than="n3")
+        shard.kill("n3")
+        payments.await_more()
+    payments.check(shard.conninfo())
