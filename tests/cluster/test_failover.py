@@ -39,7 +39,9 @@ def test_primaries_die_in_turn_and_nothing_acknowledged_is_lost(five):
             old = five.primary()
             five.signal(old, number)
             five.primary(other_than=old)
-            five.run("cluster", "start", old) if number == signal.SIGKILL else five.signal(old, signal.SIGCONT)
+            five.run("cluster", "start", old) if number == signal.SIGKILL else five.signal(
+                old, signal.SIGCONT
+            )
             payments.await_more()
             five.await_state(old, "standby")
     payments.check(five.conninfo())
