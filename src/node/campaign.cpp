@@ -85,20 +85,19 @@ Result<std::vector<NodeReport>> fence_members(Context& node, const ShardRecord& 
 
 }  // namespace
 
-Canvass probe_members(Context& node, const ShardRecord& record, Mandate mandate, Duration patience,
-                      const std::stop_token& stop) {
+std::vector<NodeReport> probe_members(Context& node, const ShardRecord& record, Mandate mandate,
+                                      Duration patience, const std::stop_token& stop,
+                                      const std::string& except) {
+  std::vector<Member> asked = record.members;
+  std::erase_if(asked, [&](const Member& member) { return member.name == except; });
   const NodeReport own = node.standing.report();
   const auto enough = [&](const Canvass& answers) {
-    const Candidacy candidacy = consider_claim(record, own.name, with(answers.reports, own), mandate);
-    if (candidacy.verdict != Candidacy::Verdict::kClaim)
-      return candidacy.verdict == Candidacy::Verdict::kFollow;
-    if (mandate != Mandate::kNone) return still_needed(record, with(answers.reports, own)).empty();
-    return record.claimant == own.name || answers.refused(record.claimant) ||
-           report_of(answers.reports, record.claimant) != nullptr;
+    const std::vector<NodeReport> reports = with(answers.reports, own);
+    return still_needed(record, reports).empty() &&
+           consider_claim(record, own.name, reports, mandate).verdict == Candidacy::Verdict::kClaim;
   };
-  Canvass answers = node.peers->canvass(record.members, {.patience = patience, .enough = enough}, stop);
-  answers.reports.push_back(node.standing.report());
-  return answers;
+  Canvass answers = node.peers->canvass(asked, {.patience = patience, .enough = enough}, stop);
+  return with(std::move(answers.reports), node.standing.report());
 }
 
 Result<Victory> campaign(Context& node, const ShardRecord& record, Reports probed, Mandate mandate) {

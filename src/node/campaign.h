@@ -7,8 +7,9 @@ namespace tideline {
 
 // Asks every member how it stands, which binds nobody. The answers include this node's own. It stops
 // waiting for the silent ones once the rest make the course clear.
-[[nodiscard]] Canvass probe_members(Context& node, const ShardRecord& record, Mandate mandate,
-                                    Duration patience, const std::stop_token& stop);
+[[nodiscard]] std::vector<NodeReport> probe_members(Context& node, const ShardRecord& record, Mandate mandate,
+                                                    Duration patience, const std::stop_token& stop,
+                                                    const std::string& except = {});
 
 // A claim that this node won the right to lead: its log holds every saved byte.
 struct Victory {

@@ -92,11 +92,11 @@ Result<FailoverPlan> plan_forced_failover(Context& node) {
   if (!node.joined) return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", node.config.name);
   const std::stop_token stop = node.stopping.get_token();
   const ShardRecord record = TRY(node.records.refresh(stop));
-  const Canvass answers = probe_members(node, record, Mandate::kTakeOver, node.config.failover_timeout, stop);
-  const NodeReport& best = best_log(record, answers.reports, node.config.name);
-  FailoverPlan plan{.silent = still_needed(record, answers.reports),
-                    .log_end = tip_of(record, best).end,
-                    .best_owner = best.name};
+  const std::vector<NodeReport> reports =
+      probe_members(node, record, Mandate::kTakeOver, node.config.failover_timeout, stop);
+  const NodeReport& best = best_log(record, reports, node.config.name);
+  FailoverPlan plan{
+      .silent = still_needed(record, reports), .log_end = tip_of(record, best).end, .best_owner = best.name};
   plan.may_lose = !plan.silent.empty();
   return plan;
 }

@@ -34,11 +34,6 @@ class PeerLog final : public LogSource {
 
 }  // namespace
 
-bool Canvass::refused(const std::string& name) const {
-  const auto failure = failures.find(name);
-  return failure != failures.end() && failure->second.code != ErrorCode::kTimeout;
-}
-
 Result<Bytes> Peers::call(const Member& member, Request request, ByteView payload, Instant deadline,
                           const std::stop_token& stop) {
   const Address address = peer_route(config_, member);

@@ -19,9 +19,6 @@ namespace tideline {
 struct Canvass {
   std::vector<NodeReport> reports;
   std::map<std::string, Error> failures;
-
-  // Whether the node's port refused or reset the connection, as opposed to staying silent.
-  [[nodiscard]] bool refused(const std::string& name) const;
 };
 
 struct Question {

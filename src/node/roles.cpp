@@ -68,30 +68,39 @@ class Search {
 
   // True if the leader answers. Otherwise it waits, or campaigns and leads, which ends the turn.
   Result<bool> look_around() {
-    // etcd comes second, so that a standby finds its primary again while etcd is down.
+    // The leader comes first, so that a standby finds it again while etcd is down, and so that the
+    // others' answers are fresh even if it stays silent.
     ShardRecord record = *node_.records.known();
-    record.claimant = turn_.leader;
-    const Canvass answers = probe_members(node_, record, Mandate::kNone, patience_, turn_.stop);
-    const NodeReport* leader = report_of(answers.reports, turn_.leader);
-    if (leader != nullptr && leader->leading) return true;
+    const Result<NodeReport> leader = probe_leader(record);
+    if (leader && leader->leading) return true;
+    std::vector<NodeReport> reports =
+        probe_members(node_, record, Mandate::kNone, patience_, turn_.stop, turn_.leader);
+    if (leader) reports.push_back(*leader);
 
     record = TRY(node_.records.refresh(turn_.stop));
     if (!node_.is_member(record)) node_.standing.end_turn();
     if (turn_.stop.stop_requested()) return false;
-    const Candidacy candidacy = consider_claim(record, node_.config.name, answers.reports, Mandate::kNone);
+    const Candidacy candidacy = consider_claim(record, node_.config.name, reports, Mandate::kNone);
     if (candidacy.verdict != Candidacy::Verdict::kClaim) {
       claimable_since_.reset();
-      if (answers.reports.size() < record.members.size()) patience_ = std::min(patience_ * 2, timeout_);
+      if (reports.size() < record.members.size()) patience_ = std::min(patience_ * 2, timeout_);
       if (candidacy.verdict == Candidacy::Verdict::kWait) explain(candidacy.reason);
       return false;
     }
 
-    const bool leader_gone = leader != nullptr || turn_.leader.empty() || answers.refused(turn_.leader);
-    if (!leader_gone && now() < last_heard_ + timeout_ * 9 / 10) return false;
+    const bool silent = !leader && leader.error().code == ErrorCode::kTimeout;
+    if (silent && now() < last_heard_ + timeout_ * 9 / 10) return false;
     if (!claimable_since_) claimable_since_ = now();
     if (now() < *claimable_since_ + timeout_ / 2 * candidacy.rank) return false;
-    TRY(stand_for_election(node_, record, answers.reports, nullptr, why_));
+    TRY(stand_for_election(node_, record, reports, nullptr, why_));
     return false;
+  }
+
+  Result<NodeReport> probe_leader(const ShardRecord& record) {
+    const Member* leader = record.member(turn_.leader);
+    if (leader == nullptr || leader->name == node_.config.name)
+      return fail(ErrorCode::kNotFound, "no other node leads");
+    return node_.peers->ask(*leader, {.patience = patience_}, turn_.stop);
   }
 
   // Reasons alternate while a node waits, so each is logged once a turn.
@@ -118,17 +127,17 @@ class Search {
 Result<> try_to_obey(Context& node, const Turn& turn) {
   Order& order = *turn.order;
   const ShardRecord known = *node.records.known();
-  const Canvass answers =
+  const std::vector<NodeReport> reports =
       probe_members(node, known, order.mandate(), node.config.failover_timeout, turn.stop);
   const ShardRecord record = TRY(node.records.refresh(turn.stop));
   if (!node.is_member(record))
     return fail(ErrorCode::kDenied, "{} was removed from the shard", node.config.name);
-  const Candidacy candidacy = consider_claim(record, node.config.name, answers.reports, order.mandate());
+  const Candidacy candidacy = consider_claim(record, node.config.name, reports, order.mandate());
   if (candidacy.verdict != Candidacy::Verdict::kClaim) {
     return fail(ErrorCode::kUnavailable, "{} cannot lead: {}", node.config.name, candidacy.reason);
   }
   const bool lossy = order.mandate() == Mandate::kAcceptDataLoss;
-  return stand_for_election(node, record, answers.reports, &order,
+  return stand_for_election(node, record, reports, &order,
                             lossy ? "an operator accepted the loss of data" : "it was asked to take over");
 }
 

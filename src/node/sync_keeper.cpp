@@ -32,8 +32,10 @@ SyncKeeper::SyncKeeper(Context& node, LogSender& sender, Timeline timeline, Name
 }
 
 void SyncKeeper::run(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    if (!step(stop)) bell_.sleep(kTick, stop);
+  // A standby that has just connected is usually fit a moment later.
+  const Backoff soon(2ms, kTick);
+  for (Backoff pause = soon; !stop.stop_requested();) {
+    if (!step(stop) && bell_.sleep(pause.next(), stop)) pause = soon;
   }
 }
 

@@ -40,10 +40,11 @@ class Doorbell {
     rung_ = true;
     changed_.notify_one();
   }
-  void sleep(Duration at_most, const std::stop_token& stop) {
+  // Whether it rang.
+  bool sleep(Duration at_most, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
     changed_.wait_for(lock, stop, at_most, [&] { return rung_; });
-    rung_ = false;
+    return std::exchange(rung_, false);
   }
 
  private:
