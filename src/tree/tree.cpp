@@ -3,6 +3,18 @@
 #include "base/fault.h"
 
 namespace tideline {
+namespace {
+
+void read_children_ahead(PageCache& cache, ReadLatch parent, std::size_t first) {
+  std::array<PageId, 32> pages{};
+  const Node node(parent.body());
+  const std::size_t count = std::min(pages.size(), node.count() - first);
+  for (std::size_t i = 0; i < count; ++i) pages[i] = page_id(node.child(first + i));
+  parent.release();
+  cache.prefetch({pages.data(), count});
+}
+
+}  // namespace
 
 void Tree::format(Change& change, const WriteLatch& root, TreeId id) {
   change.clear(root);
@@ -32,7 +44,7 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
         return LatchedNode<kExclusive>{std::move(pin), std::move(latch)};
       }
     } else {
-      const ReadLatch latch(pin);
+      ReadLatch latch(pin);
       const Node node(latch.body());
       if (!expected) {
         if (!node.belongs_to(id_)) return fail(ErrorCode::kNotFound, "tree {} was dropped", serial_of(id_));
@@ -40,8 +52,14 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
       }
       if (!expected || is_at(node, target, *expected)) {
         referrer = {page, latch.position()};
-        if (node.level() > level) page = node.child(node.child_index(target));
         expected = std::max(node.level(), level + 1) - 1;
+        if (node.level() == level) continue;
+        const std::size_t index = node.child_index(target);
+        page = node.child(index);
+        // Going on from a leaf to the next one is what a pass in key order does.
+        if (hint != 0 && index > 0 && node.child(index - 1) == hint && !cache_.try_pin(page_id(page))) {
+          read_children_ahead(cache_, std::move(latch), index);
+        }
         continue;
       }
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tree/space.h"
+
 namespace tideline::txn {
 
 std::unexpected<Error> malformed_version() {
@@ -80,6 +82,13 @@ Result<Lsn> copy_record(PageCache& cache, VersionRef at, Bytes& record) {
 
 Result<> RecordBatch::read(PageCache& cache, VersionRef from, VersionRef end) {
   image_.resize(kPageBodyBytes);
+  if (from.page != end.page && !cache.try_pin(page_id(from.page))) {
+    // Only a large transaction's pages leave the cache unread, and they mostly lie in a row.
+    std::vector<PageId> ahead = {page_id(from.page)};
+    for (PageNumber page = from.page + 1; page % Space::kExtentPages != 0; ++page)
+      ahead.push_back(page_id(page));
+    cache.prefetch(ahead);
+  }
   const PagePin pin = TRY(cache.pin(page_id(from.page)));
   const ReadLatch page(pin);
   const bool last = from.page == end.page;

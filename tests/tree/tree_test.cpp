@@ -101,6 +101,25 @@ TEST_F(TreeTest, ADestroyedTreesPagesAreReusedAfterARestart) {
   EXPECT_EQ(must(contents_of(second)).size(), 1000);
 }
 
+TEST_F(TreeTest, OnlyAPassInKeyOrderReadsAhead) {
+  const TreeId id = create(100).id();
+  for (std::size_t row = 0; row < 600; ++row) put({*storage.cache, id}, numbered_key(row), Bytes(2000, 'x'));
+  ASSERT_TRUE(storage.log->saved().wait(storage.log->end()));
+  must(storage.cache->checkpoint());
+  restart();
+  const Tree tree(*storage.cache, id);
+  const auto pages_read_by = [&](std::size_t from, std::size_t to) {
+    ReadNode first = must(tree.find<false>({numbered_key(from)}));
+    const Bytes next = to == 0 ? Bytes(first.node().high()) : numbered_key(to);
+    first.latch.release();
+    const std::uint64_t before = storage.cache->statistics().pages_read;
+    must(tree.find<false>({next}, first.number()));
+    return storage.cache->statistics().pages_read - before;
+  };
+  EXPECT_EQ(pages_read_by(100, 200), 1);
+  EXPECT_GT(pages_read_by(300, 0), 1);
+}
+
 TEST_F(TreeTest, APointerToAStrangePageIsReportedAsDamage) {
   const Tree tree = create(100);
   for (std::size_t row = 0; row < 100; ++row) put(tree, numbered_key(row), Bytes(500, 'x'));

@@ -66,6 +66,7 @@ class Insert final : public Operator {
       ++execution().rows_written;
       return true;
     }
+    writer_.finish();
     return false;
   }
 
@@ -135,7 +136,10 @@ class TargetOperator : public Operator {
     for (;;) {
       // A join below still uses the values that it gave.
       std::ranges::copy(input_values_, values());
-      if (!input().next()) return false;
+      if (!input().next()) {
+        finish();
+        return false;
+      }
       txn::Row& row = target_.scan != nullptr ? target_.scan->row() : read_row();
       RowOutcome outcome = act(row);
       while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
@@ -151,6 +155,7 @@ class TargetOperator : public Operator {
 
  protected:
   virtual RowOutcome act(txn::Row& row) = 0;
+  virtual void finish() {}
 
   [[nodiscard]] const Table& table() const { return *target_.source.table; }
   [[nodiscard]] Slot first_slot() const { return target_.source.first; }
@@ -199,6 +204,7 @@ class Update final : public TargetOperator {
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
+  void finish() override { writer_.finish(); }
 
   TableWriter writer_;
   RowUpdater updater_;
@@ -209,8 +215,14 @@ class Delete final : public TargetOperator {
   Delete(Slots& slots, OperatorPtr input, Target target)
       : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
 
+  void close() noexcept override {
+    writer_.release_buffers();
+    TargetOperator::close();
+  }
+
  private:
   RowOutcome act(txn::Row& row) override { return counted(writer_.erase(row, values())); }
+  void finish() override { writer_.finish(); }
 
   TableWriter writer_;
 };
