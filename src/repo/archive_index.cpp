@@ -33,7 +33,7 @@ Result<ArchiveIndex> ArchiveIndex::open(Repository& repository, History history,
   ArchiveIndex index(repository, std::move(history), stop);
   for (const StreamName& name : TRY(list_streams(repository, stop))) {
     const Lsn usable_end = TRY(index.usable_end_of(name));
-    index.streams_.push_back({name, usable_end, std::nullopt});
+    index.streams_.push_back({name, usable_end});
   }
   return index;
 }
@@ -67,17 +67,17 @@ Result<Lsn> ArchiveIndex::usable_end_of(const StreamName& name) {
   return fail(theirs.error());
 }
 
-Result<std::vector<Lsn>> ArchiveIndex::batches(const StreamName& stream) {
-  std::vector<Lsn> starts;
-  for (const std::string& name : TRY(repository_->list(stream.folder(), stop_)).folders) {
+Result<const std::vector<Lsn>*> ArchiveIndex::batches_of(Stream& stream) {
+  if (stream.batches) return &*stream.batches;
+  const Listing listing = TRY(repository_->list(stream.name.folder(), stop_));
+  for (const auto& object : listing.objects) {
+    stream.marked_end = StreamName::parse_end(object.name).value_or(stream.marked_end);
+  }
+  std::vector<Lsn>& starts = stream.batches.emplace();
+  for (const std::string& name : listing.folders) {
     if (const auto start = numbers_in<1>(name)) starts.emplace_back(start->front());
   }
-  return starts;
-}
-
-Result<const std::vector<Lsn>*> ArchiveIndex::batches_of(Stream& stream) {
-  if (!stream.batches) stream.batches = TRY(batches(stream.name));
-  return &*stream.batches;
+  return &starts;
 }
 
 Result<const std::vector<Chunk>*> ArchiveIndex::chunks(const StreamName& stream, Lsn batch) {
@@ -134,7 +134,9 @@ Result<Lsn> ArchiveIndex::confirmed() {
   Lsn highest;
   for (Stream& stream : streams_) {
     if (stream.usable_end <= highest) continue;
-    for (const Lsn batch : std::views::reverse(*TRY(batches_of(stream)))) {
+    const std::vector<Lsn>& starts = *TRY(batches_of(stream));
+    highest = std::max(highest, std::min(stream.marked_end, stream.usable_end));
+    for (const Lsn batch : std::views::reverse(starts)) {
       const std::vector<Chunk>& listed = *TRY(chunks(stream.name, batch));
       if (listed.empty()) continue;
       highest = std::max(highest, std::min(listed.back().confirmed, stream.usable_end));
@@ -165,7 +167,7 @@ Result<> ArchiveIndex::record_expiry(Lsn before) {
 Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {
   while (from < until) {
     auto chunk = TRY(covering(from));
-    if (!chunk && TRY(at_or_after(from))) {
+    if (!chunk && (until != Lsn::max() || TRY(at_or_after(from)))) {
       // A listing taken during uploads may show a later chunk and miss an earlier one. Look once more.
       listed_.clear();
       for (Stream& stream : streams_) stream.batches.reset();

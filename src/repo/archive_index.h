@@ -16,6 +16,7 @@ class ArchiveIndex {
     StreamName name;
     Lsn usable_end;                           // Its log is this history's up to here.
     std::optional<std::vector<Lsn>> batches;  // Sorted, once listed.
+    Lsn marked_end;                           // Found by the same listing.
   };
 
   static Result<ArchiveIndex> open(Repository& repository, History history, const std::stop_token& stop);
@@ -31,7 +32,7 @@ class ArchiveIndex {
   [[nodiscard]] Result<std::optional<Chunk>> covering(Lsn position);
   // That, or else the first chunk past a hole.
   [[nodiscard]] Result<std::optional<Chunk>> at_or_after(Lsn position);
-  // The highest position that any chunk confirms.
+  // The highest position that a chunk or an end marker confirms.
   [[nodiscard]] Result<Lsn> confirmed();
   // Where the unbroken log from `from` ends, looking no further than `until`.
   [[nodiscard]] Result<Lsn> reach(Lsn from, Lsn until = Lsn::max());
@@ -44,7 +45,7 @@ class ArchiveIndex {
   [[nodiscard]] Result<Lsn> expired_before();
   [[nodiscard]] Result<> record_expiry(Lsn before);
 
-  [[nodiscard]] Result<std::vector<Lsn>> batches(const StreamName& stream);
+  [[nodiscard]] Result<std::vector<Lsn>> batches(Stream stream) { return *TRY(batches_of(stream)); }
   // Sorted, and not yet cut to their usable ends. Valid until the next call on this index.
   [[nodiscard]] Result<const std::vector<Chunk>*> chunks(const StreamName& stream, Lsn batch);
 

@@ -34,8 +34,9 @@ class StreamArchiver final : public Archiver {
       const std::lock_guard lock(mutex_);
       wanted_ = std::max(wanted_, target);
       filling_.request_stop();
+      settling_.request_stop();
     }
-    return archived_.wait(target, deadline, stop);
+    return marked_.wait(target, deadline, stop);
   }
 
   ArchiveStatus status() const override {
@@ -66,6 +67,7 @@ class StreamArchiver final : public Archiver {
     }
     if (!persist(stop, [&] { return find_start(stop); })) return;
     if (!persist(stop, [&] { return publish_history(stop); })) return;
+    const std::jthread marker = start_thread("archive-end", [&](const std::stop_token&) { mark_ends(stop); });
     const std::size_t threads = std::max<std::size_t>(options_.threads, 1);
     (void)parallel_for("archiver", threads, threads, [&](std::size_t) -> Result<> {
       upload_chunks(stop);
@@ -198,6 +200,29 @@ class StreamArchiver final : public Archiver {
     return !stop.stop_requested();
   }
 
+  // Under load each chunk is confirmed by later ones. This confirms the last, so that their loss would
+  // show as a gap and not as an earlier end.
+  void mark_ends(const std::stop_token& stop) {
+    for (Lsn seen; archived_.wait(seen + 1, kNever, stop) && !stop.stop_requested();) {
+      const bool wanted = !await_quiet(stop);
+      seen = archived_.get();
+      if (!wanted && log_.saved().get() > seen) continue;
+      if (!persist(stop, [&] { return repository_->put(stream_.end_key(seen), {}, stop); })) return;
+      if (marked_.get() != Lsn()) (void)repository_->remove(stream_.end_key(marked_.get()), stop);
+      marked_.raise(seen);
+    }
+  }
+
+  // False if drain() does not want to wait.
+  bool await_quiet(const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    if (wanted_ > marked_.get()) return false;
+    std::stop_source settling = settling_ = {};
+    lock.unlock();
+    const std::stop_callback on_stop(stop, [&] { settling.request_stop(); });
+    return sleep_for(options_.max_delay, settling.get_token());
+  }
+
   void finish_upload(Lsn end) {
     const std::lock_guard lock(mutex_);
     uploads_[end].done = true;
@@ -214,6 +239,7 @@ class StreamArchiver final : public Archiver {
   const History history_;
   const Lsn heard_archived_;
   Watermark archived_;
+  Watermark marked_;   // By an end marker.
   StreamName stream_;  // Set before the uploads begin.
 
   std::mutex cut_mutex_;  // Guards these three.
@@ -225,7 +251,8 @@ class StreamArchiver final : public Archiver {
   std::map<Lsn, Upload> uploads_;  // By end, from the first unfinished one on.
   std::optional<Instant> uncut_since_ = now();
   Lsn wanted_;
-  std::stop_source filling_;  // Cuts short the wait for a chunk to fill.
+  std::stop_source filling_;   // Cuts short the wait for a chunk to fill.
+  std::stop_source settling_;  // Cuts short the wait before an end marker.
   std::uint64_t log_bytes_ = 0;
   std::size_t failing_threads_ = 0;
   std::optional<Error> failure_;

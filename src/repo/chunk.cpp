@@ -5,6 +5,7 @@
 namespace tideline::repo {
 namespace {
 
+constexpr std::string_view kEndPrefix = "end-";
 constexpr std::uint64_t kHasCommit = 1;
 constexpr std::uint64_t kHasRestorePoint = 2;
 
@@ -20,6 +21,16 @@ std::optional<StreamName> StreamName::parse(std::string_view name) {
 std::string StreamName::folder() const {
   return fmt::format("{}/{}", kLogFolder,
                      numbered_name<4>({timeline.number, timeline.id, first.offset(), nonce}));
+}
+
+std::string StreamName::end_key(Lsn end) const {
+  return fmt::format("{}/{}{}", folder(), kEndPrefix, numbered_name<1>({end.offset()}));
+}
+
+std::optional<Lsn> StreamName::parse_end(std::string_view name) {
+  const auto end =
+      name.starts_with(kEndPrefix) ? numbers_in<1>(name.substr(kEndPrefix.size())) : std::nullopt;
+  return end ? std::optional(Lsn(end->front())) : std::nullopt;
 }
 
 std::string StreamName::batch_folder(Lsn batch_start) const {

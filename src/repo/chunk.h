@@ -2,6 +2,7 @@
 //
 //   log/<timeline>-<timeline id>-<first position>-<nonce>/history
 //   log/<stream>/<batch's first position>/<start>-<end>-<confirmed>-<latest time>-<flags>
+//   log/<stream>/end-<position>   Confirms the log up to there, when no later chunk has.
 //   log/<position>          Expiry may have taken any log before it.
 //
 // A chunk holds whole records, just as the log does. Batches keep listings short.
@@ -25,6 +26,8 @@ struct StreamName {
   static std::optional<StreamName> parse(std::string_view name);
   [[nodiscard]] std::string folder() const;
   [[nodiscard]] std::string history_key() const { return folder() + "/history"; }
+  [[nodiscard]] std::string end_key(Lsn end) const;
+  static std::optional<Lsn> parse_end(std::string_view name);
   [[nodiscard]] std::string batch_folder(Lsn batch_start) const;
 };
 

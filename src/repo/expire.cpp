@@ -151,7 +151,7 @@ class Expirer {
     if (!dry_run_) TRY(archive.record_expiry(cut));
     for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
       bool emptied = true;
-      for (const Lsn batch : TRY(archive.batches(stream.name))) {
+      for (const Lsn batch : TRY(archive.batches(stream))) {
         emptied = emptied && batch < cut;
         if (batch >= cut) break;
         std::vector<std::string> keys;
@@ -165,7 +165,10 @@ class Expirer {
         TRY(remove_all(keys));
       }
       if (emptied && stream.usable_end < cut && stream.name.timeline < archive.history().newest()) {
-        TRY(remove_all({stream.name.history_key()}));
+        // In order of name, which puts the history last.
+        for (const auto& object : TRY(repository_.list(stream.name.folder(), stop_)).objects) {
+          TRY(remove_all({stream.name.folder() + '/' + object.name}));
+        }
       }
     }
     return {};

@@ -131,10 +131,14 @@ class Planner {
       }
       position = chunk->usable_end;
     }
-    return fail(ErrorCode::kInvalid,
-                "the archive holds no commit later than {}, so it may not reach that time; "
-                "leave out the target to restore all that it has",
-                format_time(time));
+    plan_.target = end_;
+    TRY(find_last_commit());
+    return fail(
+        ErrorCode::kInvalid,
+        "the archive holds no commit later than {}, so it may not reach that time{}; leave out the target "
+        "to restore all that it has",
+        format_time(time),
+        plan_.last_commit ? fmt::format(" (its last is from {})", format_time(plan_.last_commit->time)) : "");
   }
 
   Result<Lsn> resolve_name(const std::string& name) {

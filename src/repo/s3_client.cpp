@@ -11,6 +11,7 @@
 #include "base/checksum.h"
 #include "base/fault.h"
 #include "base/ids.h"
+#include "base/net.h"
 #include "repo/crypto.h"
 
 namespace tideline::repo {
@@ -230,6 +231,9 @@ Result<std::unique_ptr<S3Client>> S3Client::open(std::string bucket, S3Options o
   if (host.empty() || !is_plain(host, ".-_:[]")) {
     return fail(ErrorCode::kInvalid,
                 "an S3 repository needs s3_endpoint, as https://HOST or https://HOST:PORT");
+  }
+  if (scheme == "http://" && !Address::parse(host).value_or(Address{host}).is_loopback()) {
+    return fail(ErrorCode::kInvalid, "s3_endpoint must use https, unless it is on loopback");
   }
   if (bucket.empty() || !is_plain(bucket, ".-_") || !is_plain(options.region, "-_")) {
     return fail(ErrorCode::kInvalid, "the S3 bucket's name or s3_region is malformed");

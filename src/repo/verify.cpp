@@ -121,7 +121,7 @@ class Verifier {
       to = std::max(to, backup.end);
     }
     for (const ArchiveIndex::Stream& stream : streams) {
-      if (stream.usable_end > from && !TRY(archive.batches(stream.name)).empty()) {
+      if (stream.usable_end > from && !TRY(archive.batches(stream)).empty()) {
         TRY(note(repository_->get(stream.name.history_key(), stop_)));
       }
     }

@@ -51,6 +51,16 @@ TEST(Archive, AQuietShardIsArchivedUnasked) {
   EXPECT_TRUE(shard.archiver->archived().wait(shard.commit_many(1)));
 }
 
+TEST(Archive, AQuietShardMarksItsEndSoThatALostLastChunkShows) {
+  Shard shard;
+  const Lsn end = shard.commit_many(1);
+  const auto reader = [&] { return must(ArchiveIndex::open_timeline(*shard.repository, 0, {})); };
+  ASSERT_TRUE(eventually([&] { return must(reader().confirmed()) == end; }));
+  shard.archiver.reset();
+  must(remove_file(shard.root() / chunks_in(shard.root()).back()));
+  EXPECT_TRUE(fails_with(shard.plan(), ErrorCode::kCorrupt));
+}
+
 TEST(Archive, HoldsOnlySavedLog) {
   Shard shard;
   const Lsn saved = shard.commit_many(20);

@@ -1,4 +1,4 @@
-// A MinIO server on loopback, with the bucket `backups`.
+// A MinIO server on loopback, behind TLS, with the bucket `backups`.
 #pragma once
 
 #include <spawn.h>
@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/certificates.h"
 #include "base/net.h"
 #include "log/fixture.h"
 #include "repo/store.h"
@@ -28,14 +29,22 @@ class Minio {
 
   // A prefix that nothing has used.
   [[nodiscard]] RepositoryOptions place() const {
-    return {
-        .url = "s3://backups/some shard+/" + random_hex(4),
-        .s3 = {.endpoint = "http://" + address_, .access_key = "dummykey", .secret_key = "dummysecret123"}};
+    return {.url = "s3://backups/some shard+/" + random_hex(4),
+            .s3 = {.endpoint = "https://" + address_,
+                   .access_key = "dummykey",
+                   .secret_key = "dummysecret123",
+                   .ca_file = dir_.path() / "authority"}};
   }
 
  private:
   Minio() : address_(must(Listener::listen({"127.0.0.1", 0}))->address().to_string()) {
     must(make_directories(dir_.path() / "data/backups"));
+    must(make_directories(dir_.path() / "certs"));
+    const Identity authority = must(make_authority("test"));
+    const Identity server = must(issue_certificate(authority, "minio", {"127.0.0.1"}));
+    must(replace_file(dir_.path() / "authority", authority.certificate));
+    must(replace_file(dir_.path() / "certs/public.crt", server.certificate));
+    must(replace_file(dir_.path() / "certs/private.key", server.key));
     // setpriv ends the server if the test program crashes.
     std::vector<std::string> words = {"setpriv",
                                       "--pdeathsig",

@@ -89,12 +89,14 @@ TEST(Restore, DoesNotMistakeLostObjectsForTheArchivesEnd) {
   Shard shard;
   shard.commit_many(20);
   shard.back_up();
+  shard.archiver.reset();
+  // As after a crash: only the backup says how far the archive went.
+  for (const std::string& marker : keys_in(shard.root(), "/end-")) must(remove_file(shard.root() / marker));
   const Path last = shard.root() / chunks_in(shard.root()).back();
   must(rename_file(last, shard.dir.path() / "chunk"));
   EXPECT_THAT(refusal(shard.plan()), HasSubstr("gap"));
   must(rename_file(shard.dir.path() / "chunk", last));
 
-  shard.archiver.reset();
   shard.first.crash();
   shard.lead(shard.first);
   shard.archive_all();
@@ -166,6 +168,8 @@ TEST(Restore, FailsIfTheLogVanishesAfterThePlan) {
   shard.archive_all();
   const RestorePlan plan = must(shard.plan());
   must(remove_file(shard.root() / chunks_in(shard.root()).back()));
+  EXPECT_TRUE(fails_with(shard.restore_into(shard.dir.path() / "data", plan), ErrorCode::kNotFound));
+  for (const std::string& marker : keys_in(shard.root(), "/end-")) must(remove_file(shard.root() / marker));
   EXPECT_TRUE(fails_with(shard.restore_into(shard.dir.path() / "data", plan), ErrorCode::kCorrupt));
 }
 

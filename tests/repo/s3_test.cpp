@@ -80,6 +80,15 @@ TEST(S3, StopsWhileTheServerHangs) {
   ASSERT_TRUE(eventually([&] { return server.requests == 1; }));
 }
 
+TEST(S3, InsistsOnTlsThatItCanVerify) {
+  const S3Options plain{.endpoint = "http://s3.invalid", .access_key = "a", .secret_key = "b"};
+  EXPECT_TRUE(fails_with(Store::open({.url = "s3://bucket", .s3 = plain}), ErrorCode::kInvalid));
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  RepositoryOptions options = Minio::shared()->place();
+  options.s3.ca_file.clear();
+  EXPECT_TRUE(fails_with(must(Store::open(options))->list("", {}), ErrorCode::kDenied));
+}
+
 TEST(S3, NamesWrongCredentialsAndAMissingBucket) {
   if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
   RepositoryOptions options = Minio::shared()->place();

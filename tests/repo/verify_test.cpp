@@ -74,7 +74,7 @@ TEST_F(Verify, NamesAnyDamagedObject) {
 TEST_F(Verify, NamesAnyMissingObject) {
   const std::vector<std::string> chunks = chunks_in(shard.root());
   for (const std::string& key : keys_in(shard.root())) {
-    if (key == chunks.back()) continue;  // Nothing says that the log ever went further.
+    if (key.contains("/end-")) continue;  // No restore needs one.
     must(rename_file(shard.root() / key, shard.dir.path() / "aside"));
     const bool is_chunk = std::ranges::find(chunks, key) != chunks.end();
     // A lost chunk is known by its folder and its start.

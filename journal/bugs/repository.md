@@ -1,0 +1,8 @@
+# Bugs in the repository
+
+| What | How it was found | Fix |
+|---|---|---|
+| After a crash, an incremental backup could leave out pages that were already on disk: replay passed over them, so the map of changed pages never heard of them | Reading replay against the argument for incrementals; a test now crashes a node between two backups | The map is trusted only from the position at which the node became consistent |
+| Losing one of the last chunks, when two had been uploaded together, looked like an unfinished upload, and `verify` passed | The test that removes each object in turn, on a loaded machine | The archiver marks the archive's end when the log goes quiet and before a shutdown |
+| `verify` passed when the archive's first chunk was missing, taking it for expired | The same test | Expiry records where it cut |
+| Bytes appended to the repository's identity went unnoticed | The test that damages each object in three ways | It must be exactly its sealed form |
