@@ -31,7 +31,8 @@ void measure(TestNode& node, std::string_view name, Work work) {
 
 std::uint64_t fill(Client& client, TreeId tree, std::uint64_t rows, std::size_t bytes) {
   const Snapshot snapshot = client.statement();
-  const Bytes value = Bytes(16, '\0') + Bytes(bytes - 16, 'h');
+  Bytes value(16, '\0');
+  for (std::mt19937_64 random(1); value.size() < bytes;) value.push_back(static_cast<char>(random()));
   for (std::uint64_t row = 0; row < rows; ++row)
     must(client.txn.insert(snapshot, tree, numbered_key(row), value));
   client.commit();
@@ -147,6 +148,25 @@ void run(std::string_view workload, std::uint64_t threads, std::uint64_t account
     return visit_all(client, tables.accounts, [&](const Snapshot& snapshot, Row& row) {
       ++(value = row.value)[0];
       must(client.txn.update(snapshot, tables.accounts, row, value));
+    });
+  });
+  measure(node, "resize", [&] {
+    // Like a numeric balance, whose digits come and go.
+    std::mt19937_64 random(1);
+    for (std::uint64_t count = 0; count < 4 * accounts; ++count) {
+      must(client.change(tables.accounts, numbered_key(random() % accounts), [&](ByteView old) -> ByteView {
+        return (value = old).replace(8, old.size() - 180, random() % 3 * 2, 'd');
+      }));
+      if (count % 1000 == 0) client.commit();
+    }
+    client.commit();
+    return 4 * accounts;
+  });
+  node.clean_up();
+  fmt::print("{} pages in use\n", node.used_pages());
+  measure(node, "grow", [&] {
+    return visit_all(client, tables.accounts, [&](const Snapshot& snapshot, Row& row) {
+      must(client.txn.update(snapshot, tables.accounts, row, (value = row.value).append(26, 'g')));
     });
   });
   measure(node, "delete", [&] {
