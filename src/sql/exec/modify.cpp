@@ -66,7 +66,6 @@ class Insert final : public Operator {
       ++execution().rows_written;
       return true;
     }
-    writer_.finish();
     return false;
   }
 
@@ -136,10 +135,7 @@ class TargetOperator : public Operator {
     for (;;) {
       // A join below still uses the values that it gave.
       std::ranges::copy(input_values_, values());
-      if (!input().next()) {
-        finish();
-        return false;
-      }
+      if (!input().next()) return false;
       txn::Row& row = target_.scan != nullptr ? target_.scan->row() : read_row();
       RowOutcome outcome = act(row);
       while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
@@ -155,7 +151,6 @@ class TargetOperator : public Operator {
 
  protected:
   virtual RowOutcome act(txn::Row& row) = 0;
-  virtual void finish() {}
 
   [[nodiscard]] const Table& table() const { return *target_.source.table; }
   [[nodiscard]] Slot first_slot() const { return target_.source.first; }
@@ -204,7 +199,6 @@ class Update final : public TargetOperator {
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
-  void finish() override { writer_.finish(); }
 
   TableWriter writer_;
   RowUpdater updater_;
@@ -215,14 +209,8 @@ class Delete final : public TargetOperator {
   Delete(Slots& slots, OperatorPtr input, Target target)
       : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
 
-  void close() noexcept override {
-    writer_.release_buffers();
-    TargetOperator::close();
-  }
-
  private:
   RowOutcome act(txn::Row& row) override { return counted(writer_.erase(row, values())); }
-  void finish() override { writer_.finish(); }
 
   TableWriter writer_;
 };

@@ -16,10 +16,7 @@ void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
 }
 
 TableWriter::TableWriter(Execution& execution, const Table& table)
-    : execution_(execution),
-      transaction_(execution.transaction()),
-      table_(table),
-      backlog_(execution, table) {
+    : execution_(execution), transaction_(execution.transaction()), table_(table) {
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
   }
@@ -82,8 +79,7 @@ bool TableWriter::try_insert(const Index* index, const Value* row, txn::Row* exi
     return must(transaction_.insert(execution_.snapshot, table_.tree, key_, value_, existing));
   }
   build_entry(entry_, *index, row, key_);
-  if (entry_.present && !index->unique) backlog_.insert(*index, entry_);
-  return !entry_.present || !index->unique ||
+  return !entry_.present ||
          must(transaction_.insert(execution_.snapshot, index->tree, entry_.key, entry_.value, existing));
 }
 
@@ -148,21 +144,18 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
   const txn::Outcome outcome = must(transaction_.erase(execution_.snapshot, table_.tree, stored));
   if (outcome != txn::Outcome::kDone) return outcome;
   arena_.reset();
+  entry_.present = false;
   for (const Index& index : table_.secondary_indexes()) {
     build_entry(old_entry_, index, before, stored.key);
-    if (old_entry_.present) backlog_.erase(index, old_entry_);
+    replace_entry(index);
   }
   return outcome;
 }
 
 void TableWriter::replace_entry(const Index& index) {
-  if (!index.unique) {
-    if (old_entry_.present) backlog_.erase(index, old_entry_);
-    if (entry_.present) backlog_.insert(index, entry_);
-    return;
-  }
   if (old_entry_.present && !must(transaction_.erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
-    fail_index_mismatch(index);
+    throw SqlError(sqlstate::kDataCorrupted, "index \"{}\" lacks the entry of a row", index.name)
+        .with_hint("Drop the index and create it again.");
   }
   if (entry_.present &&
       !must(transaction_.insert(execution_.snapshot, index.tree, entry_.key, entry_.value))) {
@@ -171,7 +164,6 @@ void TableWriter::replace_entry(const Index& index) {
 }
 
 void TableWriter::release_buffers() noexcept {
-  backlog_.discard();
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
 }
 

@@ -3,7 +3,6 @@
 
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
-#include "sql/exec/index_backlog.h"
 
 namespace tideline::sql {
 
@@ -28,8 +27,6 @@ class TableWriter {
 
   txn::Outcome update(txn::Row& stored, const Value* before, const Value* after);
   txn::Outcome erase(txn::Row& stored, const Value* before);
-  // Call after the statement's last row.
-  void finish() { backlog_.finish(); }
   void release_buffers() noexcept;
 
  private:
@@ -44,7 +41,6 @@ class TableWriter {
   Execution& execution_;
   txn::Transaction& transaction_;
   const Table& table_;
-  IndexBacklog backlog_;
   std::vector<std::uint16_t> required_columns_;
   std::vector<const Index*> updated_indexes_;
   bool key_may_change_ = true;

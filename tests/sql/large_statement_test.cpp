@@ -3,9 +3,9 @@
 namespace tideline::sql_test {
 namespace {
 
-using IndexBacklogTest = EngineTest;
+using LargeStatementTest = EngineTest;
 
-TEST_F(IndexBacklogTest, LargeStatementsLeaveEveryIndexInStep) {
+TEST_F(LargeStatementTest, LeavesEveryIndexInStep) {
   given("CREATE TABLE t (id int PRIMARY KEY, kind int, code int UNIQUE)");
   given("CREATE INDEX ON t (kind)");
   const auto expect_in_step = [&](std::string_view after) {
