@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/file.h"
 #include "base/result.h"
+#include "base/thread.h"
 #include "sql/client.h"
 #include "sql/session.h"
 
@@ -26,6 +27,7 @@ struct EngineOptions {
   Path temporary_dir;                                  // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;         // One sort, join or grouping, before it spills.
   std::uint64_t total_work_memory_bytes = 512 * kMiB;  // All of them together.
+  std::size_t helper_threads = cpu_count() / 2;        // For long scans, of all sessions together.
 
   // I11, on a primary: returns once a sync standby has confirmed, at some time after `since`, that
   // this node is still primary. Called before output of a transaction that logged no commit leaves.

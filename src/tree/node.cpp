@@ -177,6 +177,34 @@ void NodeEditor::insert(std::size_t index, ByteView key, ByteView value) {
   put_cell(added.offset, parts);
 }
 
+std::size_t NodeEditor::lowest_cell() const {
+  std::size_t lowest = kPageBodyBytes;
+  for (std::size_t number = 0, slots = kFenceSlots + count(); number < slots; ++number) {
+    const Slot used = slot(number);
+    lowest = std::min<std::size_t>(lowest, used.size == 0 ? kPageBodyBytes : used.offset);
+  }
+  return lowest;
+}
+
+bool NodeEditor::try_append(ByteView key, ByteView value) {
+  if (lowest_cell_ == 0) lowest_cell_ = lowest_cell();
+  const std::size_t entries = count();
+  const std::size_t at = slot_offset(kFenceSlots + entries);
+  const std::size_t bytes = entry_bytes(key.size(), value.size());
+  if (at + bytes > lowest_cell_) {
+    if (!has_room(bytes)) return false;
+    append(key, value);
+    return true;
+  }
+  const auto key_size = static_cast<std::uint16_t>(key.size());
+  const auto size = static_cast<std::uint16_t>(bytes - sizeof(Slot));
+  lowest_cell_ -= size;
+  set_count(entries + 1);
+  put(at, bytes_of(Slot{static_cast<std::uint16_t>(lowest_cell_), size, digest_of(key)}));
+  put_cell(lowest_cell_, {bytes_of(key_size), key, value});
+  return true;
+}
+
 void NodeEditor::replace(std::size_t index, ByteView value) {
   const ByteView old = this->value(index);
   if (value.size() == old.size()) {
@@ -214,6 +242,7 @@ void NodeEditor::keep(std::span<const std::uint16_t> entries) {
 }
 
 std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
+  lowest_cell_ = 0;
   if (const auto offset = find_gap(size, replaced)) return *offset;
   compact(replaced);
   const auto offset = find_gap(size, replaced);
@@ -224,6 +253,11 @@ std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
 std::optional<std::size_t> NodeEditor::find_gap(std::size_t size, std::size_t replaced) const {
   const std::size_t slots = kFenceSlots + count();
   const std::size_t floor = slot_offset(replaced == kNoSlot ? slots + 1 : slots);
+  // Until something is erased or shrinks, the cells have no gaps between them.
+  if (const std::size_t lowest = replaced == kNoSlot ? lowest_cell() : 0;
+      lowest >= floor + size && used_bytes() - slot_offset(slots) == kPageBodyBytes - lowest) {
+    return lowest - size;
+  }
   Boundaries boundaries;
   for (std::size_t number = 0; number < slots; ++number) {
     const Slot used = slot(number);

@@ -132,6 +132,8 @@ class NodeEditor : public Node {
   void set_high(ByteView key) { set_fence(1, key); }
 
   void append(ByteView key, ByteView value) { insert(count(), key, value); }
+  // Looks for the room itself, and is quick when called again and again. False if there is none.
+  [[nodiscard]] bool try_append(ByteView key, ByteView value);
   void insert(std::size_t index, ByteView key, ByteView value);
   void replace(std::size_t index, ByteView value);
   // In a leaf, the last entry takes over the index.
@@ -151,11 +153,13 @@ class NodeEditor : public Node {
   // Where a cell can go: instead of that of slot `replaced`, or with a new slot.
   std::size_t place(std::size_t size, std::size_t replaced);
   [[nodiscard]] std::optional<std::size_t> find_gap(std::size_t size, std::size_t replaced) const;
+  [[nodiscard]] std::size_t lowest_cell() const;
   void compact(std::size_t replaced);
 
   Change* change_ = nullptr;
   const WriteLatch* page_ = nullptr;
   char* image_ = nullptr;
+  std::size_t lowest_cell_ = 0;  // Known only during a run of try_append().
 };
 
 }  // namespace tideline

@@ -28,6 +28,15 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
   return true;
 }
 
+Result<std::optional<Bytes>> Transaction::key_after(TreeId tree, ByteView key, std::size_t leaves) {
+  const ReadNode parent = TRY(Tree(state_->database.cache, tree).find<false>({key}, 0, 1));
+  if (!parent.latch) return std::nullopt;
+  const Node node = parent.node();
+  const std::size_t index = node.child_index({key}) + leaves;
+  const ByteView found = index < node.count() ? node.key(index) : node.high();
+  return found.empty() ? std::nullopt : std::optional<Bytes>(found);
+}
+
 struct Cursor::State {
   State(TransactionState& its_owner, const Snapshot::View& its_view, TreeId tree, KeyRange range,
         Direction direction)

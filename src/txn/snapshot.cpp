@@ -91,6 +91,17 @@ Result<Snapshot> Transaction::snapshot() {
 
 Result<Snapshot> Transaction::latest_snapshot() { return Snapshot(*state_, TRY(state_->view_of_now())); }
 
+Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) {
+  VersionReader& reader = state_->reader;
+  reader.recent = owner.state_->reader.recent;
+  reader.own.writes = snapshot.view().own_writes;
+  Snapshot shared(*state_, snapshot.view());
+  reader.own = owner.state_->reader.own;
+  return shared;
+}
+
+void Transaction::depend_on(Lsn position) { state_->reader.depend_on(position); }
+
 Result<std::uint64_t> Transaction::catalog_version() {
   const Primary* primary = state_->database.primary.load();
   if (primary == nullptr) return TRY(view_on_standby(state_->database.cache)).catalog_version;

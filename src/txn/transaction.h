@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "txn/database.h"
 #include "txn/row.h"
@@ -65,6 +66,23 @@ struct SequenceRules {
 struct SequenceState {
   std::int64_t last = 0;
   bool called = false;  // Whether `last` has been given out.
+};
+
+// One of the writes of Transaction::write_batch().
+struct BatchWrite {
+  enum Action : std::uint8_t {
+    kInsert = static_cast<std::uint8_t>(Operation::kInsert),
+    kUpdate = static_cast<std::uint8_t>(Operation::kUpdate),
+    kErase = static_cast<std::uint8_t>(Operation::kErase),
+    // Inserts a row that has no versions, so that no snapshot misses it and no rollback removes it.
+    // Only for a tree that was created after the last savepoint, and that nobody can find yet.
+    kLoad,
+  };
+
+  Action action = kInsert;
+  ByteView key;
+  ByteView value;                     // Empty for kErase.
+  std::optional<RowHeader> replaces;  // The version that was read; without one, whichever is newest.
 };
 
 class TransactionState;
@@ -147,6 +165,11 @@ class Transaction {
   // As of now under either isolation: for the catalog and for building an index. A snapshot older
   // than an index sees none of its entries, so use an index only if the snapshot sees its catalog row.
   [[nodiscard]] Result<Snapshot> latest_snapshot();
+  // Lets this object, which is never begun, read on another thread what `snapshot` of `owner` sees.
+  // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not write;
+  // afterwards it must depend_on() this object's dependency().
+  [[nodiscard]] Snapshot share(const Transaction& owner, const Snapshot& snapshot);
+  void depend_on(Lsn position);
   // That of a latest_snapshot(), cheaply. Ask after lock_table(). While changed_catalog(), this
   // transaction sees more than the version says.
   [[nodiscard]] Result<std::uint64_t> catalog_version();
@@ -158,6 +181,8 @@ class Transaction {
   // Copies the range. The snapshot must outlive the cursor's use.
   [[nodiscard]] Cursor scan(const Snapshot& snapshot, TreeId tree, KeyRange range = {},
                             Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues);
+  // For splitting a scan: a key that lies about so many leaves further on, if there is one.
+  [[nodiscard]] Result<std::optional<Bytes>> key_after(TreeId tree, ByteView key, std::size_t leaves);
 
   // Waits for any writer of the key. False if the key is taken, whether or not the snapshot sees
   // that; `existing` then gets the newest version.
@@ -172,6 +197,10 @@ class Transaction {
                                       std::optional<ByteView> moved_to = {});
   // Erases the newest version whatever it is, as for an index entry. False when there is none.
   [[nodiscard]] Result<bool> erase_key(const Snapshot& snapshot, TreeId tree, ByteView key);
+  // Makes these writes in order, far more cheaply where neighbours share a leaf, and gives how many
+  // it made. It never waits: the write at which it stops needs one of the calls above.
+  [[nodiscard]] Result<std::size_t> write_batch(const Snapshot& snapshot, TreeId tree,
+                                                std::span<const BatchWrite> writes);
 
   // Space comes back once the creation is rolled back or the drop committed, and no snapshot is
   // older. Keep other writers away from a dropped tree with lock_table().

@@ -125,5 +125,45 @@ TEST_F(SpillTest, Joins) {
           {"SELECT count(b.pad) FROM t a JOIN t b ON a.id > b.pair WHERE a.id < 3", "6"}});
 }
 
+class HelperTest : public EngineTest {
+ protected:
+  HelperTest() : EngineTest({.helper_threads = 3}) {
+    given(
+        R"(CREATE TABLE t (id int PRIMARY KEY, small int, pad text); CREATE TABLE s (id int PRIMARY KEY, tag int);
+             INSERT INTO t SELECT i, i % 100, repeat(md5(i::text), 4) FROM generate_series(1, 50000) i;
+             INSERT INTO s SELECT i, i FROM generate_series(0, 49) i)");
+  }
+};
+
+TEST_F(HelperTest, GiveTheRowsOfOneScanInItsOrder) {
+  expect({{"SELECT count(*), sum(id) FROM t WHERE id > 10 AND id <= 49990", "49980|1249524990"},
+          {"SELECT string_agg(id::text, ',') FROM t WHERE id % 10000 = 0", "10000,20000,30000,40000,50000"},
+          {"SELECT count(*), sum(tag) FROM t JOIN s ON s.id = small", "25000|612500"},
+          {"SELECT count(*), count(tag) FROM t LEFT JOIN s ON tag = small AND t.id > 100", "50000|24950"},
+          {"SELECT count(*) FROM t WHERE small IN (SELECT id FROM s)", "25000"},
+          {"SELECT id FROM t WHERE pad = repeat(md5(id::text), 4) ORDER BY -id LIMIT 2", "50000;49999"},
+          {"SELECT (SELECT count(*) FROM t WHERE small < s.id) FROM s WHERE id < 3", "0;500;1000"},
+          {"SELECT count(*) FROM t WHERE 1 / (id - 40000) < 5", "22012"},
+          {"SELECT sum(1 / (id - 20000)) FROM t", "22012"}});
+}
+
+TEST_F(HelperTest, SeeTheSnapshotAndItsTransactionsWrites) {
+  given(
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE id = 30000; DECLARE c CURSOR FOR SELECT "
+      "count(*) FROM t");
+  TestSession other(node);
+  ASSERT_EQ(other("DELETE FROM t WHERE id > 45000"), "DELETE 5000");
+  expect({{"DELETE FROM t WHERE id = 40000; SELECT count(*) FROM t", "49998"}, {"FETCH c", "49999"}});
+}
+
+TEST_F(HelperTest, HoldOutputForWhatOnlyTheySaw) {
+  node.storage.stop_saving();
+  given("DELETE FROM t WHERE id = 49000");
+  TestSession other(node);
+  EXPECT_EQ(other("SELECT count(*) FROM t"), "49999");
+  other.session->cancel();
+  EXPECT_FALSE(other.session->release_output());
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

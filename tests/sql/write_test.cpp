@@ -82,6 +82,48 @@ TEST_F(WriteTest, ResolvesConflicts) {
   });
 }
 
+class BulkTest : public EngineTest {
+ protected:
+  BulkTest() {
+    given(R"(CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a >= 0), pad text); CREATE INDEX ON t (a);
+             INSERT INTO t SELECT i, i % 7, repeat('x', CASE i % 500 WHEN 0 THEN 5000 ELSE 9 END)
+             FROM generate_series(1, 3000) i)");
+  }
+  void expect_index_to_match() {
+    EXPECT_EQ(sql("SELECT a, id FROM t WHERE a >= 0 ORDER BY a, id"),
+              sql("SELECT a, id FROM t ORDER BY a + 0, id"));
+  }
+};
+
+TEST_F(BulkTest, WritesInBatchesWhatItWouldWriteRowByRow) {
+  expect(
+      {{"UPDATE t SET a = a + id % 2, pad = pad || 'grown'", "UPDATE 3000"},
+       {"BEGIN; DELETE FROM t WHERE id % 3 = 0; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT", "COMMIT"},
+       {"INSERT INTO t SELECT i, 1 FROM generate_series(3, 3000, 3) i", "INSERT 0 1000"},
+       {"SELECT count(*), count(pad), sum(length(pad)) FROM t", "3000|2000|47964"}});
+  expect_index_to_match();
+}
+
+TEST_F(BulkTest, ReportsTheEarliestFaultWithItsLine) {
+  for (int id = 3100; id > 2990; --id)
+    sql.copy_input.push_back(fmt::format("{}\t{}\tx\n", id, id == 2995 ? -1 : 0));
+  EXPECT_EQ(sql("COPY t FROM STDIN"), "23505");
+  EXPECT_EQ(sql.error.context, "COPY t, line 101");
+  EXPECT_EQ(sql("SELECT count(*) FROM t"), "3000");
+}
+
+TEST_F(BulkTest, WaitsForRowsAndTestsThemAgain) {
+  TestSession other(node);
+  given(
+      "BEGIN; UPDATE t SET a = 50 WHERE id = 1001; UPDATE t SET a = 200 WHERE id = 1002; DELETE FROM t WHERE "
+      "id = 1003");
+  auto update = blocked(other, "UPDATE t SET a = a + 10 WHERE a + 0 < 100");
+  given("COMMIT");
+  EXPECT_EQ(update.get(), "UPDATE 2998");
+  EXPECT_EQ(sql("SELECT a FROM t WHERE id BETWEEN 1000 AND 1004"), "16;60;200;13");
+  expect_index_to_match();
+}
+
 TEST_F(WriteTest, KeepsLargeValues) {
   given(
       "CREATE TABLE t (id int PRIMARY KEY, n int, body text); INSERT INTO t VALUES (1, 0, repeat('x', "

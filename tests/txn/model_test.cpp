@@ -20,7 +20,8 @@ class Workload {
     for (std::size_t steps = below(8) == 0 ? 300 : below(12); steps > 0; --steps) {
       const std::size_t choice = below(200);
       if (working.empty() || (choice == 0 && working.size() < 3)) {
-        working[client.create()];
+        const TreeId tree = client.create();
+        write_batch(client, tree, working[tree], BatchWrite::kLoad);
       } else if (choice == 1 && below(4) == 0) {
         must(client.txn.drop_tree(working.begin()->first));
         working.erase(working.begin());
@@ -34,7 +35,8 @@ class Workload {
         must(node_.database->clean_up());
       } else {
         auto& [tree, contents] = *std::next(working.begin(), static_cast<int>(below(working.size())));
-        write(client, tree, contents);
+        choice < 20 ? write_batch(client, tree, contents, BatchWrite::kInsert)
+                    : write(client, tree, contents);
       }
     }
     for (const auto& [tree, contents] : working) CHECK(client.all(tree) == contents);
@@ -84,6 +86,29 @@ class Workload {
     } else if (choice >= 2) {
       CHECK(must(client.txn.update(snapshot, tree, row, value)) == Outcome::kDone);
       contents[key] = value;
+    }
+  }
+
+  // Whatever the batch leaves out stays unwritten.
+  void write_batch(Client& client, TreeId tree, Contents& contents, BatchWrite::Action if_absent) {
+    Contents wanted;
+    for (std::size_t left = below(120); left > 0; --left) wanted[numbered_key(below(150))] = random_value({});
+    std::vector<BatchWrite> writes;
+    for (const auto& [key, value] : wanted) {
+      const BatchWrite::Action action = below(2) == 0 ? BatchWrite::kUpdate : BatchWrite::kErase;
+      const bool fits = contents.contains(key) == (below(20) != 0);
+      writes.push_back(
+          {fits ? action : if_absent, key, fits && action == BatchWrite::kErase ? ByteView() : value});
+    }
+    if (below(4) == 0) std::ranges::shuffle(writes, random_);
+    const Snapshot snapshot = client.statement();
+    for (std::span<const BatchWrite> rest = writes; !rest.empty();) {
+      const std::size_t done = must(client.txn.write_batch(snapshot, tree, rest));
+      for (const BatchWrite& write : rest.first(done)) {
+        CHECK((contents.erase(Bytes(write.key)) == 0) == (write.action == if_absent));
+        if (write.action != BatchWrite::kErase) contents[Bytes(write.key)] = write.value;
+      }
+      rest = rest.subspan(std::min(done + 1, rest.size()));
     }
   }
 

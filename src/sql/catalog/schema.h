@@ -19,6 +19,7 @@ namespace tideline::sql {
 inline constexpr Oid kFirstUserOid = 16384;
 inline constexpr Oid kEveryRole = 0;  // PUBLIC, as a grantee.
 inline constexpr std::size_t kMaxColumns = 1600;
+inline constexpr std::size_t kMaxIndexes = 255;  // Of one table.
 inline constexpr std::size_t kMaxIndexColumns = 32;
 
 // Stored as text and bound when it is loaded. A kColumn's index is the table's column, from 0.

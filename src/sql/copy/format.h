@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/error.h"
 #include "sql/expr/context.h"
 #include "sql/parser/nodes.h"
 
@@ -24,9 +25,13 @@ class CopyReader {
   // One value for each column, valid until the next call and while `arena` is not reset. False once
   // all input is consumed. An error's context names the line and the column.
   virtual bool next(std::span<Value> row, Arena& arena) = 0;
-  // "COPY t, line 3", for an error that the row last read causes later.
-  [[nodiscard]] virtual std::string context() const = 0;
+  // Of the row last read, for an error that it causes later.
+  [[nodiscard]] virtual std::uint64_t line() const = 0;
 };
+
+[[nodiscard]] inline std::string copy_context(std::string_view table, std::uint64_t line) {
+  return fmt::format("COPY {}, line {}", table, line);
+}
 
 // Each call appends at most one CopyData's worth to `out`.
 class CopyWriter {

@@ -36,11 +36,11 @@ class BinaryRowReader final : public CopyReader {
     }
   }
 
-  [[nodiscard]] std::string context() const override {
-    return fmt::format("COPY {}, line {}", target_.table, row_number_);
-  }
+  [[nodiscard]] std::uint64_t line() const override { return row_number_; }
 
  private:
+  [[nodiscard]] std::string context() const { return copy_context(target_.table, line()); }
+
   ByteView take(std::size_t size) {
     if (!input_.fill(size)) throw bad_copy_format("unexpected EOF in COPY data");
     const ByteView bytes = input_.available().substr(0, size);
@@ -118,11 +118,11 @@ class LineReader final : public CopyReader {
     }
   }
 
-  [[nodiscard]] std::string context() const override {
-    return fmt::format("COPY {}, line {}", target_.table, lines_.line_number());
-  }
+  [[nodiscard]] std::uint64_t line() const override { return lines_.line_number(); }
 
  private:
+  [[nodiscard]] std::string context() const { return copy_context(target_.table, line()); }
+
   bool read_line() {
     line_.reset();
     const std::optional<std::string_view> line = lines_.next_line();

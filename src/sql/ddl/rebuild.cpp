@@ -41,17 +41,21 @@ void verify_row(const Table& table, const NewConstraints& constraints, EvalConte
 // In key order, each page is filled once and then left alone. Only an index can find a duplicate.
 void load_sorted(Runtime& runtime, Sorter& sorter, TreeId tree, const Table& table, const Index* index) {
   const txn::Snapshot snapshot = must(runtime.transaction.latest_snapshot());
-  for (sorter.finish(); sorter.next();) {
-    runtime.tick();
-    const auto& [key, value] = sorter.record();
-    if (must(runtime.transaction.insert(snapshot, tree, key, value))) continue;
+  const auto insert = [&](std::size_t, const txn::BatchWrite& write) {
+    if (must(runtime.transaction.insert(snapshot, tree, write.key, write.value))) return;
     CHECK(index != nullptr);
     SqlError error(sqlstate::kUniqueViolation, "could not create unique index \"{}\"", index->name);
     error.table = table.name;
     error.constraint = index->name;
     throw std::move(error).with_detail(
-        fmt::format("Key {} is duplicated.", describe_key(table, *index, key, runtime)));
+        fmt::format("Key {} is duplicated.", describe_key(table, *index, write.key, runtime)));
+  };
+  WriteBuffer buffer;
+  for (sorter.finish(); sorter.next();) {
+    buffer.add({txn::BatchWrite::kLoad, sorter.record().key, sorter.record().payload});
+    if (buffer.full()) buffer.flush(runtime, snapshot, tree, insert);
   }
+  buffer.flush(runtime, snapshot, tree, insert);
 }
 
 }  // namespace

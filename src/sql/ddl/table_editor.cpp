@@ -231,6 +231,9 @@ void TableEditor::add_part(Index& index, const std::string& name, KeyOrder order
 }
 
 void TableEditor::name_and_add(Index index, std::string_view suffix) {
+  if (table_.indexes.size() == kMaxIndexes) {
+    throw SqlError(sqlstate::kLimitExceeded, "a table may have {} indexes at most", kMaxIndexes);
+  }
   std::string columns;
   for (const KeyPart& part : index.parts)
     columns.append(columns.empty() ? "" : "_").append(table_.columns[part.column].name);

@@ -1,20 +1,17 @@
 // Groups in a hash table while memory lasts. Rows of further groups are sorted, and then grouped as
 // input that arrives in order is, one group at a time.
 #include <algorithm>
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <array>
 
+#include "sql/exec/group_table.h"
 #include "sql/exec/operators.h"
-#include "sql/expr/aggregate.h"
 #include "sql/spill/sorter.h"
 
 namespace tideline::sql {
 namespace {
 
-// What the heap and the hash table spend beyond the bytes of keys and values.
-constexpr std::size_t kGroupOverheadBytes = 72;
-constexpr std::size_t kAccumulatorBytes = 80;
-
-using Accumulators = std::vector<std::unique_ptr<Accumulator>>;
+// So many rows are read ahead, so that their cache misses in the table overlap.
+constexpr std::size_t kRowsAhead = 16;
 
 class Aggregation final : public Operator {
  public:
@@ -23,9 +20,9 @@ class Aggregation final : public Operator {
       : Operator(slots, std::move(input)),
         keys_(std::move(keys)),
         grouped_input_(grouped_input || keys_.empty()),
-        grant_(workspace()),
+        table_(workspace()),
         overflow_(workspace(), runtime()) {
-    std::size_t inputs = keys_.size();
+    width_ = keys_.size();
     for (const Assignment& key : keys_) key_slots_.push_back(key.slot);
     for (Assignment& call : calls) {
       const Expr& expr = *call.value;
@@ -33,45 +30,47 @@ class Aggregation final : public Operator {
       hashable_ = hashable_ && !expr.distinct;
       current_.push_back(make_accumulator(expr));
       aggregates_.push_back(
-          {call.slot, std::move(call.value), inputs, expr.args.size(), std::move(distinct)});
-      inputs += expr.args.size() + (expr.filter ? 1 : 0);
+          {call.slot, std::move(call.value), width_, expr.args.size(), std::move(distinct)});
+      width_ += expr.args.size() + (expr.filter ? 1 : 0);
     }
-    inputs_.resize(inputs);
+    rows_.resize(width_ * (grouped_input_ ? 1 : kRowsAhead));
   }
 
   void open() override {
-    release();
+    table_.clear();
+    overflow_.reset();
+    next_group_ = 0;
     input().open();
-    from_overflow_ = false;
     if (!grouped_input_) {
-      while (read_input()) add_to_table();
+      fill_table();
       overflow_.finish();
-      from_overflow_ = true;
     }
     has_row_ = read_row();
     owes_row_ = keys_.empty();
   }
 
   bool next() override {
-    runtime().tick();
-    if (next_group_ < groups_.size()) {
-      emit(groups_[next_group_], accumulators_.data() + next_group_ * aggregates_.size());
-      ++next_group_;
+    tick();
+    if (next_group_ < table_.groups().size()) {
+      const GroupTable::Group group = table_.groups()[next_group_++];
+      emit(SpillRecord::read(group).payload,
+           [&](std::size_t i) -> Accumulator& { return table_.accumulator(group, i); });
       return true;
     }
     if (!has_row_ && !owes_row_) return false;
     owes_row_ = false;
     accumulate_adjacent_rows();
-    emit(saved_keys_, current_.data());
+    emit(saved_keys_, [&](std::size_t i) -> Accumulator& { return *current_[i]; });
     return true;
   }
 
   void close() noexcept override {
-    release();
+    Operator::close();
+    table_.clear();
+    overflow_.reset();
     for (const Aggregate& aggregate : aggregates_) {
       if (aggregate.distinct) aggregate.distinct->reset();
     }
-    Operator::close();
   }
 
  private:
@@ -83,88 +82,92 @@ class Aggregation final : public Operator {
     std::unique_ptr<Sorter> distinct;
   };
 
-  void release() {
-    table_ = decltype(table_)();
-    groups_ = std::vector<ByteView>();
-    accumulators_ = Accumulators();
-    table_arena_.reset();
-    grant_.release();
-    overflow_.reset();
-    table_bytes_ = next_group_ = 0;
-    table_full_ = !hashable_;
-  }
-
-  bool read_input() {
-    if (!input().next()) return false;
-    input_arena_.reset();
-    key_.clear();
-    Value* value = inputs_.data();
-    for (const Assignment& key : keys_) {
-      *value = slots().evaluate(*key.value, input_arena_);
-      append_key(key.value->type.id, *value++, {}, key_);
+  // A row here is its keys, then what each aggregate takes from it.
+  void evaluate_row(Value* row, Bytes& key) {
+    key.clear();
+    for (const Assignment& part : keys_) {
+      *row = slots().evaluate(*part.value, input_arena_);
+      append_key(part.value->type.id, *row++, {}, key);
     }
     for (const Aggregate& aggregate : aggregates_) {
       const Expr& call = *aggregate.call;
       const bool counts = slots().passes(call.filter);
       for (const ExprPtr& argument : call.args)
-        *value++ = counts ? slots().evaluate(*argument, input_arena_) : Value();
-      if (call.filter) *value++ = Value::boolean(counts);
+        *row++ = counts ? slots().evaluate(*argument, input_arena_) : Value();
+      if (call.filter) *row++ = Value::boolean(counts);
     }
-    return true;
   }
 
-  bool read_row() {
-    if (!from_overflow_) return read_input();
-    if (!overflow_.next()) return false;
-    runtime().tick();
-    key_ = overflow_.record().key;
-    Decoder in(overflow_.record().payload);
-    for (Value& value : inputs_) value = unpack_value(in);
-    return true;
-  }
-
-  void pack_inputs(std::size_t first, std::size_t count, Bytes& out) const {
+  static const Bytes& pack(std::span<const Value> values, Bytes& out) {
     out.clear();
-    for (const Value value : std::span(inputs_).subspan(first, count)) pack_value(value, out);
+    for (const Value value : values) pack_value(value, out);
+    return out;
   }
 
-  void add_to_table() {
-    const auto found = table_.find(key_);
-    if (found != table_.end()) return accumulate(accumulators_.data() + found->second * aggregates_.size());
-    pack_inputs(0, inputs_.size(), packed_);
-    table_bytes_ +=
-        kGroupOverheadBytes + key_.size() + packed_.size() + aggregates_.size() * kAccumulatorBytes;
-    table_full_ = table_full_ || !grant_.allows(table_bytes_);
-    if (table_full_) return overflow_.add(key_, packed_);
-
-    table_.emplace(table_arena_.copy(key_), groups_.size());
-    pack_inputs(0, keys_.size(), packed_);
-    groups_.push_back(table_arena_.copy(packed_));
-    for (const Aggregate& aggregate : aggregates_) accumulators_.push_back(make_accumulator(*aggregate.call));
-    accumulate(accumulators_.data() + accumulators_.size() - aggregates_.size());
-  }
-
-  void accumulate(const std::unique_ptr<Accumulator>* accumulator) {
-    for (const Aggregate& aggregate : aggregates_) {
-      const Value* arguments = inputs_.data() + aggregate.first_input;
-      if (aggregate.call->filter && !arguments[aggregate.arguments].is_true()) {
-        // Filtered out.
-      } else if (aggregate.distinct) {
-        add_distinct(aggregate);
-      } else {
-        (*accumulator)->add({arguments, aggregate.arguments});
+  void fill_table() {
+    for (const auto& accumulator : current_) accumulator->reset();
+    table_.start(current_);
+    std::array<std::uint32_t, kRowsAhead> hashes{};
+    for (bool more = true; more;) {
+      input_arena_.reset();
+      std::size_t count = 0;
+      for (; count < kRowsAhead && input_arena_.reserved_bytes() < kMiB && (more = input().next()); ++count) {
+        const std::span row(rows_.data() + count * width_, width_);
+        evaluate_row(row.data(), row_keys_[count]);
+        for (Value& value : row) value = value.copy_to(input_arena_);
+        hashes[count] = HashIndex::hash_of(row_keys_[count]);
+        table_.prefetch_bucket(hashes[count]);
       }
-      ++accumulator;
+      for (std::size_t i = 0; i < count; ++i) table_.prefetch_group(hashes[i]);
+      for (std::size_t i = 0; i < count; ++i)
+        add_to_table(rows_.data() + i * width_, row_keys_[i], hashes[i]);
     }
   }
 
-  void add_distinct(const Aggregate& aggregate) {
-    distinct_key_.clear();
-    for (std::size_t i = 0; i < aggregate.arguments; ++i) {
-      append_key(aggregate.call->args[i]->type.id, inputs_[aggregate.first_input + i], {}, distinct_key_);
+  void add_to_table(const Value* row, ByteView key, std::uint32_t hash) {
+    GroupTable::Group group = table_.find(key, hash);
+    if (group == nullptr) {
+      const std::size_t row_bytes = pack({row, width_}, packed_).size();
+      if (hashable_) group = table_.add({key, pack({row, keys_.size()}, saved_keys_)}, hash, row_bytes);
+      if (group == nullptr) return overflow_.add(key, packed_);
     }
-    pack_inputs(aggregate.first_input, aggregate.arguments, packed_);
-    aggregate.distinct->add(distinct_key_, packed_);
+    accumulate(row, [&](std::size_t i) -> Accumulator& { return table_.accumulator(group, i); });
+  }
+
+  // Into the first of `rows_`.
+  bool read_row() {
+    if (grouped_input_) {
+      if (!input().next()) return false;
+      input_arena_.reset();
+      evaluate_row(rows_.data(), row_keys_[0]);
+      return true;
+    }
+    if (!overflow_.next()) return false;
+    tick();
+    row_keys_[0] = overflow_.record().key;
+    Decoder in(overflow_.record().payload);
+    for (Value& value : std::span(rows_).first(width_)) value = unpack_value(in);
+    return true;
+  }
+
+  template <class AccumulatorOf>
+  void accumulate(const Value* row, AccumulatorOf accumulator) {
+    std::size_t number = 0;
+    for (const Aggregate& aggregate : aggregates_) {
+      const std::span arguments(row + aggregate.first_input, aggregate.arguments);
+      const bool counts = !aggregate.call->filter || arguments.data()[aggregate.arguments].is_true();
+      if (counts)
+        aggregate.distinct ? add_distinct(aggregate, arguments) : accumulator(number).add(arguments);
+      ++number;
+    }
+  }
+
+  void add_distinct(const Aggregate& aggregate, std::span<const Value> arguments) {
+    distinct_key_.clear();
+    for (std::size_t i = 0; i < arguments.size(); ++i) {
+      append_key(aggregate.call->args[i]->type.id, arguments[i], {}, distinct_key_);
+    }
+    aggregate.distinct->add(distinct_key_, pack(arguments, packed_));
   }
 
   void finish_distinct(const Aggregate& aggregate, Accumulator& accumulator) {
@@ -172,7 +175,7 @@ class Aggregation final : public Operator {
     std::vector<Value> arguments(aggregate.arguments);
     distinct_key_.clear();
     for (sorter.finish(); sorter.next();) {
-      runtime().tick();
+      tick();
       if (sorter.record().key == distinct_key_) continue;
       distinct_key_ = sorter.record().key;
       Decoder in(sorter.record().payload);
@@ -184,22 +187,24 @@ class Aggregation final : public Operator {
 
   void accumulate_adjacent_rows() {
     // The last group's keys overwrote slots that the input, which is one row ahead, still uses.
-    for (std::size_t i = 0; i < keys_.size(); ++i) slots()[key_slots_[i]] = inputs_[i];
+    for (std::size_t i = 0; i < keys_.size(); ++i) slots()[key_slots_[i]] = rows_[i];
     for (const auto& accumulator : current_) accumulator->reset();
-    group_key_ = key_;
-    pack_inputs(0, keys_.size(), saved_keys_);
-    for (; has_row_ && (keys_.empty() || key_ == group_key_); has_row_ = read_row())
-      accumulate(current_.data());
+    group_key_ = row_keys_[0];
+    pack({rows_.data(), keys_.size()}, saved_keys_);
+    for (; has_row_ && (keys_.empty() || row_keys_[0] == group_key_); has_row_ = read_row()) {
+      accumulate(rows_.data(), [&](std::size_t i) -> Accumulator& { return *current_[i]; });
+    }
     for (std::size_t i = 0; i < aggregates_.size(); ++i) {
       if (aggregates_[i].distinct) finish_distinct(aggregates_[i], *current_[i]);
     }
   }
 
-  void emit(ByteView keys, const std::unique_ptr<Accumulator>* accumulator) {
+  template <class AccumulatorOf>
+  void emit(ByteView keys, AccumulatorOf accumulator) {
     result_arena_.reset();
     slots().restore(key_slots_, keys);
-    for (const Aggregate& aggregate : aggregates_)
-      slots()[aggregate.slot] = (*accumulator++)->result(result_arena_);
+    for (std::size_t i = 0; i < aggregates_.size(); ++i)
+      slots()[aggregates_[i].slot] = accumulator(i).result(result_arena_);
   }
 
   std::vector<Assignment> keys_;
@@ -208,27 +213,20 @@ class Aggregation final : public Operator {
   bool grouped_input_;
   bool hashable_ = true;
 
-  // The row last read: its keys, then what each aggregate takes from it.
-  std::vector<Value> inputs_;
-  Bytes key_;
+  std::size_t width_;
+  std::vector<Value> rows_;
+  std::array<Bytes, kRowsAhead> row_keys_;
   Arena input_arena_;
-  bool has_row_ = false;
-  bool from_overflow_ = false;
-
-  MemoryGrant grant_;
-  boost::unordered_flat_map<ByteView, std::size_t> table_;
-  std::vector<ByteView> groups_;  // The saved keys of each.
-  Accumulators accumulators_;     // Those of the first group, then the second's.
-  Arena table_arena_;
-  std::size_t table_bytes_ = 0;
-  bool table_full_ = false;
-  std::size_t next_group_ = 0;
-  Sorter overflow_;
 
   Accumulators current_;
   Bytes group_key_;
   Bytes saved_keys_;
+  bool has_row_ = false;
   bool owes_row_ = false;
+
+  GroupTable table_;
+  std::size_t next_group_ = 0;
+  Sorter overflow_;
 
   Bytes packed_;
   Bytes distinct_key_;

@@ -11,6 +11,7 @@
 namespace tideline::sql {
 
 class Subquery;
+class TableScan;
 
 // What all parts of one statement share.
 struct Execution {
@@ -19,12 +20,19 @@ struct Execution {
     txn::LockMode mode;
   };
 
-  explicit Execution(Runtime& session);
+  explicit Execution(Runtime& session) : Execution(session, session.transaction) {}
+  // For a helper thread, which reads through a transaction of its own.
+  Execution(Runtime& session, txn::Transaction& reader);
   Execution(const Execution&) = delete;
   Execution& operator=(const Execution&) = delete;
   ~Execution();
 
-  [[nodiscard]] txn::Transaction& transaction() const { return runtime.transaction; }
+  [[nodiscard]] txn::Transaction& transaction() const { return transaction_; }
+  // Call for each row.
+  void tick() {
+    if (++ticks_ % kTicksPerCheck == 0) [[unlikely]]
+      check_interrupts();
+  }
 
   Runtime& runtime;
 
@@ -33,13 +41,21 @@ struct Execution {
   std::vector<TableUse> tables;
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.
-  bool reads_catalog = false;
+  bool is_volatile = false;
 
   // Set for each execution.
   txn::Snapshot snapshot;
   const Value* parameters = nullptr;
   std::uint64_t rows_written = 0;
   bool skipped_rows = false;
+
+ private:
+  static constexpr std::uint32_t kTicksPerCheck = 256;
+
+  void check_interrupts() const;
+
+  txn::Transaction& transaction_;
+  std::uint32_t ticks_ = 0;
 };
 
 using Slot = std::uint32_t;
@@ -66,6 +82,7 @@ class Slots {
   [[nodiscard]] const EvalContext& context() const { return context_; }
 
   Value evaluate(const Expr& expr, Arena& arena) {
+    if (expr.kind == ExprKind::kColumn && expr.levels_up == 0) return values_[expr.index];
     context_.arena = &arena;
     return expr.evaluate(context_);
   }
@@ -92,6 +109,13 @@ class Slots {
   Arena scratch_;
 };
 
+// The making of a helper thread's copy of some operators: see gather.h.
+struct Copying {
+  Slots& slots;
+  const TableScan* driver;
+  TableScan* driver_copy = nullptr;
+};
+
 // Gives rows by filling slots, which stay valid until its next call.
 class Operator {
  public:
@@ -111,8 +135,13 @@ class Operator {
   }
   // Before open(): no more than this many rows will be read.
   virtual void expect_at_most(std::uint64_t /*rows*/) {}
+  // Null if another thread could not do its work.
+  [[nodiscard]] virtual std::unique_ptr<Operator> copy(Copying& /*copying*/) const { return nullptr; }
 
  protected:
+  // A subquery has state of its own. Null is allowed.
+  static bool is_shareable(const ExprPtr& expr) { return !expr || !contains(*expr, ExprKind::kSubquery); }
+  void tick() const { execution().tick(); }
   [[nodiscard]] Slots& slots() const { return slots_; }
   [[nodiscard]] Operator& input() const { return *input_; }
   [[nodiscard]] Execution& execution() const { return slots_.execution; }

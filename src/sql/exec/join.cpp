@@ -1,10 +1,22 @@
 #include "sql/exec/join.h"
 
+#include <algorithm>
+
 namespace tideline::sql {
 namespace {
 
 constexpr std::uint64_t kProbesBeforeBuilding = 1024;
 constexpr std::uint64_t kRowsBuiltPerProbe = 16;
+
+template <class Next>
+bool next_match(Slots& slots, const Lookup::Plan& plan, Next next_with_key) {
+  while (const std::optional<ByteView> match = next_with_key()) {
+    slots.execution.tick();
+    slots.restore(plan.kept, *match);
+    if (slots.passes(plan.residual)) return true;
+  }
+  return false;
+}
 
 class Join final : public Operator {
  public:
@@ -36,9 +48,15 @@ class Join final : public Operator {
     plan_.inner->close();
   }
 
+  [[nodiscard]] OperatorPtr copy(Copying& copying) const override {
+    JoinPlan copied{plan_.outer->copy(copying), plan_.inner->copy(copying), plan_.keeps_unmatched,
+                    plan_.inner_slots};
+    return copied.outer && copied.inner ? make_join(copying.slots, std::move(copied)) : nullptr;
+  }
+
  private:
   bool next_outer() {
-    runtime().tick();
+    tick();
     if (!outer_is_sorted_) {
       if (plan_.sortable_for == nullptr || !plan_.sortable_for->wants_sorted_probes())
         return plan_.outer->next();
@@ -69,7 +87,37 @@ class Join final : public Operator {
   bool outer_is_sorted_ = false;
 };
 
+// A helper thread's view of a Lookup whose table is complete and in memory.
+class SharedLookup final : public Operator {
+ public:
+  SharedLookup(Slots& slots, const Lookup::Plan& plan, const KeyedStore& store)
+      : Operator(slots), plan_(plan), store_(store) {}
+
+  void open() override {
+    key_.clear();
+    matches_ = append_keys(slots(), plan_.outer_keys, key_) ? KeyedStore::Matches(store_, key_)
+                                                            : KeyedStore::Matches();
+  }
+  bool next() override {
+    return next_match(slots(), plan_, [this] { return matches_.next(); });
+  }
+
+ private:
+  const Lookup::Plan& plan_;
+  const KeyedStore& store_;
+  Bytes key_;
+  KeyedStore::Matches matches_;
+};
+
 }  // namespace
+
+OperatorPtr Lookup::copy(Copying& copying) const {
+  if (!building_) return plan_.probe ? plan_.probe->copy(copying) : nullptr;
+  const bool shareable =
+      is_shareable(plan_.residual) && std::ranges::all_of(plan_.outer_keys, is_shareable, &SortKey::expr);
+  if (!complete_ || store_.spilled() || !shareable) return nullptr;
+  return std::make_unique<SharedLookup>(copying.slots, plan_, store_);
+}
 
 void Lookup::build(std::uint64_t rows) {
   if (!std::exchange(building_, true)) plan_.all->open();
@@ -100,13 +148,7 @@ void Lookup::open() {
 
 bool Lookup::next() {
   if (!uses_store_) return plan_.probe->next();
-  if (null_key_) return false;
-  while (const std::optional<ByteView> match = store_.next_match()) {
-    runtime().tick();
-    slots().restore(plan_.kept, *match);
-    if (slots().passes(plan_.residual)) return true;
-  }
-  return false;
+  return !null_key_ && next_match(slots(), plan_, [this] { return store_.next_match(); });
 }
 
 void Lookup::close() noexcept {

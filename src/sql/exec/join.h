@@ -28,6 +28,7 @@ class Lookup final : public Operator {
   void open() override;
   bool next() override;
   void close() noexcept override;
+  [[nodiscard]] OperatorPtr copy(Copying& copying) const override;
 
   // Whether the table is on disk, and should be probed in the order of outer_keys().
   [[nodiscard]] bool wants_sorted_probes() const {

@@ -9,6 +9,9 @@ namespace {
 
 using RowOutcome = txn::Outcome;
 
+// A statement that has written so many rows one by one writes the rest in batches.
+constexpr std::uint64_t kRowsBeforeBatches = 8;
+
 // The SET list of an UPDATE or a DO UPDATE.
 class RowUpdater {
  public:
@@ -22,17 +25,24 @@ class RowUpdater {
 
   // The slots hold `stored`; on success they hold the new row.
   RowOutcome update(txn::Row& stored) {
-    Value* before = slots_.from(first_);
-    arena_.reset();
-    std::copy_n(before, after_.size(), after_.data());
-    for (const auto& [column, value] : assignments_) after_[column] = slots_.evaluate(*value, arena_);
+    Value* before = evaluate();
     const RowOutcome outcome = writer_.update(stored, before, after_.data());
     if (outcome == RowOutcome::kDone) std::ranges::copy(after_, before);
     return outcome;
   }
+  void defer(const txn::Row& stored) { writer_.defer_update(stored, evaluate(), after_.data()); }
   void release_buffers() noexcept { arena_.reset(); }
 
  private:
+  // Sets the new row, and gives the old.
+  Value* evaluate() {
+    Value* before = slots_.from(first_);
+    arena_.reset();
+    std::copy_n(before, after_.size(), after_.data());
+    for (const auto& [column, value] : assignments_) after_[column] = slots_.evaluate(*value, arena_);
+    return before;
+  }
+
   Slots& slots_;
   Slot first_;
   TableWriter& writer_;
@@ -52,11 +62,39 @@ class Insert final : public Operator {
   }
 
   bool next() override {
-    while (input().next()) {
-      arena_.reset();
-      Value* row = slots().from(plan_.proposed);
-      for (std::size_t i = 0; i < plan_.values.size(); ++i)
-        row[i] = slots().evaluate(*plan_.values[i], arena_);
+    try {
+      if (execution().rows_written < kRowsBeforeBatches || plan_.returns_rows || plan_.on_conflict ||
+          !writer_.can_defer_inserts()) {
+        return insert_next();
+      }
+      insert_rest();
+      return false;
+    } catch (SqlError& error) {
+      if (plan_.origin != nullptr && error.context.empty())
+        error.context = plan_.origin->describe(plan_.origin->line());
+      throw;
+    }
+  }
+
+  void close() noexcept override {
+    arena_.reset();
+    writer_.release_buffers();
+    release_large_buffers(existing_);
+    if (updater_) updater_->release_buffers();
+    Operator::close();
+  }
+
+ private:
+  const Value* next_row() {
+    if (!input().next()) return nullptr;
+    arena_.reset();
+    Value* row = slots().from(plan_.proposed);
+    for (std::size_t i = 0; i < plan_.values.size(); ++i) row[i] = slots().evaluate(*plan_.values[i], arena_);
+    return row;
+  }
+
+  bool insert_next() {
+    while (const Value* row = next_row()) {
       if (!plan_.on_conflict) {
         writer_.insert(row);
       } else if (!upsert(*plan_.on_conflict, row)) {
@@ -69,18 +107,44 @@ class Insert final : public Operator {
     return false;
   }
 
-  void close() noexcept override {
-    arena_.reset();
-    writer_.release_buffers();
-    release_large_buffers(existing_);
-    if (updater_) updater_->release_buffers();
-    Operator::close();
+  void insert_rest() {
+    lines_.clear();
+    while (defer_next()) {
+      ++execution().rows_written;
+      if (writer_.wants_flush()) flush();
+    }
+    flush();
+    writer_.finish_deferred();
   }
 
- private:
+  bool defer_next() {
+    try {
+      const Value* row = next_row();
+      if (row != nullptr) writer_.defer_insert(row);
+      if (plan_.origin != nullptr) lines_.push_back(plan_.origin->line());
+      return row != nullptr;
+    } catch (const SqlError& error) {
+      // Of two faults in the data, the client must hear of the earlier.
+      if (error.state.starts_with("22") || error.state.starts_with("23")) flush();
+      throw;
+    }
+  }
+
+  void flush() {
+    writer_.flush([this](std::size_t row, const txn::BatchWrite& write) {
+      try {
+        writer_.insert_deferred(write);
+      } catch (SqlError& error) {
+        if (plan_.origin != nullptr) error.context = plan_.origin->describe(lines_[row]);
+        throw;
+      }
+    });
+    lines_.clear();
+  }
+
   // Starts again whenever the conflicting row changes under it.
   bool upsert(const ConflictAction& action, const Value* row) {
-    for (;; runtime().tick()) {
+    for (;; tick()) {
       const Index* taken = writer_.insert_unless_taken(row, action.arbiters, existing_);
       if (taken == nullptr) {
         if (action.updates) std::copy_n(row, plan_.values.size(), slots().from(plan_.first));
@@ -115,6 +179,7 @@ class Insert final : public Operator {
   std::optional<RowDecoder> decoder_;
   std::optional<RowUpdater> updater_;
   txn::Row existing_;
+  std::vector<std::uint64_t> lines_;  // Of the deferred rows.
   Arena arena_;
 };
 
@@ -131,16 +196,12 @@ class TargetOperator : public Operator {
     input().open();
   }
 
-  bool next() final {
+  bool next() override {
     for (;;) {
       // A join below still uses the values that it gave.
       std::ranges::copy(input_values_, values());
       if (!input().next()) return false;
-      txn::Row& row = target_.scan != nullptr ? target_.scan->row() : read_row();
-      RowOutcome outcome = act(row);
-      while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
-      if (outcome == RowOutcome::kDone) return true;
-      execution().skipped_rows = true;
+      if (act_on_newest(target_.scan != nullptr ? target_.scan->row() : read_input_row())) return true;
     }
   }
 
@@ -155,15 +216,29 @@ class TargetOperator : public Operator {
   [[nodiscard]] const Table& table() const { return *target_.source.table; }
   [[nodiscard]] Slot first_slot() const { return target_.source.first; }
   [[nodiscard]] Value* values() const { return slots().from(first_slot()); }
-  RowOutcome counted(RowOutcome outcome) {
-    if (outcome == RowOutcome::kDone) ++execution().rows_written;
-    return outcome;
+  [[nodiscard]] const Target& target() const { return target_; }
+
+  // Puts the row that the snapshot has under this key into the slots, and acts on it.
+  void act_again(ByteView key) {
+    arena_.reset();
+    decoder_.decode(read_row(key), values(), arena_);
+    act_on_newest(row_);
   }
 
  private:
-  txn::Row& read_row() {
+  bool act_on_newest(txn::Row& row) {
+    RowOutcome outcome = act(row);
+    while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
+    if (outcome != RowOutcome::kDone) execution().skipped_rows = true;
+    return outcome == RowOutcome::kDone;
+  }
+
+  txn::Row& read_input_row() {
     input_values_.assign(values(), values() + table().columns.size());
-    const ByteView key = slots()[target_.source.key.value_or(0)].as_bytes();
+    return read_row(slots()[target_.source.key.value_or(0)].as_bytes());
+  }
+
+  txn::Row& read_row(ByteView key) {
     if (!must(
             execution().transaction().get(execution().snapshot, table().tree, key, row_, decoder_.fetch()))) {
       throw SqlError(sqlstate::kInternalError, "a row of \"{}\" vanished from a snapshot", table().name);
@@ -184,35 +259,81 @@ class TargetOperator : public Operator {
   Arena arena_;
 };
 
-class Update final : public TargetOperator {
+// UPDATE or DELETE.
+class RowChanger : public TargetOperator {
  public:
-  Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
-      : TargetOperator(slots, std::move(input), std::move(target)),
-        writer_(execution(), table()),
-        updater_(slots, first_slot(), writer_, table().columns.size(), std::move(assignments)) {}
+  RowChanger(Slots& slots, OperatorPtr input, Target target)
+      : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
+
+  bool next() final {
+    if (execution().rows_written < kRowsBeforeBatches || target().returns_rows || target().scan == nullptr ||
+        !can_defer()) {
+      return TargetOperator::next();
+    }
+    while (input().next()) {
+      defer(target().scan->row());
+      ++execution().rows_written;
+      if (writer_.wants_flush()) flush();
+    }
+    flush();
+    writer_.finish_deferred();
+    return false;
+  }
 
   void close() noexcept override {
     writer_.release_buffers();
-    updater_.release_buffers();
     TargetOperator::close();
+  }
+
+ protected:
+  [[nodiscard]] virtual bool can_defer() const { return true; }
+  virtual void defer(const txn::Row& row) = 0;
+
+  TableWriter& writer() { return writer_; }
+  RowOutcome counted(RowOutcome outcome) {
+    if (outcome == RowOutcome::kDone) ++execution().rows_written;
+    return outcome;
+  }
+
+ private:
+  void flush() {
+    writer_.flush([this](std::size_t, const txn::BatchWrite& write) {
+      --execution().rows_written;
+      act_again(write.key);
+    });
+  }
+
+  TableWriter writer_;
+};
+
+class Update final : public RowChanger {
+ public:
+  Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
+      : RowChanger(slots, std::move(input), std::move(target)),
+        updater_(slots, first_slot(), writer(), table().columns.size(), std::move(assignments)),
+        can_defer_(writer().can_defer_updates()) {}
+
+  void close() noexcept override {
+    updater_.release_buffers();
+    RowChanger::close();
   }
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
+  [[nodiscard]] bool can_defer() const override { return can_defer_; }
+  void defer(const txn::Row& row) override { updater_.defer(row); }
 
-  TableWriter writer_;
   RowUpdater updater_;
+  bool can_defer_;
 };
 
-class Delete final : public TargetOperator {
+class Delete final : public RowChanger {
  public:
-  Delete(Slots& slots, OperatorPtr input, Target target)
-      : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
+  using RowChanger::RowChanger;
 
  private:
-  RowOutcome act(txn::Row& row) override { return counted(writer_.erase(row, values())); }
-
-  TableWriter writer_;
+  RowOutcome act(txn::Row& row) override { return counted(writer().erase(row, values())); }
+  void defer(const txn::Row& row) override { writer().defer_erase(row, values()); }
 };
 
 class RowLocks final : public TargetOperator {

@@ -1,5 +1,5 @@
 // The operators that write or lock rows. Each gives a row, in the table's slots, for each one that
-// it has acted on, so RETURNING is an ordinary select list.
+// it has acted on, so RETURNING is an ordinary select list. Without `returns_rows` they may give fewer.
 #pragma once
 
 #include "sql/exec/operators.h"
@@ -14,6 +14,7 @@ struct Target {
   TableScan* scan = nullptr;
   // What a row must still satisfy when a concurrent transaction has changed it.
   ExprPtr condition;
+  bool returns_rows = true;
 };
 
 struct ColumnAssignment {
@@ -28,12 +29,22 @@ struct ConflictAction {
   ExprPtr condition;
 };
 
+// Where the rows of an insertion come from, for its errors.
+class RowOrigin {
+ public:
+  virtual ~RowOrigin() = default;
+  [[nodiscard]] virtual std::uint64_t line() const = 0;  // Of the row that came last.
+  [[nodiscard]] virtual std::string describe(std::uint64_t line) const = 0;
+};
+
 struct InsertPlan {
   const Table* table = nullptr;
   Slot first = 0;               // The row as stored, and in DO UPDATE the existing row.
   Slot proposed = 0;            // The row to insert: EXCLUDED. The same as `first` without DO UPDATE.
   std::vector<ExprPtr> values;  // For each column.
   std::optional<ConflictAction> on_conflict;
+  bool returns_rows = false;
+  const RowOrigin* origin = nullptr;
 };
 
 enum class LockWait : std::uint8_t { kWait, kFail, kSkip };

@@ -20,6 +20,10 @@ class Filter final : public Operator {
     }
     return false;
   }
+  [[nodiscard]] OperatorPtr copy(Copying& copying) const override {
+    OperatorPtr source = is_shareable(condition_) ? input().copy(copying) : nullptr;
+    return source ? make_filter(copying.slots, std::move(source), condition_) : nullptr;
+  }
 
  private:
   ExprPtr condition_;
@@ -35,6 +39,10 @@ class Gate final : public Operator {
     if (passed_) input().open();
   }
   bool next() override { return passed_ && input().next(); }
+  [[nodiscard]] OperatorPtr copy(Copying& copying) const override {
+    OperatorPtr source = is_shareable(condition_) ? input().copy(copying) : nullptr;
+    return source ? make_gate(copying.slots, std::move(source), condition_) : nullptr;
+  }
 
  private:
   ExprPtr condition_;
@@ -83,7 +91,7 @@ class SetProjection final : public Operator {
 
  private:
   bool advance_sets() {
-    runtime().tick();
+    tick();
     arena_.reset();
     bool any = false;
     for (std::size_t i = 0; i < calls_.size(); ++i) {
@@ -159,7 +167,7 @@ class Sort final : public Operator {
   }
   bool next() override {
     if (!sorter_.next()) return false;
-    runtime().tick();
+    tick();
     slots().restore(kept_, sorter_.record().payload);
     return true;
   }

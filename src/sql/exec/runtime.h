@@ -60,11 +60,6 @@ class Runtime final : public Environment {
   [[nodiscard]] const RelationName* resolve(const Catalog& in, std::string_view schema,
                                             std::string_view name) const;
 
-  // Call for each row.
-  void tick() {
-    if (++ticks_ % kTicksPerCheck == 0) [[unlikely]]
-      check_interrupts();
-  }
   void notice(SqlState state, std::string message);
   void warn(SqlState state, std::string message);
   void forget_sequence_values();
@@ -98,8 +93,6 @@ class Runtime final : public Environment {
   Execution* execution = nullptr;  // The statement that is running.
 
  private:
-  static constexpr std::uint32_t kTicksPerCheck = 256;
-
   struct CatalogView {
     CatalogPtr catalog;
     std::uint64_t edits = 0;  // Zero for a committed version.
@@ -112,7 +105,6 @@ class Runtime final : public Environment {
 
   std::uint32_t session_;
   std::stop_token killed_;
-  std::uint32_t ticks_ = 0;
   CatalogView statement_view_;
   CatalogView latest_view_;
   std::uint64_t catalog_edits_ = 1;

@@ -1,9 +1,18 @@
 #include "sql/exec/scan.h"
 
+#include <algorithm>
+
 #include "sql/exec/subquery.h"
+#include "sql/exec/write_batch.h"
 #include "sql/types/array.h"
 
 namespace tideline::sql {
+namespace {
+
+// Reading so many takes several times as long as starting helper threads does.
+constexpr std::uint32_t kEntriesPerOffer = 8192;
+
+}  // namespace
 
 void release_large_buffers(txn::Row& row) {
   if (row.large.bytes.capacity() <= 64 * kKiB) return;
@@ -13,9 +22,8 @@ void release_large_buffers(txn::Row& row) {
 
 TableScan::TableScan(Slots& slots, const TableSlots& source, AccessPath path, ExprPtr filter)
     : Operator(slots),
+      source_(source),
       table_(*source.table),
-      first_(source.first),
-      key_slot_(source.key),
       path_(std::move(path)),
       filter_(std::move(filter)),
       decoder_(table_, source.wanted),
@@ -34,7 +42,28 @@ bool TableScan::append_part(std::size_t part, const Expr& expr, Bytes& key) {
   return !value.is_null();
 }
 
+OperatorPtr TableScan::copy(Copying& copying) const {
+  const bool drives = copying.driver == this;
+  const bool path_is_shareable = std::ranges::all_of(path_.equal, is_shareable) &&
+                                 is_shareable(path_.any_of) && is_shareable(path_.lower.value) &&
+                                 is_shareable(path_.upper.value);
+  if (!is_shareable(filter_) || (!drives && !path_is_shareable)) return nullptr;
+  auto scan = std::make_unique<TableScan>(copying.slots, source_, path_, filter_);
+  if (drives) copying.driver_copy = scan.get();
+  return scan;
+}
+
+void TableScan::open_cursor(txn::KeyRange range) {
+  cursor_ = execution().transaction().scan(execution().snapshot, tree_, range, path_.direction, entry_fetch_);
+  entries_read_ = 0;
+}
+
+bool TableScan::hands_over(ByteView next_key) {
+  return taker_ && !listing_ && path_.direction == Direction::kForward && taker_(tree_, {next_key, until_});
+}
+
 void TableScan::open() {
+  if (confined_) return open_cursor(*confined_);
   cursor_.reset();
   key_.clear();
   key_pending_ = listing_ = false;
@@ -49,8 +78,7 @@ void TableScan::open() {
     list_keys();
   } else if (path_.lower.value || path_.upper.value) {
     if (!open_range()) return;
-    cursor_ = execution().transaction().scan(execution().snapshot, tree_, {key_, until_}, path_.direction,
-                                             entry_fetch_);
+    open_cursor({key_, until_});
   } else {
     open_prefix();
   }
@@ -63,8 +91,7 @@ void TableScan::open_prefix() {
   }
   until_ = key_;
   until_ += kAfterKeyPrefix;
-  cursor_ = execution().transaction().scan(execution().snapshot, tree_, {key_, until_}, path_.direction,
-                                           entry_fetch_);
+  open_cursor({key_, until_});
 }
 
 bool TableScan::open_range() {
@@ -130,10 +157,12 @@ bool TableScan::next_listed_key() {
 txn::Row* TableScan::next_entry() {
   do {
     if (cursor_) {
-      if (txn::Row* entry = must(cursor_->next())) return entry;
+      txn::Row* entry = must(cursor_->next());
+      if (entry != nullptr && (++entries_read_ % kEntriesPerOffer != 0 || !hands_over(entry->key)))
+        return entry;
       cursor_.reset();
     } else if (std::exchange(key_pending_, false)) {
-      runtime().tick();
+      tick();
       if (must(execution().transaction().get(execution().snapshot, tree_, key_, entry_, entry_fetch_)))
         return &entry_;
     }
@@ -143,16 +172,14 @@ txn::Row* TableScan::next_entry() {
 
 void TableScan::read_through_index(const txn::Row& entry) {
   const ByteView key = row_key_of(*path_.index, entry);
-  Value* values = slots().from(first_);
+  Value* values = slots().from(source_.first);
   if (path_.index_only) {
     index_decoder_.decode(entry.key, values, arena_);
     decoder_.decode_key(key, values, arena_);
     return;
   }
   if (!must(execution().transaction().get(execution().snapshot, table_.tree, key, fetched_, row_fetch_))) {
-    throw SqlError(sqlstate::kDataCorrupted, "index \"{}\" has an entry for a row that does not exist",
-                   path_.index->name)
-        .with_hint("Drop the index and create it again.");
+    throw damaged_index(*path_.index);
   }
   row_ = &fetched_;
   decoder_.decode(fetched_, values, arena_);
@@ -165,10 +192,10 @@ bool TableScan::next() {
       read_through_index(*entry);
     } else {
       row_ = entry;
-      decoder_.decode(*entry, slots().from(first_), arena_);
+      decoder_.decode(*entry, slots().from(source_.first), arena_);
     }
     if (!slots().passes(filter_)) continue;
-    if (key_slot_) slots()[*key_slot_] = Value::bytes(row_->key);
+    if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
     return true;
   }
   return false;

@@ -1,6 +1,7 @@
 // Reads a table, through its own tree or an index.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "sql/catalog/rows.h"
@@ -42,6 +43,13 @@ class TableScan final : public Operator {
   void open() override;
   bool next() override;
   void close() noexcept override;
+  [[nodiscard]] OperatorPtr copy(Copying& copying) const override;
+
+  // Now and then during a long forward scan, asks whether another will read the rest. If so, it ends.
+  using Taker = std::function<bool(TreeId tree, txn::KeyRange rest)>;
+  void offer_rest_to(Taker taker) { taker_ = std::move(taker); }
+  // From the next open() on, reads this part of its path. The keys must outlive that call.
+  void confine(txn::KeyRange range) { confined_ = range; }
 
   // The stored row behind the slots, unless the path is index-only.
   [[nodiscard]] txn::Row& row() const { return *row_; }
@@ -52,12 +60,13 @@ class TableScan final : public Operator {
   bool next_listed_key();
   bool open_range();
   void open_prefix();
+  void open_cursor(txn::KeyRange range);
+  bool hands_over(ByteView next_key);
   txn::Row* next_entry();
   void read_through_index(const txn::Row& entry);
 
+  TableSlots source_;
   const Table& table_;
-  Slot first_;
-  std::optional<Slot> key_slot_;
   AccessPath path_;
   ExprPtr filter_;
   RowDecoder decoder_;
@@ -66,6 +75,10 @@ class TableScan final : public Operator {
   TreeId tree_;
   txn::Fetch row_fetch_;
   txn::Fetch entry_fetch_;
+
+  Taker taker_;
+  std::optional<txn::KeyRange> confined_;
+  std::uint32_t entries_read_ = 0;
 
   Bytes key_;
   Bytes until_;

@@ -13,7 +13,7 @@ class Values final : public Operator {
   void open() override { next_ = 0; }
   bool next() override {
     if (next_ == rows_.size()) return false;
-    runtime().tick();
+    tick();
     arena_.reset();
     Slot slot = first_;
     for (const ExprPtr& expr : rows_[next_++]) slots()[slot++] = slots().evaluate(*expr, arena_);
@@ -60,7 +60,7 @@ class ViewScan final : public Operator {
   }
   bool next() override {
     if (next_ == values_.size()) return false;
-    runtime().tick();
+    tick();
     std::ranges::copy(std::span(values_).subspan(next_, view_.fields.size()), slots().from(first_));
     next_ += view_.fields.size();
     return true;

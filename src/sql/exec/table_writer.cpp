@@ -154,8 +154,7 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
 
 void TableWriter::replace_entry(const Index& index) {
   if (old_entry_.present && !must(transaction_.erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
-    throw SqlError(sqlstate::kDataCorrupted, "index \"{}\" lacks the entry of a row", index.name)
-        .with_hint("Drop the index and create it again.");
+    throw damaged_index(index);
   }
   if (entry_.present &&
       !must(transaction_.insert(execution_.snapshot, index.tree, entry_.key, entry_.value))) {
@@ -163,7 +162,73 @@ void TableWriter::replace_entry(const Index& index) {
   }
 }
 
+bool TableWriter::can_defer_inserts() const {
+  return std::ranges::none_of(table_.secondary_indexes(), &Index::unique);
+}
+
+bool TableWriter::can_defer_updates() const {
+  return !key_may_change_ && std::ranges::none_of(updated_indexes_, &Index::unique);
+}
+
+TableWriter::Deferred& TableWriter::deferred() {
+  if (!deferred_) deferred_.reset(new Deferred{{}, {execution_.runtime, table_}});  // NOLINT(*-owning-memory)
+  return *deferred_;
+}
+
+void TableWriter::defer_insert(const Value* row) {
+  auto& [rows, entries] = deferred();
+  prepare(row, true);
+  for (const Index& index : table_.secondary_indexes()) {
+    build_entry(entry_, index, row, key_);
+    entries.propose(rows.size(), index, entry_, txn::BatchWrite::kInsert);
+  }
+  rows.add({txn::BatchWrite::kInsert, key_, value_});
+}
+
+void TableWriter::defer_update(const txn::Row& stored, const Value* before, const Value* after) {
+  auto& [rows, entries] = deferred();
+  prepare(after, false);
+  for (const Index* index : updated_indexes_) {
+    build_entry(old_entry_, *index, before, stored.key);
+    build_entry(entry_, *index, after, stored.key);
+    if (entry_.same_as(old_entry_)) continue;
+    entries.propose(rows.size(), *index, old_entry_, txn::BatchWrite::kErase);
+    entries.propose(rows.size(), *index, entry_, txn::BatchWrite::kInsert);
+  }
+  rows.add({txn::BatchWrite::kUpdate, stored.key, value_, stored.header});
+}
+
+void TableWriter::defer_erase(const txn::Row& stored, const Value* before) {
+  auto& [rows, entries] = deferred();
+  arena_.reset();
+  for (const Index& index : table_.secondary_indexes()) {
+    build_entry(old_entry_, index, before, stored.key);
+    entries.propose(rows.size(), index, old_entry_, txn::BatchWrite::kErase);
+  }
+  rows.add({txn::BatchWrite::kErase, stored.key, {}, stored.header});
+}
+
+void TableWriter::flush(const WriteBuffer::Fallback& redo) {
+  if (!deferred_) return;
+  deferred_->rows.flush(execution_.runtime, execution_.snapshot, table_.tree,
+                        [&](std::size_t row, const txn::BatchWrite& write) {
+                          if (write.action != txn::BatchWrite::kInsert) deferred_->entries.withdraw(row);
+                          redo(row, write);
+                        });
+  deferred_->entries.accept();
+}
+
+void TableWriter::insert_deferred(const txn::BatchWrite& write) {
+  if (must(transaction_.insert(execution_.snapshot, table_.tree, write.key, write.value))) return;
+  fail_duplicate(table_.indexes.at(0), write.key);
+}
+
+void TableWriter::finish_deferred() {
+  if (deferred_) deferred_->entries.apply(execution_.snapshot);
+}
+
 void TableWriter::release_buffers() noexcept {
+  deferred_.reset();
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
 }
 

@@ -3,6 +3,7 @@
 
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/write_batch.h"
 
 namespace tideline::sql {
 
@@ -27,9 +28,31 @@ class TableWriter {
 
   txn::Outcome update(txn::Row& stored, const Value* before, const Value* after);
   txn::Outcome erase(txn::Row& stored, const Value* before);
+
+  // The same, for a statement that writes many rows: they are only checked now, and written by flush().
+  // That is not possible where a unique secondary index or a changed key decides the order of waits.
+  [[nodiscard]] bool can_defer_inserts() const;
+  [[nodiscard]] bool can_defer_updates() const;
+  void defer_insert(const Value* row);
+  void defer_update(const txn::Row& stored, const Value* before, const Value* after);
+  void defer_erase(const txn::Row& stored, const Value* before);
+  [[nodiscard]] bool wants_flush() const { return deferred_->rows.full(); }
+  // Calls `redo` for each row that it cannot write plainly. For an update or an erasure, `redo` must
+  // read the row again and start over; for an insertion it must call insert_deferred().
+  void flush(const WriteBuffer::Fallback& redo);
+  void insert_deferred(const txn::BatchWrite& write);
+  // After the last flush().
+  void finish_deferred();
+
   void release_buffers() noexcept;
 
  private:
+  struct Deferred {
+    WriteBuffer rows;
+    DeferredEntries entries;
+  };
+
+  Deferred& deferred();
   void prepare(const Value* row, bool with_key);
   void validate(const Value* row);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
@@ -51,6 +74,7 @@ class TableWriter {
   IndexEntry entry_;
   IndexEntry old_entry_;
   Arena arena_;
+  std::unique_ptr<Deferred> deferred_;
 };
 
 // Marks the columns that a secondary index reads.

@@ -12,7 +12,18 @@ namespace {
 
 using enum TypeId;
 
-class Count final : public Accumulator {
+template <class Self>
+class Placeable : public Accumulator {
+ public:
+  [[nodiscard]] std::size_t size() const final { return sizeof(Self); }
+  void copy_to(void* place) const final { new (place) Self(static_cast<const Self&>(*this)); }
+
+ private:
+  friend Self;
+  Placeable() = default;
+};
+
+class Count final : public Placeable<Count> {
  public:
   void add(std::span<const Value> args) override {
     count_ += static_cast<int>(args.empty() || !args[0].is_null());
@@ -26,7 +37,7 @@ class Count final : public Accumulator {
 
 // Feeds the values that are not NULL to a State, with how many came before. Without any, it gives NULL.
 template <class State>
-class Folding final : public Accumulator {
+class Folding final : public Placeable<Folding<State>> {
  public:
   explicit Folding(const Expr& call) : type_(call.type.id) {}
   void add(std::span<const Value> args) override {
@@ -145,7 +156,7 @@ struct Joined {
   Bytes text;
 };
 
-class Collect final : public Accumulator {
+class Collect final : public Placeable<Collect> {
  public:
   void add(Args args) override {
     pack_value(args[0], packed_);

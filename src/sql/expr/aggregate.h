@@ -17,6 +17,10 @@ class Accumulator {
   // May point into `arena` or this accumulator.
   [[nodiscard]] virtual Value result(Arena& arena) const = 0;
   virtual void reset() = 0;
+
+  // For keeping many side by side: constructs a copy in size() bytes of the largest alignment.
+  [[nodiscard]] virtual std::size_t size() const = 0;
+  virtual void copy_to(void* place) const = 0;
 };
 
 [[nodiscard]] std::unique_ptr<Accumulator> make_accumulator(const Expr& aggregate);

@@ -15,7 +15,7 @@ struct CopySpec {
   }
 };
 
-class CopyInput final : public Operator {
+class CopyInput final : public Operator, public RowOrigin {
  public:
   CopyInput(Slots& slots, Slot first, std::string table, CopySpec spec)
       : Operator(slots), first_(first), table_(std::move(table)), spec_(std::move(spec)) {}
@@ -25,13 +25,14 @@ class CopyInput final : public Operator {
     must(runtime().client.copy_in_start(spec_.format(), spec_.columns.size()));
   }
   bool next() override {
-    runtime().tick();
+    tick();
     arena_.reset();
     return reader_->next({slots().from(first_), spec_.columns.size()}, arena_);
   }
   void close() noexcept override { reader_.reset(); }
 
-  [[nodiscard]] std::string context() const { return reader_->context(); }
+  [[nodiscard]] std::uint64_t line() const override { return reader_->line(); }
+  [[nodiscard]] std::string describe(std::uint64_t line) const override { return copy_context(table_, line); }
 
  private:
   std::optional<ByteView> receive() {
@@ -51,25 +52,6 @@ class CopyInput final : public Operator {
   CopySpec spec_;
   std::unique_ptr<CopyReader> reader_;
   Arena arena_;
-};
-
-// Names the line in errors that come from the table rather than from the format.
-class LineInErrors final : public Operator {
- public:
-  LineInErrors(Slots& slots, OperatorPtr insert, const CopyInput& source)
-      : Operator(slots, std::move(insert)), source_(source) {}
-
-  bool next() override {
-    try {
-      return input().next();
-    } catch (SqlError& error) {
-      if (error.context.empty()) error.context = source_.context();
-      throw;
-    }
-  }
-
- private:
-  const CopyInput& source_;
 };
 
 class CopyOutput final : public Operator {
@@ -127,9 +109,8 @@ PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) 
     spec.columns.push_back({column.name, column.type});
   }
   auto input = std::make_unique<CopyInput>(slots, first, table.name, std::move(spec));
-  const CopyInput& source = *input;
-  query->root =
-      std::make_unique<LineInErrors>(slots, make_insert(slots, std::move(input), std::move(insert)), source);
+  insert.origin = input.get();
+  query->root = make_insert(slots, std::move(input), std::move(insert));
   return {std::move(query), "COPY", false, true};
 }
 

@@ -103,7 +103,6 @@ class FromBinder {
       columns.push_back({std::string(field.name), field.type});
     Relation& relation = scope_.add_relation(std::string(view.name), std::move(columns));
     relation.source = make_view_scan(scope_.slots(), relation.first, view);
-    execution_.reads_catalog = true;
     return relation;
   }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/exec/gather.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -114,6 +116,13 @@ OperatorPtr Grouping::plan(const JoinGroup& from) {
     WantedOrder order;
     for (const Assignment& key : std::span(keys_).first(written_keys_)) order.keys.push_back({key.value, {}});
     rows = plan_joins(scope_, from, order);
+  }
+  // Groups that arrive in order are passed on one by one, so their input is not drained at once.
+  if (!rows.ordered) {
+    SlotList kept;
+    for (const Assignment& key : keys_) scope_.collect_slots(*key.value, kept);
+    for (const Assignment& aggregate : aggregates_) scope_.collect_slots(*aggregate.value, kept);
+    rows.root = make_gather(scope_.slots(), std::move(rows.root), rows.driver, std::move(kept));
   }
   return make_aggregation(scope_.slots(), std::move(rows.root), folded(keys_), folded(aggregates_),
                           rows.ordered);

@@ -169,7 +169,8 @@ class GroupPlanner {
     if (steps.empty()) return {make_single_row(slots_)};
     PlannedJoins planned{nullptr, steps[0].direct.ordered};
     planned.root = build_relation(steps[0]);
-    if (steps.size() == 1 && !steps[0].stored) planned.only_scan = scan_;
+    if (!steps[0].stored) planned.driver = scan_;
+    if (steps.size() == 1) planned.only_scan = planned.driver;
     RelationSet joined = steps[0].item->relations;
     for (Step& step : std::span(steps).subspan(1)) {
       const JoinGroup::Item& item = *step.item;

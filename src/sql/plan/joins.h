@@ -10,6 +10,7 @@ struct PlannedJoins {
   OperatorPtr root;
   bool ordered = false;
   TableScan* only_scan = nullptr;  // Set when the rows are those of one scan.
+  TableScan* driver = nullptr;     // Set when the outermost loop is a scan.
 };
 
 // Call it once every expression of the level is bound, for it reads only the columns in use.

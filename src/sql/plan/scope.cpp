@@ -67,7 +67,9 @@ void QueryScope::make_target(Relation& relation) const { relation.key = slots().
 
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {
   clause_ = clause;
-  return binder.bind(node);
+  ExprPtr bound = binder.bind(node);
+  if (bound->volatility == Volatility::kVolatile) planning.execution.is_volatile = true;
+  return bound;
 }
 
 void QueryScope::bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/exec/gather.h"
 #include "sql/exec/modify.h"
 #include "sql/plan/grouping.h"
 
@@ -307,6 +308,9 @@ class SelectPlanner {
     root_ = std::move(joins.root);
     if (joins.ordered) order_.clear();
     if (order_.empty()) only_scan_ = joins.only_scan;
+    if ((distinct_ || !order_.empty()) && scope_.windows.empty() && locks_.empty()) {
+      root_ = make_gather(slots_, std::move(root_), joins.driver, slots_of(targets_));
+    }
   }
 
   void plan_groups() {
@@ -419,7 +423,7 @@ class SelectPlanner {
 
 PlannedSelect plan_select(Planning planning, const PgQuery__SelectStmt& select, QueryScope* parent,
                           Untyped untyped) {
-  planning.execution.runtime.tick();
+  planning.execution.tick();
   return SelectPlanner(planning, select, parent).plan(untyped);
 }
 

@@ -74,7 +74,8 @@ class WritePlanner {
 
   std::pair<OperatorPtr, Target> plan_rows() {
     PlannedJoins joins = plan_joins(scope, from_);
-    return {std::move(joins.root), Target{target.table_slots(), joins.only_scan, all_of(from_.conditions)}};
+    return {std::move(joins.root),
+            Target{target.table_slots(), joins.only_scan, all_of(from_.conditions), returns_rows_}};
   }
 
   PlannedStatement finish(OperatorPtr root, std::string_view tag) {
@@ -130,6 +131,7 @@ class InsertPlanner {
     scope_.names.add(write_.target);
     if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
     write_.bind_returning(NODES(insert_, returning_list));
+    plan_.returns_rows = insert_.n_returning_list > 0;
     return write_.finish(make_insert(scope_.slots(), std::move(source), std::move(plan_)), "INSERT 0");
   }
 

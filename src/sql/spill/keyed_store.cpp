@@ -1,7 +1,6 @@
 #include "sql/spill/keyed_store.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace tideline::sql {
 namespace {
@@ -13,8 +12,8 @@ constexpr std::size_t kMaxFenceBytes = 16 * kMiB;
 
 void KeyedStore::reset() {
   records_.reset();
-  buckets_ = std::vector<Bucket>();
-  following_ = std::vector<std::uint32_t>();
+  index_.clear();
+  duplicates_ = std::vector<HashIndex::Bucket>();
   fences_ = std::vector<Fence>();
   reader_.reset();
   file_.reset();
@@ -23,23 +22,17 @@ void KeyedStore::reset() {
 
 void KeyedStore::finish() { records_.spilled() ? build_file() : build_table(); }
 
-KeyedStore::Bucket& KeyedStore::bucket_of(ByteView key) {
-  const auto hash = static_cast<std::uint32_t>(std::hash<ByteView>()(key));
-  for (std::size_t at = hash;; ++at) {
-    Bucket& bucket = buckets_[at & (buckets_.size() - 1)];
-    if (bucket.first == 0) {
-      bucket.hash = hash;
-      return bucket;
-    }
-    if (bucket.hash == hash && records_.at(bucket.first - 1).key == key) return bucket;
-  }
-}
-
 void KeyedStore::build_table() {
-  buckets_.resize(std::bit_ceil(records_.size() * 3 / 2 + 2));
-  following_.resize(records_.size() + 1);
-  for (auto number = static_cast<std::uint32_t>(records_.size()); number > 0; --number) {
-    following_[number] = std::exchange(bucket_of(records_.at(number - 1).key).first, number);
+  index_.reserve(records_.size());
+  duplicates_.resize(1);
+  // Backwards, so that matches come in the order in which they were added.
+  for (std::size_t number = records_.size(); number-- > 0;) {
+    const ByteView key = records_.at(number).key;
+    const std::uint32_t hash = HashIndex::hash_of(key);
+    HashIndex::Bucket& bucket = index_[index_.find(key, hash)];
+    const auto next = static_cast<std::uint32_t>(bucket.record == nullptr ? 0 : duplicates_.size());
+    if (next != 0) duplicates_.push_back(bucket);
+    bucket = {key.data() - SpillRecord::kHeaderBytes, hash, next};
   }
 }
 
@@ -69,7 +62,7 @@ void KeyedStore::build_file() {
 
 void KeyedStore::find(ByteView key) {
   if (!file_) {
-    next_record_ = bucket_of(key).first;
+    matches_ = {*this, key};
     return;
   }
   sought_ = key;
@@ -84,10 +77,7 @@ void KeyedStore::find(ByteView key) {
 }
 
 std::optional<ByteView> KeyedStore::next_match() {
-  if (!file_) {
-    if (next_record_ == 0) return std::nullopt;
-    return records_.at(std::exchange(next_record_, following_[next_record_]) - 1).payload;
-  }
+  if (!file_) return matches_.next();
   while (std::exchange(ahead_, false) || reader_->next()) {
     const auto order = reader_->record().key <=> sought_;
     if (std::is_eq(order)) return reader_->record().payload;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/spill/hash_index.h"
 #include "sql/spill/sorter.h"
 
 namespace tideline::sql {
@@ -14,6 +15,23 @@ namespace tideline::sql {
 // probe reads one block, and probes in key order read the file once, as a merge join would.
 class KeyedStore {
  public:
+  // The matches of one key in a store that has not spilled. Threads may share such a store.
+  class Matches {
+   public:
+    Matches() = default;
+    Matches(const KeyedStore& store, ByteView key)
+        : store_(&store), next_(store.index_[store.index_.find(key, HashIndex::hash_of(key))]) {}
+
+    std::optional<ByteView> next() {
+      if (next_.record == nullptr) return std::nullopt;
+      return SpillRecord::read(std::exchange(next_, store_->duplicates_[next_.note]).record).payload;
+    }
+
+   private:
+    const KeyedStore* store_ = nullptr;
+    HashIndex::Bucket next_;
+  };
+
   KeyedStore(Workspace& workspace, Environment& environment)
       : workspace_(workspace), environment_(environment), records_(workspace, environment) {}
 
@@ -30,25 +48,21 @@ class KeyedStore {
   void for_each_key(const std::function<void(ByteView)>& visit) const;
 
  private:
-  struct Bucket {
-    std::uint32_t hash = 0;
-    std::uint32_t first = 0;  // Records count from 1 here and in `following_`.
-  };
   struct Fence {
     Bytes key;  // Of the block's first record.
     std::uint64_t position;
   };
 
-  Bucket& bucket_of(ByteView key);
   void build_table();
   void build_file();
 
   Workspace& workspace_;
   Environment& environment_;
   Sorter records_;
-  std::vector<Bucket> buckets_;
-  std::vector<std::uint32_t> following_;  // The next record with the same key.
-  std::uint32_t next_record_ = 0;
+  HashIndex index_;
+  // A bucket's note is the place here of the next record with its key. The first is empty.
+  std::vector<HashIndex::Bucket> duplicates_;
+  Matches matches_;
 
   std::unique_ptr<RunFile> file_;
   Run run_;

@@ -22,6 +22,13 @@ void Workspace::require_disk_space() const {
   }
 }
 
+HelperTokens::HelperTokens(Workspace& workspace, std::size_t wanted) : workspace_(workspace) {
+  std::size_t idle = workspace.idle_helpers_.load();
+  do {
+    count_ = std::min(idle, wanted);
+  } while (!workspace.idle_helpers_.compare_exchange_weak(idle, idle - count_));
+}
+
 bool MemoryGrant::grow(std::uint64_t bytes) {
   if (bytes > workspace_.bytes_each_) return false;
   const std::uint64_t step = std::min(bytes + kMiB, workspace_.bytes_each_) - granted();

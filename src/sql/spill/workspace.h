@@ -1,8 +1,9 @@
-// The memory and the temporary files that sorts, joins and groupings share.
+// The memory, temporary files and helper threads that sorts, joins and groupings share.
 #pragma once
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/file.h"
 
@@ -11,10 +12,11 @@ namespace tideline::sql {
 // One for each engine. Thread-safe.
 class Workspace {
  public:
-  Workspace(Path directory, std::uint64_t bytes_each, std::uint64_t bytes_in_all)
+  Workspace(Path directory, std::uint64_t bytes_each, std::uint64_t bytes_in_all, std::size_t helpers)
       : directory_(std::move(directory)),
         bytes_each_(bytes_each),
-        unclaimed_bytes_(static_cast<std::int64_t>(bytes_in_all)) {}
+        unclaimed_bytes_(static_cast<std::int64_t>(bytes_in_all)),
+        idle_helpers_(helpers) {}
 
   // It has no name, so it vanishes when closed or when the process dies.
   [[nodiscard]] File create_file() const;
@@ -23,10 +25,28 @@ class Workspace {
 
  private:
   friend class MemoryGrant;
+  friend class HelperTokens;
 
   Path directory_;
   std::uint64_t bytes_each_;
   std::atomic<std::int64_t> unclaimed_bytes_;
+  std::atomic<std::size_t> idle_helpers_;
+};
+
+// The right to start some helper threads. Never waits, and so may give none.
+class HelperTokens {
+ public:
+  HelperTokens(Workspace& workspace, std::size_t wanted);
+  HelperTokens(HelperTokens&& other) noexcept
+      : workspace_(other.workspace_), count_(std::exchange(other.count_, 0)) {}
+  HelperTokens& operator=(HelperTokens&&) = delete;
+  ~HelperTokens() { workspace_.idle_helpers_ += count_; }
+
+  [[nodiscard]] std::size_t count() const { return count_; }
+
+ private:
+  Workspace& workspace_;
+  std::size_t count_ = 0;
 };
 
 // One operator's share. Never waits: an operator that is refused spills instead.

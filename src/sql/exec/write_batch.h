@@ -1,0 +1,72 @@
+// Lets a statement that writes many rows write them a leaf at a time.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "sql/catalog/rows.h"
+#include "sql/exec/runtime.h"
+#include "sql/spill/sorter.h"
+
+namespace tideline::sql {
+
+// Writes to one tree, kept in their order until flush().
+class WriteBuffer {
+ public:
+  // Must make the write with this number itself, by the calls for single rows.
+  using Fallback = std::function<void(std::size_t number, const txn::BatchWrite& write)>;
+
+  void add(txn::BatchWrite write) {
+    write.key = arena_.copy(write.key);
+    write.value = arena_.copy(write.value);
+    bytes_ += write.key.size() + write.value.size();
+    writes_.push_back(write);
+  }
+  [[nodiscard]] std::size_t size() const { return writes_.size(); }
+  [[nodiscard]] bool full() const { return writes_.size() >= kMaxWrites || bytes_ >= kMaxBytes; }
+  void flush(Runtime& runtime, const txn::Snapshot& snapshot, TreeId tree, const Fallback& fallback);
+
+ private:
+  static constexpr std::size_t kMaxWrites = 512;
+  static constexpr std::size_t kMaxBytes = 60 * kKiB;
+
+  std::vector<txn::BatchWrite> writes_;
+  std::size_t bytes_ = 0;
+  Arena arena_;
+};
+
+// Changes to secondary indexes, made in key order at the end of the statement. That is safe for
+// entries that cannot conflict: their rows are locked, and the statement does not see its own writes.
+class DeferredEntries {
+ public:
+  DeferredEntries(Runtime& runtime, const Table& table)
+      : runtime_(runtime), table_(table), sorter_(runtime.services.workspace, runtime) {}
+
+  // For the buffered row with this number, which may yet turn out not to be written.
+  void propose(std::size_t row, const Index& index, const IndexEntry& entry, txn::BatchWrite::Action action);
+  void withdraw(std::size_t row);
+  // The remaining rows have been written.
+  void accept();
+  void apply(const txn::Snapshot& snapshot);
+
+ private:
+  struct Proposal {
+    std::size_t row;
+    ByteView key;      // The index's position, then the entry's key.
+    ByteView payload;  // The action, then the entry's value.
+    bool withdrawn = false;
+  };
+
+  void flush(const txn::Snapshot& snapshot, const Index& index);
+
+  Runtime& runtime_;
+  const Table& table_;
+  std::vector<Proposal> proposals_;
+  Arena arena_;
+  Sorter sorter_;
+  WriteBuffer buffer_;
+};
+
+[[nodiscard]] SqlError damaged_index(const Index& index);
+
+}  // namespace tideline::sql

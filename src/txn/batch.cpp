@@ -1,0 +1,158 @@
+// Writes many rows of one leaf under one latch and in one log record. It writes just what the calls
+// for single rows would, and leaves them whatever is not plain: waits, conflicts and large values.
+#include "txn/state.h"
+
+namespace tideline::txn {
+namespace {
+
+// With so many writes to a leaf, editing a copy and logging its difference is cheaper.
+constexpr std::size_t kWritesWorthACopy = 6;
+
+class BatchWriter {
+ public:
+  BatchWriter(TransactionState& state, const Snapshot::View& view, TreeId tree,
+              std::span<const BatchWrite> writes)
+      : state_(state), view_(view), tree_(state.database.cache, tree), writes_(writes) {}
+
+  Result<std::size_t> run() {
+    while (done_ < writes_.size()) {
+      TRY(state_.prepare_write(tree_.id(), false));
+      const Obstacle obstacle = TRY(write_leaf());
+      if (obstacle == Obstacle::kNotPlain) break;
+      if (obstacle == Obstacle::kLaneIsFull) TRY(state_.lane.make_room(state_.record.size()));
+      if (obstacle == Obstacle::kLeafIsFull) {
+        TRY(tree_.make_room(*TRY(state_.primary())->space, writes_[done_].key, growth_));
+      }
+    }
+    return done_;
+  }
+
+ private:
+  enum class Obstacle : std::uint8_t { kNone, kOtherLeaf, kLeafIsFull, kLaneIsFull, kNotPlain };
+
+  Result<Obstacle> write_leaf() {
+    const WriteNode leaf = TRY(tree_.find<true>({writes_[done_].key}, state_.hints.of(tree_.id())));
+    state_.hints.note(tree_.id(), leaf.number());
+    const WriteLatch versions = state_.lane.has_room(0) ? WriteLatch(state_.lane.last_page()) : WriteLatch();
+    const std::size_t first = done_;
+    const bool copied = done_ + kWritesWorthACopy < writes_.size() &&
+                        leaf.node().covers({writes_[done_ + kWritesWorthACopy].key});
+    if (copied) std::copy_n(leaf.latch.body(), image_.size(), image_.data());
+    Change change(tree_.cache());
+    NodeEditor node = copied ? NodeEditor(image_) : NodeEditor(change, leaf.latch);
+    records_.clear();
+    greatest_key_.reset();
+    if (copied && node.count() <= 1) greatest_key_ = node.count() == 0 ? ByteView() : leaf.node().key(0);
+
+    Obstacle obstacle = Obstacle::kNone;
+    while (done_ < writes_.size() && (obstacle = write(node, writes_[done_])) == Obstacle::kNone) ++done_;
+    if (done_ == first) return obstacle;
+    if (copied) change.write(leaf.latch, 0, view_of(image_));
+    if (!records_.empty()) state_.lane.append(change, versions, records_);
+    change.commit();
+    return obstacle;
+  }
+
+  // Keys often come in order: past all of a new leaf's, or each in the slot after the last.
+  std::optional<std::size_t> find(Node node, ByteView key) {
+    if (greatest_key_ && *greatest_key_ < key) {
+      greatest_key_ = key;
+      return std::nullopt;
+    }
+    const auto index =
+        next_index_ < node.count() && node.key(next_index_) == key ? next_index_ : node.find(key);
+    if (index) next_index_ = *index + 1;
+    return index;
+  }
+
+  // Whether the version is this transaction's, or is known without a wait or a read to be committed.
+  bool is_free(const RowHeader& header) {
+    if (header.writer < view_.settled || header.writer == state_.reader.own.id) return true;
+    const std::optional<Lsn> fate = state_.reader.known_fate(header.writer);
+    if (!fate || *fate == RecentCommits::kAborted) return false;
+    state_.reader.depend_on(*fate);
+    return true;
+  }
+
+  bool is_plain(const BatchWrite& write, const std::optional<RowHeader>& present) {
+    if (write.key.size() > kMaxKeyBytes || sizeof(RowHeader) + write.value.size() > kMaxInlineBytes)
+      return false;
+    const bool inserts = write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
+    if (!present) return inserts;
+    if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
+      return false;
+    return present->has(RowHeader::kErased) == inserts && write.replaces.value_or(*present) == *present;
+  }
+
+  Obstacle write(NodeEditor& node, const BatchWrite& write) {
+    if (!node.covers({write.key})) return Obstacle::kOtherLeaf;
+    const std::optional<std::size_t> index = find(node, write.key);
+    const std::optional<RowHeader> present =
+        index ? std::optional(header_of(node.value(*index))) : std::nullopt;
+    if (!is_plain(write, present)) return Obstacle::kNotPlain;
+    const ByteView old_value = index ? value_of(node.value(*index)) : ByteView();
+
+    // A loaded row has no writer, so every snapshot that can reach the tree takes it for settled.
+    RowHeader header;
+    if (write.action != BatchWrite::kLoad) {
+      header = describe(write, present, old_value);
+      if (!state_.lane.has_room(records_.size() + state_.record.size())) return Obstacle::kLaneIsFull;
+    }
+    Bytes& stored = state_.stored.assign(bytes_of(header)).append(write.value);
+    if (index) {
+      growth_ = write.value.size() - std::min(write.value.size(), old_value.size());
+      if (growth_ > 0 && !node.has_room(growth_)) return Obstacle::kLeafIsFull;
+      node.replace(*index, stored);
+    } else if (!node.try_append(write.key, stored)) {
+      growth_ = entry_bytes(write.key.size(), stored.size());
+      return Obstacle::kLeafIsFull;
+    }
+    if (write.action == BatchWrite::kLoad) return Obstacle::kNone;
+    records_ += state_.record;
+    ++state_.reader.own.writes;
+    state_.summary.add(tree_.id(), static_cast<Operation>(write.action), write.key);
+    return Obstacle::kNone;
+  }
+
+  // Gives the new version's header, and leaves its row record in the state.
+  RowHeader describe(const BatchWrite& write, const std::optional<RowHeader>& present, ByteView old_value) {
+    const bool erases = write.action == BatchWrite::kErase;
+    const bool revives = present && present->has(RowHeader::kErased);
+    VersionRef undo = state_.lane.next();
+    undo.offset = static_cast<std::uint16_t>(undo.offset + records_.size());
+    RowRecord record{.status = state_.lane.status(),
+                     .write_number = state_.reader.own.writes + 1,
+                     .tree = tree_.id(),
+                     .key = write.key};
+    if (present) record.set_previous(*present, old_value, write.value);
+    record.encode(revives || erases ? RecordType::kRowWithTombstone : RecordType::kRow, state_.record);
+    return {state_.lane.id(), undo, erases ? RowHeader::kErased : std::uint8_t{0},
+            static_cast<std::uint8_t>(present.value_or(RowHeader()).life + (revives ? 1 : 0))};
+  }
+
+  TransactionState& state_;
+  const Snapshot::View& view_;
+  Tree tree_;
+  std::span<const BatchWrite> writes_;
+  std::size_t done_ = 0;
+  std::size_t growth_ = 0;  // What the write that found its leaf full needs.
+
+  // For the leaf at hand.
+  Bytes records_;
+  std::optional<ByteView> greatest_key_;
+  std::size_t next_index_ = 0;
+  NodeImage image_{};
+};
+
+}  // namespace
+
+Result<std::size_t> Transaction::write_batch(const Snapshot& snapshot, TreeId tree,
+                                             std::span<const BatchWrite> writes) {
+  if (snapshot.view().may_be_overtaken) return 0;
+  const Savepoint start = state_->savepoint();
+  auto done = BatchWriter(*state_, snapshot.view(), tree, writes).run();
+  if (!done && state_->reader.own.writes != start.writes) state_->spoil_since(start);
+  return done;
+}
+
+}  // namespace tideline::txn
