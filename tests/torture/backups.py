@@ -83,6 +83,8 @@ class Backups:
             self._create()
             self.restore_what_is_new()
             self._expire()
+            if self._restored and self.rng.random() < 0.2:
+                self.shard.run("backup", "verify", "--work-dir", self.restorer.folder.parent, must=True)
 
     def _create(self) -> None:
         rng = self.rng
@@ -139,6 +141,16 @@ class Backups:
             between = (began, time.monotonic())
         if not made:
             return None
-        if by_time and self.clocks_are_true:
+        if by_time and self.clocks_are_true and self._archive_passes(now):
             return Target(["--to-time", now.isoformat()], between)
         return Target(["--to-name", name], between, position(made.json()["lsn"]))
+
+    def _archive_passes(self, moment: datetime.datetime) -> bool:
+        """A time is a valid target only once a later commit is archived."""
+        for _ in range(10):
+            time.sleep(0.3)
+            plan = self.shard.run("restore", "--dry-run", "--json", must=True)
+            last = plan.json()["last_commit"] if plan else None
+            if last and datetime.datetime.fromisoformat(last["time"]) > moment:
+                return self.clocks_are_true
+        return False

@@ -11,9 +11,9 @@ from .record import Event, Events, position
 from .shard import SERVING
 
 # What a client may be told while nodes fail: a lost connection, a conflict, a refusal, or a shutdown.
-EXPECTED_ERRORS = ("08", "25006", "40", "53100", "57P", "72000")
+EXPECTED_ERRORS = ("08", "25006", "40", "53100", "57", "72000")
 IO_ERRORS = ("58030", "XX001")
-DISK_FAULTS = ("failed sync", "disk full")
+DISK_FAULTS = ("failed sync", "disk full", "failing fault point")
 BUG_MESSAGE = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
 
 
@@ -137,33 +137,32 @@ def check_retention(events: Events) -> Iterator[Violation]:
     """Where a serving node's log starts must be behind the archive and every replica.
 
     A status is not one instant, so each deletion is held against the needs in the next status. A
-    replica that is down can have flushed no more than the primary had when that was first seen. The
-    log that a backup needs is in the archive, and restoring the backup shows that it stayed there.
+    replica that ended, or is silent, can have flushed no more than the primary has by then. The log
+    that a backup needs is in the archive, and restoring the backup shows that it stayed there.
     """
     samples = events["status"]
+    local = any(node["pid"] for sample in samples for node in sample["nodes"].values())
     archived = 0
     flushed: dict[str, int] = {}
-    known_down: set[str] = set()
+    unknown: set[str] = set()
     for before, sample, after in zip(samples, samples[1:], samples[2:], strict=False):
         archived = max(archived, archive_end(after))
         primary = after["nodes"].get(after["primary"])
-        bounded = set()
         for name, node in after["nodes"].items():
-            if node["flushed_lsn"] or node["pid"] or sample["nodes"][name]["pid"]:
-                known_down.discard(name)
-            if node["flushed_lsn"]:
-                flushed[name] = max(flushed.get(name, 0), position(node["flushed_lsn"]))
-                bounded.add(name)
-            elif not node["pid"] and not sample["nodes"][name]["pid"] and primary and name not in known_down:
-                flushed[name] = max(flushed.get(name, 0), position(primary["flushed_lsn"]))
-                known_down.add(name)
+            reported = position(node["flushed_lsn"] or "0/0")
+            flushed[name] = max(flushed.get(name, 0), reported)
+            if node["pid"] != sample["nodes"][name]["pid"] or not reported and (node["pid"] or not local):
+                unknown.add(name)
+        if primary:
+            flushed |= {name: max(flushed[name], position(primary["flushed_lsn"])) for name in unknown}
+            unknown.clear()
         for name, node in sample["nodes"].items():
             earlier = before["nodes"][name]
             serving = node["state"] in SERVING and earlier["state"] in SERVING
             steady = serving and all(node[fact] == earlier[fact] for fact in ("pid", "last_rejoin"))
             if not steady or log_start(node) <= log_start(earlier):
                 continue
-            needs = {f"replica {other}": flushed[other] for other in bounded | known_down}
+            needs = {f"replica {other}": flushed[other] for other in flushed.keys() - unknown}
             needs |= {"the archive": archived} if primary or after["restorable"] else {}
             for holder, need in needs.items():
                 if log_start(node) > need:

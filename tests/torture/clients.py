@@ -22,7 +22,7 @@ from .record import Event, Recorder
 Connection = psycopg.Connection[Any]
 
 # With these, a request that held the commit has surely not committed.
-REFUSALS = ("23", "25006", "40001", "40P01", "53100", "55P03")
+REFUSALS = ("23", "25006", "40001", "40P01", "53100", "55P03", "57014")
 UNIQUE_VIOLATION = "23505"
 UNDEFINED_TABLE = "42P01"
 WRITER_PROCESSES = 2
@@ -139,6 +139,11 @@ class Writer:
             with connection.cursor().copy("COPY batches FROM STDIN") as copy:
                 rows = range(1, write["batch"] + 1)
                 copy.write("".join(f"{self.client}\t{write['id']}\t{n}\t{'x' * (n % 90)}\n" for n in rows))
+
+    def limit_statements(self, connection: Connection, seconds: float) -> None:
+        """A commit that times out must not then be reported as done, nor as undone."""
+        with contextlib.suppress(psycopg.OperationalError), self.watchdog.limit(connection, seconds):
+            connection.execute(f"SET statement_timeout = {self.rng.choice([50, 300])}")
 
     def ask_whether_it_exists(self, connection: Connection, entry: int, seconds: float) -> None:
         """As a payer who retries: a duplicate key is a promise that the payment is there."""
@@ -289,6 +294,8 @@ class Load:
             return favourite[0]
 
         for connection in self._connections(choose, target_session_attrs="read-write"):
+            if rng.random() < 0.3:
+                writer.limit_statements(connection, self.patience)
             while not connection.closed and self._goes_on(rng.expovariate(100)):
                 if self.resting.is_set():
                     continue

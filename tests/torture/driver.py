@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import random
 import signal
 import time
@@ -37,10 +38,12 @@ class Driver:
     def others(self, *names: str) -> list[str]:
         return [name for name in self.names if name not in names]
 
+    def synchronous(self) -> list[str]:
+        return [name for name, node in self.observer.samples[-1]["nodes"].items() if node["sync"]]
+
     def victim(self) -> str:
         """Most often the primary or a synchronous standby."""
-        nodes = self.observer.samples[-1]["nodes"]
-        synchronous = [name for name in nodes if nodes[name]["sync"]] or self.names
+        synchronous = self.synchronous() or self.names
         return self.rng.choice([self.primary(), self.rng.choice(synchronous), self.rng.choice(self.names)])
 
     def await_new_primary(self, old: str, seconds: float = 5) -> str | None:
@@ -104,6 +107,12 @@ class Driver:
         middle = self.rng.randint(2, len(everyone) - 2)
         self.cut(everyone[:middle], everyone[middle:], both_ways=self.rng.random() < 0.7)
 
+    def slow_links(self) -> None:
+        """Stretches elections and changes of the sync set, so that other faults land inside them."""
+        self.machines.note("slow links")
+        for direction in itertools.permutations([*self.names, ETCD], 2):
+            self.machines.links.delay(direction, self.rng.choice([0, 0.002, 0.01, 0.04, 0.1]))
+
     def lose_etcd(self) -> None:
         self.machines.note("etcd down")
         if self.rng.random() < 0.5:
@@ -149,7 +158,7 @@ class Driver:
         """Any one fault that loses no disk."""
         aimed = [self.crash] * 4 + [self.isolate] * 4 + [self.pause] * 2
         aimed += [self.fill_disk, self.fail_sync, self.slow_disk, self.jump_clock]
-        general = [self.split, self.lose_etcd, self.break_repository]
+        general = [self.split, self.slow_links, self.lose_etcd, self.break_repository]
         index = self.rng.randrange(len(aimed) + len(general))
         aimed[index](name) if index < len(aimed) else general[index - len(aimed)]()
 

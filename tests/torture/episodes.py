@@ -1,12 +1,14 @@
 """Stories of failure. Each starts on a whole shard, and loses at most one disk."""
 
 import re
+import shutil
 import signal
 import time
 from collections.abc import Callable
 
 from .driver import Driver
 from .litter import littering
+from .machines import ETCD
 from .shard import ROOT, Stuck
 
 PAGE = 8192
@@ -117,6 +119,64 @@ def storm(driver: Driver) -> None:
             driver.machines.heal(deliver_late=driver.rng.random() < 0.5)
 
 
+def contested_election(driver: Driver) -> None:
+    """Faults in quick succession, while a slowed election runs."""
+    rng = driver.rng
+    driver.slow_links()
+    for name in rng.sample(driver.names, 2):
+        driver.slow_disk(name)
+    driver.sleep(0.2, 0.6)
+    rng.choice([driver.crash, driver.isolate])(driver.primary())
+    for _ in range(rng.randint(2, 8)):
+        driver.sleep(0, 0.4)
+        name = rng.choice(driver.names)
+        rng.choice([driver.crash, driver.crash, driver.isolate, driver.pause])(name)
+        if rng.random() < 0.6:
+            driver.revive()
+        if rng.random() < 0.4:
+            driver.machines.heal(deliver_late=True)
+            driver.slow_links()
+
+
+def split_brain(driver: Driver) -> None:
+    """The primary keeps some standbys, which receive log that the others never see."""
+    rng, old = driver.rng, driver.primary()
+    bystanders = driver.others(old, *driver.synchronous())
+    kept = [old, *rng.sample(rng.choice([bystanders, bystanders, driver.others(old)]), rng.randint(1, 2))]
+    connection = driver.prepare_write(old)
+    driver.cut([ETCD], kept, both_ways=rng.random() < 0.5)
+    driver.cut(kept, driver.others(*kept), both_ways=True)
+    driver.write(connection, bulk=True)
+    driver.sleep(0.5, 2.5)
+    if rng.random() < 0.5:
+        driver.crash(*rng.sample(kept, rng.randint(1, 2)))
+        driver.sleep(0, 1)
+
+
+def forced_failover(driver: Driver) -> None:
+    """Without --accept-data-loss, it must refuse or lose nothing."""
+    if driver.rng.random() < 0.5:
+        driver.shard.run("pause")
+    for _ in range(driver.rng.randint(0, 2)):
+        driver.rng.choice([driver.crash, driver.isolate])(driver.victim())
+        driver.sleep(0, 1)
+    driver.machines.note("forced failover")
+    driver.shard.run("failover", "--yes", interrupt=(5, signal.SIGKILL))
+    driver.shard.run("resume", must=True)
+
+
+def etcd_loses_its_data(driver: Driver) -> None:
+    driver.disarm()
+    if driver.rng.random() < 0.5:
+        diverge(driver)
+    driver.machines.note("etcd emptied")
+    driver.machines.kill(ETCD)
+    shutil.rmtree(driver.machines.folder / ETCD)
+    driver.crash(*driver.rng.sample(driver.names, driver.rng.choice([0, 1, len(driver.names)])))
+    driver.machines.heal(deliver_late=False)
+    insist(driver, "recover-etcd")
+
+
 def whole_shard_crash(driver: Driver) -> None:
     driver.write(driver.prepare_write(driver.primary()), bulk=driver.rng.random() < 0.5)
     for _ in range(driver.rng.randint(1, 2)):
@@ -180,6 +240,9 @@ def lost_disk(driver: Driver) -> None:
         driver.rng.choice([lambda: driver.switch_over(name), lambda: diverge(driver), lambda: None])()
         driver.recover()
         driver.sleep(0, 1)
+    for _ in range(driver.rng.randint(0, 3)):
+        driver.rng.choice([driver.isolate, driver.pause, driver.slow_disk])(driver.victim())
+        driver.sleep(0, 1)
     driver.crash(*{name, *driver.rng.choice([[], [driver.victim()], driver.names])})
     machines.note("old disk" if earlier else "empty disk", name, damage=True)
     machines.replace_disk(name, earlier)
@@ -202,19 +265,20 @@ def damaged_disk(driver: Driver) -> None:
                 file.write(rng.randbytes(rng.choice([1, 512, PAGE])))
     machines.start(name)
     driver.sleep(1, 3)
-    resync(driver, name)
+    insist(driver, "resync", name)
 
 
-def resync(driver: Driver, name: str) -> None:
+def insist(driver: Driver, command: str, *nodes: str) -> None:
+    """Repeats a repair until it is done. Its node must not be the primary."""
     deadline = time.monotonic() + driver.shard.patience
     while time.monotonic() < deadline:
         driver.revive()
-        if driver.primary() == name:
+        if driver.primary() in nodes:
             driver.switch_over()
-        if driver.shard.run("resync", name):
+        if outcome := driver.shard.run(command, *nodes):
             return
         time.sleep(0.3)
-    raise Stuck(f"{name} cannot be resynced")
+    raise Stuck(f"{command} keeps failing: {outcome.errors}")
 
 
 def named_fault_points() -> list[str]:
@@ -232,9 +296,10 @@ def crash_at(driver: Driver, point: str) -> None:
     """Arms the point, and does what should reach it. It stays armed until the node ends."""
     rng, machines, area = driver.rng, driver.machines, point.split(".")[0]
     frequent = area in ("control", "file", "pages", "peer", "replay", "stream", "tree") or point == "log.sync"
-    armed = f"{point}=crash@{rng.choice([1, 2, 5, 20]) if frequent else rng.choice([1, 1, 1, 2])}"
+    action = rng.choice(["crash"] * 4 + ["fail", f"sleep:{rng.choice([300, 2500])}"])
+    armed = f"{point}={action}@{rng.choice([1, 2, 5, 20]) if frequent else rng.choice([1, 1, 1, 2])}"
     name = rng.choice(driver.others(driver.primary()))
-    machines.note("armed fault point", point=armed)
+    machines.note("failing fault point" if action == "fail" else "armed fault point", point=armed)
     if area == "rewind" or area in ("control", "file", "pages") and rng.random() < 0.5:
         name = diverge(driver)
         bring_back(driver, name, armed)
@@ -246,7 +311,6 @@ def crash_at(driver: Driver, point: str) -> None:
         for name in rng.sample(driver.others(driver.primary()), rng.randint(2, len(driver.names) - 1)):
             restart_armed(driver, name, armed)
         diverge(driver)
-        return
     else:
         restart_armed(driver, name, armed)
         if machines.lives(name):
@@ -257,10 +321,13 @@ def crash_at(driver: Driver, point: str) -> None:
         elif area == "switchover":
             driver.switch_over()
         elif area == "sync_set":
-            nodes = driver.observer.samples[-1]["nodes"]
-            driver.crash(*[each for each in nodes if nodes[each]["sync"]][:1])
-    if not machines.process(name).lives(wait=3) if machines.lives(name) else True:
+            driver.crash(*driver.synchronous()[:1])
+    if machines.lives(name) and action == "crash":
+        machines.process(name).lives(wait=3)
+    if not machines.lives(name):
         machines.lose_power(rng, name)
+    if action == "fail":
+        driver.cleanups.callback(driver.disarm)  # Its error is excused in this episode alone.
 
 
 def crash_at_a_fault_point(driver: Driver) -> None:
@@ -279,6 +346,10 @@ WEIGHTS: dict[Episode, int] = {
     two_forks: 1,
     disturbed_rewind: 2,
     storm: 5,
+    contested_election: 3,
+    split_brain: 2,
+    forced_failover: 1,
+    etcd_loses_its_data: 1,
     whole_shard_crash: 2,
     switchovers: 1,
     polite_stop: 1,

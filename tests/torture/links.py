@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import threading
+import time
 from collections.abc import Iterable
 
 Address = tuple[str, int]
@@ -14,6 +15,7 @@ class Links:
         self._changed = threading.Condition()
         self._silent: set[Direction] = set()
         self._refused: set[Direction] = set()
+        self._delays: dict[Direction, float] = {}
         self._open: dict[socket.socket, Direction] = {}
         self._listeners: list[socket.socket] = []
 
@@ -30,6 +32,9 @@ class Links:
             (self._refused if loudly else self._silent).update(directions)
             self._break(self._refused)
 
+    def delay(self, direction: Direction, seconds: float) -> None:
+        self._delays[direction] = seconds
+
     def mend(self, links: Iterable[Direction]) -> None:
         with self._changed:
             self._silent -= {direction for link in links for direction in (link, link[::-1])}
@@ -41,6 +46,7 @@ class Links:
                 self._break(self._silent)
             self._silent.clear()
             self._refused.clear()
+            self._delays.clear()
             self._changed.notify_all()
 
     def close(self) -> None:
@@ -61,6 +67,8 @@ class Links:
                 threading.Thread(target=self._relay, args=(caller, direction, address), daemon=True).start()
 
     def _await_open(self, direction: Direction) -> None:
+        if delay := self._delays.get(direction):
+            time.sleep(delay)
         if direction in self._silent:
             with self._changed:
                 self._changed.wait_for(lambda: direction not in self._silent)

@@ -101,7 +101,7 @@ class Machines:
         if started:
             with contextlib.suppress(ProcessLookupError):
                 handle = os.pidfd_open(pid)
-        failing = name != ETCD and self.disks[name]["failing_sync"] > 0
+        failing = "=fail" in fault_points or name != ETCD and self.disks[name]["failing_sync"] > 0
         self._processes[name] = Process(pid, handle, offset, bool(fault_points), failing)
         self.recorder.add("start", node=name, pid=pid, fault_points=fault_points)
 
@@ -148,6 +148,7 @@ class Machines:
         shutil.rmtree(disk.data)
         if other:
             other.rename(disk.data)
+        disk.data.mkdir(0o700, exist_ok=True)
 
     def heal(self, deliver_late: bool) -> None:
         self.links.heal(deliver_late)

@@ -164,7 +164,7 @@ def dirty_pages(plan: Plan, pages: int) -> Verdict:
         before = primary_facts(trial)
         expect(trial, before["data_bytes"] - empty >= pages * 8192, "the table has as many pages as asked")
         for disk in machines.disks.values():
-            disk["bytes_per_second"] = 100_000_000
+            disk["bytes_per_second"] = 200_000_000
         mark = "UPDATE wide SET marks = marks + 1 WHERE n BETWEEN {first} AND {last}"
         mark += f" AND n % {ROWS_A_PAGE} = 0"
         with trial.clients():

@@ -16,6 +16,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cstdarg>
 #include <cstdint>
 #include <cstdio>
@@ -28,6 +29,7 @@
 #include <mutex>
 #include <ranges>
 #include <string>
+#include <thread>
 #include <utility>
 #include <vector>
 
@@ -98,9 +100,9 @@ struct State {
   const std::string journals = setting("TORTURE_JOURNALS");
   const std::string victims = setting("TORTURE_VICTIMS");  // On the data's file system, for hard links.
   Control* control;
-  std::mutex mutex;  // Guards the map, whose items never go.
+  std::mutex mutex;  // Guards what follows. The map's items never go.
   std::map<ino_t, Journal> by_inode;
-  std::mutex bandwidth;
+  std::chrono::steady_clock::time_point busy_until;
 };
 
 // Null until the library is initialised, since sanitizers call in before that.
@@ -171,8 +173,11 @@ void forget(const std::vector<std::string>& files) {
 void slow_down(std::string_view path, std::int64_t bytes) {
   if (const std::int64_t delay = state->control->delay_microseconds; delay > 0) usleep(delay);
   if (const std::int64_t rate = state->control->bytes_per_second; rate > 0 && path.ends_with(".pages")) {
-    const std::lock_guard one_at_a_time(state->bandwidth);
-    usleep(bytes * 1'000'000 / rate);
+    std::unique_lock lock(state->mutex);
+    const auto done = state->busy_until = std::max(state->busy_until, std::chrono::steady_clock::now()) +
+                                          std::chrono::nanoseconds(bytes * 1'000'000'000 / rate);
+    lock.unlock();
+    std::this_thread::sleep_until(done - std::chrono::milliseconds(1));  // Shorter sleeps overshoot.
   }
 }
 
