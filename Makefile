@@ -25,6 +25,7 @@ build/build.ninja:
 test: build/build.ninja
 	@scripts/install.sh build run test
 	@scripts/tools.sh postgres minio
+	@scripts/node_pg.sh
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
 	$(if $(wildcard tests/*/*.py),$(PYTHON) -m pytest $(ARGS))

@@ -232,7 +232,8 @@ class Expressions:
 
 def sample_table(rng):
     yield "DROP TABLE IF EXISTS samples"
-    yield f"CREATE TABLE samples (id integer PRIMARY KEY, {', '.join(f'{column(kind)} {kind}' for kind in TYPES)})"
+    columns = ", ".join(f"{column(kind)} {kind}" for kind in TYPES)
+    yield f"CREATE TABLE samples (id integer PRIMARY KEY, {columns})"
     for row in range(SAMPLE_ROWS):
         values = (quoted(value(rng, kind)) if rng.random() < 0.9 else "NULL" for kind in TYPES)
         yield f"INSERT INTO samples VALUES ({row}, {', '.join(values)})"
@@ -249,7 +250,8 @@ def expression_statement(rng):
     if draw < 0.02:
         return f"SET TIME ZONE {quoted(rng.choice(ZONES))}"
     if draw < 0.2:
-        return f"SELECT {quoted(mistyped(rng, value(rng, kind)))}::{rng.choice([kind, kind, *MODIFIED.get(kind, [])])}"
+        text = quoted(mistyped(rng, value(rng, kind)))
+        return f"SELECT {text}::{rng.choice([kind, kind, *MODIFIED.get(kind, [])])}"
     if draw < 0.3:
         source = Expressions(rng, parameters=[])
         return Statement(f"SELECT {source.expression(kind, 1)}", parameters=source.parameters, binary=binary)

@@ -98,7 +98,8 @@ class Schedules:
             raise Parted("duplicates seen without waiting")
         if theirs or ours:
             self.tally.differences.append(
-                f"{self.story()}\nSession {who}:\n  Tideline:   {ours or 'waits'}\n  PostgreSQL: {theirs or 'waits'}"
+                f"{self.story()}\nSession {who}:\n  Tideline:   {ours or 'waits'}"
+                f"\n  PostgreSQL: {theirs or 'waits'}"
             )
         return theirs == ours, True
 
@@ -123,7 +124,8 @@ class Schedules:
         self.history = []
         self.send(
             0,
-            "DROP TABLE IF EXISTS accounts; CREATE TABLE accounts (id int PRIMARY KEY, balance int, tag int UNIQUE);"
+            "DROP TABLE IF EXISTS accounts;"
+            " CREATE TABLE accounts (id int PRIMARY KEY, balance int, tag int UNIQUE);"
             f" INSERT INTO accounts SELECT n, 5, n FROM generate_series(0, {KEYS - 2}) n",
         )
         waiter = None

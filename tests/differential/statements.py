@@ -84,7 +84,8 @@ class Statements:
         )
         return self.pick(
             *[self.condition(alias)] * 8,
-            f"{alias}.{name} {self.pick('IN', 'NOT IN', '< ANY', '>= ALL')} (SELECT s.{self.kin_of(name)} {source})",
+            f"{alias}.{name} {self.pick('IN', 'NOT IN', '< ANY', '>= ALL')}"
+            f" (SELECT s.{self.kin_of(name)} {source})",
             f"{alias}.amount > (SELECT {self.pick('avg', 'min', 'max')}(s.amount) {source})",
             f"{self.maybe('NOT ')}EXISTS (SELECT 1 {source} AND s.{name} = {alias}.{name})",
         )
@@ -197,7 +198,8 @@ class Statements:
             "",
             " ON CONFLICT DO NOTHING",
             " ON CONFLICT (id) DO NOTHING",
-            f" ON CONFLICT (id) DO UPDATE SET {self.assignment(self.pick('a', 'excluded'))}{self.maybe(' WHERE ' + self.condition('a', 0))}",
+            f" ON CONFLICT (id) DO UPDATE SET {self.assignment(self.pick('a', 'excluded'))}"
+            f"{self.maybe(' WHERE ' + self.condition('a', 0))}",
         )
         return f"INSERT INTO {table} AS a (id, {', '.join(names)}) VALUES {rows}{conflict}"
 
@@ -205,8 +207,8 @@ class Statements:
         table, one = self.pick(*TABLES), f"a.id = {self.rng.randrange(IDS)}"
         text = self.pick(
             *[self.insert(table) for _ in range(4)],
-            f"INSERT INTO {table} (id, n, note) SELECT id, n, note FROM {self.pick(*TABLES)} a WHERE {self.condition('a')}"
-            " ORDER BY id LIMIT 3 ON CONFLICT DO NOTHING",
+            f"INSERT INTO {table} (id, n, note) SELECT id, n, note FROM {self.pick(*TABLES)} a"
+            f" WHERE {self.condition('a')} ORDER BY id LIMIT 3 ON CONFLICT DO NOTHING",
             f"UPDATE {table} a SET {self.assignment('a')} WHERE {one}",
             f"UPDATE {table} a SET id = {self.rng.randrange(IDS)} WHERE {one}",
             f"UPDATE {table} a SET rate = 3 - rate, done = NOT done WHERE {self.filter('a')}",
@@ -230,7 +232,8 @@ class Statements:
         return self.pick(
             *[self.index()] * 4,
             *[f"DROP INDEX {self.maybe('IF EXISTS ')}index_{self.rng.randrange(12)}"] * 2,
-            f"ALTER TABLE {table} ADD COLUMN added_{self.serial} {COLUMNS[name][0]}{self.maybe(' DEFAULT ' + self.literal(name))}",
+            f"ALTER TABLE {table} ADD COLUMN added_{self.serial} {COLUMNS[name][0]}"
+            f"{self.maybe(' DEFAULT ' + self.literal(name))}",
             f"ALTER TABLE {table} ADD CONSTRAINT rule_{self.serial} CHECK (n <> {self.rng.randint(-3, 30)})",
         )
 

@@ -22,9 +22,7 @@ CASES = sorted(Path(__file__).parent.glob("cases/*.sql"))
 
 def conclude(tally, most_refused=0):
     total = tally.states.total()
-    print(
-        f"\n{total} statements, {tally.states['00000']} of them without error, {tally.refusals.total()} refused"
-    )
+    print(f"\n{total} statements, {tally.states['00000']} without error, {tally.refusals.total()} refused")
     print(*(f"{count:7} {message}" for message, count in tally.refusals.most_common()), sep="\n")
     print(*tally.differences, sep="\n")
     assert len(tally.differences) == 0

@@ -60,10 +60,14 @@ def free_ports(count=100):
             continue
 
 
+def skip_without(what):
+    (pytest.fail if os.environ.get("TIDELINE_REQUIRE_TOOLS") else pytest.skip)(f"{what} is not installed")
+
+
 def require_tool(name):
     found = shutil.which(name, path=os.pathsep.join([os.environ["PATH"], "/usr/sbin"]))
     if not found:
-        (pytest.fail if os.environ.get("TIDELINE_REQUIRE_TOOLS") else pytest.skip)(f"{name} is not installed")
+        skip_without(name)
     return found
 
 

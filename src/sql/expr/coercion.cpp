@@ -168,6 +168,8 @@ ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, i
       args[i] = try_coerce(args[i], wanted, Coercion::kImplicit);
     }
   }
+  if (std::ranges::count(function.parameters, kAnyAsText) > 0)
+    return bind_function(function.name, std::move(args), location);
   Expr node{.kind = ExprKind::kCall,
             .type = concrete_type(function.result, function, given, location),
             .location = location};

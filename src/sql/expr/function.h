@@ -18,7 +18,8 @@ namespace tideline::sql {
 inline constexpr TypeId kAnyType{2276};
 inline constexpr TypeId kAnyArray{2277};
 inline constexpr TypeId kAnyElement{2283};
-inline constexpr TypeId kAnyAsText{2776};  // Anything but an array, cast to text.
+inline constexpr TypeId kAnyAsText{
+    2776};  // Anything but an array: it is cast to text, and the call resolved again.
 
 [[nodiscard]] constexpr bool is_polymorphic(TypeId type) {
   return type == kAnyType || type == kAnyArray || type == kAnyElement || type == kAnyAsText;
@@ -53,7 +54,7 @@ struct Call {
 
 using FunctionBody = Value (*)(const Call&);
 
-// With no way to run it, an entry stands for an overload that PostgreSQL has and we refuse. It
+// With kUnknown as its result, an entry stands for an overload that PostgreSQL has and we refuse. It
 // keeps a call from resolving to some other overload.
 struct Function {
   Function& stable() { return volatility = Volatility::kStable, *this; }

@@ -10,6 +10,8 @@ using enum TypeId;
 
 constexpr Oid kDefaultCollationOid = 100;
 constexpr Oid kCCollationOid = 950;
+constexpr Oid kReadAllOid = 6181;
+constexpr Oid kWriteAllOid = 6182;
 
 struct Named {
   Oid oid = 0;
@@ -94,7 +96,7 @@ SystemView pg_type() {
 
 SystemView pg_roles() {
   const auto roles = [](const Catalog& catalog, Environment&) {
-    std::vector<StoredRole> all;
+    std::vector<StoredRole> all = {{kReadAllOid, "pg_read_all_data"}, {kWriteAllOid, "pg_write_all_data"}};
     for (const auto& [name, role] : catalog.roles) all.push_back(role);
     return all;
   };
@@ -108,6 +110,23 @@ SystemView pg_roles() {
       .column("rolconnlimit", kInt4, -1)
       .column("rolvaliduntil", kTimestampTz, Value())
       .column("oid", kOid, &StoredRole::oid)
+      .build();
+}
+
+SystemView pg_auth_members() {
+  using Membership = std::pair<Oid, Oid>;
+  const auto memberships = [](const Catalog& catalog, Environment&) {
+    std::vector<Membership> all;
+    for (const auto& [name, role] : catalog.roles) {
+      if (role.reads_all) all.emplace_back(kReadAllOid, role.oid);
+      if (role.writes_all) all.emplace_back(kWriteAllOid, role.oid);
+    }
+    return all;
+  };
+  return ViewBuilder<Membership>(1261, "pg_auth_members", memberships)
+      .column("roleid", kOid, &Membership::first)
+      .column("member", kOid, &Membership::second)
+      .column("admin_option", kBool, false)
       .build();
 }
 
@@ -151,8 +170,8 @@ Oid collation_of(TypeId type) {
 
 std::span<const SystemView> system_views() {
   static const std::vector<SystemView> views = [] {
-    std::vector<SystemView> all = {pg_namespace(), pg_database(), pg_am(),
-                                   pg_collation(), pg_type(),     pg_roles()};
+    std::vector<SystemView> all = {pg_namespace(), pg_database(), pg_am(),          pg_collation(),
+                                   pg_type(),      pg_roles(),    pg_auth_members()};
     add_relation_views(all);
     add_empty_views(all);
     return all;

@@ -11,6 +11,8 @@ namespace tideline::sql {
 namespace {
 
 constexpr cctz::civil_day kEpochDay(2000, 1, 1);
+constexpr std::chrono::sys_days kChronoEpochDay = std::chrono::year(2000) / 1 / 1;
+constexpr std::int64_t kNearYears = 30'000;
 
 void write_two_digits(std::int64_t value, Bytes& out) {
   out.push_back(static_cast<char>('0' + value / 10));
@@ -19,12 +21,22 @@ void write_two_digits(std::int64_t value, Bytes& out) {
 
 }  // namespace
 
+// The standard calendar is the faster, but ends at the year 32,767.
 CivilDate CivilDate::of(std::int64_t date) {
+  if (std::abs(date) < kNearYears * 365) {
+    const std::chrono::year_month_day near(kChronoEpochDay + std::chrono::days(date));
+    return {static_cast<int>(near.year()), static_cast<int>(static_cast<unsigned>(near.month())),
+            static_cast<int>(static_cast<unsigned>(near.day()))};
+  }
   const cctz::civil_day civil = kEpochDay + date;
   return {civil.year(), civil.month(), civil.day()};
 }
 
-std::int64_t CivilDate::to_date() const { return cctz::civil_day(year, month, day) - kEpochDay; }
+std::int64_t CivilDate::to_date() const {
+  if (std::abs(year) >= kNearYears) return cctz::civil_day(year, month, day) - kEpochDay;
+  const std::chrono::sys_days first = std::chrono::year(static_cast<int>(year)) / month / 1;
+  return (first - kChronoEpochDay).count() + day - 1;
+}
 
 int CivilDate::days_in_month() const { return cctz::civil_day(year, month + 1, 0).day(); }
 

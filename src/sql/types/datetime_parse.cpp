@@ -306,9 +306,52 @@ class DatetimeParser {
   bool after_t_ = false;
 };
 
+// Takes `separator`, unless that is empty, and exactly `count` digits. Negative if they are not there.
+int take_fixed(std::string_view& text, std::string_view separator, std::size_t count) {
+  if (!text.starts_with(separator) || text.size() < separator.size() + count) return -1;
+  int value = 0;
+  for (const char c : text.substr(separator.size(), count)) {
+    if (!is_digit(c)) return -1;
+    value = 10 * value + (c - '0');
+  }
+  text.remove_prefix(separator.size() + count);
+  return value;
+}
+
+// "2024-03-31 01:30:00.25+02", as dumps and drivers write it. Anything unusual gives nothing.
+std::optional<std::int64_t> parse_iso(TypeId type, std::string_view text, const TimeZone& zone) {
+  const CivilDate date{take_fixed(text, "", 4), take_fixed(text, "-", 2), take_fixed(text, "-", 2)};
+  if (date.year < 1 || date.month < 1 || date.month > 12 || date.day < 1 ||
+      (date.day > 28 && date.day > date.days_in_month()))
+    return std::nullopt;
+  if (type == TypeId::kDate) return text.empty() ? std::optional(date.to_date()) : std::nullopt;
+
+  const std::array clock = {take_fixed(text, text.starts_with('T') ? "T" : " ", 2), take_fixed(text, ":", 2),
+                            take_fixed(text, ":", 2)};
+  if (std::ranges::min(clock) < 0 || clock[0] > 23 || clock[1] > 59 || clock[2] > 59) return std::nullopt;
+  std::int64_t time =
+      date.to_date() * kMicrosPerDay + ((clock[0] * 60 + clock[1]) * 60 + clock[2]) * kMicrosPerSecond;
+  std::string_view separator = ".";
+  for (std::int64_t unit = kMicrosPerSecond / 10; unit > 0; unit /= 10) {
+    const int digit = take_fixed(text, std::exchange(separator, ""), 1);
+    if (digit < 0) break;
+    time += digit * unit;
+  }
+  if (text.empty()) return type == TypeId::kTimestamp ? time : checked_timestamp(to_instant(time, zone));
+  if (type == TypeId::kTimestamp) return std::nullopt;
+  if (text == "Z") return time;
+
+  const bool west = text[0] == '-';
+  const int hours = take_fixed(text, west ? "-" : "+", 2);
+  const int minutes = text.empty() ? 0 : take_fixed(text, ":", 2);
+  if (hours < 0 || hours > 15 || minutes < 0 || minutes > 59 || !text.empty()) return std::nullopt;
+  return time + (hours * 60 + minutes) * (west ? kMicrosPerMinute : -kMicrosPerMinute);
+}
+
 }  // namespace
 
 std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatContext& context) {
+  if (const std::optional<std::int64_t> usual = parse_iso(type, text, context.time_zone)) return *usual;
   DatetimeParser parser(context);
   try {
     parser.read(split_fields(text, is_keyword));

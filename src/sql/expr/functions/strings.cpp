@@ -40,7 +40,7 @@ Value concatenate(const Expr& node, EvalContext& context) {
   check_value_size(size);
   char* whole = context.arena->allocate(size);
   char* at = whole;
-  for (const ByteView piece : pieces) at = std::ranges::copy(piece, at).out;
+  for (const ByteView piece : pieces) at += piece.copy(at, piece.size());
   return Value::bytes({whole, size});
 }
 
@@ -87,7 +87,7 @@ Value repeat(const Call& call) {
   const std::size_t size = text.size() * static_cast<std::size_t>(std::max<std::int64_t>(call.integer(1), 0));
   if (size == 0) return Value::bytes({});
   char* whole = call.allocate(size);
-  std::ranges::copy(text, whole);
+  text.copy(whole, text.size());
   for (std::size_t done = text.size(); done < size; done *= 2)
     std::memcpy(whole + done, whole, std::min(done, size - done));
   return Value::bytes({whole, size});
@@ -194,8 +194,8 @@ void add_shared(FunctionTable& table, TypeId type) {
 void add_string_functions(FunctionTable& table) {
   add_shared(table, kText);
   add_shared(table, kBytea);
-  table.add("||", {kText, kAnyAsText}, kText).evaluator = concatenate;
-  table.add("||", {kAnyAsText, kText}, kText).evaluator = concatenate;
+  table.add("||", {kText, kAnyAsText}, kText);
+  table.add("||", {kAnyAsText, kText}, kText);
   table.refuse("||", {kJsonb, kJsonb});
   table.refuse("||", {kAnyArray, kAnyType});
   table.refuse("||", {kAnyAsText, kAnyArray});

@@ -1,0 +1,61 @@
+// Makes each payment on standard input ("key payer payee amount") exactly once. Uses pgx 4.
+//
+// PGHOST and PGPORT list every node, separated by commas.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"regexp"
+	"time"
+
+	"github.com/jackc/pgconn"
+	"github.com/jackc/pgx/v4"
+)
+
+var temporaryStates = regexp.MustCompile("^(08|40|53|57|25006)")
+
+func pay(ctx context.Context, connection *pgx.Conn, key string, payer, payee, amount int64) error {
+	return connection.BeginFunc(ctx, func(tx pgx.Tx) error {
+		tag, err := tx.Exec(ctx, "INSERT INTO transfers VALUES ($1, $2, $3, $4) ON CONFLICT (key) DO NOTHING",
+			key, payer, payee, amount)
+		if err != nil || tag.RowsAffected() == 0 { // With no row, an earlier attempt was saved.
+			return err
+		}
+		_, err = tx.Exec(ctx, `UPDATE accounts SET balance = balance + CASE id WHEN $1 THEN -$3::bigint ELSE $3 END
+			WHERE id IN ($1, $2)`, payer, payee, amount)
+		return err
+	})
+}
+
+func main() {
+	ctx := context.Background()
+	var connection *pgx.Conn
+	var key string
+	var payer, payee, amount int64
+	for {
+		if _, err := fmt.Scan(&key, &payer, &payee, &amount); err != nil {
+			return
+		}
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+			var err error
+			if connection == nil || connection.IsClosed() {
+				connection, err = pgx.Connect(ctx, "target_session_attrs=read-write connect_timeout=2")
+			}
+			if err == nil {
+				if err = pay(ctx, connection, key, payer, payee, amount); err == nil {
+					break
+				}
+				connection.Close(ctx)
+			}
+			var refusal *pgconn.PgError
+			// Past the deadline the outcome is unknown: keep the key, and try again later.
+			if errors.As(err, &refusal) && !temporaryStates.MatchString(refusal.Code) || time.Now().After(deadline) {
+				log.Fatal(err)
+			}
+		}
+		fmt.Println("paid", key)
+	}
+}

@@ -1,0 +1,44 @@
+"""Makes each payment on standard input ("key payer payee amount") exactly once. Uses psycopg 3.
+
+PGHOST and PGPORT list every node, separated by commas.
+"""
+
+import sys
+import time
+
+import psycopg
+
+
+def pay(connection: psycopg.Connection, key: str, payer: int, payee: int, amount: int) -> None:
+    with connection.transaction():
+        insert = "INSERT INTO transfers VALUES (%s, %s, %s, %s) ON CONFLICT (key) DO NOTHING"
+        if connection.execute(insert, [key, payer, payee, amount]).rowcount == 0:
+            return  # An earlier attempt was saved.
+        for account, change in sorted([(payer, -amount), (payee, amount)]):
+            connection.execute("UPDATE accounts SET balance = balance + %s WHERE id = %s", [change, account])
+
+
+def main() -> None:
+    connection = None
+    for line in sys.stdin:
+        key, payer, payee, amount = line.split()
+        deadline = time.monotonic() + 60
+        while True:
+            try:
+                connection = connection or psycopg.connect(
+                    target_session_attrs="read-write", connect_timeout=2
+                )
+                pay(connection, key, int(payer), int(payee), int(amount))
+                break
+            except (psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction):
+                if time.monotonic() > deadline:
+                    raise  # The outcome is unknown: keep the key, and try again later.
+                if connection:
+                    connection.close()
+                connection = None
+                time.sleep(0.05)
+        print("paid", key, flush=True)
+
+
+if __name__ == "__main__":
+    main()
