@@ -7,6 +7,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::size_t kMaxSlackBytes = 16;
+
 // The first eight bytes, padded with zeros, as a number that orders as they do.
 std::uint64_t head_of(ByteView key) {
   std::uint64_t head = 0;
@@ -244,7 +246,7 @@ void NodeEditor::keep(std::span<const std::uint16_t> entries) {
 std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
   lowest_cell_ = 0;
   if (const auto offset = find_gap(size, replaced)) return *offset;
-  compact(replaced);
+  compact(size, replaced);
   const auto offset = find_gap(size, replaced);
   CHECK(offset.has_value());
   return *offset;
@@ -274,24 +276,32 @@ std::optional<std::size_t> NodeEditor::find_gap(std::size_t size, std::size_t re
   std::optional<std::size_t> highest;
   while (const auto start = boundaries.take()) {
     const std::size_t end = boundaries.take().value_or(*start);
-    if (*start <= present && present + size <= end) return present;
+    if (*start <= present && present < end && end - *start >= size) {
+      // More than a sliver is worth keeping beside the next cell, which a pass in key order grows next.
+      return present + size <= end && end - present - size <= kMaxSlackBytes ? present : end - size;
+    }
     if (end - *start >= size) highest = end - size;
   }
   return highest;
 }
 
-void NodeEditor::compact(std::size_t replaced) {
+void NodeEditor::compact(std::size_t size, std::size_t replaced) {
   std::array<std::uint16_t, kFenceSlots + kMaxEntries> order;  // NOLINT(*-member-init)
   const std::span numbers(order.data(), kFenceSlots + count());
   std::iota(numbers.begin(), numbers.end(), 0);
   std::ranges::sort(numbers, std::greater(), [this](std::uint16_t number) { return slot(number).offset; });
+
+  // Where one cell has grown others will, so each gets a share of what is left.
+  const std::size_t spare =
+      replaced == kNoSlot ? 0 : kPageBodyBytes - used_bytes() + slot(replaced).size - size;
+  const std::size_t slack = std::min(spare / numbers.size(), kMaxSlackBytes);
 
   auto image = load<NodeImage>(body());
   std::size_t top = kPageBodyBytes;
   for (const std::uint16_t number : numbers) {
     Slot moved = slot(number);
     if (number == replaced) continue;
-    top -= moved.size;
+    top -= moved.size + slack;
     std::ranges::copy(cell(number), image.data() + top);
     moved.offset = static_cast<std::uint16_t>(top);
     store(image.data() + slot_offset(number), moved);

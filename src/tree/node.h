@@ -8,6 +8,7 @@
 // in key order; its values are children, and its first key is empty and stands for `low`.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -49,6 +50,13 @@ inline constexpr std::size_t kEmptyNodeBytes = sizeof(NodeHeader) + kFenceSlots 
 // What an entry takes of a node: its slot, and a cell of the key's length, the key and the value.
 constexpr std::size_t entry_bytes(std::size_t key_bytes, std::size_t value_bytes) {
   return sizeof(Slot) + sizeof(std::uint16_t) + key_bytes + value_bytes;
+}
+
+// The room to ask for before replacing a value. A node with room for just this growth would be
+// compacted, and so logged whole, for each of the next few, and then split anyway.
+constexpr std::size_t room_to_replace(std::size_t old_bytes, std::size_t new_bytes) {
+  const std::size_t growth = new_bytes - std::min(new_bytes, old_bytes);
+  return std::max(growth, std::min<std::size_t>(8 * growth, 512));
 }
 
 inline constexpr std::size_t kMaxEntries = kPageBodyBytes / entry_bytes(0, 0);
@@ -154,7 +162,7 @@ class NodeEditor : public Node {
   std::size_t place(std::size_t size, std::size_t replaced);
   [[nodiscard]] std::optional<std::size_t> find_gap(std::size_t size, std::size_t replaced) const;
   [[nodiscard]] std::size_t lowest_cell() const;
-  void compact(std::size_t replaced);
+  void compact(std::size_t size, std::size_t replaced);
 
   Change* change_ = nullptr;
   const WriteLatch* page_ = nullptr;

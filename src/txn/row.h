@@ -42,6 +42,12 @@ struct Row {
   Row(const Row&) = delete;
   Row& operator=(const Row&) = delete;
 
+  // To another version with the same value.
+  void rename_version(const RowHeader& same_value) {
+    if (large_for == header) large_for = same_value;
+    header = same_value;
+  }
+
   ByteView key;
   ByteView value;
   // Only insert()'s `existing` can be either of these. Under REPEATABLE READ, ON CONFLICT must

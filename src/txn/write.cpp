@@ -92,7 +92,10 @@ class RowWriter {
  private:
   Result<> store_if_large(NewVersion& version);
   Result<> give_up_replaced_pages();
-  Result<Newest> latch_newest(ByteView key, PageNumber hint);
+  // A row that is only locked exists whatever becomes of its holder, which an insertion need not await.
+  enum class Locks : bool { kAwait, kIgnore };
+  Result<Newest> latch_newest(ByteView key, PageNumber hint, Locks locks = Locks::kAwait);
+  Result<> look_past_locks(RowHeader header, Row* existing);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
   Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
@@ -139,7 +142,7 @@ Result<> RowWriter::give_up_replaced_pages() {
   return {};
 }
 
-Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint) {
+Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks locks) {
   while (true) {
     Newest newest{.leaf = TRY(tree_.find<true>({key}, hint))};
     hint = newest.leaf.number();
@@ -149,6 +152,7 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint) {
     newest.header = header_of(newest.stored);
     const TransactionId writer = newest.header.writer;
     if (writer < view_.settled || writer == reader_.own.id) return newest;
+    if (locks == Locks::kIgnore && newest.header.has(RowHeader::kLockOnly)) return newest;
 
     const RowHolder holder(primary_->lanes->of(writer), writer);
     if (holder.lane->active.load() == writer) {
@@ -187,7 +191,7 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
                 state_.record);
   state_.stored.assign(bytes_of(header)).append(new_value);
 
-  const std::size_t growth = newest.index ? new_value.size() - std::min(new_value.size(), old_value.size())
+  const std::size_t growth = newest.index ? room_to_replace(old_value.size(), new_value.size())
                                           : entry_bytes(key.size(), state_.stored.size());
   const bool leaf_is_full = growth > 0 && !newest.leaf.node().has_room(growth);
   if (leaf_is_full || !lane.has_room(state_.record.size())) {
@@ -219,32 +223,38 @@ Result<> RowWriter::hand_back(Newest& newest, Row& row) {
 
 Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing) {
   for (PageNumber hint = state_.hints.of(tree_.id());;) {
-    Newest newest = TRY(latch_newest(key, hint));
+    Newest newest = TRY(latch_newest(key, hint, Locks::kIgnore));
     hint = newest.leaf.number();
     if (!newest.exists()) {
       if (!TRY(put(newest, key, version))) continue;
       state_.hints.note(tree_.id(), hint);
       return true;
     }
-    if (existing == nullptr) return false;
-    existing->key = existing->key_storage.assign(key);
-    existing->keys_only = false;
-    TRY(hand_back(newest, *existing));
-
-    // Locks do not count as changes, so look past them.
-    existing->committed_since_snapshot = existing->written_since_snapshot = false;
-    for (RowHeader header = newest.header; header.writer >= view_.settled;) {
-      const bool own = header.writer == reader_.own.id;
-      if (!header.has(RowHeader::kLockOnly)) {
-        existing->written_since_snapshot =
-            own && TRY(reader_.record_of(view_, header)).write_number > view_.own_writes;
-        existing->committed_since_snapshot = !own && TRY(reader_.commit_of(view_, header)) > view_.position;
-        break;
-      }
-      header = TRY(reader_.record_of(view_, header)).previous.value_or(RowHeader());
+    if (existing != nullptr) {
+      existing->key = existing->key_storage.assign(key);
+      existing->keys_only = false;
+      TRY(hand_back(newest, *existing));
     }
+    newest.leaf.latch.release();
+    TRY(look_past_locks(newest.header, existing));
     return false;
   }
+}
+
+// A duplicate is the last real change, which is committed or our own.
+Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
+  while (header.writer >= view_.settled && header.has(RowHeader::kLockOnly)) {
+    header = TRY(reader_.record_of(view_, header)).previous.value_or(RowHeader());
+  }
+  const bool own = header.writer == reader_.own.id;
+  const Lsn commit = own || header.writer < view_.settled ? Lsn() : TRY(reader_.commit_of(view_, header));
+  reader_.depend_on(commit);
+  if (existing == nullptr) return {};
+  existing->rename_version(header);
+  existing->committed_since_snapshot = commit > view_.position;
+  existing->written_since_snapshot =
+      own && TRY(reader_.record_of(view_, header)).write_number > view_.own_writes;
+  return {};
 }
 
 Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
@@ -330,8 +340,7 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
       const bool locking = !version.operation;
       const auto header = locking && own ? newest.header : TRY(put(newest, row.key, version));
       if (!header) continue;
-      if (locking && row.large_for == row.header) row.large_for = *header;
-      if (locking) row.header = *header;
+      if (locking) row.rename_version(*header);
       return Outcome::kDone;
     }
 

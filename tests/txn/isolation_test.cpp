@@ -115,6 +115,23 @@ TEST_F(IsolationTest, AnInsertionWaitsToLearnWhetherItsKeyIsTaken) {
   EXPECT_EQ(node.used_pages(), 1);
 }
 
+TEST_F(IsolationTest, ADuplicateOfALockedRowIsKnownAtOnceAndStaysUpdatable) {
+  for (const bool commits : {false, true}) {
+    Client locker(node);
+    Client inserter(node, Isolation::kRepeatableRead);
+    Row locked;
+    ASSERT_TRUE(must(locker.txn.get(locker.statement(), table, "a", locked)));
+    ASSERT_EQ(must(locker.txn.lock(locker.statement(), table, locked)), Outcome::kDone);
+    const Snapshot snapshot = inserter.statement();
+    Row existing;
+    ASSERT_FALSE(must(inserter.txn.insert(snapshot, table, "a", "", &existing)));
+    EXPECT_FALSE(existing.committed_since_snapshot);
+    auto waiting = blocked([&] { return inserter.txn.update(snapshot, table, existing, "x"); });
+    commits ? locker.commit() : locker.txn.rollback();
+    EXPECT_EQ(must(waiting.get()), Outcome::kDone);
+  }
+}
+
 TEST_F(IsolationTest, ADuplicateSaysWhetherThisStatementWroteIt) {
   Client client(node);
   must(client.insert(table, "earlier", ""));
