@@ -164,6 +164,51 @@ bool same_name(std::string_view left, std::string_view right) {
 
 }  // namespace
 
+SqlError unknown_setting(std::string_view name) {
+  // The families of PostgreSQL's parameters that applications are likely to ask for.
+  for (const std::string_view start : {"array_nulls",
+                                       "autovacuum",
+                                       "backslash_quote",
+                                       "commit_",
+                                       "constraint_exclusion",
+                                       "cpu_",
+                                       "cursor_tuple_fraction",
+                                       "deadlock_timeout",
+                                       "debug_",
+                                       "default_statistics_target",
+                                       "default_text_search_config",
+                                       "effective_",
+                                       "enable_",
+                                       "from_collapse_limit",
+                                       "geqo",
+                                       "hash_mem_multiplier",
+                                       "jit",
+                                       "join_collapse_limit",
+                                       "lc_",
+                                       "log_",
+                                       "maintenance_",
+                                       "max_",
+                                       "min_parallel_",
+                                       "parallel_",
+                                       "plan_cache_mode",
+                                       "quote_all_identifiers",
+                                       "random_page_cost",
+                                       "seq_page_cost",
+                                       "session_replication_role",
+                                       "shared_buffers",
+                                       "synchronize_seqscans",
+                                       "tcp_",
+                                       "temp_",
+                                       "track_",
+                                       "transform_null_equals",
+                                       "vacuum_",
+                                       "wal_",
+                                       "work_mem"}) {
+    if (lowercase(name).starts_with(start)) return unsupported(fmt::format("parameter \"{}\"", name));
+  }
+  return {sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name};
+}
+
 IsolationLevel parse_isolation(std::string_view text) {
   for (const auto level :
        {IsolationLevel::kReadUncommitted, IsolationLevel::kReadCommitted, IsolationLevel::kRepeatableRead}) {
@@ -211,9 +256,7 @@ const std::string& Settings::value_of(std::string_view name) const {
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
   const std::size_t index = find(name).value_or(entries_.size());
   if (index == entries_.size()) {
-    if (!name.contains('.')) {
-      throw SqlError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", name);
-    }
+    if (!name.contains('.')) throw unknown_setting(name);
     if (index == kMaxSettings)
       throw SqlError(sqlstate::kLimitExceeded, "a session may have {} settings", index);
     entries_.push_back({lowercase(name), {}, {}, {}});

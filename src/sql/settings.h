@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "sql/client.h"
+#include "sql/error.h"
 #include "sql/types/io.h"
 
 namespace tideline::sql {
@@ -18,6 +19,7 @@ enum class IsolationLevel : std::uint8_t { kReadUncommitted, kReadCommitted, kRe
 // Throws 22023, or 0A000 for SERIALIZABLE.
 [[nodiscard]] IsolationLevel parse_isolation(std::string_view text);
 [[nodiscard]] std::string_view name_of(IsolationLevel level);
+[[nodiscard]] SqlError unknown_setting(std::string_view name);
 [[nodiscard]] bool parse_flag(std::string_view setting, std::string_view text);
 
 class Settings {

@@ -8,6 +8,16 @@ namespace {
 // With so many writes to a leaf, editing a copy and logging its difference is cheaper.
 constexpr std::size_t kWritesWorthACopy = 6;
 
+bool is_insertion(const BatchWrite& write) {
+  return write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
+}
+
+ByteView greatest_key(Node node) {
+  ByteView greatest;
+  for (std::size_t index = 0; index < node.count(); ++index) greatest = std::max(greatest, node.key(index));
+  return greatest;
+}
+
 class BatchWriter {
  public:
   BatchWriter(TransactionState& state, const Snapshot::View& view, TreeId tree,
@@ -42,7 +52,7 @@ class BatchWriter {
     NodeEditor node = copied ? NodeEditor(image_) : NodeEditor(change, leaf.latch);
     records_.clear();
     greatest_key_.reset();
-    if (copied && node.count() <= 1) greatest_key_ = node.count() == 0 ? ByteView() : leaf.node().key(0);
+    if (copied && is_insertion(writes_[done_])) greatest_key_ = greatest_key(leaf.node());
 
     Obstacle obstacle = Obstacle::kNone;
     while (done_ < writes_.size() && (obstacle = write(node, writes_[done_])) == Obstacle::kNone) ++done_;
@@ -53,7 +63,7 @@ class BatchWriter {
     return obstacle;
   }
 
-  // Keys often come in order: past all of a new leaf's, or each in the slot after the last.
+  // Keys often come in order: past all of the leaf's, or each in the slot after the last.
   std::optional<std::size_t> find(Node node, ByteView key) {
     if (greatest_key_ && *greatest_key_ < key) {
       greatest_key_ = key;
@@ -77,7 +87,7 @@ class BatchWriter {
   bool is_plain(const BatchWrite& write, const std::optional<RowHeader>& present) {
     if (write.key.size() > kMaxKeyBytes || sizeof(RowHeader) + write.value.size() > kMaxInlineBytes)
       return false;
-    const bool inserts = write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
+    const bool inserts = is_insertion(write);
     if (!present) return inserts;
     if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
       return false;

@@ -96,6 +96,13 @@ TEST_F(QueryTest, UnionsSetsAndRowNumbers) {
   });
 }
 
+TEST_F(QueryTest, AcceptsSyntaxThatIsNewerThanItsGrammar) {
+  expect({{"SELECT * FROM (SELECT n FROM (SELECT ')' AS n)), (VALUES (2))WHERE true", ")|2"},
+          {"SELECT 1_000_000, 0x1F, 0o17, 0b11, 1_0.2_5, '1_0'", "1000000|31|15|3|10.25|1_0"},
+          {"SELECT 1_", "42601"},
+          {"SELECT 0x", "42601"}});
+}
+
 TEST_F(QueryTest, RefusesWhatItLacksByName) {
   for (const auto& [text, name] : std::initializer_list<std::pair<std::string_view, std::string_view>>{
            {"WITH a AS (SELECT 1) SELECT * FROM a", "WITH"},
@@ -110,6 +117,7 @@ TEST_F(QueryTest, RefusesWhatItLacksByName) {
            {"CREATE INDEX CONCURRENTLY ON accounts (holder)", "CONCURRENTLY"},
            {"ALTER TABLE accounts DROP COLUMN region", "DROP COLUMN"},
            {"BEGIN ISOLATION LEVEL SERIALIZABLE", "SERIALIZABLE"},
+           {"SET work_mem = '1GB'", "work_mem"},
            {"SET synchronous_commit = off", "synchronous_commit"},
        }) {
     EXPECT_EQ(sql(text), "0A000") << text;
@@ -126,6 +134,8 @@ TEST_F(QueryTest, RefusesDeepNestingAndStaysUp) {
   };
   EXPECT_EQ(sql(repeated("SELECT 1", "+1", 300)), "301");
   EXPECT_EQ(sql(repeated("SELECT 1 WHERE false", " OR 1 = 2", 20'000)), "");
+  EXPECT_EQ(sql(repeated("SELECT 1", " UNION SELECT 1", 900)), "1");
+  EXPECT_EQ(sql(repeated(repeated("SELECT ", "(SELECT ", 300, "1"), ")", 300)), "1");
   EXPECT_EQ(sql(repeated("SELECT 1", "+1", 1500)), "54001");
   for (const std::string_view piece :
        {"+1", "::int", " IS NULL", " UNION SELECT 1, 2", " + t.and", " + E'\\''",

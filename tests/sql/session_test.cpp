@@ -153,7 +153,8 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
        {"SELECT * FROM t WHERE id = 4", "SELECT * FROM t WHERE id = 2", "INSERT INTO t VALUES (4, 0)",
         "BEGIN; INSERT INTO t VALUES (4, 0), (5, 0) ON CONFLICT DO NOTHING",
         "BEGIN; UPDATE t SET n = 2 WHERE id = 2", "BEGIN; UPDATE t SET n = 2 WHERE id = 1 RETURNING n",
-        "COPY t TO STDOUT", "BEGIN; CREATE INDEX ON t (n)"}) {
+        "COPY t TO STDOUT", "BEGIN; UPDATE t SET n = 2 WHERE id IN (1, 2)",
+        "BEGIN; INSERT INTO t SELECT id + 10 FROM t", "BEGIN; CREATE INDEX ON t (n)"}) {
     TestSession other(node);
     other(text);
     EXPECT_TRUE(is_held(other)) << text;

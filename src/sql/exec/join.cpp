@@ -5,8 +5,9 @@
 namespace tideline::sql {
 namespace {
 
-constexpr std::uint64_t kProbesBeforeBuilding = 1024;
-constexpr std::uint64_t kRowsBuiltPerProbe = 16;
+// A short statement never pays for a table.
+constexpr Duration kProbingBeforeBuilding = 1ms;
+constexpr std::uint64_t kRowsPerBuildingStep = 256;
 
 template <class Next>
 bool next_match(Slots& slots, const Lookup::Plan& plan, Next next_with_key) {
@@ -136,8 +137,11 @@ void Lookup::build(std::uint64_t rows) {
 }
 
 void Lookup::open() {
-  if (!complete_ && (!plan_.probe || ++probes_ > kProbesBeforeBuilding)) {
-    build(plan_.probe ? kRowsBuiltPerProbe : UINT64_MAX);
+  if (!complete_ && !plan_.probe) build(UINT64_MAX);
+  while (!complete_ && probing_time_ > building_time_ + kProbingBeforeBuilding) {
+    const Instant start = now();
+    build(kRowsPerBuildingStep);
+    building_time_ += now() - start;
   }
   uses_store_ = complete_ && (!plan_.probe || !store_.spilled() || sorted_probes_);
   if (!uses_store_) return plan_.probe->open();
@@ -147,7 +151,12 @@ void Lookup::open() {
 }
 
 bool Lookup::next() {
-  if (!uses_store_) return plan_.probe->next();
+  if (!uses_store_) {
+    const Instant start = now();
+    const bool found = plan_.probe->next();
+    probing_time_ += now() - start;
+    return found;
+  }
   return !null_key_ && next_match(slots(), plan_, [this] { return store_.next_match(); });
 }
 
@@ -155,7 +164,7 @@ void Lookup::close() noexcept {
   if (plan_.probe) plan_.probe->close();
   plan_.all->close();
   if (building_) store_.reset();
-  probes_ = 0;
+  probing_time_ = building_time_ = {};
   building_ = complete_ = sorted_probes_ = false;
 }
 

@@ -9,9 +9,8 @@ namespace tideline::sql {
 // The rows of one relation that match the current outer row, for a join or a correlated subquery.
 //
 // There are no statistics, so it decides as it runs. It starts with index probes, if there is an
-// index. Once there have been many, it also copies a few rows into a hash table with each probe, and
-// uses that when it is complete. Neither a huge inner side nor a huge outer one can then cost more
-// than a small multiple of the better plan.
+// index. Between them it fills a hash table, for as long as the probes have taken, and uses that when
+// it is complete. So it costs about twice the better of the two plans at worst, in the cache or out of it.
 class Lookup final : public Operator {
  public:
   struct Plan {
@@ -42,7 +41,8 @@ class Lookup final : public Operator {
 
   Plan plan_;
   KeyedStore store_;
-  std::uint64_t probes_ = 0;
+  Duration probing_time_{};
+  Duration building_time_{};
   bool building_ = false;
   bool complete_ = false;
   bool sorted_probes_ = false;

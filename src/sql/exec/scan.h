@@ -51,6 +51,7 @@ class TableScan final : public Operator {
   // From the next open() on, reads this part of its path. The keys must outlive that call.
   void confine(txn::KeyRange range) { confined_ = range; }
 
+  [[nodiscard]] bool gives_one_row_at_most() const { return path_.whole_keys && !path_.any_of; }
   // The stored row behind the slots, unless the path is index-only.
   [[nodiscard]] txn::Row& row() const { return *row_; }
 

@@ -115,7 +115,16 @@ SqlState state_of(std::string_view message) {
 }  // namespace
 
 Script::Script(std::string_view text) : text_(text), memory_(2 * kKiB) {
-  check_complexity(text);
+  constexpr int kMaxRewrites = 32;  // Each costs a parse.
+  for (int rewrites = 0; std::optional<SqlError> refusal = parse(); ++rewrites) {
+    std::optional<std::string> rewritten = rewrite_newer_syntax(text_, *refusal);
+    if (!rewritten || rewrites == kMaxRewrites) throw *std::move(refusal);
+    text_ = *std::move(rewritten);
+  }
+}
+
+std::optional<SqlError> Script::parse() {
+  check_complexity(text_);
   thread_local const ParserThread parser_thread;
   TreeCopier copier(memory_);
   current_copier = &copier;
@@ -125,8 +134,8 @@ Script::Script(std::string_view text) : text_(text), memory_(2 * kKiB) {
     const std::string message = result.error->message;
     const int character = result.error->cursorpos;
     pg_query_free_protobuf_parse_result(result);
-    throw SqlError(state_of(message), "{}", message)
-        .at(character > 0 ? static_cast<int>(first_characters(text, character - 1).size()) : -1);
+    return SqlError(state_of(message), "{}", message)
+        .at(character > 0 ? static_cast<int>(first_characters(text_, character - 1).size()) : -1);
   }
   pg_query_free_protobuf_parse_result(result);
   if (copier.too_deep) {
@@ -134,6 +143,7 @@ Script::Script(std::string_view text) : text_(text), memory_(2 * kKiB) {
                    kMaxNesting);
   }
   statements_ = std::move(copier.statements);
+  return std::nullopt;
 }
 
 }  // namespace tideline::sql

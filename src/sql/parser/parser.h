@@ -3,10 +3,12 @@
 
 #include <memory>
 #include <memory_resource>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "sql/error.h"
 #include "sql/parser/nodes.h"
 
 namespace tideline::sql {
@@ -26,6 +28,8 @@ class Script {
   [[nodiscard]] const std::vector<const Node*>& statements() const { return statements_; }
 
  private:
+  std::optional<SqlError> parse();
+
   std::string text_;
   std::pmr::monotonic_buffer_resource memory_;
   std::vector<const Node*> statements_;
@@ -45,5 +49,7 @@ class ParsedExpression {
 
 // Throws 54001 unless the parser can be trusted with `text` on a thread's stack.
 void check_complexity(std::string_view text);
+// The same statements without the newer syntax that the grammar has refused, if that is possible.
+[[nodiscard]] std::optional<std::string> rewrite_newer_syntax(std::string_view text, const SqlError& refusal);
 
 }  // namespace tideline::sql

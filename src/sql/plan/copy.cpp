@@ -81,7 +81,6 @@ class CopyOutput final : public Operator {
     send();
     must(client.copy_out_done());
     execution().rows_written = rows;
-    execution().skipped_rows = true;  // Rows have left, so the tag is not all that depends on the snapshot.
     return false;
   }
   void close() noexcept override { query_->close(); }

@@ -23,6 +23,8 @@ struct PlannedStatement {
   std::string_view tag;  // Such as "INSERT 0"; the count follows.
   bool returns_rows = false;
   bool counts_writes = false;  // The count is Execution::rows_written, not the rows returned.
+  // Unless it has skipped rows or found none, the count is known from the statement's text alone.
+  bool count_is_given = false;
 };
 
 [[nodiscard]] bool is_plannable(const Node& statement);

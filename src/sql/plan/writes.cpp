@@ -74,18 +74,20 @@ class WritePlanner {
 
   std::pair<OperatorPtr, Target> plan_rows() {
     PlannedJoins joins = plan_joins(scope, from_);
+    count_is_given = joins.only_scan != nullptr && joins.only_scan->gives_one_row_at_most();
     return {std::move(joins.root),
             Target{target.table_slots(), joins.only_scan, all_of(from_.conditions), returns_rows_}};
   }
 
   PlannedStatement finish(OperatorPtr root, std::string_view tag) {
     scope.query->root = std::move(root);
-    return {std::move(scope.query), tag, returns_rows_, true};
+    return {std::move(scope.query), tag, returns_rows_, true, count_is_given};
   }
 
   QueryScope scope;
   const Table& table;
   Relation& target;
+  bool count_is_given = true;
 
  private:
   // Looks into `SET (a, b) = (1, 2)`.
@@ -200,6 +202,7 @@ class InsertPlanner {
   OperatorPtr plan_query(const PgQuery__SelectStmt& select) {
     QueryPtr query = plan_select(scope_.planning, select, &scope_, Untyped::kLeftToCaller).query;
     match_width(query->outputs.size());
+    write_.count_is_given = false;
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       query->outputs[i] = given_value(query->outputs[i], table_.columns[columns_[i]]);
     }

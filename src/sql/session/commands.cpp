@@ -162,7 +162,8 @@ std::string Commands::run(Portal& portal, bool among_others) {
 std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_block) {
   const std::string_view name = statement.name;
   if (name == "role" || name == "session_authorization" || name == "TRANSACTION SNAPSHOT") {
-    throw unsupported(fmt::format("SET {}", name));
+    if (statement.n_args > 0) throw unsupported(fmt::format("SET {}", name));
+    return statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET" : "SET";  // Pools send these.
   }
   if (!in_block && (statement.is_local != 0 || name == "TRANSACTION")) {
     runtime_.warn(sqlstate::kNoActiveTransaction, fmt::format("SET {} can only be used in transaction blocks",
@@ -252,7 +253,7 @@ std::unique_ptr<Plan> Commands::plan_show(const PgQuery__VariableShowStmt& state
     columns = {{shown->name, TypeId::kText}};
     rows = {{text_constant(shown->value)}};
   } else {
-    throw SqlError(sqlstate::kUndefinedObject, "unrecognized configuration parameter \"{}\"", statement.name);
+    throw unknown_setting(statement.name);
   }
   std::unique_ptr<Plan> plan = plan_for_columns(runtime_, std::move(columns), "SHOW");
   plan->statement.query->root = make_values(plan->statement.query->slots, 0, std::move(rows));

@@ -406,7 +406,7 @@ bool Connection::finish(Portal& portal, std::uint64_t rows) {
     tag_.append(1, ' ').append(count.data(), count.size());
   }
   const bool bare_write =
-      planned.counts_writes && !planned.returns_rows && rows > 0 && !execution.skipped_rows;
+      planned.count_is_given && !planned.returns_rows && rows > 0 && !execution.skipped_rows;
   if (planned.returns_rows) portal.finished_tag = planned.tag;
   const bool early = bare_write || tag_ == "SHOW";
   portal.finish();

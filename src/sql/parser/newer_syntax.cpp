@@ -1,0 +1,70 @@
+// The grammar is PostgreSQL 15's. Two things that later versions accept are common enough to be
+// rewritten for it, once it has refused them.
+#include <algorithm>
+#include <charconv>
+
+#include "sql/error.h"
+#include "sql/parser/parser.h"
+#include "sql/parser/tokens.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+// 1_000, 0x1F, 0o17 or 0b11, as decimal digits.
+std::optional<std::string> plain_digits(std::string_view token) {
+  if (!is_digit(token[0]) || token.ends_with('_') || token.contains("__")) return std::nullopt;
+  std::string digits(token);
+  std::erase(digits, '_');
+  if (std::ranges::all_of(digits, is_digit)) return digits;
+  const std::size_t prefix =
+      token[0] == '0' ? std::string_view("box").find(to_lower(token[1])) : std::string_view::npos;
+  if (prefix == std::string_view::npos) return std::nullopt;
+  std::uint64_t value = 0;
+  const char* end = digits.data() + digits.size();
+  const auto read =
+      std::from_chars(digits.data() + 2, end, value, prefix == 0 ? 2 : 8 * static_cast<int>(prefix));
+  if (read.ec == std::errc::result_out_of_range)
+    throw unsupported("a non-decimal literal of more than 64 bits");
+  return read.ec == std::errc() && read.ptr == end ? std::optional(std::to_string(value)) : std::nullopt;
+}
+
+std::string with_plain_numbers(std::string_view text) {
+  std::string rewritten;
+  const char* copied = text.data();
+  Tokens tokens(text);
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    const std::optional<std::string> digits = plain_digits(token);
+    if (!digits) continue;
+    rewritten.append(copied, token.data()).append(*digits);
+    copied = token.data() + token.size();
+  }
+  return rewritten.append(copied, text.data() + text.size());
+}
+
+// `start` is at the subquery's opening parenthesis.
+std::string with_alias(std::string_view text, std::size_t start) {
+  Tokens tokens(text.substr(start));
+  int depth = 0;
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    depth += static_cast<int>(token == "(") - static_cast<int>(token == ")");
+    if (depth > 0) continue;
+    const auto end = static_cast<std::size_t>(token.data() + token.size() - text.data());
+    return fmt::format("{} \"subquery at {}\" {}", text.substr(0, end), start, text.substr(end));
+  }
+  return std::string(text);
+}
+
+}  // namespace
+
+std::optional<std::string> rewrite_newer_syntax(std::string_view text, const SqlError& refusal) {
+  std::string rewritten;
+  if (refusal.message.starts_with("trailing junk after numeric literal")) {
+    rewritten = with_plain_numbers(text);
+  } else if (refusal.message.ends_with(" in FROM must have an alias") && refusal.location >= 0) {
+    rewritten = with_alias(text, static_cast<std::size_t>(refusal.location));
+  }
+  return rewritten.empty() || rewritten == text ? std::nullopt : std::optional(rewritten);
+}
+
+}  // namespace tideline::sql
