@@ -16,6 +16,11 @@ AlignedBuffer::AlignedBuffer(std::size_t size, Pages pages) {
   bytes_ = {static_cast<char*>(memory), size};
 }
 
+void AlignedBuffer::populate(std::size_t offset, std::size_t length) const {
+  madvise(bytes_.data() + offset, length,
+          MADV_POPULATE_WRITE);  // Older kernels refuse; that costs only time.
+}
+
 AlignedBuffer::~AlignedBuffer() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }

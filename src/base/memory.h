@@ -22,6 +22,9 @@ class AlignedBuffer {
   }
   ~AlignedBuffer();
 
+  // Backs this stretch with memory now, without changing it.
+  void populate(std::size_t offset, std::size_t length) const;
+
   [[nodiscard]] char* data() const { return bytes_.data(); }
   [[nodiscard]] std::size_t size() const { return bytes_.size(); }
   [[nodiscard]] ByteSpan span() const { return bytes_; }

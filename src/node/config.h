@@ -81,8 +81,8 @@ struct Config {
   std::uint64_t cache_size = kGiB;
   std::uint64_t log_buffer = 128 * kMiB;
   std::uint64_t log_limit = 0;  // 0 is what the disk allows.
-  std::uint64_t redo_distance = 2 * kGiB;
-  Duration redo_time = 60s;
+  std::uint64_t redo_distance = 4 * kGiB;
+  Duration redo_time = 30s;
   std::uint64_t replay_threads = 0;  // 0 suits the machine.
   std::uint64_t max_connections = 2000;
   Duration failover_timeout = 1s;

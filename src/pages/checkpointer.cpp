@@ -9,6 +9,7 @@ namespace {
 
 // Small enough that a commit's flush never queues behind more than about half a millisecond of writes.
 constexpr std::size_t kBatchPages = 128;
+constexpr std::size_t kStepsPerRound = 8;
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(whole * share);
@@ -32,24 +33,31 @@ Checkpointer::Checkpointer(Control& control, FrameTable& table, PageFiles& files
 Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) {
   const Instant began = now();
   const Pace pace = [&](double share) { return sleep_for(began + share_of(spread, share) - now(), stop); };
-  return advance(position_.settled().get(), pace, stop);
+  const Lsn goal = position_.settled().get();
+  TRY(write(owed_before(goal), goal, pace, stop));
+  return record(goal);
 }
 
-Result<> Checkpointer::advance(Lsn goal, const Pace& pace, const std::stop_token& stop) {
-  std::vector<PageId> owed;
+std::vector<Checkpointer::Owed> Checkpointer::owed_before(Lsn goal) const {
+  std::vector<Owed> owed;
   for (const Frame& frame : table_.frames()) {
-    if (frame.dirty_since.load() < goal) owed.push_back(frame.id);
+    if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }
-  std::ranges::sort(owed);
-  owed.erase(std::unique(owed.begin(), owed.end()), owed.end());
-  TRY(fault_point("checkpoint.planned"));
+  std::ranges::sort(owed, {}, &Owed::page);
+  return owed;
+}
 
+Result<> Checkpointer::write(std::span<const Owed> owed, Lsn goal, const Pace& pace,
+                             const std::stop_token& stop) {
+  TRY(fault_point("checkpoint.planned"));
   const std::size_t batch_pages = std::min(kBatchPages, table_.capacity() / 16);
-  const AlignedBuffer staging(batch_pages * kPageBytes);
+  const AlignedBuffer staging(owed.empty() ? 0
+                                           : std::max(batch_pages * kPageBytes, 2 * kMiB));  // One huge page.
   for (std::size_t next = 0; next < owed.size();) {
     std::vector<PagePin> batch;
     for (; next < owed.size() && batch.size() < batch_pages; ++next) {
-      PagePin pin = table_.find(owed[next]);
+      if (!batch.empty() && batch.back().id() == owed[next].page) continue;
+      PagePin pin = table_.find(owed[next].page);
       if (pin && pin.frame().dirty_since.load() < goal) batch.push_back(std::move(pin));
     }
     TRY(writer_.write(batch, PageWriter::Unsaved::kWait, staging.span(), stop));
@@ -58,46 +66,68 @@ Result<> Checkpointer::advance(Lsn goal, const Pace& pace, const std::stop_token
       return fail(ErrorCode::kStopped, "the checkpoint was stopped");
     }
   }
+  return {};
+}
 
+Result<> Checkpointer::record(Lsn redo) {
   TRY(fault_point("checkpoint.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
   auto recorded = control_.update([&](ControlState& state) {
-    state.redo = std::max(state.redo, goal);
+    state.redo = std::max(state.redo, redo);
     state.page_count = std::max(state.page_count, *page_count);
   });
   if (!recorded) panic(recorded.error().message);
-  raise_to(redo_, goal);
+  raise_to(redo_, redo);
   ++completed_;
   return fault_point("checkpoint.recorded");
 }
 
-// Each checkpoint is spread over half the allowed distance, and the next follows at once.
+// Writes an even share of what is dirty from `from` on, and gives the page to go on from.
+Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const Pace& pace,
+                                      const std::stop_token& stop) {
+  const Lsn goal = position_.settled().get();
+  if (goal <= redo_) return from;
+  const std::vector<Owed> owed = owed_before(goal);
+  const auto first = std::ranges::lower_bound(owed, from, {}, &Owed::page);
+  const auto steps = static_cast<std::ptrdiff_t>(steps_left);
+  const auto last = first + (owed.end() - first + steps - 1) / steps;
+  TRY(write({first, last}, goal, pace, stop));
+
+  Lsn redo = goal;
+  for (auto page = owed.begin(); page != owed.end(); ++page) {
+    if (page < first || page >= last) redo = std::min(redo, page->since);
+  }
+  if (redo > redo_) TRY(record(redo));
+  return first == last ? from : std::prev(last)->page + 1;
+}
+
+// The redo pointer trails by one round and one step, so a page is written about once in that distance.
 void Checkpointer::run_continuously(const std::stop_token& stop) {
-  const Duration cycle_time = options_.redo_time / 2;
-  const auto cycle_bytes = static_cast<double>(options_.redo_bytes) / 2;
+  const Duration step_time = options_.redo_time / (kStepsPerRound + 1);
+  const double step_bytes = static_cast<double>(options_.redo_bytes) / (kStepsPerRound + 1);
   Instant began = now();
-  Lsn from = redo_;
+  Lsn began_at = redo_;
   const Pace pace = [&](double share) {
-    const Instant due = began + share_of(cycle_time, share);
-    const Lsn due_at = from + static_cast<std::uint64_t>(cycle_bytes * share);
+    const Instant due = began + share_of(step_time, share);
+    const Lsn due_at = began_at + static_cast<std::uint64_t>(step_bytes * share);
     // In slices, because a promotion changes which mark moves.
     while (now() < due && !position_.settled().wait(due_at, std::min(due, now() + 500ms), stop)) {
       if (position_.settled().closed() ? !sleep_for(100ms, stop) : stop.stop_requested()) break;
     }
     return !stop.stop_requested();
   };
-  while (pace(1)) {
+  PageId from{};
+  for (std::size_t step = 0; pace(1); step = (step + 1) % kStepsPerRound) {
     began = now();
-    from = position_.settled().get();
-    while (from > redo_ && !stop.stop_requested()) {
-      const auto advanced = advance(from, pace, stop);
-      if (advanced || stop.stop_requested()) break;
-      report_warning("checkpoint.failed", "{}", advanced.error().message);
-      sleep_for(1s, stop);
-    }
+    began_at = position_.settled().get();
+    const Result<PageId> swept = sweep_on(step == 0 ? PageId{} : from, kStepsPerRound - step, pace, stop);
+    from = swept.value_or(PageId{});
+    if (swept || stop.stop_requested()) continue;
+    report_warning("checkpoint.failed", "{}", swept.error().message);
+    sleep_for(1s, stop);
   }
 }
 

@@ -8,9 +8,10 @@
 
 namespace tideline {
 
-// Moves the redo pointer (I4). A checkpoint fixes its goal, writes the pages that were dirty before
-// the goal in file order, syncs, and records the goal. Writers only set a frame's `dirty_since`:
-// nothing is queued for the checkpointer and nobody waits for it (I5). Checkpoints may overlap.
+// Moves the redo pointer (I4). In the background it sweeps round the address space, writing dirty
+// pages in file order, and several times a round it syncs and records the oldest change still owed.
+// Writers only set a frame's `dirty_since`: nothing is queued for the checkpointer and nobody waits
+// for it (I5). A requested checkpoint runs beside the sweep.
 class Checkpointer {
  public:
   Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
@@ -24,7 +25,16 @@ class Checkpointer {
   // Waits until this share of the writes is due; false to give up.
   using Pace = std::function<bool(double share)>;
 
-  Result<> advance(Lsn goal, const Pace& pace, const std::stop_token& stop);
+  struct Owed {
+    PageId page;
+    Lsn since;
+  };
+
+  // Sorted by page.
+  [[nodiscard]] std::vector<Owed> owed_before(Lsn goal) const;
+  Result<> write(std::span<const Owed> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
+  Result<> record(Lsn redo);
+  Result<PageId> sweep_on(PageId from, std::size_t steps_left, const Pace& pace, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
   Control& control_;

@@ -40,6 +40,7 @@ class FrameTable {
 
   // Every frame that was ever used.
   [[nodiscard]] std::span<Frame> frames() const { return {frames_, used_.load()}; }
+  [[nodiscard]] const AlignedBuffer& page_memory() const { return page_memory_; }
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
 
  private:

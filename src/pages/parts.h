@@ -4,6 +4,7 @@
 #include "pages/checkpointer.h"
 #include "pages/evictor.h"
 #include "pages/local_source.h"
+#include "pages/prefaulter.h"
 
 namespace tideline {
 
@@ -13,6 +14,7 @@ struct PageCache::Parts {
         files(std::move(the_files)),
         position(log, control.state()),
         table(options.cache_bytes / kPageBytes),
+        prefaulter(table),
         loader(table, *files, changes, position),
         writer(control, log, *files, loader, changes, position),
         evictor(table, writer, position),
@@ -25,6 +27,7 @@ struct PageCache::Parts {
   CachePosition position;
   ChangeMap changes;
   FrameTable table;
+  Prefaulter prefaulter;
   Loader loader;
   PageWriter writer;
   Evictor evictor;

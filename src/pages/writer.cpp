@@ -18,6 +18,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
                            const std::stop_token& stop) {
   CHECK(pins.size() * kPageBytes <= staging.size());
   TRY(loader_.load(pins));
+  const Lsn settled = position_.settled().get();  // Every copy holds all changes up to here.
   std::vector<std::unique_lock<Latch>> turns;
   std::vector<const PagePin*> copied;
   std::vector<PageBuffer> copies;
@@ -61,7 +62,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     const Lsn written = page_position(copies[i].page);
     changes_.note(copies[i].id, written);
     const ReadLatch latch(*copied[i]);
-    latch.frame().dirty_since = latch.position() == written ? Lsn::max() : written;
+    latch.frame().dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
   }
   return {};
 }

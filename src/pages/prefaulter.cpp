@@ -1,0 +1,36 @@
+#include "pages/prefaulter.h"
+
+#include "base/clock.h"
+#include "base/thread.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kPieceBytes = 8 * kMiB;
+constexpr std::size_t kMostAheadBytes = 192 * kMiB;
+constexpr std::size_t kThreads = 4;
+
+void keep_ahead(const FrameTable& table, const std::stop_token& stop) {
+  const AlignedBuffer& memory = table.page_memory();
+  Duration pause = 10ms;
+  for (std::size_t done = 0; done + kPieceBytes <= memory.size() && sleep_for(pause, stop);) {
+    const std::size_t used = table.frames().size() * kPageBytes;
+    // In proportion, so that a small node stays small.
+    const std::size_t wanted = std::min(memory.size(), used + std::min(used / 2, kMostAheadBytes));
+    done = std::max(done, used / kPieceBytes * kPieceBytes);
+    const std::size_t pieces = wanted > done ? (wanted - done) / kPieceBytes : 0;
+    (void)parallel_for("prefault", kThreads, pieces, [&](std::size_t piece) -> Result<> {
+      if (!stop.stop_requested()) memory.populate(done + piece * kPieceBytes, kPieceBytes);
+      return {};
+    });
+    done += pieces * kPieceBytes;
+    pause = pieces > 0 ? 10ms : std::min<Duration>(2 * pause, 320ms);
+  }
+}
+
+}  // namespace
+
+Prefaulter::Prefaulter(const FrameTable& table)
+    : thread_(start_thread("prefault", [&table](const std::stop_token& stop) { keep_ahead(table, stop); })) {}
+
+}  // namespace tideline
