@@ -7,3 +7,5 @@
 | A writer that followed a row to its new key could land on another row that had taken the key since | Reading the code against PostgreSQL's chain of versions | Find the version with which the row arrived, and trace forward from there |
 | Before the first clean-up, `settled` was 0, which is also "no transaction", so a walk back through versions ran past the first | The test for the previous bug | It starts at 1 |
 | Enough idle writers could pin every page of a small cache, after which nobody could finish | Reading the code | At most one writer for each eight pages of cache |
+| An insertion waited for a row that was only locked, and could deadlock, where PostgreSQL reports the duplicate at once | Concurrent schedules run against PostgreSQL | It looks past locks to the last real change |
+| Bulk-loaded rows have an empty header, which also meant "no large value was read". Updating one could share the pages of the row read before it | Reviewing the batch writer against the sharing of pages | Ask for the large-value flag too |

@@ -29,9 +29,9 @@ class BatchWriter {
       TRY(state_.prepare_write(tree_.id(), false));
       const Obstacle obstacle = TRY(write_leaf());
       if (obstacle == Obstacle::kNotPlain) break;
-      if (obstacle == Obstacle::kLaneIsFull) TRY(state_.lane.make_room(state_.record.size()));
+      if (obstacle == Obstacle::kLaneIsFull) TRY(state_.lane.make_room(state_.draft.record.size()));
       if (obstacle == Obstacle::kLeafIsFull) {
-        TRY(tree_.make_room(*TRY(state_.primary())->space, writes_[done_].key, growth_));
+        TRY(tree_.make_room(*TRY(state_.primary())->space, writes_[done_].key, state_.draft.leaf_room));
       }
     }
     return done_;
@@ -85,8 +85,7 @@ class BatchWriter {
   }
 
   bool is_plain(const BatchWrite& write, const std::optional<RowHeader>& present) {
-    if (write.key.size() > kMaxKeyBytes || sizeof(RowHeader) + write.value.size() > kMaxInlineBytes)
-      return false;
+    if (write.key.size() > kMaxKeyBytes || write.value.size() > kMaxInlineValueBytes) return false;
     const bool inserts = is_insertion(write);
     if (!present) return inserts;
     if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
@@ -97,47 +96,35 @@ class BatchWriter {
   Obstacle write(NodeEditor& node, const BatchWrite& write) {
     if (!node.covers({write.key})) return Obstacle::kOtherLeaf;
     const std::optional<std::size_t> index = find(node, write.key);
-    const std::optional<RowHeader> present =
-        index ? std::optional(header_of(node.value(*index))) : std::nullopt;
-    if (!is_plain(write, present)) return Obstacle::kNotPlain;
-    const ByteView old_value = index ? value_of(node.value(*index)) : ByteView();
+    const ByteView present = index ? node.value(*index) : ByteView();
+    if (!is_plain(write, index ? std::optional(header_of(present)) : std::nullopt))
+      return Obstacle::kNotPlain;
+    if (write.action == BatchWrite::kLoad) return load_row(node, write);
 
-    // A loaded row has no writer, so every snapshot that can reach the tree takes it for settled.
-    RowHeader header;
-    if (write.action != BatchWrite::kLoad) {
-      header = describe(write, present, old_value);
-      if (!state_.lane.has_room(records_.size() + state_.record.size())) return Obstacle::kLaneIsFull;
-    }
-    Bytes& stored = state_.stored.assign(bytes_of(header)).append(write.value);
+    NewVersion version{.operation = static_cast<Operation>(write.action), .value = write.value};
+    if (write.action == BatchWrite::kErase) version = {Operation::kErase, RowHeader::kErased};
+    VersionDraft& draft = state_.draft;
+    draft.compose(state_.lane,
+                  {tree_.id(), write.key, present, state_.reader.own.writes + 1, records_.size()}, version);
+    if (!state_.lane.has_room(records_.size() + draft.record.size())) return Obstacle::kLaneIsFull;
     if (index) {
-      growth_ = write.value.size() - std::min(write.value.size(), old_value.size());
-      if (growth_ > 0 && !node.has_room(growth_)) return Obstacle::kLeafIsFull;
-      node.replace(*index, stored);
-    } else if (!node.try_append(write.key, stored)) {
-      growth_ = entry_bytes(write.key.size(), stored.size());
+      if (draft.leaf_room > 0 && !node.has_room(draft.leaf_room)) return Obstacle::kLeafIsFull;
+      node.replace(*index, draft.stored);
+    } else if (!node.try_append(write.key, draft.stored)) {
       return Obstacle::kLeafIsFull;
     }
-    if (write.action == BatchWrite::kLoad) return Obstacle::kNone;
-    records_ += state_.record;
+    records_ += draft.record;
     ++state_.reader.own.writes;
-    state_.summary.add(tree_.id(), static_cast<Operation>(write.action), write.key);
+    state_.summary.add(tree_.id(), *version.operation, write.key);
     return Obstacle::kNone;
   }
 
-  // Gives the new version's header, and leaves its row record in the state.
-  RowHeader describe(const BatchWrite& write, const std::optional<RowHeader>& present, ByteView old_value) {
-    const bool erases = write.action == BatchWrite::kErase;
-    const bool revives = present && present->has(RowHeader::kErased);
-    VersionRef undo = state_.lane.next();
-    undo.offset = static_cast<std::uint16_t>(undo.offset + records_.size());
-    RowRecord record{.status = state_.lane.status(),
-                     .write_number = state_.reader.own.writes + 1,
-                     .tree = tree_.id(),
-                     .key = write.key};
-    if (present) record.set_previous(*present, old_value, write.value);
-    record.encode(revives || erases ? RecordType::kRowWithTombstone : RecordType::kRow, state_.record);
-    return {state_.lane.id(), undo, erases ? RowHeader::kErased : std::uint8_t{0},
-            static_cast<std::uint8_t>(present.value_or(RowHeader()).life + (revives ? 1 : 0))};
+  // A loaded row has no writer, so every snapshot that can reach the tree takes it for settled.
+  Obstacle load_row(NodeEditor& node, const BatchWrite& write) {
+    VersionDraft& draft = state_.draft;
+    draft.stored.assign(bytes_of(RowHeader())).append(write.value);
+    draft.leaf_room = entry_bytes(write.key.size(), draft.stored.size());
+    return node.try_append(write.key, draft.stored) ? Obstacle::kNone : Obstacle::kLeafIsFull;
   }
 
   TransactionState& state_;
@@ -145,7 +132,6 @@ class BatchWriter {
   Tree tree_;
   std::span<const BatchWrite> writes_;
   std::size_t done_ = 0;
-  std::size_t growth_ = 0;  // What the write that found its leaf full needs.
 
   // For the leaf at hand.
   Bytes records_;

@@ -42,9 +42,13 @@ struct Row {
   Row(const Row&) = delete;
   Row& operator=(const Row&) = delete;
 
+  // Loaded rows all have the empty header, so equality alone would not tell.
+  [[nodiscard]] bool holds_large_value() const {
+    return header.has(RowHeader::kLarge) && large_for == header;
+  }
   // To another version with the same value.
   void rename_version(const RowHeader& same_value) {
-    if (large_for == header) large_for = same_value;
+    if (holds_large_value()) large_for = same_value;
     header = same_value;
   }
 

@@ -1,6 +1,7 @@
 // What a Transaction is made of.
 #pragma once
 
+#include "txn/draft.h"
 #include "txn/parts.h"
 #include "txn/reader.h"
 #include "txn/transaction.h"
@@ -71,8 +72,8 @@ class TransactionState {
   unsigned lost_races = 0;  // Outcome::kChanged in a row.
 
   // Kept only so that they are not allocated again.
-  Bytes record;
-  Bytes stored;
+  VersionDraft draft;
+  Bytes commit_note;
   Bytes large_reference;
   std::vector<PageNumber> large_pages;
 };

@@ -89,19 +89,19 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
 }
 
 Lsn TransactionState::log_commit() {
-  record.clear();
-  CommitNote{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(record);
+  commit_note.clear();
+  CommitNote{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_note);
   const WriteLatch status(lane.status_page());
   Change change(database.cache);
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
-  if (!meta_page) return change.commit(RecordKind::kCommit, record);
+  if (!meta_page) return change.commit(RecordKind::kCommit, commit_note);
 
   Primary& writable = *database.primary.load();
   const WriteLatch meta(meta_page);
   const std::uint64_t version = load<Meta>(meta.body()).catalog_version + 1;
   change.set(meta, offsetof(Meta, catalog_version), version);
   writable.catalog_state.store(2 * version - 1);
-  const Lsn position = change.commit(RecordKind::kCommit, record);
+  const Lsn position = change.commit(RecordKind::kCommit, commit_note);
   writable.catalog_commit.store(position);
   writable.catalog_state.store(2 * version);
   return position;

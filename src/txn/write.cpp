@@ -8,9 +8,6 @@
 namespace tideline::txn {
 namespace {
 
-constexpr std::size_t kMaxInlineValueBytes = kMaxInlineBytes - sizeof(RowHeader);
-static_assert(kMaxKeyBytes <= kMaxInlineValueBytes, "a moved row's value is its new key");
-
 // After so many, the row is locked before it is handed back, so that a slow writer cannot starve.
 constexpr unsigned kMaxLostRaces = 3;
 
@@ -27,13 +24,6 @@ struct Newest {
   ByteView stored;
 
   [[nodiscard]] bool exists() const { return index && !header.has(RowHeader::kErased); }
-};
-
-struct NewVersion {
-  std::optional<Operation> operation;  // Empty for a lock.
-  std::uint8_t flags = 0;
-  std::optional<ByteView> value;  // Empty keeps the present one.
-  const LargeValue* replaces = nullptr;
 };
 
 // What happened to a row after the version that the caller saw.
@@ -177,41 +167,28 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks lock
 
 Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, const NewVersion& version) {
   LaneWriter& lane = state_.lane;
-  const ByteView old_value = newest.index ? value_of(newest.stored) : ByteView();
-  const ByteView new_value = version.value.value_or(old_value);
-  const bool revives = newest.index && !newest.exists();
-  RowHeader header{lane.id(), lane.next(), version.flags,
-                   static_cast<std::uint8_t>(newest.header.life + (revives ? 1 : 0))};
-  if (!version.value) header.flags |= newest.header.flags & RowHeader::kLarge;
-
-  RowRecord record{
-      .status = lane.status(), .write_number = reader_.own.writes + 1, .tree = tree_.id(), .key = key};
-  if (newest.index) record.set_previous(newest.header, old_value, new_value);
-  record.encode(revives || header.has(RowHeader::kErased) ? RecordType::kRowWithTombstone : RecordType::kRow,
-                state_.record);
-  state_.stored.assign(bytes_of(header)).append(new_value);
-
-  const std::size_t growth = newest.index ? room_to_replace(old_value.size(), new_value.size())
-                                          : entry_bytes(key.size(), state_.stored.size());
-  const bool leaf_is_full = growth > 0 && !newest.leaf.node().has_room(growth);
-  if (leaf_is_full || !lane.has_room(state_.record.size())) {
+  VersionDraft& draft = state_.draft;
+  draft.compose(lane, {tree_.id(), key, newest.stored, reader_.own.writes + 1}, version);
+  const bool leaf_is_full = draft.leaf_room > 0 && !newest.leaf.node().has_room(draft.leaf_room);
+  if (leaf_is_full || !lane.has_room(draft.record.size())) {
     newest.leaf.latch.release();
-    TRY(leaf_is_full ? tree_.make_room(*primary_->space, key, growth) : lane.make_room(state_.record.size()));
+    TRY(leaf_is_full ? tree_.make_room(*primary_->space, key, draft.leaf_room)
+                     : lane.make_room(draft.record.size()));
     return std::nullopt;
   }
   if (version.operation && newest.exists() && newest.header.has(RowHeader::kLarge))
-    replaced_reference_ = old_value;
+    replaced_reference_ = value_of(newest.stored);
 
   const WriteLatch versions(lane.last_page());
   Change change(tree_.cache());
   NodeEditor leaf(change, newest.leaf.latch);
-  newest.index ? leaf.replace(*newest.index, state_.stored) : leaf.append(key, state_.stored);
-  lane.append(change, versions, state_.record);
+  newest.index ? leaf.replace(*newest.index, draft.stored) : leaf.append(key, draft.stored);
+  lane.append(change, versions, draft.record);
   change.commit();
   newest.leaf.latch.release();
   ++reader_.own.writes;
   if (version.operation) state_.summary.add(tree_.id(), *version.operation, key);
-  return header;
+  return header_of(draft.stored);
 }
 
 Result<> RowWriter::hand_back(Newest& newest, Row& row) {
@@ -391,7 +368,7 @@ Result<bool> Transaction::insert(const Snapshot& snapshot, TreeId tree, ByteView
 }
 
 Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value) {
-  const LargeValue* replaces = row.large_for == row.header ? &row.large : nullptr;
+  const LargeValue* replaces = row.holds_large_value() ? &row.large : nullptr;
   return replace_row(*state_, snapshot, tree, row, {Operation::kUpdate, 0, value, replaces});
 }
 

@@ -64,6 +64,27 @@ TEST_F(StoreTest, ASmallChangeToALargeValueLogsLittle) {
   EXPECT_TRUE(client.get(table, "a") == value);
 }
 
+TEST_F(StoreTest, ALoadedRowSharesNoPagesWithTheRowReadBeforeIt) {
+  Client client(node);
+  const Bytes large(20000, 'v');
+  const TreeId loaded = client.create();
+  const BatchWrite load{BatchWrite::kLoad, "loaded", "small"};
+  ASSERT_EQ(must(client.txn.write_batch(client.statement(), loaded, {&load, 1})), 1);
+  must(client.insert(loaded, "large", large));
+  {
+    const Snapshot snapshot = client.statement();
+    Row row;
+    must(client.txn.get(snapshot, loaded, "large", row));
+    must(client.txn.get(snapshot, loaded, "loaded", row));
+    must(client.txn.update(snapshot, loaded, row, large));
+  }
+  must(client.erase(loaded, "large"));
+  client.commit();
+  node.clean_up();
+  must(client.insert(loaded, "later", Bytes(20000, 'w')));
+  EXPECT_TRUE(client.get(loaded, "loaded") == large);
+}
+
 TEST(WriterLimitTest, WritersAreRefusedBeforeTheyPinTheWholeCache) {
   TestNode node({}, kMiB);
   node.lead();

@@ -1,0 +1,27 @@
+#include "txn/draft.h"
+
+namespace tideline::txn {
+
+void VersionDraft::compose(const LaneWriter& lane, const Place& place, const NewVersion& version) {
+  const bool replaces = !place.present.empty();
+  const RowHeader old_header = replaces ? header_of(place.present) : RowHeader();
+  const ByteView old_value = replaces ? value_of(place.present) : ByteView();
+  const ByteView new_value = version.value.value_or(old_value);
+  const bool revives = old_header.has(RowHeader::kErased);
+
+  RowHeader header{lane.id(), lane.next(), version.flags, old_header.life};
+  header.undo.offset = static_cast<std::uint16_t>(header.undo.offset + place.records_before);
+  if (revives) ++header.life;
+  if (!version.value) header.flags |= old_header.flags & RowHeader::kLarge;
+  stored.assign(bytes_of(header)).append(new_value);
+  leaf_room = replaces ? room_to_replace(old_value.size(), new_value.size())
+                       : entry_bytes(place.key.size(), stored.size());
+
+  RowRecord row{
+      .status = lane.status(), .write_number = place.write_number, .tree = place.tree, .key = place.key};
+  if (replaces) row.set_previous(old_header, old_value, new_value);
+  row.encode(revives || header.has(RowHeader::kErased) ? RecordType::kRowWithTombstone : RecordType::kRow,
+             record);
+}
+
+}  // namespace tideline::txn

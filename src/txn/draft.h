@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "txn/lanes.h"
+#include "txn/summary.h"
+
+namespace tideline::txn {
+
+inline constexpr std::size_t kMaxInlineValueBytes = kMaxInlineBytes - sizeof(RowHeader);
+static_assert(kMaxKeyBytes <= kMaxInlineValueBytes, "a moved row's value is its new key");
+
+struct NewVersion {
+  std::optional<Operation> operation;  // Empty for a lock.
+  std::uint8_t flags = 0;
+  std::optional<ByteView> value;  // Empty keeps the present one, which logs nothing.
+  const LargeValue* replaces = nullptr;
+};
+
+// The bytes of a row's next version, for its leaf and for its lane.
+struct VersionDraft {
+  struct Place {
+    TreeId tree;
+    ByteView key;
+    ByteView present;  // The stored row; empty if there is none.
+    std::uint64_t write_number;
+    std::size_t records_before = 0;  // Bytes that will be appended to the lane first.
+  };
+
+  // Holds until the lane's next make_room().
+  void compose(const LaneWriter& lane, const Place& place, const NewVersion& version);
+
+  Bytes stored;
+  Bytes record;
+  std::size_t leaf_room = 0;  // What the leaf must have to spare.
+};
+
+}  // namespace tideline::txn
