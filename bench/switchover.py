@@ -22,16 +22,16 @@ from shards import Tideline
 
 
 class Prober(threading.Thread):
-    def __init__(self, conninfo: str) -> None:
+    def __init__(self, conninfo: str, gap_s: float = 0.002) -> None:
         super().__init__(daemon=True)
-        self.conninfo, self.stopped = conninfo, threading.Event()
+        self.conninfo, self.gap_s, self.stopped = conninfo, gap_s, threading.Event()
         self.commits: list[float] = []
         self.start()
 
     def run(self) -> None:
-        while not self.stopped.wait(0.005):
+        while not self.stopped.wait(max(0.005, self.gap_s)):
             with suppress(psycopg.Error), psycopg.connect(self.conninfo, autocommit=True) as connection:
-                while not self.stopped.wait(0.002):
+                while not self.stopped.wait(self.gap_s):
                     connection.execute("INSERT INTO drill_batch VALUES (%s, '')", [time.time_ns()])
                     self.commits.append(time.time())
 
