@@ -1,5 +1,6 @@
 """Live progress on standard error, and the drill's figures as a table."""
 
+import os
 import sys
 import threading
 import time
@@ -30,7 +31,8 @@ class Screen:
                 elapsed = time.time() - self.began
                 if self.title and self.live:
                     spinner = self.SPINNER[int(elapsed * 10) % len(self.SPINNER)]
-                    self.write(f"{spinner} {self.title}  {elapsed:.0f} s  {self.detail()}", end="")
+                    line = f"{spinner} {self.title}  {elapsed:.0f} s  {self.detail()}"
+                    self.write(line[: os.get_terminal_size(sys.stderr.fileno()).columns - 1], end="")
                 elif self.title and elapsed > 1:
                     self.write(f"    {elapsed:.0f} s  {self.detail()}")
 

@@ -13,7 +13,7 @@ namespace {
 constexpr std::string_view kSystemConfig = "/etc/tideline/node.toml";
 
 Path default_config() {
-  const char* chosen = std::getenv("TIDELINE_CONFIG");  // NOLINT(concurrency-mt-unsafe)
+  const char* chosen = std::getenv("TIDELINE_CONFIG");
   return chosen != nullptr ? Path(chosen) : Path(kSystemConfig);
 }
 
@@ -29,12 +29,13 @@ void describe(CLI::Option& option, const std::string& name) {
 
 template <class Value, class Parse>
 void add_parsed(CLI::App& app, const std::string& name, Value& into, const std::string& help, Parse parse) {
-  const auto read = [&into, parse, name](const std::string& text) {
-    auto value = parse(text);
+  const auto read = [&into, parse, name](const CLI::results_t& given) {
+    auto value = parse(given.front());
     if (!value) throw CLI::ValidationError(flag_of(name), value.error().message);
     into = *value;
+    return true;
   };
-  describe(*app.add_option_function<std::string>(flag_of(name), read, help), name);
+  describe(*app.add_option(flag_of(name), CLI::callback_t(read), help), name);
 }
 
 Result<std::uint64_t> parse_count(std::string_view text) {

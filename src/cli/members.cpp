@@ -119,7 +119,7 @@ class Membership {
   }
 
   Result<> await(const std::string& name) {
-    std::fflush(stdout);  // NOLINT(cert-err33-c)
+    std::fflush(stdout);
     TRY(link_.await_serving({name}));
     fmt::print("{} serves as a standby.\n", name);
     return {};

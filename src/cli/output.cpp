@@ -94,8 +94,7 @@ std::stop_token interruption() {
 }
 
 std::string paint(Colour colour, std::string_view text) {
-  static const bool wanted =
-      isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr;  // NOLINT(concurrency-mt-unsafe)
+  static const bool wanted = isatty(STDOUT_FILENO) != 0 && std::getenv("NO_COLOR") == nullptr;
   constexpr std::array kCodes = {0, 1, 2, 32, 33, 31};
   if (!wanted || colour == Colour::kPlain) return std::string(text);
   return fmt::format("\033[{}m{}\033[0m", kCodes.at(static_cast<std::size_t>(colour)), text);
@@ -153,7 +152,8 @@ void ProgressLine::show(std::string_view phase, std::uint64_t done_bytes, std::u
       line += fmt::format("  {} left", format_duration(std::chrono::seconds(std::lround(left + 0.5))));
     }
   }
-  fmt::print(stderr, "{}", live ? "\r\033[K" + line : line + "\n");
+  // With wrapping off, a long line is cut at the edge and can still be overwritten.
+  fmt::print(stderr, "{}", live ? "\r\033[K\033[?7l" + line + "\033[?7h" : line + "\n");
   on_screen_ = live;
 }
 

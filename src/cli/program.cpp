@@ -90,7 +90,7 @@ int explain_misuse(const CLI::App& app, const CLI::ParseError& error) {
 }  // namespace
 
 int run_program(std::span<char*> arguments) try {
-  std::signal(SIGPIPE, SIG_IGN);  // NOLINT(cert-err33-c)
+  std::signal(SIGPIPE, SIG_IGN);
   CLI::App app("Tideline: a single-primary database that archives, backs up and rewinds under load.",
                "tideline");
   app.set_version_flag("--version", "tideline " TIDELINE_VERSION)->description("Print the version and exit");
@@ -120,7 +120,7 @@ int run_program(std::span<char*> arguments) try {
   if (!outcome) note("tideline: " + outcome.error().message);
   return outcome ? 0 : kFailed;
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "tideline: %s\n", error.what());  // NOLINT(cert-err33-c)
+  std::fprintf(stderr, "tideline: %s\n", error.what());
   return kFailed;
 }
 

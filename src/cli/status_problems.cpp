@@ -101,7 +101,8 @@ std::vector<std::string> problems_of(const Survey& survey) {
   }
   if (survey.etcd_error && survey.etcd_error->code == ErrorCode::kNotFound) {
     problems.emplace_back(
-        "etcd has no record of this shard. If it lost its data, run: tideline recover-etcd");
+        "etcd has no record of this shard. A new one needs `tideline init --register`; if etcd lost its "
+        "data, run: tideline recover-etcd");
   } else if (survey.etcd_error) {
     problems.push_back(
         fmt::format("Roles cannot change while etcd is away: {}.", survey.etcd_error->message));

@@ -169,7 +169,8 @@ Result<ShardRecord> ShardStore::read(const std::string& name, const std::stop_to
   if (entry) return record_in(*entry);
   if (entry.error().code != ErrorCode::kNotFound) return fail(entry.error());
   return fail(ErrorCode::kNotFound,
-              "etcd has no shard {}; create it with `tideline init`, or if etcd lost its data, run `tideline "
+              "etcd has no shard {}; create it with `tideline init --register`, or if etcd lost its data, "
+              "run `tideline "
               "recover-etcd`",
               name);
 }
