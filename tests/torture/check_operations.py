@@ -137,8 +137,8 @@ def check_retention(events: Events) -> Iterator[Violation]:
     """Where a serving node's log starts must be behind the archive and every replica.
 
     A status is not one instant, so each deletion is held against the needs in the next status. A
-    replica that ended, or is silent, can have flushed no more than the primary has by then. The log
-    that a backup needs is in the archive, and restoring the backup shows that it stayed there.
+    replica that ended, or is silent, can have flushed no more than the primary has a status later. The
+    log that a backup needs is in the archive, and restoring the backup shows that it stayed there.
     """
     samples = events["status"]
     local = any(node["pid"] for sample in samples for node in sample["nodes"].values())
@@ -148,14 +148,14 @@ def check_retention(events: Events) -> Iterator[Violation]:
     for before, sample, after in zip(samples, samples[1:], samples[2:], strict=False):
         archived = max(archived, archive_end(after))
         primary = after["nodes"].get(after["primary"])
+        if primary:
+            flushed |= {name: max(flushed[name], position(primary["flushed_lsn"])) for name in unknown}
+            unknown.clear()
         for name, node in after["nodes"].items():
             reported = position(node["flushed_lsn"] or "0/0")
             flushed[name] = max(flushed.get(name, 0), reported)
             if node["pid"] != sample["nodes"][name]["pid"] or not reported and (node["pid"] or not local):
                 unknown.add(name)
-        if primary:
-            flushed |= {name: max(flushed[name], position(primary["flushed_lsn"])) for name in unknown}
-            unknown.clear()
         for name, node in sample["nodes"].items():
             earlier = before["nodes"][name]
             serving = node["state"] in SERVING and earlier["state"] in SERVING

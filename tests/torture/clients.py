@@ -229,6 +229,7 @@ class Load:
         context = multiprocessing.get_context("spawn")
         self.stopping, self.resting = context.Event(), context.Event()
         self.in_flight = context.RawArray("q", ledger.BULK_CLIENTS.start)  # Each writer's entry, or 0.
+        self._resters: list[None] = []
         parts = [context.Process(target=self._run, args=(part,)) for part in range(WRITER_PROCESSES + 1)]
         for process in parts:
             process.start()
@@ -244,6 +245,7 @@ class Load:
     @contextlib.contextmanager
     def at_rest(self) -> Iterator[None]:
         """While no transfer is under way, the record says exactly what a restore must hold."""
+        self._resters.append(None)
         self.resting.set()
         deadline = time.monotonic() + self.patience
         time.sleep(0.05)
@@ -252,7 +254,9 @@ class Load:
         try:
             yield
         finally:
-            self.resting.clear()
+            self._resters.pop()
+            if not self._resters:
+                self.resting.clear()
 
     def _run(self, part: int) -> None:
         threading.excepthook = lambda failure: (threading.__excepthook__(failure), os._exit(1))
@@ -319,10 +323,12 @@ class Load:
         command = [pgbench(), "-n", "-Mprepared", f"-R{self.rate}", "-L1000", "-T3600", f"-f{script}"]
         command += [f"-c{4 + self.rate // 1000}", f"-j{1 + self.rate // 15000}"]
         while self._goes_on(0.05):
+            if self.resting.is_set():
+                continue
             conninfo = rng.choice(list(self.nodes.values())) + " target_session_attrs=read-write"
             quiet: Any = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
             with subprocess.Popen([*command, conninfo + " connect_timeout=2"], **quiet) as process:
-                while process.poll() is None and self._goes_on(0.1):
+                while process.poll() is None and self._goes_on(0.02) and not self.resting.is_set():
                     pass
                 process.send_signal(signal.SIGKILL)
 

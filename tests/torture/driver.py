@@ -6,6 +6,7 @@ import itertools
 import random
 import signal
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import psycopg
@@ -25,6 +26,7 @@ class Driver:
         self.cleanups = contextlib.ExitStack()  # Run when the episode's shard is whole again.
         self.pool = ThreadPoolExecutor(8)
         self.clocks_jumped = lambda: None
+        self.clients_at_rest: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
         watchdog = Watchdog()
         self._writers = [Writer(client, seed, machines.recorder, watchdog) for client in ledger.BULK_CLIENTS]
 

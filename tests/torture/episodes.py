@@ -153,6 +153,21 @@ def split_brain(driver: Driver) -> None:
         driver.sleep(0, 1)
 
 
+def quiet_deposition(driver: Driver) -> None:
+    """With nothing unsaved to wait for, only its confirmations keep the old primary from a stale answer."""
+    old = driver.primary()
+    with driver.clients_at_rest():
+        driver.sleep(0.2, 1)
+        driver.cut([old], [*driver.others(old), ETCD], both_ways=True)
+        if frozen := driver.rng.random() < 0.5:
+            driver.pause(old)
+        if new := driver.await_new_primary(old):
+            driver.write(driver.prepare_write(new), bulk=False).result()
+        if frozen:
+            driver.machines.send(signal.SIGCONT, old)
+        driver.sleep(0.5, 1)
+
+
 def forced_failover(driver: Driver) -> None:
     """Without --accept-data-loss, it must refuse or lose nothing."""
     if driver.rng.random() < 0.5:
@@ -348,6 +363,7 @@ WEIGHTS: dict[Episode, int] = {
     storm: 5,
     contested_election: 3,
     split_brain: 2,
+    quiet_deposition: 1,
     forced_failover: 1,
     etcd_loses_its_data: 1,
     whole_shard_crash: 2,

@@ -221,7 +221,7 @@ def test_log_is_deleted_while_needed(history, archived, replica, rules):
 
 def test_log_is_deleted_while_a_replica_is_down(history):
     down = {"state": "down", "pid": None, "flushed_lsn": None}
-    for moment, (start, end) in enumerate([(0, 300)] * 3 + [(500, 900)] * 2):
+    for moment, (start, end) in enumerate([(0, 300)] * 4 + [(500, 900)] * 2):
         primary = {"log_start_lsn": lsn_text(start), "flushed_lsn": lsn_text(end)}
         history.status(100 + moment, n1=primary, n2=down if moment > 1 else {"flushed_lsn": "0/1"})
     assert history.rules() == {"log deleted"}

@@ -158,6 +158,7 @@ def torture(plan: Plan, quiet: bool = False) -> Verdict:
         plan.unshimmed = [f"n{plan.seed % 5 + 1}"]
     with local_trial(plan) as (trial, driver), trial.clients() as clients, trial.backups(clients) as backups:
         driver.clocks_jumped = lambda: setattr(backups, "clocks_are_true", False)
+        driver.clients_at_rest = clients.at_rest
         try:
             for number, episode in enumerate(plan.episodes or draw_episodes(plan), 1):
                 if not quiet:

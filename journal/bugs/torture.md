@@ -1,0 +1,17 @@
+# Bugs found by the torture run
+
+## In Tideline
+
+| What | How it was found | Fix |
+|---|---|---|
+
+## In the torture run itself
+
+Each of these was first reported as a violation, and traced to the harness before anything was changed.
+
+| Report | Cause | Change |
+|---|---|---|
+| `stuck`: a rewound node replayed 2 MB/s (seed 100) | The shim read the old bytes of each write with direct I/O, one write at a time, on a disk that others kept busy. The stacks showed every evictor waiting for the shim's lock | The shim drops `O_DIRECT` and real syncs, since its journal decides what survives. Every third seed runs one node without it |
+| `command failed`: a restore to a time was refused (seeds 200, 1100, 1201) | No later commit was archived yet. The manual says that there must be one | The run waits until the restore plan shows a later commit |
+| `needless resync` (seed 1100) | After an empty disk the node made its data folder anew. The shim journaled that, but not the sync of the parent, which is outside the folder. A power loss half a minute later removed the whole folder | An empty disk is an empty folder |
+| `log deleted` (seeds 1101, 1302, 1401, 3000) | A replica flushed more, and was restarted, between two statuses. The checker held the deletion against its last report | A replica that ended is bounded by the primary's log end in the following status |
