@@ -60,8 +60,9 @@ void CopyInput::discard_rest() {
 LineSplitter::LineSplitter(const CopyOptions& options, CopyInput& input)
     : options_(options),
       input_(input),
-      line_specials_{'\n', '\r', options.csv() ? options.quote : '\\', options.csv() ? options.escape : '\\'},
-      field_specials_{options.delimiter, options.csv() ? options.quote : '\\'} {}
+      line_specials_(
+          {'\n', '\r', options.csv() ? options.quote : '\\', options.csv() ? options.escape : '\\'}),
+      field_specials_({options.delimiter, options.csv() ? options.quote : '\\'}) {}
 
 std::optional<std::string_view> LineSplitter::next_line() {
   ++line_number_;

@@ -56,8 +56,8 @@ class LineSplitter {
 
   const CopyOptions& options_;
   CopyInput& input_;
-  ByteSet line_specials_;
-  ByteSet field_specials_;
+  ByteSet<4> line_specials_;
+  ByteSet<2> field_specials_;
   std::string ending_;  // The first line's; all must agree.
   std::uint64_t line_number_ = 0;
 };

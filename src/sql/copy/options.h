@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <tuple>
 
 #include "sql/copy/format.h"
 
@@ -30,20 +31,33 @@ struct CopyOptions {
   std::vector<bool> force_null;
 };
 
-// For scanning text quickly.
+// A few bytes to scan text for, sixteen at a time.
+template <std::size_t Count>
 class ByteSet {
  public:
-  ByteSet(std::initializer_list<char> members) {
-    for (const char c : members) members_[static_cast<std::uint8_t>(c)] = true;
-  }
+  explicit ByteSet(std::array<char, Count> members) : members_(members) {}
+
   // The position of the first member at or after `from`, or the size of the text.
   [[nodiscard]] std::size_t find(std::string_view text, std::size_t from = 0) const {
-    while (from < text.size() && !members_[static_cast<std::uint8_t>(text[from])]) ++from;
+    using Block = char __attribute__((vector_size(16)));
+    for (; from + sizeof(Block) <= text.size(); from += sizeof(Block)) {
+      const auto block = load<Block>(&text[from]);
+      const auto hits = std::apply([block](auto... member) { return ((block == member) | ...); }, members_);
+      const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(hits);
+      if ((low | high) != 0)
+        return from +
+               static_cast<std::size_t>(low != 0 ? std::countr_zero(low) : 64 + std::countr_zero(high)) / 8;
+    }
+    while (from < text.size() && !has(text[from])) ++from;
     return from;
   }
 
  private:
-  std::array<bool, 256> members_{};
+  [[nodiscard]] bool has(char c) const {
+    return std::apply([c](auto... member) { return ((c == member) || ...); }, members_);
+  }
+
+  std::array<char, Count> members_;
 };
 
 }  // namespace tideline::sql

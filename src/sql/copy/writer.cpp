@@ -35,8 +35,11 @@ class LineWriter final : public CopyWriter {
       : options_(std::move(options)),
         columns_(std::move(columns)),
         environment_(environment),
-        special_(options_.csv() ? ByteSet{options_.delimiter, options_.quote, '\n', '\r'}
-                                : ByteSet{options_.delimiter, '\\', '\b', '\f', '\n', '\r', '\t', '\v'}) {}
+        quoted_({options_.delimiter, options_.quote, '\n', '\r'}),
+        escaped_({options_.delimiter, '\\', '\b', '\f', '\n', '\r', '\t', '\v'}) {
+    for (std::size_t i = 0; i < columns_.size(); ++i)
+      bare_.push_back(!options_.force_quote[i] && is_always_bare(columns_[i].type.id));
+  }
 
   void header(Bytes& out) override {
     if (options_.header == CopyOptions::Header::kNone) return;
@@ -53,6 +56,8 @@ class LineWriter final : public CopyWriter {
       if (i > 0) out += options_.delimiter;
       if (row[i].is_null()) {
         out += options_.null;
+      } else if (bare_[i]) {
+        write_text(columns_[i].type.id, row[i], environment_, out);
       } else {
         field(columns_[i].type.id, row[i], options_.force_quote[i], out);
       }
@@ -61,6 +66,14 @@ class LineWriter final : public CopyWriter {
   }
 
  private:
+  // Under the usual options, the text of a number, a time or a uuid needs no second look.
+  [[nodiscard]] bool is_always_bare(TypeId type) const {
+    const bool usual_options = std::string_view("\t,;|").contains(options_.delimiter) &&
+                               options_.quote == '"' && (options_.null.empty() || !options_.csv());
+    return usual_options && (type == TypeId::kUuid ||
+                             (!is_oid(type) && std::string_view("NDB").contains(info_of(type).category)));
+  }
+
   // Whether a reader would take this bare CSV text for something else.
   [[nodiscard]] bool is_ambiguous(std::string_view text) const {
     return text == options_.null || (columns_.size() == 1 && text == "\\.") ||
@@ -71,13 +84,14 @@ class LineWriter final : public CopyWriter {
     const std::size_t start = out.size();
     write_text(type, value, environment_, out);
     const std::string_view text = std::string_view(out).substr(start);
-    if (special_.find(text) == text.size() && !(options_.csv() && (force_quote || is_ambiguous(text))))
+    if (options_.csv() ? quoted_.find(text) == text.size() && !force_quote && !is_ambiguous(text)
+                       : escaped_.find(text) == text.size())
       return;
     plain_ = text;
     out.resize(start);
     if (options_.csv()) return quote(out);
     for (std::size_t from = 0; from < plain_.size();) {
-      const std::size_t at = special_.find(plain_, from);
+      const std::size_t at = escaped_.find(plain_, from);
       out.append(plain_, from, at - from);
       if (at == plain_.size()) break;
       const char c = plain_[at];
@@ -98,7 +112,9 @@ class LineWriter final : public CopyWriter {
   CopyOptions options_;
   std::vector<CopyColumn> columns_;
   Environment& environment_;
-  ByteSet special_;
+  ByteSet<4> quoted_;
+  ByteSet<8> escaped_;
+  std::vector<bool> bare_;
   Bytes plain_;
 };
 

@@ -85,8 +85,9 @@ class Insert final : public Operator {
   }
 
  private:
-  const Value* next_row() {
-    if (!input().next()) return nullptr;
+  // The pointer itself is null for a table without columns.
+  std::optional<const Value*> next_row() {
+    if (!input().next()) return std::nullopt;
     arena_.reset();
     Value* row = slots().from(plan_.proposed);
     for (std::size_t i = 0; i < plan_.values.size(); ++i) row[i] = slots().evaluate(*plan_.values[i], arena_);
@@ -94,10 +95,10 @@ class Insert final : public Operator {
   }
 
   bool insert_next() {
-    while (const Value* row = next_row()) {
+    while (const auto row = next_row()) {
       if (!plan_.on_conflict) {
-        writer_.insert(row);
-      } else if (!upsert(*plan_.on_conflict, row)) {
+        writer_.insert(*row);
+      } else if (!upsert(*plan_.on_conflict, *row)) {
         execution().skipped_rows = true;
         continue;
       }
@@ -119,10 +120,10 @@ class Insert final : public Operator {
 
   bool defer_next() {
     try {
-      const Value* row = next_row();
-      if (row != nullptr) writer_.defer_insert(row);
+      const auto row = next_row();
+      if (row) writer_.defer_insert(*row);
       if (plan_.origin != nullptr) lines_.push_back(plan_.origin->line());
-      return row != nullptr;
+      return row.has_value();
     } catch (const SqlError& error) {
       // Of two faults in the data, the client must hear of the earlier.
       if (error.state.starts_with("22") || error.state.starts_with("23")) flush();

@@ -170,8 +170,10 @@ Oid collation_of(TypeId type) {
 
 std::span<const SystemView> system_views() {
   static const std::vector<SystemView> views = [] {
-    std::vector<SystemView> all = {pg_namespace(), pg_database(), pg_am(),          pg_collation(),
-                                   pg_type(),      pg_roles(),    pg_auth_members()};
+    std::vector<SystemView> all;
+    for (const auto view :
+         {pg_namespace, pg_database, pg_am, pg_collation, pg_type, pg_roles, pg_auth_members})
+      all.push_back(view());
     add_relation_views(all);
     add_empty_views(all);
     return all;

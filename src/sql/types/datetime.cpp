@@ -3,6 +3,8 @@
 #include <cctz/civil_time.h>
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cstdlib>
 
 #include "sql/error.h"
@@ -14,10 +16,52 @@ constexpr cctz::civil_day kEpochDay(2000, 1, 1);
 constexpr std::chrono::sys_days kChronoEpochDay = std::chrono::year(2000) / 1 / 1;
 constexpr std::int64_t kNearYears = 30'000;
 
-void write_two_digits(std::int64_t value, Bytes& out) {
-  out.push_back(static_cast<char>('0' + value / 10));
-  out.push_back(static_cast<char>('0' + value % 10));
-}
+// Gathers a short text, so that the output grows once.
+class ShortText {  // NOLINT(*-member-init)
+ public:
+  void put(char c) { buffer_[size_++] = c; }
+  void pair(std::uint32_t value) {
+    put(static_cast<char>('0' + value / 10));
+    put(static_cast<char>('0' + value % 10));
+  }
+  void pair(char before, std::uint32_t value) {
+    put(before);
+    pair(value);
+  }
+  // At least two digits.
+  void number(std::uint64_t value) {
+    if (value < 100) return pair(static_cast<std::uint32_t>(value));
+    size_ =
+        static_cast<std::size_t>(std::to_chars(&buffer_[size_], buffer_.end(), value).ptr - buffer_.data());
+  }
+
+  void clock(std::uint64_t micros) {
+    const auto seconds = static_cast<std::uint32_t>(micros % kMicrosPerHour / kMicrosPerSecond);
+    const auto fraction = static_cast<std::uint32_t>(micros % kMicrosPerSecond);
+    number(micros / kMicrosPerHour);
+    pair(':', seconds / 60);
+    pair(':', seconds % 60);
+    if (fraction == 0) return;
+    pair('.', fraction / 10'000);
+    pair(fraction / 100 % 100);
+    pair(fraction % 100);
+    while (buffer_[size_ - 1] == '0') --size_;
+  }
+
+  void offset(std::int32_t seconds_east) {
+    const auto seconds = static_cast<std::uint32_t>(std::abs(seconds_east));
+    put(seconds_east < 0 ? '-' : '+');
+    number(seconds / 3600);
+    if (seconds % 3600 != 0) pair(':', seconds / 60 % 60);
+    if (seconds % 60 != 0) pair(':', seconds % 60);
+  }
+
+  [[nodiscard]] std::string_view view() const { return {buffer_.data(), size_}; }
+
+ private:
+  std::array<char, 64> buffer_;
+  std::size_t size_ = 0;
+};
 
 }  // namespace
 
@@ -38,7 +82,11 @@ std::int64_t CivilDate::to_date() const {
   return (first - kChronoEpochDay).count() + day - 1;
 }
 
-int CivilDate::days_in_month() const { return cctz::civil_day(year, month + 1, 0).day(); }
+int CivilDate::days_in_month() const {
+  const auto last =
+      std::chrono::year(static_cast<int>(year % 400)) / month / std::chrono::last;  // Leap years repeat.
+  return static_cast<int>(static_cast<unsigned>(last.day()));
+}
 
 std::int64_t checked_date(std::int64_t date) {
   if (date < kFirstDate || date >= kEndOfDates)
@@ -86,26 +134,15 @@ Int128 round_micros(std::int64_t micros, int digits) {
 }
 
 void write_clock_time(std::uint64_t micros, Bytes& out) {
-  const auto seconds = static_cast<std::int64_t>(micros / kMicrosPerSecond);
-  if (seconds < 10 * 3600L) out += '0';
-  write_integer(seconds / 3600, out);
-  write_two_digits(seconds / 60 % 60, out += ':');
-  write_two_digits(seconds % 60, out += ':');
-  const auto fraction = static_cast<std::int64_t>(micros % kMicrosPerSecond);
-  if (fraction == 0) return;
-  write_two_digits(fraction / 10'000, out += '.');
-  write_two_digits(fraction / 100 % 100, out);
-  write_two_digits(fraction % 100, out);
-  while (out.back() == '0') out.pop_back();
+  ShortText text;
+  text.clock(micros);
+  out += text.view();
 }
 
 void write_zone_offset(std::int32_t seconds_east, Bytes& out) {
-  const std::int32_t seconds = std::abs(seconds_east);
-  out += seconds_east < 0 ? '-' : '+';
-  if (seconds < 10 * 3600) out += '0';
-  write_integer(seconds / 3600, out);
-  if (seconds % 3600 != 0) write_two_digits(seconds / 60 % 60, out += ':');
-  if (seconds % 60 != 0) write_two_digits(seconds % 60, out += ':');
+  ShortText text;
+  text.offset(seconds_east);
+  out += text.view();
 }
 
 void write_datetime(TypeId type, std::int64_t value, const TimeZone& zone, Bytes& out) {
@@ -114,17 +151,21 @@ void write_datetime(TypeId type, std::int64_t value, const TimeZone& zone, Bytes
     return;
   }
   const std::int64_t local = type == TypeId::kTimestampTz ? to_local(value, zone) : value;
-  const CivilDate date = CivilDate::of(type == TypeId::kDate ? value : floor_divide(local, kMicrosPerDay));
-  const std::int64_t year = date.year > 0 ? date.year : 1 - date.year;
-  if (year < 1000) out += '0';
-  write_integer(year / 100, out);
-  write_two_digits(year % 100, out);
-  write_two_digits(date.month, out += '-');
-  write_two_digits(date.day, out += '-');
-  if (type != TypeId::kDate)
-    write_clock_time(static_cast<std::uint64_t>(floor_modulo(local, kMicrosPerDay)), out += ' ');
+  const std::int64_t day = type == TypeId::kDate ? value : floor_divide(local, kMicrosPerDay);
+  const CivilDate date = CivilDate::of(day);
+  const auto year = static_cast<std::uint32_t>(date.year > 0 ? date.year : 1 - date.year);
+  ShortText text;
+  text.number(year / 100);
+  text.pair(year % 100);
+  text.pair('-', static_cast<std::uint32_t>(date.month));
+  text.pair('-', static_cast<std::uint32_t>(date.day));
+  if (type != TypeId::kDate) {
+    text.put(' ');
+    text.clock(static_cast<std::uint64_t>(local - day * kMicrosPerDay));
+  }
   if (type == TypeId::kTimestampTz)
-    write_zone_offset(static_cast<std::int32_t>((local - value) / kMicrosPerSecond), out);
+    text.offset(static_cast<std::int32_t>((local - value) / kMicrosPerSecond));
+  out += text.view();
   if (date.year <= 0) out += " BC";
 }
 

@@ -306,46 +306,55 @@ class DatetimeParser {
   bool after_t_ = false;
 };
 
-// Takes `separator`, unless that is empty, and exactly `count` digits. Negative if they are not there.
-int take_fixed(std::string_view& text, std::string_view separator, std::size_t count) {
-  if (!text.starts_with(separator) || text.size() < separator.size() + count) return -1;
-  int value = 0;
-  for (const char c : text.substr(separator.size(), count)) {
-    if (!is_digit(c)) return -1;
-    value = 10 * value + (c - '0');
-  }
-  text.remove_prefix(separator.size() + count);
-  return value;
+// The number in two digits, or one too large for any field.
+int pair_at(std::string_view text, std::size_t at) {
+  return is_digit(text[at]) && is_digit(text[at + 1]) ? 10 * (text[at] - '0') + (text[at + 1] - '0') : 10'000;
+}
+
+// "+02" or "-05:30", as microseconds east.
+std::optional<std::int64_t> parse_iso_offset(std::string_view text) {
+  if (text == "Z") return 0;
+  if ((text[0] != '+' && text[0] != '-') || (text.size() != 3 && (text.size() != 6 || text[3] != ':')))
+    return std::nullopt;
+  const int hours = pair_at(text, 1);
+  const int minutes = text.size() == 6 ? pair_at(text, 4) : 0;
+  if (hours > 15 || minutes > 59) return std::nullopt;
+  return (hours * 60 + minutes) * (text[0] == '-' ? -kMicrosPerMinute : kMicrosPerMinute);
 }
 
 // "2024-03-31 01:30:00.25+02", as dumps and drivers write it. Anything unusual gives nothing.
 std::optional<std::int64_t> parse_iso(TypeId type, std::string_view text, const TimeZone& zone) {
-  const CivilDate date{take_fixed(text, "", 4), take_fixed(text, "-", 2), take_fixed(text, "-", 2)};
-  if (date.year < 1 || date.month < 1 || date.month > 12 || date.day < 1 ||
+  constexpr std::size_t kDateLength = 10;
+  constexpr std::size_t kTimestampLength = 19;
+  if (text.size() < kDateLength || text[4] != '-' || text[7] != '-') return std::nullopt;
+  const CivilDate date{100 * pair_at(text, 0) + pair_at(text, 2), pair_at(text, 5), pair_at(text, 8)};
+  if (date.year < 1 || date.year > 9999 || date.month < 1 || date.month > 12 || date.day < 1 ||
       (date.day > 28 && date.day > date.days_in_month()))
     return std::nullopt;
-  if (type == TypeId::kDate) return text.empty() ? std::optional(date.to_date()) : std::nullopt;
+  if (type == TypeId::kDate) return text.size() == kDateLength ? std::optional(date.to_date()) : std::nullopt;
 
-  const std::array clock = {take_fixed(text, text.starts_with('T') ? "T" : " ", 2), take_fixed(text, ":", 2),
-                            take_fixed(text, ":", 2)};
-  if (std::ranges::min(clock) < 0 || clock[0] > 23 || clock[1] > 59 || clock[2] > 59) return std::nullopt;
+  if (text.size() < kTimestampLength || (text[10] != ' ' && text[10] != 'T') || text[13] != ':' ||
+      text[16] != ':')
+    return std::nullopt;
+  const int hours = pair_at(text, 11);
+  const int minutes = pair_at(text, 14);
+  const int seconds = pair_at(text, 17);
+  if (hours > 23 || minutes > 59 || seconds > 59) return std::nullopt;
   std::int64_t time =
-      date.to_date() * kMicrosPerDay + ((clock[0] * 60 + clock[1]) * 60 + clock[2]) * kMicrosPerSecond;
-  std::string_view separator = ".";
-  for (std::int64_t unit = kMicrosPerSecond / 10; unit > 0; unit /= 10) {
-    const int digit = take_fixed(text, std::exchange(separator, ""), 1);
-    if (digit < 0) break;
-    time += digit * unit;
+      date.to_date() * kMicrosPerDay + ((hours * 60 + minutes) * 60 + seconds) * kMicrosPerSecond;
+  text.remove_prefix(kTimestampLength);
+  if (text.starts_with('.')) {
+    text.remove_prefix(1);
+    for (std::int64_t unit = kMicrosPerSecond / 10; unit > 0 && !text.empty() && is_digit(text[0]);
+         unit /= 10) {
+      time += (text[0] - '0') * unit;
+      text.remove_prefix(1);
+    }
   }
   if (text.empty()) return type == TypeId::kTimestamp ? time : checked_timestamp(to_instant(time, zone));
-  if (type == TypeId::kTimestamp) return std::nullopt;
-  if (text == "Z") return time;
-
-  const bool west = text[0] == '-';
-  const int hours = take_fixed(text, west ? "-" : "+", 2);
-  const int minutes = text.empty() ? 0 : take_fixed(text, ":", 2);
-  if (hours < 0 || hours > 15 || minutes < 0 || minutes > 59 || !text.empty()) return std::nullopt;
-  return time + (hours * 60 + minutes) * (west ? kMicrosPerMinute : -kMicrosPerMinute);
+  const std::optional<std::int64_t> offset = parse_iso_offset(text);
+  if (!offset) return std::nullopt;
+  return type == TypeId::kTimestamp ? time : time - *offset;
 }
 
 }  // namespace

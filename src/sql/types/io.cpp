@@ -114,6 +114,9 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
       return Value::bytes(text);
     case kJsonb:
       return Value::bytes(arena.copy(normalize_jsonb(text)));
+    case kText:
+    case kVarchar:
+      return Value::bytes(text);
     case kVoid:
       return Value::bytes({});
     default:
@@ -183,7 +186,7 @@ Value fit_string(Type type, std::string_view text, bool explicit_cast, Arena& ar
 
 Value assigned(Type type, Value value, Arena& arena) {
   if (value.has_bytes()) check_value_size(value.as_bytes().size());
-  return apply_modifier(type, value, false, arena);
+  return type.modifier < 0 ? value : apply_modifier(type, value, false, arena);
 }
 
 }  // namespace
@@ -248,6 +251,10 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
       return write_datetime(type, value.as_integer(), context.time_zone, out);
     case kInterval:
       return write_interval(Interval::of(value), out);
+    case kText:
+    case kVarchar:
+      out += value.as_bytes();
+      return;
     default:
       if (is_array(type)) return write_array_text(info_of(type).element, value, context, out);
       if (is_oid(type)) {

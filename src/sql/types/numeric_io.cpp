@@ -50,6 +50,20 @@ std::optional<Value> parse_short_decimal(std::string_view text) {
                         static_cast<std::uint32_t>(decimals.value_or(0)));
 }
 
+void write_short_decimal(Value value, Bytes& out) {
+  std::array<char, 24> buffer;  // NOLINT(*-member-init)
+  char* const end = buffer.data() + buffer.size();
+  char* at = end;
+  const auto bits = static_cast<std::uint64_t>(value.as_integer());
+  std::uint64_t rest = value.as_integer() < 0 ? -bits : bits;
+  for (std::uint32_t written = 0; rest != 0 || written <= value.decimal_scale(); ++written, rest /= 10) {
+    if (written == value.decimal_scale() && written > 0) *--at = '.';
+    *--at = static_cast<char>('0' + rest % 10);
+  }
+  if (value.as_integer() < 0) *--at = '-';
+  out.append(at, static_cast<std::size_t>(end - at));
+}
+
 std::optional<int> take_exponent(std::string_view& text) {
   if (text.empty() || to_lower(text[0]) != 'e') return 0;
   text.remove_prefix(1);
@@ -121,6 +135,7 @@ Value parse_numeric(std::string_view text, Arena& arena) {
 }
 
 void write_numeric(Value value, Bytes& out) {
+  if (!value.has_bytes() && value.decimal_scale() <= kWordDigits) return write_short_decimal(value, out);
   const NumericClass kind = numeric_class(value);
   if (kind < kZero) out += '-';
   if (!is_finite(kind)) {

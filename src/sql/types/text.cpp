@@ -74,6 +74,10 @@ void check_utf8(std::string_view text) {
       text.remove_prefix(8);
       continue;
     }
+    if (static_cast<signed char>(text[0]) > 0) {
+      text.remove_prefix(1);
+      continue;
+    }
     const std::string_view sequence = text.substr(0, sequence_length(static_cast<std::uint8_t>(text[0])));
     if (!is_valid_sequence(sequence)) {
       std::string shown;
