@@ -16,6 +16,8 @@ constexpr double kPeakSeconds = 30;
 constexpr std::uint64_t kMostSpareBytes = 3 * kGiB;
 constexpr Duration kBusyTick = 50ms;
 constexpr Duration kIdleTick = 500ms;
+constexpr Duration kBinTick = 20ms;
+constexpr std::uint64_t kBinSliceBytes = 4 * kMiB;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
 constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
 // These bound what opening has to scan, and how much lost log can pass for a torn tail (H10).
@@ -116,9 +118,10 @@ void LogKeeper::run(const std::stop_token& stop) {
 
     const Lsn flushed = flushed_.get();
     const bool busy = recent_bytes_ > kMiB || room_bytes(flushed) == 0;
+    const Duration tick = segments_.bin().bytes() > 0 ? kBinTick : busy ? kBusyTick : kIdleTick;
     std::unique_lock lock(wake_mutex_);
     wake_at_ = flushed + wanted_ahead() / 2;
-    wake_.wait_for(lock, stop, busy ? kBusyTick : kIdleTick, [&] { return wake_at_.load() == Lsn::max(); });
+    wake_.wait_for(lock, stop, tick, [&] { return wake_at_.load() == Lsn::max(); });
   }
 }
 
@@ -128,10 +131,21 @@ Result<bool> LogKeeper::step() {
   measure_rate(flushed);
   const Space found = TRY(space());
   update_admission(flushed, found);
+  TRY(empty_bin(found));
   TRY(record_reach());
   // Retiring comes first, as it may yield the very segment that is wanted.
   const bool retired = TRY(retire(flushed, found));
   return TRY(prepare(flushed, found)) || retired;
+}
+
+// Faster as it fills, and all at once when the space is wanted.
+Result<> LogKeeper::empty_bin(Space space) {
+  Bin& bin = segments_.bin();
+  if (space.free_bytes < 4 * space.reserve_bytes) return bin.empty(bin.bytes());
+  if (now() < bin_due_) return {};
+  const Result<> emptied = bin.empty(std::max(kBinSliceBytes, bin.bytes() / 1000));
+  bin_due_ = now() + kBinTick;
+  return emptied;
 }
 
 void LogKeeper::measure_rate(Lsn flushed) {

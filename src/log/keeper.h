@@ -51,6 +51,7 @@ class LogKeeper {
   Result<bool> prepare(Lsn flushed, Space space);
   Result<bool> retire(Lsn flushed, Space space);
   Result<> record_reach();
+  Result<> empty_bin(Space space);
   void measure_rate(Lsn flushed);
   void update_admission(Lsn flushed, Space space);
 
@@ -71,9 +72,10 @@ class LogKeeper {
   std::atomic<std::uint64_t> recent_bytes_ = 0;  // The log written lately; older bytes count ever less.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
-  std::mutex positions_mutex_;  // Held from choosing a position until the control file has it.
-  std::mutex step_mutex_;         // Guards the next five.
+  std::mutex positions_mutex_;    // Held from choosing a position until the control file has it.
+  std::mutex step_mutex_;         // Guards the next six.
   std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
+  Instant bin_due_;
   Lsn measured_;
   Instant measured_at_ = now();
   Lsn reach_recorded_;

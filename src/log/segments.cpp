@@ -54,7 +54,7 @@ Result<> Segments::remove_strays() {
     const std::optional<Lsn> start = start_in(name);
     const std::optional<Extent> segment = start ? find(*start) : std::nullopt;
     const bool stray = start ? !segment || segment->start != *start : name == kUnfinishedName;
-    if (stray) TRY(remove_file(folder_ / name));
+    if (stray || Bin::holds(name)) TRY(bin_.discard(folder_ / name));
   }
   return sync_directory(folder_);
 }
@@ -101,7 +101,8 @@ Result<File> Segments::open_checked(Extent segment, bool write) const {
     return fail(ErrorCode::kCorrupt, "{} is damaged: it was cut short or renamed", file.path().string());
   }
   const std::lock_guard lock(mutex_);
-  if (const auto found = chain_.find(segment.start); found != chain_.end()) found->second.header_checked = true;
+  if (const auto found = chain_.find(segment.start); found != chain_.end())
+    found->second.header_checked = true;
   return file;
 }
 
@@ -112,7 +113,8 @@ Result<std::size_t> Segments::read(Lsn from, ByteSpan into) const {
     const std::optional<Extent> segment = find(position);
     if (!segment) break;
     const File file = TRY(open_checked(*segment, false));
-    const ByteSpan piece = into.subspan(done, std::min(into.size() - done, segment->end.bytes_since(position)));
+    const ByteSpan piece =
+        into.subspan(done, std::min(into.size() - done, segment->end.bytes_since(position)));
     const std::size_t got = TRY(file.read_at(kHeaderBytes + position.bytes_since(segment->start), piece));
     if (got < piece.size()) return fail(ErrorCode::kCorrupt, "{} was cut short", file.path().string());
     done += got;
@@ -143,7 +145,8 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
       const Lsn part_start(part_end.offset() - part->size());
       const Lsn first = std::max(from, part_start);
       if (const std::size_t size = std::min(stop, part_end).bytes_since(first); size > 0) {
-        pieces.insert(pieces.begin(), {const_cast<char*>(part->data()) + first.bytes_since(part_start), size});
+        pieces.insert(pieces.begin(),
+                      {const_cast<char*>(part->data()) + first.bytes_since(part_start), size});
       }
       part_end = part_start;
     }
@@ -211,7 +214,7 @@ Result<> Segments::retire_oldest(bool recycle) {
     const auto file = File::open(path, {.write = true, .direct = true});
     if (file && join_chain(*file, segment->size())) return {};
   }
-  return remove_file(path);
+  return bin_.discard(path);
 }
 
 Result<bool> Segments::drop_spare(Lsn unused_from) {
@@ -223,7 +226,7 @@ Result<bool> Segments::drop_spare(Lsn unused_from) {
     end_ = start = chain_.rbegin()->first;
     chain_.erase(start);
   }
-  TRY(remove_file(path_of(start)));
+  TRY(bin_.discard(path_of(start)));
   return true;
 }
 

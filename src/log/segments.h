@@ -11,10 +11,13 @@
 
 #include "base/file.h"
 #include "base/ids.h"
+#include "log/bin.h"
 
 namespace tideline {
 
-constexpr Lsn block_start(Lsn position) { return Lsn(position.offset() / kDirectAlignment * kDirectAlignment); }
+constexpr Lsn block_start(Lsn position) {
+  return Lsn(position.offset() / kDirectAlignment * kDirectAlignment);
+}
 constexpr Lsn block_end(Lsn position) { return block_start(position + (kDirectAlignment - 1)); }
 
 // Positions, sizes and buffers are direct-I/O aligned. Thread-safe, with one writer.
@@ -51,8 +54,11 @@ class Segments {
   // Deletes the newest segment if it begins at or past `unused_from` and was never written to.
   [[nodiscard]] Result<bool> drop_spare(Lsn unused_from);
 
+  // Where deleted segments go. Their space is free once it is emptied.
+  [[nodiscard]] Bin& bin() { return bin_; }
+
  private:
-  explicit Segments(Path folder) : folder_(std::move(folder)) {}
+  explicit Segments(Path folder) : folder_(std::move(folder)), bin_(folder_) {}
   [[nodiscard]] Path path_of(Lsn start) const;
   [[nodiscard]] std::optional<Extent> find(Lsn position) const;
   [[nodiscard]] Result<File> open_checked(Extent segment, bool write) const;
@@ -64,6 +70,7 @@ class Segments {
   };
 
   Path folder_;
+  Bin bin_;
   std::mutex growth_mutex_;     // Held while the chain's end moves.
   mutable std::mutex mutex_;    // Guards the next three, and is never held across I/O.
   std::map<Lsn, Facts> chain_;  // By start.

@@ -11,6 +11,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no further behind than this.
+constexpr std::uint64_t kFarBehindBytes = 256 * kMiB;  // Less log than this is replayed without a thought.
 constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kDamageCheckGap = 500ms;
 
@@ -44,7 +45,10 @@ class Follower {
       TRY(connect());
       const PrimaryGreeting primary = receiver_->greeting();
       const Repair repair = TRY(choose(primary));
-      if (repair == Repair::kNone || repair == Repair::kCut) return cut(primary);
+      if (repair == Repair::kNone || repair == Repair::kCut) {
+        if (!far_behind(primary) || !TRY(catch_up_by_pages(primary))) return cut(primary);
+        continue;
+      }
       receiver_.reset();
       if (!is_recorded(primary)) {
         return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
@@ -101,10 +105,45 @@ class Follower {
       TRY(or_give_up(node_.open_runtime()));
       log.saved().raise(std::min({fork, primary.saved, log.flushed().get()}));
     }
+    return discard_tail(history);
+  }
+
+  Result<> discard_tail(const History& history) {
+    const Lsn fork = node_.storage.log().history().fork_from(history);
     // A serving standby only loses a tail that it never showed to anyone.
-    const bool rewinding = fork < log.end() && !node_.standing.view().serving();
+    const bool rewinding = fork < node_.storage.log().end() && !node_.standing.view().serving();
     if (rewinding) begin_rewind(fork);
     return or_give_up(cut_log(node_.storage, history, rewinding));
+  }
+
+  // Asked once: what the copy itself takes is then made up by log.
+  bool far_behind(const PrimaryGreeting& primary) {
+    Log& log = node_.storage.log();
+    const Lsn shared = std::min(log.end(), log.history().fork_from(primary.history));
+    const std::uint64_t missed = std::min(primary.saved, primary.needed_by_others).bytes_since(shared);
+    return !std::exchange(asked_far_behind_, true) && node_.runtime() == nullptr && is_recorded(primary) &&
+           log.saved().get() <= shared && missed >= std::min(kFarBehindBytes, node_.config.redo_distance);
+  }
+
+  // Drops the receiver if it copies, since its greeting is old by then.
+  Result<bool> catch_up_by_pages(const PrimaryGreeting& primary) {
+    TRY(discard_tail(primary.history));
+    const auto source = open_source();
+    const std::stop_callback interrupt(turn_.stop, [&] { source->interrupt(); });
+    const Result<bool> copied =
+        catch_up_from(node_.storage, *source, primary, node_.copy_progress, turn_.stop);
+    node_.note_repair(RejoinMethod::kReplay, node_.copy_progress.bytes_copied);
+    if (!TRY(or_give_up(copied))) return false;
+    report_info("follow.copied_pages", "copied {} bytes of changed pages in place of the log before {}",
+                node_.copy_progress.bytes_copied.load(), node_.storage.log().start());
+    receiver_.reset();
+    return true;
+  }
+
+  std::unique_ptr<RemotePages> open_source() {
+    CopyProgress& progress = node_.copy_progress;
+    progress.bytes_total = progress.bytes_done = progress.bytes_copied = 0;
+    return RemotePages::at(node_.peers->self(), peer_route(node_.config, leader_));
   }
 
   void begin_rewind(Lsn fork) {
@@ -118,13 +157,11 @@ class Follower {
   }
 
   Result<> copy_pages(Repair repair, const PrimaryGreeting& primary) {
-    const auto source = RemotePages::at(node_.peers->self(), peer_route(node_.config, leader_));
+    const auto source = open_source();
     const std::stop_callback interrupt(turn_.stop, [&] { source->interrupt(); });
-    CopyProgress& progress = node_.copy_progress;
-    progress.bytes_total = progress.bytes_done = progress.bytes_copied = 0;
     const Result<> outcome = repair == Repair::kRewind ? rewind(*source, primary) : resync(*source, primary);
     node_.note_repair(repair == Repair::kRewind ? RejoinMethod::kRewind : RejoinMethod::kResync,
-                      progress.bytes_copied);
+                      node_.copy_progress.bytes_copied);
     return outcome;
   }
 
@@ -239,6 +276,7 @@ class Follower {
   Member leader_;
   Lsn leader_archived_;
   std::atomic<bool> serving_ = false;
+  bool asked_far_behind_ = false;
   Parting parting_;
   std::unique_ptr<LogReceiver> receiver_;
 };

@@ -232,6 +232,7 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   std::erase_if(member_holds_, [&](const auto& hold) { return record.member(hold.first) == nullptr; });
   const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
   Lsn floor = node_.storage.log().saved().get();
+  std::map<std::string, Lsn> needs{{"", archiver_ ? archived : floor}};
   for (const Member& member : record.members) {
     if (member.name == node_.config.name) continue;
     Retention::Hold& hold = member_holds_[member.name];
@@ -242,7 +243,9 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
     const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);
     if (standby != standbys.end()) hold.move_to(standby->flushed);
     floor = std::min(floor, hold.position());
+    needs[member.name] = hold.position();
   }
+  sender_->set_needs(std::move(needs));
   floor_ = floor;
   node_.storage.keep_for_shard(Lsn::max());  // The holds above say who needs it.
   node_.storage.set_archived(archived);

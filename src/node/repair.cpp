@@ -65,6 +65,18 @@ Result<RewindPlan> rewind_from(Storage& storage, PageSource& source, const Prima
   return plan;
 }
 
+Result<bool> catch_up_from(Storage& storage, PageSource& source, const PrimaryGreeting& primary,
+                           CopyProgress& progress, const std::stop_token& stop) {
+  bool copied = false;
+  TRY(storage.reshaping([&]() -> Result<> {
+    copied = TRY(catch_up_by_pages(storage.control(), storage.log(), source, primary.needed_by_others,
+                                   progress, stop));
+    if (copied) storage.close_log();  // Its holds are on the old log.
+    return storage.open_log();
+  }));
+  return copied;
+}
+
 Result<> resync_from(Storage& storage, PageSource& source, Lsn log_from, CopyProgress& progress,
                      const std::stop_token& stop) {
   return storage.reshaping([&]() -> Result<> {

@@ -28,10 +28,12 @@ enum class Repair : std::uint8_t {
 // Requires that no cache holds anything past the fork.
 [[nodiscard]] Result<> cut_log(Storage& storage, const History& history, bool keep_discarded);
 
-// These two require that the cache is closed and the primary's timeline recorded. They leave the log open.
+// These three require that the cache is closed and the primary's timeline recorded. They leave the log open.
 [[nodiscard]] Result<RewindPlan> rewind_from(Storage& storage, PageSource& source,
                                              const PrimaryGreeting& primary, CopyProgress& progress,
                                              const std::stop_token& stop);
+[[nodiscard]] Result<bool> catch_up_from(Storage& storage, PageSource& source, const PrimaryGreeting& primary,
+                                         CopyProgress& progress, const std::stop_token& stop);
 [[nodiscard]] Result<> resync_from(Storage& storage, PageSource& source, Lsn log_from, CopyProgress& progress,
                                    const std::stop_token& stop);
 

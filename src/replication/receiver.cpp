@@ -29,7 +29,8 @@ class Assembler {
 
     char* const first = bytes.data() - partial_.size();
     const ByteView joined(first, partial_.copy(first, partial_.size()) + bytes.size());
-    const ByteView records = joined.substr(0, chunk.ends_at_record != 0 ? joined.size() : whole_prefix(joined));
+    const ByteView records =
+        joined.substr(0, chunk.ends_at_record != 0 ? joined.size() : whole_prefix(joined));
     for (const Lsn start = log_.end();;) {
       if (closed_) return fail(ErrorCode::kStopped, "the stream was closed");
       const auto taken = log_.receive(log_.end(), records.substr(log_.end().bytes_since(start)));
@@ -204,13 +205,15 @@ class Receiver final : public LogReceiver, LogObserver {
   }
 
   Result<> run_lane(std::size_t lane) {
-    const auto connection = TRY(PeerConnection::connect(self_, address_, Purpose::kStreamLane, send_deadline()));
+    const auto connection =
+        TRY(PeerConnection::connect(self_, address_, Purpose::kStreamLane, send_deadline()));
     const std::stop_callback on_close(closing_.get_token(), [&] { connection->shutdown(); });
     TRY(stream::send(*connection, stream::JoinLane{stream_id_}, send_deadline()));
     const AlignedBuffer buffer(kMaxRecordBytes + stream::kChunkBytes);
     while (true) {
       ByteSpan bytes = buffer.span().subspan(kMaxRecordBytes);
-      const auto chunk = TRY(stream::decode<stream::Chunk>(TRY(connection->receive_with_bulk(bytes, kNever))));
+      const auto chunk =
+          TRY(stream::decode<stream::Chunk>(TRY(connection->receive_with_bulk(bytes, kNever))));
       TRY(assembler_->deliver(lane, chunk, bytes));
     }
   }
@@ -249,7 +252,8 @@ Result<std::unique_ptr<LogReceiver>> LogReceiver::connect(const PeerIdentity& se
   Decoder in(message.payload);
   const auto fixed = in.get<stream::Greeting>();
   if (message.type != stream::kGreetingType) return fail(ErrorCode::kCorrupt, "the primary sent no greeting");
-  PrimaryGreeting greeting{TRY(History::decode(in.rest())), fixed.log_start, fixed.log_end, fixed.saved};
+  PrimaryGreeting greeting{TRY(History::decode(in.rest())), fixed.log_start, fixed.log_end, fixed.saved,
+                           fixed.needed_by_others};
   return std::make_unique<Receiver>(self, primary, options, std::move(control), fixed.stream_id,
                                     std::move(greeting));
 }

@@ -16,6 +16,7 @@ struct PrimaryGreeting {
   Lsn log_start;    // Older log comes from the archive, if that has it.
   Lsn log_end;      // A node that has flushed through here is trusted (I10).
   Lsn saved;
+  Lsn needed_by_others;  // The archive and the other members have all log before this.
 };
 
 // The primary as of its last heartbeat.

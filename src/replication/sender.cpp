@@ -79,6 +79,10 @@ class Sender final : public LogSender, LogObserver {
     archived_ = archived;
     retention_floor_ = retention_floor;
   }
+  void set_needs(std::map<std::string, Lsn> needs) override {
+    const std::lock_guard lock(needs_mutex_);
+    needs_ = std::move(needs);
+  }
   std::vector<StandbyProgress> standbys() const override { return quorum_.standbys(); }
 
  private:
@@ -93,6 +97,15 @@ class Sender final : public LogSender, LogObserver {
     }
   }
   void on_flushed(Lsn /*flushed*/) override { quorum_.on_local_flush(); }
+
+  Lsn needed_by_all_but(const std::string& name) const {
+    const std::lock_guard lock(needs_mutex_);
+    Lsn oldest = Lsn::max();
+    for (const auto& [other, from] : needs_) {
+      if (other != name) oldest = std::min(oldest, from);
+    }
+    return oldest;
+  }
 
   Followers followers() const {
     const std::shared_lock lock(followers_latch_);
@@ -146,7 +159,8 @@ class Sender final : public LogSender, LogObserver {
   Result<> converse(Follower& follower, PeerConnection& connection) {
     Bytes greeting;
     Encoder(greeting)
-        .put(stream::Greeting{follower.id, log_.start(), log_.written().get(), log_.saved().get()})
+        .put(stream::Greeting{follower.id, log_.start(), log_.written().get(), log_.saved().get(),
+                              needed_by_all_but(follower.name)})
         .put_raw(log_.history().encode());
     TRY(connection.send(stream::kGreetingType, greeting, now() + options_.silence_limit));
     const auto start = TRY(stream::decode<stream::Start>(TRY(connection.receive(now() + kStartTime))));
@@ -225,6 +239,9 @@ class Sender final : public LogSender, LogObserver {
   Quorum quorum_;
   std::atomic<Lsn> archived_{};
   std::atomic<Lsn> retention_floor_{};
+
+  mutable std::mutex needs_mutex_;
+  std::map<std::string, Lsn> needs_{{"", Lsn()}};  // Guarded by needs_mutex_.
 
   mutable Latch followers_latch_;  // Guards the next three.
   Followers followers_;

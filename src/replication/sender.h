@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -58,6 +59,8 @@ class LogSender {
 
   // For the standbys' retention: the archive's end, and the oldest log that anyone in the shard needs.
   virtual void announce(Lsn archived, Lsn retention_floor) = 0;
+  // The oldest log that each member, and under the empty name the archive, still needs.
+  virtual void set_needs(std::map<std::string, Lsn> needs) = 0;
   // Every standby that has streamed from this sender.
   [[nodiscard]] virtual std::vector<StandbyProgress> standbys() const = 0;
 };

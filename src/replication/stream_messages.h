@@ -23,6 +23,7 @@ struct Greeting {
   Lsn log_start;
   Lsn log_end;
   Lsn saved;
+  Lsn needed_by_others;
 };
 
 struct Start {
@@ -86,7 +87,8 @@ inline Result<Message> receive_unless_silent(PeerConnection& connection, Duratio
     auto message = connection.receive(now() + limit / kWaits);
     if (message || message.error().code != ErrorCode::kTimeout) return message;
   }
-  return fail(ErrorCode::kTimeout, "{} has been silent for {:.1f} s", connection.peer_name(), to_seconds(limit));
+  return fail(ErrorCode::kTimeout, "{} has been silent for {:.1f} s", connection.peer_name(),
+              to_seconds(limit));
 }
 
 }  // namespace tideline::stream

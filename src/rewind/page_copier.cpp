@@ -9,11 +9,13 @@ namespace {
 constexpr std::size_t kThreads = 8;
 }
 
-PageCopier::PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop)
+PageCopier::PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop,
+                       BeforeWrite before_write)
     : files_(files),
       source_(source),
       progress_(progress),
       stop_(std::move(stop)),
+      before_write_(std::move(before_write)),
       own_page_count_(files.page_count()) {}
 
 Result<> PageCopier::in_batches(std::uint64_t count, const BatchJob& job) {
@@ -51,7 +53,9 @@ Result<> PageCopier::copy_differing(std::uint64_t page_count) {
 
 Result<> PageCopier::copy_batch(std::span<const PageId> pages, ByteSpan buffer) {
   if (pages.empty()) return {};
-  raise_to(newest_, TRY(from_source(source_.read(pages, buffer.first(pages.size() * kPageBytes)))));
+  const Lsn newest = TRY(from_source(source_.read(pages, buffer.first(pages.size() * kPageBytes))));
+  raise_to(newest_, newest);
+  if (before_write_) TRY(before_write_(newest));
   std::vector<PageBuffer> writes;
   for (std::size_t i = 0; i < pages.size(); ++i) {
     char* const page = &buffer[i * kPageBytes];

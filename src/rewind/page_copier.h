@@ -19,7 +19,11 @@ class PageCopier {
  public:
   static constexpr std::size_t kBatchPages = 256;
 
-  PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop);
+  // Called with a batch's newest position, before the batch is written.
+  using BeforeWrite = std::function<Result<>(Lsn)>;
+
+  PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop,
+             BeforeWrite before_write = {});
 
   [[nodiscard]] Result<> copy(std::span<const PageId> pages);
   // Compares the first `page_count` pages with the source's, and copies those that differ.
@@ -43,6 +47,7 @@ class PageCopier {
   PageSource& source_;
   CopyProgress& progress_;
   const std::stop_token stop_;
+  const BeforeWrite before_write_;
   const std::uint64_t own_page_count_;  // Before the copy; everything after is zeros.
   std::atomic<Lsn> newest_;
 };

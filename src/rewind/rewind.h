@@ -36,6 +36,12 @@ struct RewindPlan {
 [[nodiscard]] Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source,
                                         CopyProgress& progress, const std::stop_token& stop);
 
+// For a sound node under the source's history that is far behind: copies the pages that changed since
+// its redo pointer, and restarts its log as resync() does. It does so only if that is less work than
+// replay, and gives whether it did. If interrupted, the node is still sound, and replay will do.
+[[nodiscard]] Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, Lsn log_from,
+                                             CopyProgress& progress, const std::stop_token& stop);
+
 // Makes the pages the source's, copying those that differ, and restarts the log at the source's
 // position or at `log_from`, whichever is earlier. Into an empty folder, this is a clone. It opens
 // the log itself, since that may be what is damaged.

@@ -33,6 +33,15 @@ class Rewind : public testing::Test {
     return rewind(*old_.control, *old_.log, source.cache->source(), progress_, {});
   }
 
+  void be_long_absent() {
+    while (next_.log->end() < fork_ + 24 * kMiB) change_pages(*next_.cache, random_, {PageId{0}, 1200}, 1000);
+    ASSERT_TRUE(next_.log->saved().wait(next_.log->end()));
+  }
+
+  Result<bool> catch_up(Lsn log_from) {
+    return catch_up_by_pages(*old_.control, *old_.log, next_.cache->source(), log_from, progress_, {});
+  }
+
   void expect_it_rejoins(TestStorage& primary) {
     change_pages(*primary.cache, random_, {PageId{0}, kPages}, 500);
     old_.crash();
@@ -106,6 +115,29 @@ TEST_P(InterruptedRewind, FinishesFromALaterPrimary) {
 INSTANTIATE_TEST_SUITE_P(EachStep, InterruptedRewind,
                          testing::Values("rewind.planned", "rewind.marked", "rewind.batch_copied",
                                          "rewind.before_sync", "rewind.before_cut", "rewind.finished"));
+
+TEST_F(Rewind, ALongAbsenceIsMadeUpByPagesAndAShortOneByLog) {
+  diverge();
+  must(rewind_from(next_));
+  EXPECT_FALSE(must(catch_up(Lsn::max())));
+  be_long_absent();
+  EXPECT_FALSE(must(catch_up(fork_))) << "another member still needs the log";
+  EXPECT_TRUE(must(catch_up(Lsn::max())));
+  EXPECT_GT(old_.log->start(), fork_);
+  expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, AnInterruptedCatchUpByPagesIsFinishedByReplay) {
+  diverge();
+  must(rewind_from(next_));
+  be_long_absent();
+  for (const char* step : {"rewind.batch_copied", "catch_up.before_restart"}) {
+    const ArmedFault stop(step, []() -> Result<> { return fail(ErrorCode::kIo, "stopped here"); });
+    ASSERT_FALSE(catch_up(Lsn::max()));
+    EXPECT_GT(old_.control->state().consistency_point, fork_ + 20 * kMiB);
+  }
+  expect_it_rejoins(next_);
+}
 
 TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {
   diverge();

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <mutex>
+
+#include "base/file.h"
+
+namespace tideline {
+
+// Files on their way out. Freeing gigabytes at once can hold up a disk, and so every commit, for
+// hundreds of milliseconds; here they are renamed at once and freed a slice at a time. Thread-safe.
+class Bin {
+ public:
+  explicit Bin(Path folder) : folder_(std::move(folder)) {}
+
+  // The old name is gone for good once the folder is synced.
+  [[nodiscard]] Result<> discard(const Path& file);
+  // Whether a name in the folder is of a discarded file, such as one that a crash left behind.
+  [[nodiscard]] static bool holds(std::string_view name);
+  // Frees up to `bytes`.
+  [[nodiscard]] Result<> empty(std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t bytes() const;
+
+ private:
+  struct Item {
+    Path path;
+    std::uint64_t size;
+  };
+
+  const Path folder_;
+  mutable std::mutex mutex_;  // Guards the next two.
+  std::deque<Item> items_;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace tideline

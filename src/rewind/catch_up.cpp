@@ -1,0 +1,64 @@
+// catch_up_by_pages(), of rewind/rewind.h.
+#include <mutex>
+
+#include "base/fault.h"
+#include "rewind/page_copier.h"
+
+namespace tideline {
+namespace {
+
+// In bytes through the disk. Missed log is read there and written here, and replay then reads the
+// changed pages; a copy writes them, and reads them again later.
+bool copying_is_cheaper(std::uint64_t skipped_missed_bytes, std::uint64_t skipped_own_bytes,
+                        std::uint64_t changed_bytes) {
+  return skipped_missed_bytes > 0 && 2 * changed_bytes < 2 * skipped_missed_bytes + skipped_own_bytes;
+}
+
+}  // namespace
+
+Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, Lsn log_from,
+                               CopyProgress& progress, const std::stop_token& stop) {
+  const ControlState before = control.state();
+  const CopyStart start = TRY(from_source(source.begin(before.redo)));
+  if (before.condition != Condition::kSound || start.history != before.history) return false;
+  const Lsn restart = std::min(start.replay_start, log_from);
+
+  const std::vector<PageRange> changed = TRY(from_source(source.changed_since(before.redo)));
+  std::uint64_t count = 0;
+  for (const PageRange& range : changed) count += range.count;
+  if (!copying_is_cheaper(restart.bytes_since(log.end()), log.end().bytes_since(before.redo),
+                          count * kPageBytes)) {
+    return false;
+  }
+  std::vector<PageId> pages;
+  for (const PageRange& range : changed) {
+    for (std::uint64_t i = 0; i < range.count; ++i) pages.push_back(range.first + i);
+  }
+
+  // The consistency point covers each page before it is written, so after a crash replay mends it.
+  std::mutex mutex;
+  std::atomic<Lsn> covered = before.consistency_point;
+  const auto cover = [&](Lsn position) -> Result<> {
+    if (position <= covered) return {};
+    const std::lock_guard lock(mutex);
+    if (position <= covered) return {};
+    const CopyStart present = TRY(from_source(source.begin(position)));
+    if (present.history != before.history)
+      return fail(ErrorCode::kUnavailable, "the source changed timeline");
+    TRY(control.update([&](ControlState& state) { state.consistency_point = present.replay_start; }));
+    covered = present.replay_start;
+    return {};
+  };
+  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count));
+  TRY(files->grow(start.page_count));
+  PageCopier copier(*files, source, progress, stop, cover);
+  TRY(copier.copy(pages));
+  const PageCopier::Outcome copied = TRY(copier.finish());
+  TRY(cover(start.replay_start));
+  TRY(control.update([&](ControlState& state) { state.page_count = copied.page_count; }));
+  TRY(fault_point("catch_up.before_restart"));
+  TRY(log.restart_at(restart, before.history));
+  return true;
+}
+
+}  // namespace tideline
