@@ -1,5 +1,6 @@
 #include "base/memory.h"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include "base/result.h"
@@ -24,5 +25,7 @@ void AlignedBuffer::populate(std::size_t offset, std::size_t length) const {
 AlignedBuffer::~AlignedBuffer() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
+
+void trim_heap() { malloc_trim(0); }
 
 }  // namespace tideline

@@ -33,4 +33,7 @@ class AlignedBuffer {
   ByteSpan bytes_;
 };
 
+// Gives freed heap memory back to the system. It takes milliseconds, so call it only after much was freed.
+void trim_heap();
+
 }  // namespace tideline

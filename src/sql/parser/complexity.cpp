@@ -96,8 +96,8 @@ class DepthEstimate {
 
 }  // namespace
 
-void check_complexity(std::string_view text) {
-  if (text.size() <= kMaxDepthEstimate) return;
+std::size_t check_complexity(std::string_view text) {
+  if (text.size() <= kMaxDepthEstimate) return 0;
   Tokens tokens(text);
   DepthEstimate estimate;
   std::size_t count = 0;
@@ -109,6 +109,7 @@ void check_complexity(std::string_view text) {
     }
   }
   estimate.finish();
+  return count;
 }
 
 }  // namespace tideline::sql

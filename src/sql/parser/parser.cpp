@@ -114,17 +114,20 @@ SqlState state_of(std::string_view message) {
 
 }  // namespace
 
-Script::Script(std::string_view text) : text_(text), memory_(2 * kKiB) {
+Script::Script(std::string_view text, Workspace* workspace) : text_(text), memory_(2 * kKiB) {
   constexpr int kMaxRewrites = 32;  // Each costs a parse.
+  constexpr std::size_t kTokensWithoutRoom = 20'000;
+  const std::size_t tokens = check_complexity(text_);
+  if (workspace != nullptr && tokens > kTokensWithoutRoom) room_.emplace(*workspace, tokens);
   for (int rewrites = 0; std::optional<SqlError> refusal = parse(); ++rewrites) {
     std::optional<std::string> rewritten = rewrite_newer_syntax(text_, *refusal);
     if (!rewritten || rewrites == kMaxRewrites) throw *std::move(refusal);
     text_ = *std::move(rewritten);
+    check_complexity(text_);
   }
 }
 
 std::optional<SqlError> Script::parse() {
-  check_complexity(text_);
   thread_local const ParserThread parser_thread;
   TreeCopier copier(memory_);
   current_copier = &copier;

@@ -10,19 +10,18 @@
 
 #include "sql/error.h"
 #include "sql/parser/nodes.h"
+#include "sql/spill/workspace.h"
 
 namespace tideline::sql {
 
 // Levels of a syntax tree. Everything that walks one is recursive.
 inline constexpr int kMaxNesting = 1000;
-// Words, literals and operators in one text. A tree takes some hundred bytes for each.
-inline constexpr std::size_t kMaxTokens = 1'000'000;
 
 // The statements of one text. Immutable, and owns its nodes.
 class Script {
  public:
-  // Throws 42601, or 54001 past the limits above.
-  explicit Script(std::string_view text);
+  // Throws 42601, or 54001 past the limits of nesting and tokens. A client's text needs a workspace.
+  explicit Script(std::string_view text, Workspace* workspace = nullptr);
 
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] const std::vector<const Node*>& statements() const { return statements_; }
@@ -30,6 +29,7 @@ class Script {
  private:
   std::optional<SqlError> parse();
 
+  std::optional<StatementRoom> room_;
   std::string text_;
   std::pmr::monotonic_buffer_resource memory_;
   std::vector<const Node*> statements_;
@@ -47,8 +47,9 @@ class ParsedExpression {
   Script script_;
 };
 
-// Throws 54001 unless the parser can be trusted with `text` on a thread's stack.
-void check_complexity(std::string_view text);
+// Throws 54001 unless the parser can be trusted with `text` on a thread's stack. Gives the number
+// of its tokens, or 0 for a short text.
+std::size_t check_complexity(std::string_view text);
 // The same statements without the newer syntax that the grammar has refused, if that is possible.
 [[nodiscard]] std::optional<std::string> rewrite_newer_syntax(std::string_view text, const SqlError& refusal);
 

@@ -182,7 +182,7 @@ std::shared_ptr<const Script> Connection::parse_text(std::string_view text) {
   }
   check_utf8(text);
   error_text_ = text;
-  return std::make_shared<const Script>(text);
+  return std::make_shared<const Script>(text, &runtime_.services.workspace);
 }
 
 void Connection::remember(std::string key, const std::shared_ptr<Prepared>& prepared) {

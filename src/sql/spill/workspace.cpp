@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "base/memory.h"
 #include "sql/error.h"
 
 namespace tideline::sql {
@@ -20,6 +21,28 @@ void Workspace::require_disk_space() const {
     throw SqlError(sqlstate::kDiskFull, "too little disk space is left for the statement's temporary files")
         .with_hint("Free space on the node's disk, or run the statement on another node.");
   }
+}
+
+// Each thread's heap would otherwise keep the most that it ever held.
+void Workspace::note_freed(std::uint64_t bytes) {
+  constexpr std::uint64_t kBytesPerTrim = 256 * kMiB;
+  if ((freed_bytes_ += bytes) < kBytesPerTrim) return;
+  freed_bytes_ = 0;
+  trim_heap();
+}
+
+StatementRoom::StatementRoom(Workspace& workspace, std::size_t tokens)
+    : workspace_(workspace), tokens_(tokens) {
+  if ((workspace.statement_tokens_ += tokens) <= kMaxTokens) return;
+  workspace.statement_tokens_ -= tokens;
+  throw SqlError(sqlstate::kOutOfMemory, "too many very long statements are running or prepared")
+      .with_hint("Try again, send the statement in parts, or load the rows with COPY.");
+}
+
+StatementRoom::~StatementRoom() {
+  constexpr std::uint64_t kBytesPerToken = 600;
+  workspace_.note_freed(tokens_ * kBytesPerToken);
+  workspace_.statement_tokens_ -= tokens_;
 }
 
 HelperTokens::HelperTokens(Workspace& workspace, std::size_t wanted) : workspace_(workspace) {
@@ -42,7 +65,9 @@ bool MemoryGrant::grow(std::uint64_t bytes) {
 }
 
 void MemoryGrant::release() {
-  if (claimed_ > 0) workspace_.unclaimed_bytes_ += static_cast<std::int64_t>(std::exchange(claimed_, 0));
+  if (claimed_ == 0) return;
+  workspace_.note_freed(claimed_);
+  workspace_.unclaimed_bytes_ += static_cast<std::int64_t>(std::exchange(claimed_, 0));
 }
 
 }  // namespace tideline::sql

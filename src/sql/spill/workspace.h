@@ -26,11 +26,33 @@ class Workspace {
  private:
   friend class MemoryGrant;
   friend class HelperTokens;
+  friend class StatementRoom;
+
+  void note_freed(std::uint64_t bytes);
 
   Path directory_;
   std::uint64_t bytes_each_;
   std::atomic<std::int64_t> unclaimed_bytes_;
   std::atomic<std::size_t> idle_helpers_;
+  std::atomic<std::size_t> statement_tokens_ = 0;
+  std::atomic<std::uint64_t> freed_bytes_ = 0;  // Since the heap was last trimmed.
+};
+
+// Words, literals and operators: in one query text, and in all the very long ones of a node together.
+inline constexpr std::size_t kMaxTokens = 1'000'000;
+
+// Accounts for the trees of a very long query text, which take about 600 bytes for each token.
+class StatementRoom {
+ public:
+  // Throws 53200 while other such texts take the room.
+  StatementRoom(Workspace& workspace, std::size_t tokens);
+  StatementRoom(const StatementRoom&) = delete;
+  StatementRoom& operator=(const StatementRoom&) = delete;
+  ~StatementRoom();
+
+ private:
+  Workspace& workspace_;
+  std::size_t tokens_;
 };
 
 // The right to start some helper threads. Never waits, and so may give none.

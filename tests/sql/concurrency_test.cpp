@@ -1,0 +1,73 @@
+#include <random>
+
+#include "sql/engine_fixture.h"
+
+namespace tideline::sql_test {
+namespace {
+
+constexpr int kWriters = 4;
+constexpr int kStatementsEach = 400;
+
+std::string random_write(std::mt19937& random) {
+  const auto key = [&] { return random() % 40; };
+  switch (random() % 9) {
+    case 0:
+      return fmt::format("DELETE FROM t WHERE code = {}", key());
+    case 1:
+      return fmt::format("UPDATE t SET id = {}, code = {} WHERE id = {}", key(), key(), key());
+    case 2:
+      return fmt::format("UPDATE t SET n = (n + 1) % 5 WHERE id > {}", key());
+    case 3:
+      return fmt::format("INSERT INTO t VALUES ({}, {}, 0) ON CONFLICT (code) DO UPDATE SET n = t.n + 1",
+                         key(), key());
+    case 4:
+      return fmt::format(
+          "BEGIN; SAVEPOINT s; DELETE FROM t WHERE n > 0; ROLLBACK TO s; DELETE FROM t WHERE id = {}", key());
+    case 5:
+      return random() % 4 == 0 ? "DROP INDEX IF EXISTS by_n; CREATE INDEX by_n ON t (n)" : "SELECT 1";
+    default:
+      return fmt::format("INSERT INTO t VALUES ({}, {}, 1) ON CONFLICT DO NOTHING", key(), key());
+  }
+}
+
+// One statement, so one snapshot.
+constexpr std::string_view kIndexesMatch = R"(
+  SELECT ARRAY(SELECT id FROM t WHERE code >= 0 ORDER BY code) = ARRAY(SELECT id FROM t ORDER BY code + 0),
+         ARRAY(SELECT id FROM t WHERE n >= 0 ORDER BY n, id) = ARRAY(SELECT id FROM t ORDER BY n + 0, id),
+         (SELECT count(DISTINCT code + 0) = count(*) FROM t))";
+
+TEST_F(EngineTest, IndexesMatchTheirTableInEverySnapshotOfEveryNode) {
+  given("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, n int); CREATE INDEX by_n ON t (n)");
+  TestNode standby;
+  standby.storage.follow(node.storage);
+  standby.storage.catch_up_with(node.storage);
+  TestSession reader(standby);
+
+  std::atomic<int> running = kWriters;
+  const auto write = [&](unsigned seed) {
+    std::mt19937 random(seed);
+    TestSession writer(node);
+    for (int i = 0; i < kStatementsEach; ++i) {
+      const std::string text = random_write(random);
+      writer.error = {};
+      writer(text);
+      const std::string& state = writer.error.sqlstate;
+      EXPECT_TRUE(state.empty() || state == "23505" || state == "40P01")
+          << text << ": " << writer.error.message;
+      writer("COMMIT");
+    }
+    --running;
+  };
+  std::vector<std::jthread> writers;
+  writers.reserve(kWriters);
+  for (unsigned seed = 0; seed < kWriters; ++seed) writers.emplace_back(write, seed);
+  do {
+    // Its standby does not hold clean-up back, so a query there may be told to try again.
+    const std::string on_standby = reader(kIndexesMatch);
+    EXPECT_TRUE(on_standby == "t|t|t" || on_standby == "40001") << on_standby << reader.error.message;
+    EXPECT_EQ(sql(kIndexesMatch), "t|t|t") << sql.error.message;
+  } while (running > 0);
+}
+
+}  // namespace
+}  // namespace tideline::sql_test
