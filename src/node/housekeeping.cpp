@@ -10,6 +10,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kRecordGap = 1s;
+constexpr int kRoundsBetweenGreetings = 5;
 constexpr Duration kSpaceGap = 500ms;
 constexpr Duration kGrowthWindow = 60s;  // Longer than a checkpoint cycle, which frees log in bursts.
 constexpr double kLongestForecastSeconds = 365.0 * 24 * 3600;
@@ -46,7 +47,11 @@ std::optional<Duration> Housekeeping::time_until_full() const {
 }
 
 void Housekeeping::watch_record(const std::stop_token& stop) {
-  while (sleep_for(kRecordGap, stop)) (void)node_.records.refresh(stop);
+  for (int round = 0; sleep_for(kRecordGap, stop); ++round) {
+    (void)node_.records.refresh(stop);
+    if (round % kRoundsBetweenGreetings == 0 && node_.joined)
+      node_.peers->keep_warm(node_.records.known()->members);
+  }
 }
 
 void Housekeeping::watch_space(const std::stop_token& stop) {

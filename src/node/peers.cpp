@@ -121,6 +121,15 @@ Result<NodeReport> Peers::ask(const Member& member, const Question& question, co
               member.name);
 }
 
+void Peers::keep_warm(const std::vector<Member>& members) {
+  for (const Member& member : members) {
+    if (member.name == self_.name) continue;
+    run_errand([this, member](const std::stop_token& closing) {
+      (void)call(member, Request::kProbe, {}, now() + config_.failover_timeout, closing);
+    });
+  }
+}
+
 std::unique_ptr<LogSource> Peers::log_of(Member member, std::stop_token stop) {
   return std::make_unique<PeerLog>(*this, std::move(member), std::move(stop));
 }

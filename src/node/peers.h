@@ -43,6 +43,8 @@ class Peers {
                                        const std::stop_token& stop);
   [[nodiscard]] Result<Bytes> call(const Member& member, Request request, ByteView payload, Instant deadline,
                                    const std::stop_token& stop);
+  // Renews the connections in the background, so that an election need not wait for handshakes.
+  void keep_warm(const std::vector<Member>& members);
   // The member's log, unverified.
   [[nodiscard]] std::unique_ptr<LogSource> log_of(Member member, std::stop_token stop);
 
