@@ -15,3 +15,4 @@ Each of these was first reported as a violation, and traced to the harness befor
 | `command failed`: a restore to a time was refused (seeds 200, 1100, 1201) | No later commit was archived yet. The manual says that there must be one | The run waits until the restore plan shows a later commit |
 | `needless resync` (seed 1100) | After an empty disk the node made its data folder anew. The shim journaled that, but not the sync of the parent, which is outside the folder. A power loss half a minute later removed the whole folder | An empty disk is an empty folder |
 | `log deleted` (seeds 1101, 1302, 1401, 3000) | A replica flushed more, and was restarted, between two statuses. The checker held the deletion against its last report | A replica that ended is bounded by the primary's log end in the following status |
+| `needless resync` (seed 3001) | `status` reads a node's pid after its report. A restart in between made an earlier, excused resync look new | A rejoin counts when the node's `last_rejoin` changes |

@@ -42,12 +42,11 @@ def damage_to(events: Events, node: str | None) -> list[Event]:
 
 def rejoins(events: Events) -> Iterator[tuple[Event, Event]]:
     """Each rejoin once: the status that first showed it, and the node's part of that."""
-    seen = set()
+    last: dict[str, Event] = {}
     for sample in events["status"]:
         for node in sample["nodes"].values():
-            key = (node["name"], node["pid"], str(node["last_rejoin"]))
-            if node["last_rejoin"] and key not in seen:
-                seen.add(key)
+            if node["last_rejoin"] not in (None, last.get(node["name"])):
+                last[node["name"]] = node["last_rejoin"]
                 yield sample, node
 
 

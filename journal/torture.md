@@ -1,0 +1,40 @@
+# An independent checker
+
+## The problem
+
+The engine's own tests were written with the engine, and share its beliefs. The torture run was written
+from the promises and the manual, and sees only what a client and an operator see.
+
+## Checking that every read is a prefix
+
+| Option | Verdict |
+|---|---|
+| Check invariants, such as a sum of zero | Passes when whole transactions are lost or reordered. Kept only for pgbench's background load |
+| Search for a serial order, as general checkers do | Exponential in the worst case, and a failure is hard to read. Reasoned, not tried |
+| Ask the engine for each commit's position | Would trust the thing under test |
+| Make the workload reveal its order: versions on every account, and an account for each client | Chosen. A snapshot's twelve client versions name its commits, so one pass builds the order, and every other table is checked against a model for free |
+
+## Power loss
+
+| Option | Verdict |
+|---|---|
+| A file system or block device that drops writes | Needs privileges that CI may lack. Reasoned, not tried |
+| A fake file layer inside the engine | Tests other code than ships |
+| A preloaded library that journals old bytes until they are synced | Chosen. Its journal outlives the process, so a crash followed later by a power loss is covered. It cannot see io_uring, so every third seed runs one node without it |
+
+## Can it fail?
+
+Each defence was removed in a scratch build, and a few fitting episodes were played with seed 91.
+
+| Removed | Reported |
+|---|---|
+| Waiting for a standby before acknowledging | `lost write`, 427 times |
+| Syncing the log | `needless resync`, `stuck` |
+| Syncing the log's folder after a rename | `needless resync`, `stuck`. Missed by two whole-shard crashes alone, caught once more log was written between them |
+| Syncing pages before the redo pointer moves | `needless resync`, `stuck` |
+| One page of each rewind's plan | `pages differ` |
+| The archive's hold on the log | `log deleted` |
+| The replicas' holds on the log | `log deleted` |
+| Raising a backup's end mark to its newest page | `audit failed` on the restored copy |
+| A primary's confirmation before a read | Missed at first: under load, a cut-off primary's reads already wait for unsaved commits. The episode `quiet_deposition` was added, and reports `stale read` |
+| Raising the consistency point after a rewind | Missed, in nine episodes. A standby also waits until it has replayed all that was saved when it connected, which is later |
