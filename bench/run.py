@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""All benchmarks, beside PostgreSQL: the peak drill, failovers, switchovers, failovers, SQL, and backup and restore."""
+"""All benchmarks, beside PostgreSQL: the peak drill, failovers, switchovers, SQL, and backup and restore."""
 
 import argparse
 import json
@@ -13,7 +13,7 @@ import plot
 import tools
 from screen import Result, Screen, table
 
-PARTS = ("drill", "failover", "switchover", "failover", "sql", "backup")
+PARTS = ("drill", "failover", "switchover", "sql", "backup")
 
 
 def run_drills(args: argparse.Namespace) -> bool:
