@@ -38,16 +38,16 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   return record(goal);
 }
 
-std::vector<Checkpointer::Owed> Checkpointer::owed_before(Lsn goal) const {
-  std::vector<Owed> owed;
+std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
+  std::vector<OwedPage> owed = loader_.deferred().owed_before(goal);
   for (const Frame& frame : table_.frames()) {
     if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }
-  std::ranges::sort(owed, {}, &Owed::page);
+  std::ranges::sort(owed, {}, &OwedPage::page);
   return owed;
 }
 
-Result<> Checkpointer::write(std::span<const Owed> owed, Lsn goal, const Pace& pace,
+Result<> Checkpointer::write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace,
                              const std::stop_token& stop) {
   TRY(fault_point("checkpoint.planned"));
   const std::size_t batch_pages = std::min(kBatchPages, table_.capacity() / 16);
@@ -56,9 +56,14 @@ Result<> Checkpointer::write(std::span<const Owed> owed, Lsn goal, const Pace& p
   for (std::size_t next = 0; next < owed.size();) {
     std::vector<PagePin> batch;
     for (; next < owed.size() && batch.size() < batch_pages; ++next) {
-      if (!batch.empty() && batch.back().id() == owed[next].page) continue;
-      PagePin pin = table_.find(owed[next].page);
-      if (pin && pin.frame().dirty_since.load() < goal) batch.push_back(std::move(pin));
+      const PageId id = owed[next].page;
+      if (!batch.empty() && batch.back().id() == id) continue;
+      if (loader_.deferred().holds(id)) {
+        batch.push_back(TRY(table_.find_or_add(id)));
+        batch.back().frame().referenced = false;  // Nobody asked for it, so it should be the first to leave.
+      } else if (PagePin pin = table_.find(id); pin && pin.frame().dirty_since.load() < goal) {
+        batch.push_back(std::move(pin));
+      }
     }
     TRY(writer_.write(batch, PageWriter::Unsaved::kWait, staging.span(), stop));
     batch.clear();
@@ -90,8 +95,8 @@ Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const
                                       const std::stop_token& stop) {
   const Lsn goal = position_.settled().get();
   if (goal <= redo_) return from;
-  const std::vector<Owed> owed = owed_before(goal);
-  const auto first = std::ranges::lower_bound(owed, from, {}, &Owed::page);
+  const std::vector<OwedPage> owed = owed_before(goal);
+  const auto first = std::ranges::lower_bound(owed, from, {}, &OwedPage::page);
   const auto steps = static_cast<std::ptrdiff_t>(steps_left);
   const auto last = first + (owed.end() - first + steps - 1) / steps;
   TRY(write({first, last}, goal, pace, stop));

@@ -25,14 +25,9 @@ class Checkpointer {
   // Waits until this share of the writes is due; false to give up.
   using Pace = std::function<bool(double share)>;
 
-  struct Owed {
-    PageId page;
-    Lsn since;
-  };
-
   // Sorted by page.
-  [[nodiscard]] std::vector<Owed> owed_before(Lsn goal) const;
-  Result<> write(std::span<const Owed> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
+  [[nodiscard]] std::vector<OwedPage> owed_before(Lsn goal) const;
+  Result<> write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
   Result<> record(Lsn redo);
   Result<PageId> sweep_on(PageId from, std::size_t steps_left, const Pace& pace, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);

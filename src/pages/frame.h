@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <cstdint>
-#include <memory>
 
 #include "base/latch.h"
 #include "pages/page.h"
@@ -22,6 +21,10 @@ struct alignas(64) Frame {
   [[nodiscard]] bool loaded() const { return state.load(std::memory_order_acquire) >= kTorn; }
   [[nodiscard]] bool ready() const { return state.load(std::memory_order_acquire) == kReady; }
   [[nodiscard]] bool dirty() const { return dirty_since.load() != Lsn::max(); }
+  // Saves the frame from the clock's next pass.
+  void touch() {
+    if (!referenced.load(std::memory_order_relaxed)) referenced.store(true, std::memory_order_relaxed);
+  }
 
   std::atomic<std::uint32_t> pins = kUnowned;
   Latch latch;  // Guards the page once it is loaded.
@@ -29,8 +32,6 @@ struct alignas(64) Frame {
   char* page = nullptr;
   // At or before the start of the first record that the page files lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
-  std::unique_ptr<Bytes> deferred;  // Replayed edits that wait for the page to be read.
-  Latch deferred_latch;             // Guards `deferred`, and the end of kLoading.
   Latch write_latch;                // Held from copying the page until that copy is written.
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;

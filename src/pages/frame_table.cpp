@@ -45,8 +45,7 @@ PagePin FrameTable::find(PageId id) {
 
 Result<PagePin> FrameTable::find_or_add(PageId id) {
   if (PagePin found = search(id)) {
-    std::atomic<bool>& referenced = found.frame().referenced;
-    if (!referenced.load(std::memory_order_relaxed)) referenced.store(true, std::memory_order_relaxed);
+    found.frame().touch();
     return found;
   }
   Frame& frame = *TRY(take_free_frame());
@@ -67,8 +66,10 @@ Result<PagePin> FrameTable::find_or_add(PageId id) {
 
 void FrameTable::mark_dirty(Frame& frame, Lsn since) {
   frame.dirty_since.store(since);
-  raise_to(dirtied_page_count_, number_of(frame.id) + 1);
+  note_changed(frame.id);
 }
+
+void FrameTable::note_changed(PageId id) { raise_to(dirtied_page_count_, number_of(id) + 1); }
 
 bool FrameTable::evict(Frame& frame) {
   PagePin pinned = pin(frame);  // Keeps the id, and so the stripe, from changing.
@@ -89,10 +90,6 @@ bool FrameTable::evict(Frame& frame) {
   pinned = {};
   give_back(frame);
   return true;
-}
-
-bool FrameTable::short_of_frames() const {
-  return capacity_ - used_ + free_.size() < std::min<std::size_t>(capacity_ / 16, 2048);
 }
 
 Result<Frame*> FrameTable::take_free_frame() {

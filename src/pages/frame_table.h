@@ -22,13 +22,17 @@ class FrameTable {
 
   // Empty when no frame holds the page.
   [[nodiscard]] PagePin find(PageId id);
+  // The same, but faster, and it may miss a page while the evictor is at work.
+  [[nodiscard]] PagePin search(PageId id) const;
   // Gives the page an empty frame if it has none, and may wait for the evictor.
   [[nodiscard]] Result<PagePin> find_or_add(PageId id);
   // Empty when the frame is free.
   [[nodiscard]] static PagePin pin(Frame& frame);
 
   void mark_dirty(Frame& frame, Lsn since);
-  // One more than the highest page that was ever dirty here.
+  // For a page that changes without a frame.
+  void note_changed(PageId id);
+  // One more than the highest page that was ever changed here.
   [[nodiscard]] std::uint64_t dirtied_page_count() const { return dirtied_page_count_.load(); }
 
   // For the evictor. evict() frees a frame if it is clean and unpinned.
@@ -42,6 +46,8 @@ class FrameTable {
   [[nodiscard]] std::span<Frame> frames() const { return {frames_, used_.load()}; }
   [[nodiscard]] const AlignedBuffer& page_memory() const { return page_memory_; }
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
+  // Whether a page can come in without pushing another out.
+  [[nodiscard]] bool has_room() const { return used_ + reserve() < capacity_; }
 
  private:
   struct alignas(64) Stripe {
@@ -52,10 +58,11 @@ class FrameTable {
     return buckets_[number_of(id) & mask_];
   }
   Latch& latch_of(PageId id) { return stripes_[number_of(id) & mask_ & (stripes_.size() - 1)].latch; }
-  [[nodiscard]] PagePin search(PageId id) const;
   Result<Frame*> take_free_frame();
   void give_back(Frame& frame);
-  [[nodiscard]] bool short_of_frames() const;
+  // How many frames the evictor keeps free.
+  [[nodiscard]] std::size_t reserve() const { return std::min<std::size_t>(capacity_ / 16, 2048); }
+  [[nodiscard]] bool short_of_frames() const { return capacity_ - used_ + free_.size() < reserve(); }
 
   const std::size_t capacity_;
   const std::size_t mask_;

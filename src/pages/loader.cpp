@@ -6,8 +6,10 @@
 namespace tideline {
 namespace {
 
-constexpr std::size_t kMaxDeferredBytes = 256 * kMiB;
-constexpr std::size_t kReadBatchPages = 256;
+constexpr std::size_t kMaxDeferredBytes = 384 * kMiB;
+// A page that gathers this much between checkpoints is one that a new primary would soon ask for.
+constexpr std::size_t kBusyChainBytes = kKiB;
+constexpr std::size_t kReadBatchPages = 128;
 
 bool claim(Frame& frame) {
   std::uint32_t empty = Frame::kEmpty;
@@ -21,7 +23,7 @@ Loader::Loader(FrameTable& table, PageFiles& files, ChangeMap& changes, const Ca
       files_(files),
       changes_(changes),
       position_(position),
-      max_deferred_bytes_(std::min(kMaxDeferredBytes, table.capacity() * kPageBytes / 4)),
+      max_deferred_bytes_(std::min(kMaxDeferredBytes, table.capacity() * kPageBytes / 2)),
       reader_(
           start_thread("page-reader", [this](const std::stop_token& stop) { read_in_background(stop); })) {}
 
@@ -50,14 +52,14 @@ void Loader::finish_loading(Frame& frame) {
   bool whole = page_is_intact(frame.id, frame.page);
   whole ? changes_.note(frame.id, page_position(frame.page)) : store(frame.page, Lsn());
   {
-    const std::lock_guard lock(frame.deferred_latch);
-    for (Decoder in(frame.deferred ? ByteView(*frame.deferred) : ByteView()); !in.finished();) {
-      const auto position = in.get<Lsn>();
-      const std::optional<Edit> edit = Edit::decode(in);
-      CHECK(edit.has_value());
-      whole = apply_edit(frame.page, !whole, *edit, position);
+    DeferredEdits::Slot slot(deferred_, frame.id);
+    if (const EditChain* chain = slot.chain()) {
+      const Lsn had = page_position(frame.page);
+      const bool torn = !whole;
+      whole = chain->apply(frame.page, torn);
+      if (torn || page_position(frame.page) != had) table_.mark_dirty(frame, chain->since());
+      slot.erase();
     }
-    drop_deferred(frame);
     set_torn(frame, !whole);
   }
   frame.state.notify_all();
@@ -66,11 +68,6 @@ void Loader::finish_loading(Frame& frame) {
 void Loader::abandon_loading(Frame& frame) {
   frame.state.store(Frame::kEmpty);
   frame.state.notify_all();
-}
-
-void Loader::drop_deferred(Frame& frame) {
-  if (frame.deferred) deferred_bytes_ -= frame.deferred->size();
-  frame.deferred.reset();
 }
 
 void Loader::set_torn(Frame& frame, bool torn) {
@@ -87,36 +84,46 @@ void Loader::clear(Frame& frame) {
   clear_page(frame.page);
   if (frame.ready()) return;
   {
-    const std::lock_guard lock(frame.deferred_latch);
-    drop_deferred(frame);
+    DeferredEdits::Slot slot(deferred_, frame.id);
+    // The record that clears the page may yet be lost, so the edits that it replaces are still owed.
+    if (const EditChain* chain = slot.chain()) table_.mark_dirty(frame, chain->since());
+    slot.erase();
     set_torn(frame, false);
   }
   frame.state.notify_all();
 }
 
-bool Loader::defer(Frame& frame, const Edit& edit, Lsn record_start, Lsn record_end) {
-  const std::lock_guard lock(frame.deferred_latch);
-  if (frame.loaded()) return false;
-  if (!frame.deferred) {
-    frame.deferred = std::make_unique<Bytes>();
-    table_.mark_dirty(frame, record_start);
-    const std::lock_guard wanted_lock(mutex_);
-    wanted_.push_back(edit.page);
-    torn_.erase(edit.page);  // This edit may mend it; reading it will tell.
+bool Loader::defer(const Edit& edit, Lsn record_start, Lsn record_end) {
+  DeferredEdits::Slot slot(deferred_, edit.page);
+  // Loading ends under the slot's latch, so it either has ended or will find this edit.
+  if (const PagePin pin = table_.find(edit.page); pin && pin.frame().loaded()) return false;
+  const std::size_t had = slot.chain() != nullptr ? slot.chain()->size() : 0;
+  const std::size_t size = slot.append(edit, record_start, record_end).size();
+  if (had == 0) table_.note_changed(edit.page);
+
+  const bool became_busy = had < kBusyChainBytes && size >= kBusyChainBytes;
+  if (became_busy || (had == 0 && (any_torn_ || table_.has_room()))) {
+    const std::lock_guard lock(mutex_);
+    const bool was_torn = torn_.erase(edit.page) != 0;  // This edit may mend it; reading it will tell.
+    (became_busy || was_torn ? busy_ : wanted_).push_back(edit.page);
   }
-  const std::size_t had = frame.deferred->size();
-  Encoder(*frame.deferred).put(record_end);
-  edit.encode(*frame.deferred);
-  deferred_bytes_ += frame.deferred->size() - had;
   return true;
 }
 
 Result<> Loader::replay(const Edit& edit, Lsn record_start, Lsn record_end) {
-  const PagePin pin = TRY(table_.find_or_add(edit.page));
-  Frame& frame = pin.frame();
-  if (!frame.loaded() && !edit.clears && defer(frame, edit, record_start, record_end)) {
-    return deferred_bytes_ > max_deferred_bytes_ ? load({&pin, 1}) : Result<>();
+  PagePin pin = edit.clears ? TRY(table_.find_or_add(edit.page)) : table_.search(edit.page);
+  while (!edit.clears && !(pin && pin.frame().loaded())) {
+    if (!defer(edit, record_start, record_end)) {
+      pin = table_.find(edit.page);
+    } else if (deferred_.memory() <= max_deferred_bytes_) {
+      return {};
+    } else {
+      pin = TRY(table_.find_or_add(edit.page));
+      return load({&pin, 1});
+    }
   }
+  Frame& frame = pin.frame();
+  frame.touch();
   const WriteLatch latch(pin);
   if (!frame.loaded()) clear(frame);
   const bool torn = !frame.ready();
@@ -129,31 +136,56 @@ Result<> Loader::replay(const Edit& edit, Lsn record_start, Lsn record_end) {
 
 void Loader::read_deferred_pages() {
   const std::lock_guard lock(mutex_);
-  if (!wanted_.empty()) pages_wanted_.notify_one();
+  if (!busy_.empty() || !wanted_.empty() || crowded()) pages_wanted_.notify_one();
 }
 
 // The further this falls behind, the more neighbours each pass finds, and the faster it reads.
 void Loader::read_in_background(const std::stop_token& stop) {
-  const std::size_t batch_pages = std::min(kReadBatchPages, table_.capacity() / 16);
-  while (true) {
-    std::vector<PageId> pages;
+  for (PageId swept_to{}; !stop.stop_requested();) {
+    std::vector<PageId> busy;
+    std::vector<PageId> wanted;
     {
       std::unique_lock lock(mutex_);
-      if (!pages_wanted_.wait(lock, stop, [&] { return !wanted_.empty(); })) return;
-      pages.swap(wanted_);
+      if (!pages_wanted_.wait(lock, stop, [&] { return !busy_.empty() || !wanted_.empty() || crowded(); }))
+        return;
+      busy.swap(busy_);
+      wanted.swap(wanted_);
     }
-    std::ranges::sort(pages);
+    std::ranges::sort(busy);
+    read_while(busy, [&] { return !stop.stop_requested(); });
+    std::ranges::sort(wanted);
+    read_while(wanted, [&] { return !stop.stop_requested() && table_.has_room(); });
+    if (!crowded()) continue;
+
+    // Each sweep goes on where the last ended, so it meets the pages that have waited longest.
+    std::vector<PageId> all;
+    for (const OwedPage& owed : deferred_.owed_before(Lsn::max())) all.push_back(owed.page);
+    std::ranges::sort(all);
+    std::ranges::rotate(all, std::ranges::lower_bound(all, swept_to));
+    swept_to =
+        read_while(all, [&] { return !stop.stop_requested() && deferred_.memory() > max_deferred_bytes_ / 2; });
+    if (crowded()) sleep_for(10ms, stop);  // Reads may be failing.
+  }
+}
+
+PageId Loader::read_while(std::span<const PageId> pages, const std::function<bool()>& go_on) {
+  const std::size_t batch_pages = std::min(kReadBatchPages, table_.capacity() / 32);
+  for (std::size_t next = 0; next < pages.size();) {
+    if (!go_on()) return pages[next];
     std::vector<PagePin> batch;
-    for (std::size_t i = 0; i < pages.size(); ++i) {
-      if (PagePin pin = table_.find(pages[i]); pin && !pin.frame().loaded()) batch.push_back(std::move(pin));
-      if (batch.size() < batch_pages && i + 1 < pages.size()) continue;
-      if (stop.stop_requested()) return;
-      // Whoever needs these pages tries again, and gets the error.
-      if (auto loaded = load(batch); !loaded)
-        report_warning("pages.read_failed", "{}", loaded.error().message);
-      batch.clear();
+    for (; next < pages.size() && batch.size() < batch_pages; ++next) {
+      if (!deferred_.holds(pages[next])) continue;
+      auto pin = table_.find_or_add(pages[next]);
+      if (!pin) return pages[next];
+      batch.push_back(*std::move(pin));
+    }
+    // Whoever needs these pages tries again, and gets the error.
+    if (auto loaded = load(batch); !loaded) {
+      report_warning("pages.read_failed", "{}", loaded.error().message);
+      return batch.back().id();
     }
   }
+  return PageId{};
 }
 
 Error Loader::damaged_page(PageId id) {

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <set>
 #include <thread>
 #include <vector>
 
 #include "pages/change_map.h"
+#include "pages/deferred.h"
 #include "pages/files.h"
 #include "pages/frame_table.h"
 #include "pages/position.h"
@@ -15,9 +17,9 @@ namespace tideline {
 
 // Gives frames their contents, from the files and from replay. Thread-safe.
 //
-// Replay never waits for a read. An edit to a page that is not in memory is deferred: it is kept with
-// the page's empty frame, and applied by whoever reads the page first, a user or the background
-// reader. So a node with a cold cache is current as soon as it has seen the log.
+// Replay does not wait for reads. An edit to a page that is not in memory is deferred, and applied by
+// whoever reads the page first: a user, a checkpoint or the background reader. So a node with a cold
+// cache is current as soon as it has seen the log, and cold pages are read in file order, once a checkpoint.
 class Loader {
  public:
   Loader(FrameTable& table, PageFiles& files, ChangeMap& changes, const CachePosition& position);
@@ -29,8 +31,11 @@ class Loader {
 
   // Edits of one page must come in log order.
   [[nodiscard]] Result<> replay(const Edit& edit, Lsn record_start, Lsn record_end);
-  // Hands the pages that gathered edits to the background readers.
+  // Wakes the background reader if it has work.
   void read_deferred_pages();
+  // Edits only ever move from here to a dirty frame, and from there to the files. So whoever looks for
+  // a page's changes in that order misses none.
+  [[nodiscard]] const DeferredEdits& deferred() const { return deferred_; }
 
   // A page that is still torn once replay is consistent is damaged.
   [[nodiscard]] std::optional<Error> damage() const;
@@ -38,24 +43,28 @@ class Loader {
   [[nodiscard]] std::uint64_t pages_read() const { return pages_read_; }
 
  private:
-  bool defer(Frame& frame, const Edit& edit, Lsn record_start, Lsn record_end);
+  // False if the page is in memory after all.
+  bool defer(const Edit& edit, Lsn record_start, Lsn record_end);
   void finish_loading(Frame& frame);
   void abandon_loading(Frame& frame);
-  void drop_deferred(Frame& frame);
   void set_torn(Frame& frame, bool torn);
   void read_in_background(const std::stop_token& stop);
+  // Reads the deferred ones of these pages for as long as `go_on` holds. Gives where it stopped.
+  PageId read_while(std::span<const PageId> pages, const std::function<bool()>& go_on);
+  [[nodiscard]] bool crowded() const { return deferred_.memory() > max_deferred_bytes_ / 4 * 3; }
 
   FrameTable& table_;
   PageFiles& files_;
   ChangeMap& changes_;
   const CachePosition& position_;
   const std::size_t max_deferred_bytes_;
-  std::atomic<std::size_t> deferred_bytes_ = 0;
+  DeferredEdits deferred_;
   std::atomic<std::uint64_t> pages_read_ = 0;
 
   mutable std::mutex mutex_;
   std::set<PageId> torn_;       // Guarded by mutex_.
-  std::vector<PageId> wanted_;  // Guarded by mutex_.
+  std::vector<PageId> busy_;    // Guarded by mutex_. Deferred pages that are worth a frame.
+  std::vector<PageId> wanted_;  // Guarded by mutex_. Those that are worth one that nobody else uses.
   std::atomic<bool> any_torn_ = false;
   std::condition_variable_any pages_wanted_;
   std::jthread reader_;

@@ -11,6 +11,14 @@ namespace {
 constexpr Duration kSavedTimeout = 10s;
 constexpr std::uint64_t kDigestBatchPages = 256;
 
+// For a whole page that was read from the files after `chain` was copied. This spares it a frame.
+bool bring_up_to_date(PageId id, char* page, const std::optional<EditChain>& chain) {
+  if (!chain) return true;
+  if (!chain->apply(page, false)) return false;
+  seal_page(id, page);
+  return true;
+}
+
 }  // namespace
 
 PageSource::Digest PageSource::Digest::of(const char* page) {
@@ -52,7 +60,10 @@ Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
 
   constexpr std::uint64_t kGroup = ChangeMap::kGroupPages;
   std::vector<bool> changed((count + kGroup - 1) / kGroup);
-  // Frames first: a page is noted in the map before it turns clean.
+  // In the order in which changes move: a page is noted in the map before it turns clean.
+  for (const auto [page, first_edit] : parts_.loader.deferred().owed_before(Lsn::max())) {
+    if (number_of(page) < count) changed[number_of(page) / kGroup] = true;
+  }
   for (Frame& frame : parts_.table.frames()) {
     const PagePin pin = frame.dirty() ? FrameTable::pin(frame) : PagePin();
     if (!pin || number_of(pin.id()) >= count) continue;
@@ -80,19 +91,23 @@ Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
 Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
   CHECK(pages.size() * kPageBytes <= into.size());
   std::vector<PageBuffer> uncached;
+  std::vector<std::optional<EditChain>> chains;
   for (std::size_t i = 0; i < pages.size(); ++i) {
     char* const page = into.data() + i * kPageBytes;
+    std::optional<EditChain> chain = parts_.loader.deferred().copy_of(pages[i]);
     if (const PagePin pin = parts_.table.find(pages[i])) {
       TRY(copy_from_cache(pin, page));
     } else {
       uncached.push_back({pages[i], page});
+      chains.push_back(std::move(chain));
     }
   }
   TRY(parts_.files->read(uncached));
-  for (const PageBuffer& read : uncached) {
+  for (std::size_t i = 0; i < uncached.size(); ++i) {
+    const auto [id, page] = uncached[i];
+    if (page_is_intact(id, page) && bring_up_to_date(id, page, chains[i])) continue;
     // It may have come into the cache and been written meanwhile (H11).
-    if (page_is_intact(read.id, read.page)) continue;
-    TRY(copy_from_cache(TRY(parts_.table.find_or_add(read.id)), read.page));
+    TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
   }
   Lsn newest;
   for (std::size_t i = 0; i < pages.size(); ++i)
@@ -107,8 +122,8 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   const std::lock_guard turn(pin.frame().write_latch);
   const PageBuffer again{id, page};
   TRY(parts_.files->read({&again, 1}));
-  const bool torn_by_crash =
-      pin.frame().dirty() && parts_.checkpointer.redo() < parts_.position.consistent_at;
+  const bool changed = parts_.loader.deferred().holds(id) || pin.frame().dirty();
+  const bool torn_by_crash = changed && parts_.checkpointer.redo() < parts_.position.consistent_at;
   if (page_is_intact(id, page) || torn_by_crash) return {};
   return fail(Loader::damaged_page(id));
 }
@@ -120,9 +135,11 @@ Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
   Lsn newest;
   while (digests.size() < range.count) {
     std::vector<PageBuffer> reads;
+    std::vector<std::optional<EditChain>> chains;
     std::vector<bool> was_dirty;
     for (std::uint64_t i = 0; i < std::min(kDigestBatchPages, range.count - digests.size()); ++i) {
       reads.push_back({range.first + (digests.size() + i), buffer.data() + i * kPageBytes});
+      chains.push_back(parts_.loader.deferred().copy_of(reads.back().id));
       const PagePin pin = parts_.table.find(reads.back().id);
       was_dirty.push_back(pin && pin.frame().dirty());
     }
@@ -131,7 +148,7 @@ Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
       const auto [id, page] = reads[i];
       const bool intact = page_is_intact(id, page);
       if (!intact) TRY(check_on_disk(id, page));
-      if (!intact || was_dirty[i]) TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
+      if (!intact || was_dirty[i] || !bring_up_to_date(id, page, chains[i])) TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
       digests.push_back(Digest::of(page));
       newest = std::max(newest, page_position(page));
     }

@@ -31,6 +31,76 @@ TEST(Replay, ParallelEqualsSerialEqualsThePrimary) {
   }
 }
 
+// One small edit to each of many more pages than the cache has frames.
+void touch_every_page(PageCache& cache, std::uint64_t value) {
+  for (std::uint64_t id = 0; id < kPages; ++id) {
+    const PagePin pin = must(cache.pin(PageId{id}));
+    const WriteLatch page(pin);
+    Change change(cache);
+    change.set(page, 8 * (value % 100), value);
+    change.commit();
+  }
+}
+
+TEST(Replay, EditsToColdPagesWaitForACheckpointButShowEverywhere) {
+  TestStorage primary;
+  TestStorage standby(kTinyCache);
+  primary.lead();
+  standby.follow(primary);
+  touch_every_page(*primary.cache, 1);
+  standby.catch_up_with(primary);
+  must(standby.cache->checkpoint());
+
+  const Lsn since = primary.log->end();
+  const std::uint64_t had_read = standby.cache->statistics().pages_read;
+  for (std::uint64_t value = 2; value < 6; ++value) touch_every_page(*primary.cache, value);
+  standby.catch_up_with(primary);
+  EXPECT_EQ(standby.cache->statistics().pages_read, had_read);
+
+  const auto expected = contents_of(*primary.cache, kPages);
+  PageSource& source = standby.cache->source();
+  const std::vector<PageRange> changed = must(source.changed_since(since));
+  ASSERT_EQ(changed.size(), 1);
+  EXPECT_GE(changed[0].count, kPages);
+  EXPECT_EQ(must(source.digest(kAll)), expected);
+  const AlignedBuffer copy(kPageBytes);
+  for (PageId id{0}; number_of(id) < kPages; id = id + 1) {
+    must(source.read({&id, 1}, copy.span()));
+    ASSERT_TRUE(page_is_intact(id, copy.data()));
+    ASSERT_EQ(PageSource::Digest::of(copy.data()), expected[number_of(id)]);
+  }
+
+  must(standby.cache->checkpoint());
+  standby.crash();
+  EXPECT_EQ(standby.control->state().redo, primary.log->end());
+  EXPECT_EQ(contents_of(*standby.cache, kPages), expected);
+}
+
+TEST(Replay, DeferredEditsSurviveReadersCheckpointsAndCopiesAtOnce) {
+  TestStorage primary;
+  TestStorage standby(kTinyCache);
+  primary.lead();
+  standby.follow(primary);
+  const auto meanwhile = [](auto work) {
+    return std::jthread([work](const std::stop_token& stop) {
+      while (!stop.stop_requested()) work();
+    });
+  };
+  {
+    const std::jthread reader = meanwhile([&] { contents_of(*standby.cache, kPages); });
+    const std::jthread checkpoints = meanwhile([&] { must(standby.cache->checkpoint()); });
+    std::mt19937_64 random(4);
+    for (int round = 0; round < 10; ++round) {
+      change_pages(*primary.cache, random, kAll, 2000);
+      standby.catch_up_with(primary);
+      ASSERT_EQ(must(standby.cache->source().digest(kAll)), contents_of(*primary.cache, kPages));
+    }
+  }
+  standby.crash();
+  standby.lead();
+  EXPECT_EQ(contents_of(*standby.cache, kPages), contents_of(*primary.cache, kPages));
+}
+
 // Every sector of the file is from any one of several moments since the last checkpoint.
 TEST(Replay, MendsPagesTornBetweenAnyVersions) {
   for (std::uint64_t seed = 0; seed < 5; ++seed) {

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/latch.h"
+#include "pages/edit.h"
+
+namespace tideline {
+
+// A page whose changes from `since` on are not all in the files.
+struct OwedPage {
+  PageId page;
+  Lsn since;
+};
+
+// The replayed edits that one page has not had yet, in log order.
+class EditChain {
+ public:
+  explicit EditChain(Lsn since) : since_(since) {}
+
+  void append(const Edit& edit, Lsn record_end);
+  // As apply_edit(), for each.
+  [[nodiscard]] bool apply(char* page, bool torn) const;
+
+  // The start of the first edit's record.
+  [[nodiscard]] Lsn since() const { return since_; }
+  [[nodiscard]] std::size_t size() const { return edits_.size(); }
+  // With its share of a table that is half empty.
+  [[nodiscard]] std::size_t memory() const { return edits_.capacity() + 2 * (sizeof(*this) + sizeof(PageId)); }
+
+ private:
+  Lsn since_;
+  Bytes edits_;
+};
+
+// The chains of pages that are not in memory. A page costs about 150 bytes here, and no frame. Thread-safe.
+class DeferredEdits {
+  struct alignas(64) Stripe {
+    mutable Latch latch;
+    boost::unordered_flat_map<std::uint64_t, EditChain> chains;
+  };
+
+ public:
+  // Sole access to one page's chain, while it lives.
+  class Slot {
+   public:
+    Slot(DeferredEdits& all, PageId page);
+
+    // Null when the page has none.
+    [[nodiscard]] const EditChain* chain() const;
+    const EditChain& append(const Edit& edit, Lsn record_start, Lsn record_end);
+    void erase();
+
+   private:
+    DeferredEdits& all_;
+    const PageId page_;
+    Stripe& stripe_;
+    const std::lock_guard<Latch> lock_;
+  };
+
+  [[nodiscard]] bool holds(PageId page) const;
+  [[nodiscard]] std::optional<EditChain> copy_of(PageId page) const;
+  // The pages whose chains start before `position`, unsorted.
+  [[nodiscard]] std::vector<OwedPage> owed_before(Lsn position) const;
+  [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
+
+ private:
+  static constexpr std::size_t kStripes = 1024;
+
+  std::array<Stripe, kStripes> stripes_;
+  std::atomic<std::size_t> memory_ = 0;
+};
+
+}  // namespace tideline
