@@ -38,8 +38,24 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   return record(goal);
 }
 
+<<<<<<< Updated upstream
 std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
   std::vector<OwedPage> owed = loader_.deferred().owed_before(goal);
+=======
+Result<> Checkpointer::checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop) {
+  const Lsn goal = position_.settled().get();
+  const std::vector<Owed> owed = owed_before(goal);
+  const auto boundary = [&](std::size_t share) { return owed.data() + owed.size() * share / threads; };
+  TRY(parallel_for("checkpoint", threads, threads, [&](std::size_t share) {
+    return write(
+        {boundary(share), boundary(share + 1)}, goal, [&](double) { return !stop.stop_requested(); }, stop);
+  }));
+  return record(goal);
+}
+
+std::vector<Checkpointer::Owed> Checkpointer::owed_before(Lsn goal) const {
+  std::vector<Owed> owed;
+>>>>>>> Stashed changes
   for (const Frame& frame : table_.frames()) {
     if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }

@@ -17,6 +17,7 @@ class Checkpointer {
   Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
                const Loader& loader, const CachePosition& position, const PageOptions& options);
 
+  [[nodiscard]] Result<> checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
   [[nodiscard]] Lsn redo() const { return redo_; }
   [[nodiscard]] std::uint64_t completed() const { return completed_; }

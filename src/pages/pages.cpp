@@ -89,6 +89,19 @@ Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
   return parts_->checkpointer.checkpoint(spread, either.get_token());
 }
 
+Result<> PageCache::install(PageId id, const char* page) {
+  const PagePin pin = TRY(parts_->table.find_or_add(id));
+  const WriteLatch latch(pin);
+  parts_->loader.clear(pin.frame());
+  std::memcpy(pin.frame().page, page, kPageBytes);
+  parts_->table.mark_dirty(pin.frame(), Lsn());
+  return {};
+}
+
+Result<> PageCache::checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop) {
+  return parts_->checkpointer.checkpoint_in_parallel(threads, stop);
+}
+
 PageStatistics PageCache::statistics() const {
   const std::span<const Frame> frames = parts_->table.frames();
   return {.cached_pages = frames.size(),

@@ -57,6 +57,11 @@ class PageCache {
 
   // Moves the redo pointer to what is applied and saved now, taking `spread` over the writes.
   [[nodiscard]] Result<> checkpoint(Duration spread = {}, const std::stop_token& stop = {});
+  // For a restore, which has the disk to itself. install() takes a sealed page that holds every change up
+  // to the redo pointer, before replay starts, and leaves writing it to eviction or a checkpoint.
+  [[nodiscard]] Result<> install(PageId id, const char* page);
+  [[nodiscard]] Result<> checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop);
+
   // This node's pages for backups, rewinds and comparisons. Use it only past the consistency point.
   [[nodiscard]] PageSource& source();
   [[nodiscard]] PageStatistics statistics() const;

@@ -43,12 +43,18 @@ Result<std::unique_ptr<Control>> claim_folder(const Path& data_dir) {
 // Writes the pieces of a full backup and its incrementals into the page files.
 class PageRestorer {
  public:
-  PageRestorer(Repository& repository, PageFiles& files, Progress& progress, std::stop_token stop)
-      : repository_(repository), files_(files), progress_(progress), stop_(std::move(stop)) {}
+  // Pages below `held_pages` go into the cache instead.
+  PageRestorer(Repository& repository, PageFiles& files, PageCache& cache, std::uint64_t held_pages,
+               Progress& progress, std::stop_token stop)
+      : repository_(repository),
+        files_(files),
+        cache_(cache),
+        held_pages_(held_pages),
+        progress_(progress),
+        stop_(std::move(stop)) {}
 
   Result<> run(const RestorePlan& plan, std::size_t threads) {
     for (const BackupInfo& backup : plan.backups) TRY(add(BackupFolder(repository_, backup.id, stop_)));
-    TRY(files_.grow(plan.page_bytes / kPageBytes));
     std::atomic<std::size_t> next = 0;
     return parallel_for("restore", threads, threads, [&](std::size_t) -> Result<> {
       Blob contents;
@@ -95,11 +101,15 @@ class PageRestorer {
     if (pages.size() != count || !places.finished()) {
       return fail(ErrorCode::kCorrupt, "{} is damaged: it holds a bad page", key);
     }
-    return files_.write(pages);
+    if ((slice + 1) * slice_pages_ > held_pages_) return files_.write(pages);
+    for (const PageBuffer& page : pages) TRY(cache_.install(page.id, page.page));
+    return {};
   }
 
   Repository& repository_;
   PageFiles& files_;
+  PageCache& cache_;
+  const std::uint64_t held_pages_;
   Progress& progress_;
   const std::stop_token stop_;
   std::uint64_t slice_pages_ = 0;
@@ -124,33 +134,35 @@ class WholeLog final : public LogSource {
   std::unique_ptr<LogSource> source_;
 };
 
-Result<> replay(Control& control, Log& log, LogSource& archive, Lsn target, const RestoreOptions& options,
+// A page that replay is going to change is best kept in the cache: it is then written once and never read.
+// With little log, few are, and writing each piece as it comes is faster.
+std::uint64_t pages_to_hold(const RestorePlan& plan, std::uint64_t cache_bytes) {
+  constexpr std::uint64_t kPageBytesPerLogByte = 200;
+  if (plan.target.bytes_since(plan.replay_start) * kPageBytesPerLogByte < plan.page_bytes) return 0;
+  return cache_bytes / kPageBytes / 8 * 7;
+}
+
+Result<> replay(PageCache& cache, LogSource& archive, const RestorePlan& plan, const Path& data_dir,
                 std::size_t threads, Progress& progress, const std::stop_token& stop) {
-  // A restore that fails starts over, so checkpoints along the way would be wasted writes.
-  const auto cache = TRY(PageCache::open(
-      control, log,
-      {.cache_bytes = options.cache_bytes, .redo_bytes = std::uint64_t{1} << 50, .redo_time = 2400h}));
-  const Lsn start = control.state().redo;
-  const std::uint64_t done_before = progress.done;
-  const Watermark limit(target);
-  const auto replayer = Replayer::start(*cache, archive, limit, threads);
+  const Watermark limit(plan.target);
+  const auto replayer = Replayer::start(cache, archive, limit, threads);
   const auto replayed = [&]() -> Result<> {
-    while (!replayer->replayed().wait(target, now() + 100ms, stop)) {
+    while (!replayer->replayed().wait(plan.target, now() + 100ms, stop)) {
       if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
       if (auto failure = replayer->failure()) return fail(*std::move(failure));
-      progress.done = done_before + replayer->replayed().get().bytes_since(start);
+      progress.done = plan.page_bytes + replayer->replayed().get().bytes_since(plan.replay_start);
       // Replay would wait for space that nothing here is going to free.
-      if (TRY(disk_space(control.data_dir())).free_bytes < kMiB) {
+      if (TRY(disk_space(data_dir)).free_bytes < kMiB) {
         return fail(ErrorCode::kDiskFull, "the disk of {} is full; free space and restore again",
-                    control.data_dir().string());
+                    data_dir.string());
       }
     }
     TRY(fault_point("restore.after_replay"));
-    TRY(cache->checkpoint({}, stop));
+    TRY(cache.checkpoint_in_parallel(threads, stop));
     if (auto failure = replayer->failure()) return fail(*std::move(failure));
     return {};
   }();
-  cache->interrupt();
+  cache.interrupt();
   return replayed;
 }
 
@@ -166,19 +178,22 @@ Result<> restore(const std::shared_ptr<Repository>& repository, const RestorePla
   TRY(fault_point("restore.begun"));
 
   const auto files = TRY(PageFiles::open(data_dir, 0));
-  TRY(PageRestorer(*repository, *files, progress, stop).run(plan, threads));
-  const std::uint64_t page_count = TRY(files->sync());
-  TRY(fault_point("restore.after_pages"));
-
+  TRY(files->grow(plan.page_bytes / kPageBytes));
   TRY(Log::restart_closed(*control, plan.replay_start, plan.history));
-  TRY(control->update([&](ControlState& state) {
-    state.page_count = page_count;
-    state.consistency_point = plan.target;  // Once, so that no page write waits for the control file.
-  }));
+  // Once, so that no page write waits for the control file.
+  TRY(control->update([&](ControlState& state) { state.consistency_point = plan.target; }));
   {
     const auto log = TRY(Log::open(*control, {.buffer_bytes = 16 * kMiB}));
+    // A restore that fails starts over, so checkpoints along the way would be wasted writes.
+    const PageOptions without_checkpoints{
+        .cache_bytes = options.cache_bytes, .redo_bytes = std::uint64_t{1} << 50, .redo_time = 2400h};
+    const auto cache = TRY(PageCache::open(*control, *log, without_checkpoints));
+    TRY(PageRestorer(*repository, *files, *cache, pages_to_hold(plan, options.cache_bytes), progress, stop)
+            .run(plan, threads));
+    TRY(files->sync());
+    TRY(fault_point("restore.after_pages"));
     WholeLog archive(read_archive(repository, plan.archive_history, stop, threads));
-    TRY(replay(*control, *log, archive, plan.target, options, threads, progress, stop));
+    TRY(replay(*cache, archive, plan, data_dir, threads, progress, stop));
   }
   TRY(Log::restart_closed(*control, plan.target, plan.history));
 
