@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import os
 import re
 import shutil
 import statistics
@@ -56,8 +57,8 @@ Timings = dict[str, float]  # Milliseconds.
 class Subject:
     """One running system."""
 
-    def __init__(self, args: argparse.Namespace, conninfo: str, folder: Path) -> None:
-        self.args, self.conninfo, self.folder = args, conninfo, folder
+    def __init__(self, args: argparse.Namespace, conninfo: str, standby: str, folder: Path) -> None:
+        self.args, self.conninfo, self.standby, self.folder = args, conninfo, standby, folder
 
     def run(self, statement: str) -> float:
         """Gives the time that psql measured, which leaves out connecting."""
@@ -73,7 +74,7 @@ class Subject:
 
         return statistics.median(once() for _ in range(3))
 
-    def latency(self, script: str, *options: str) -> float:
+    def latency(self, script: str, *options: str, on: str = "") -> float:
         """The mean, with every client sending as fast as it can."""
         path = self.folder / "script.sql"
         path.write_text(script)
@@ -91,9 +92,15 @@ class Subject:
             str(path),
         ]
         output = subprocess.run(
-            [*command, *options, self.conninfo], check=True, stdout=subprocess.PIPE, text=True
+            [*command, *options, on or self.conninfo], check=True, stdout=subprocess.PIPE, text=True
         ).stdout
         return 1000 * self.args.clients / float(re.findall(r"tps = ([0-9.]+)", output)[0])
+
+    def wait_for_standby(self) -> None:
+        marker = f"marker_{time.time_ns()}"
+        self.run(f"CREATE TABLE {marker} ()")
+        while shards.sql(self.standby, f"SELECT * FROM {marker}", check=False) is None:
+            time.sleep(0.1)
 
     def measure(self, rows: int) -> Timings:
         sizes = {"rows": rows, "accounts": rows // POSTINGS_PER_ACCOUNT}
@@ -108,6 +115,11 @@ class Subject:
         timings["sum of a table"] = self.typical("SELECT count(*), sum(amount) FROM postings")
         timings["audit: join and group"] = self.typical(AUDIT)
         variables = [f"-D{name}={value}" for name, value in sizes.items()]
+        self.wait_for_standby()
+        for name in ("point read", "account statement by index"):
+            timings[f"{name}, standby"] = self.latency(
+                SCRIPTS[name], "-Mprepared", *variables, on=self.standby
+            )
         for name, script in SCRIPTS.items():
             timings[name] = self.latency(script, "-Mprepared", *variables)
         timings["point read, unprepared"] = self.latency(SCRIPTS["point read"], "-Msimple", *variables)
@@ -148,7 +160,8 @@ def started(system: str, args: argparse.Namespace) -> Iterator[Subject]:
     shard = shards.Postgres(settings) if system == "postgres" else shards.Tideline(settings)
     try:
         shard.up(lambda conninfo: None)
-        yield Subject(args, tune(shard) if isinstance(shard, shards.Postgres) else shard.conninfo(), folder)
+        primary = tune(shard) if isinstance(shard, shards.Postgres) else shard.conninfo()
+        yield Subject(args, primary, shard.conninfo("n2"), folder)
     finally:
         shard.down()
         shutil.rmtree(folder)
@@ -156,10 +169,10 @@ def started(system: str, args: argparse.Namespace) -> Iterator[Subject]:
 
 def table(rows: int, results: dict[str, Timings]) -> str:
     compared = len(results) == 2
-    lines = [f"{f'{rows:,} rows; milliseconds':36}" + "".join(f"{system:>11}" for system in results)]
+    lines = [f"{f'{rows:,} rows; milliseconds':38}" + "".join(f"{system:>11}" for system in results)]
     for name in next(iter(results.values())):
         times = [timings[name] for timings in results.values()]
-        line = f"{name:36}" + "".join(f"{value:11.{0 if value >= 100 else 3}f}" for value in times)
+        line = f"{name:38}" + "".join(f"{value:11.{0 if value >= 100 else 3}f}" for value in times)
         lines.append(line + (f"{times[1] / times[0]:8.1f} x" if compared else ""))
     return "\n".join(lines)
 
@@ -177,6 +190,7 @@ def main() -> int:
     parser.add_argument("--out", type=Path, default=tools.ROOT / "build/bench")
     args = parser.parse_args()
     tools.prepare_path()
+    os.environ["PGOPTIONS"] = "-c client_min_messages=warning"
 
     results: dict[int, dict[str, Timings]] = {rows: {} for rows in args.rows}
     for system in [args.system] if args.system else ["tideline", "postgres"]:

@@ -156,6 +156,14 @@ TEST_F(HelperTest, SeeTheSnapshotAndItsTransactionsWrites) {
   expect({{"DELETE FROM t WHERE id = 40000; SELECT count(*) FROM t", "49998"}, {"FETCH c", "49999"}});
 }
 
+TEST_F(HelperTest, NeverOutliveTheCallThatStartedThem) {
+  given("BEGIN; DECLARE c CURSOR FOR SELECT count(*) FROM t WHERE id + 0 > 9000");
+  EXPECT_EQ(node.database->activity().size(), 1);
+  expect({{"FETCH c", "41000"},
+          {"SELECT (SELECT sum(1 / (t.id - 9000)) FROM t WHERE t.pad > u.pad OR true) FROM t u", "22012"}});
+  EXPECT_EQ(node.database->activity().size(), 1);
+}
+
 TEST_F(HelperTest, HoldOutputForWhatOnlyTheySaw) {
   node.storage.stop_saving();
   given("DELETE FROM t WHERE id = 49000");

@@ -89,6 +89,15 @@ TEST_F(SessionTest, CursorsKeepTheirSnapshot) {
        {"CLOSE c; FETCH c", "34000"}});
 }
 
+TEST_F(SessionTest, APreparedFetchDescribesItsPresentCursor) {
+  given("BEGIN; DECLARE c CURSOR FOR SELECT 1");
+  ASSERT_TRUE(session.parse("fetch", "FETCH c", {}));
+  given("CLOSE c; DECLARE c CURSOR FOR SELECT 'a', 'b'");
+  ASSERT_TRUE(session.bind("", "fetch", {}, {}));
+  EXPECT_EQ(session.describe_portal("").value()->size(), 2);
+  EXPECT_EQ(sql.answer(session.execute("", 0)), "a|b");
+}
+
 TEST_F(SessionTest, ReadCommittedActsOnTheNewestVersion) {
   TestSession other(node);
   const auto race = [&](std::string_view first, std::string second) {

@@ -45,8 +45,9 @@ class Aggregation final : public Operator {
       fill_table();
       overflow_.finish();
     }
-    has_row_ = read_row();
+    // Without keys, next() reads all of the input in one call, as a Gather needs.
     owes_row_ = keys_.empty();
+    has_row_ = !owes_row_ && read_row();
   }
 
   bool next() override {
@@ -58,7 +59,7 @@ class Aggregation final : public Operator {
       return true;
     }
     if (!has_row_ && !owes_row_) return false;
-    owes_row_ = false;
+    if (std::exchange(owes_row_, false)) has_row_ = read_row();
     accumulate_adjacent_rows();
     emit(saved_keys_, [&](std::size_t i) -> Accumulator& { return *current_[i]; });
     return true;

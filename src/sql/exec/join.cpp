@@ -44,9 +44,9 @@ class Join final : public Operator {
   }
 
   void close() noexcept override {
-    sorted_.reset();
+    plan_.inner->close();  // First, as its helper threads may be reading the outer row.
     plan_.outer->close();
-    plan_.inner->close();
+    sorted_.reset();
   }
 
   [[nodiscard]] OperatorPtr copy(Copying& copying) const override {

@@ -97,6 +97,15 @@ void Commands::describe(Prepared& prepared) {
   prepared.described = true;
 }
 
+void Commands::describe_again(Portal& portal) {
+  const Node* node = portal.prepared->node;
+  if (node == nullptr || (!NODE_IS(*node, FETCH_STMT) && !NODE_IS(*node, EXECUTE_STMT))) return;
+  auto fresh = std::make_shared<Prepared>(portal.prepared->script, node);
+  fresh->parameters = portal.prepared->parameters;
+  describe(*fresh);
+  portal.prepared = std::move(fresh);
+}
+
 std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   if (NODE_IS(node, EXECUTE_STMT)) bind_arguments(portal, *node.execute_stmt);

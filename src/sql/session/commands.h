@@ -21,6 +21,8 @@ class Commands {
 
   // Infers the types of parameters, and finds the columns of the result.
   void describe(Prepared& prepared);
+  // The columns of FETCH and EXECUTE are those of whatever has the name when the portal is bound.
+  void describe_again(Portal& portal);
   // Starts a statement that has a plan, and gives nothing; or runs one that has none, and gives its tag.
   // `among_others` is true in a query text of several statements, which counts as a block.
   std::optional<std::string> start(Portal& portal, bool among_others);

@@ -323,6 +323,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
     }
     block_.admit(prepared->node);
     Portal& portal = portals_.create(name, prepared);
+    if (!prepared->plannable) commands_.describe_again(portal);
     portal.formats.assign(result_formats.begin(), result_formats.end());
     for (std::size_t i = 0; i < types.size(); ++i)
       portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));

@@ -100,8 +100,9 @@ void Portal::finish() noexcept {
   state_ = State::kFinished;
   if (!plan_) return;
   spooled_.reset();
-  plan_->statement.query->close();
+  // The innermost first, as its helper threads may be reading the rows of those around it.
   for (const auto& subquery : plan_->execution.subqueries) subquery->close();
+  plan_->statement.query->close();
   plan_->execution.snapshot = {};
   if (prepared->plannable) prepared->idle_plan = std::move(plan_);
   plan_.reset();
