@@ -115,8 +115,11 @@ Result<> set_paused(const Flags& flags, bool paused) {
 Result<> recover_etcd(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
-  const auto node = std::ranges::find_if(survey.nodes, &NodeView::answers);
-  if (node == survey.nodes.end()) {
+  // The members are taken from the node that is asked, so it must have the newest copy.
+  const auto node = std::ranges::max_element(survey.nodes, {}, [](const NodeView& each) {
+    return each.remembered_record().value_or(ShardRecord{}).generation;
+  });
+  if (node == survey.nodes.end() || !node->answers()) {
     return fail(ErrorCode::kUnavailable,
                 "no node answers; start the nodes, since the record is rebuilt from them");
   }

@@ -41,14 +41,6 @@ class Inquiry {
   std::map<std::string, std::shared_future<NodeView>> answers_;
 };
 
-std::optional<ShardRecord> remembered_record(const NodeView& node) {
-  if (!node.answers() || !node.status.at("record").is_string()) return std::nullopt;
-  auto record = ShardRecord::decode(node.status.at("record").get<std::string>());
-  if (!record) return std::nullopt;
-  record->revision = node.status.at("record_revision");
-  return *std::move(record);
-}
-
 void show_waiting(ProgressLine& progress, const NodeView& node, Lsn goal) {
   if (node.answers() && node.status.at("copy").is_object()) {
     const Json& copy = node.status.at("copy");
@@ -68,6 +60,12 @@ Member member_of(const Config& node) {
 
 Lsn NodeView::position(const char* field) const {
   return answers() ? Lsn::parse(status.value(field, "")).value_or(Lsn()) : Lsn();
+}
+
+std::optional<ShardRecord> NodeView::remembered_record() const {
+  if (!answers() || !status.at("record").is_string()) return std::nullopt;
+  auto record = ShardRecord::decode(status.at("record").get<std::string>());
+  return record ? std::optional(*std::move(record)) : std::nullopt;
 }
 
 std::string NodeView::describe() const {
@@ -186,8 +184,8 @@ Survey ShardLink::survey() const {
     survey.etcd_error = record.error();
     inquiry.ask(known);
     for (const Member& member : known) {
-      auto remembered = remembered_record(inquiry.view_of(member));
-      if (remembered && (!survey.record || remembered->revision > survey.record->revision)) {
+      auto remembered = inquiry.view_of(member).remembered_record();
+      if (remembered && (!survey.record || remembered->generation > survey.record->generation)) {
         survey.record = std::move(remembered);
       }
     }

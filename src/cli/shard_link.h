@@ -26,6 +26,7 @@ struct NodeView {
   [[nodiscard]] bool serves() const { return state() == "primary" || state() == "standby"; }
   // Zero for a silent node.
   [[nodiscard]] Lsn position(const char* field) const;
+  [[nodiscard]] std::optional<ShardRecord> remembered_record() const;
   // The state with its cause, such as "n2 is down: connection refused".
   [[nodiscard]] std::string describe() const;
 };

@@ -45,7 +45,7 @@ std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
 
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
-  for (const char* inner : {"record", "record_revision", "timelines", "standbys"}) report.erase(inner);
+  for (const char* inner : {"record", "timelines", "standbys"}) report.erase(inner);
   for (const char* always : {"pid", "data_dir", "flushed_lsn", "replayed_lsn", "last_rejoin", "lag_bytes"}) {
     report.emplace(always, nullptr);
   }

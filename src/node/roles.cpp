@@ -188,6 +188,7 @@ Result<> get_ready(Context& node) {
 // A folder that knows its shard answers its peers without etcd, which lets them recover etcd.
 Result<> join_shard(Context& node) {
   if (!node.records.known()) TRY(node.records.refresh(node.stopping.get_token()));
+  node.standing.remember(*node.records.known());
   const std::string shard_id = node.records.known()->id;
   if (node.storage.control().state().shard_id.empty()) {
     TRY(node.storage.control().update([&](ControlState& state) { state.shard_id = shard_id; }));

@@ -88,6 +88,11 @@ void Standing::read_from_etcd(const ShardRecord& record) {
   record_generation_ = std::max(record_generation_, record.generation);
 }
 
+void Standing::remember(const ShardRecord& record) {
+  const std::scoped_lock lock(mutex_);
+  record_generation_ = std::max(record_generation_, record.generation);
+}
+
 bool Standing::informed() const {
   const std::scoped_lock lock(mutex_);
   return allegiance_.may_follow(allegiance_.promised());

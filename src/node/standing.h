@@ -79,6 +79,8 @@ class Standing {
 
   void promise(Timeline timeline, const std::string& leader);
   void read_from_etcd(const ShardRecord& record);
+  // For the copy on disk, which says nothing of the present, but shows what etcd once held.
+  void remember(const ShardRecord& record);
   [[nodiscard]] bool informed() const;
   [[nodiscard]] bool may_follow(Timeline timeline) const;
   [[nodiscard]] NodeReport report();

@@ -105,15 +105,20 @@ def test_one_node_says_that_it_is_alone(new_shard):
 def test_the_record_is_rebuilt_after_etcd_loses_its_data(shard):
     shard.sql(Payments.TABLE)
     shard.run("switchover", "--to", "n2")
+    shard.run("cluster", "stop", "n1")  # Its copy of the record falls behind.
+    for command in ["pause", "resume"] * 5:
+        shard.run(command)
+    shard.run("node", "add", "n4")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
     shard.run("cluster", "down")
     shutil.rmtree(shard.dir / "etcd")
 
     assert "recover-etcd" in shard.refusal("cluster", "up")
-    for name in ("n1", "n2", "n3"):
+    for name in ("n1", "n2", "n3", "n4"):
         shard.await_state(name, "catching_up")
     shard.run("recover-etcd")
     shard.run("status", "--wait", "90s")
+    assert len(shard.standbys()) == 3
     shard.kill(old := shard.primary())
     shard.primary(other_than=old)
     assert shard.sql("SELECT * FROM payments") == [(1, 5)]

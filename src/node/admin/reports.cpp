@@ -95,8 +95,7 @@ Json json_of(const NodeStatus& status) {
       {"copy", copy ? Json{{"bytes_done", copy->bytes_done}, {"bytes_total", copy->bytes_total}} : Json()},
       {"last_rejoin", status.last_rejoin ? json_of(*status.last_rejoin) : Json()},
       {"timelines", json_of(status.history)},
-      {"record", status.record ? Json(status.record->encode()) : Json()},
-      {"record_revision", status.record ? status.record->revision : 0}};
+      {"record", status.record ? Json(status.record->encode()) : Json()}};
 }
 
 }  // namespace tideline::admin
