@@ -38,13 +38,11 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   return record(goal);
 }
 
-<<<<<<< Updated upstream
-std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
-  std::vector<OwedPage> owed = loader_.deferred().owed_before(goal);
-=======
 Result<> Checkpointer::checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop) {
+  // Together they must not pin the whole cache.
+  threads = std::min(threads, std::max<std::size_t>(4, table_.capacity() / (4 * kBatchPages)));
   const Lsn goal = position_.settled().get();
-  const std::vector<Owed> owed = owed_before(goal);
+  const std::vector<OwedPage> owed = owed_before(goal);
   const auto boundary = [&](std::size_t share) { return owed.data() + owed.size() * share / threads; };
   TRY(parallel_for("checkpoint", threads, threads, [&](std::size_t share) {
     return write(
@@ -53,9 +51,8 @@ Result<> Checkpointer::checkpoint_in_parallel(std::size_t threads, const std::st
   return record(goal);
 }
 
-std::vector<Checkpointer::Owed> Checkpointer::owed_before(Lsn goal) const {
-  std::vector<Owed> owed;
->>>>>>> Stashed changes
+std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
+  std::vector<OwedPage> owed = loader_.deferred().owed_before(goal);
   for (const Frame& frame : table_.frames()) {
     if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }
