@@ -30,6 +30,20 @@ TEST_F(SpaceTest, NoPageIsGivenOutTwiceAcrossGroupsAndRestarts) {
   EXPECT_LT(*given.rbegin(), (Space::kGroupExtents + 20) * Space::kExtentPages);
 }
 
+TEST_F(SpaceTest, ALateReleaseCannotTakeAPageFromItsNextOwner) {
+  const PageNumber page = root_of(create(100).id());
+  must(space->release_all(100));
+  ASSERT_EQ(root_of(create(101).id()), page);
+  {
+    const PagePin pin = must(storage.cache->pin(Space::map_of(page)));
+    const WriteLatch map(pin);
+    Change change(*storage.cache);
+    space->release(change, map, 100, page);
+    change.commit();
+  }
+  EXPECT_EQ(used_pages(), 1);
+}
+
 TEST_F(SpaceTest, LargeValuesReadBackAndListAllTheirPages) {
   std::mt19937_64 random(1);
   for (const std::size_t size : {1, 8167, 8168, 64 * 8167, 64 * 8167 + 1, 20'000'000}) {

@@ -120,6 +120,23 @@ TEST_F(TreeTest, OnlyAPassInKeyOrderReadsAhead) {
   EXPECT_GT(pages_read_by(300, 0), 1);
 }
 
+TEST_F(TreeTest, NoHintMisleads) {
+  const auto key_of = [](std::size_t row) { return Bytes(1000, 'k') + numbered_key(row); };
+  const Tree tree = create(100);
+  const Tree twin = create(101);
+  for (std::size_t row = 0; row < 200; ++row) {
+    put(tree, key_of(row), "");
+    put(twin, key_of(row), "");
+  }
+  for (std::size_t row = 90; row < 130; ++row) erase(tree, key_of(row));
+  for (const unsigned level : {0, 1}) {
+    const PageNumber right = must(tree.find<false>({key_of(100)}, 0, level)).number();
+    for (PageNumber hint = 1; hint < 8 * Space::kExtentPages; ++hint) {
+      ASSERT_EQ(must(tree.find<false>({key_of(100)}, hint, level)).number(), right);
+    }
+  }
+}
+
 TEST_F(TreeTest, APointerToAStrangePageIsReportedAsDamage) {
   const Tree tree = create(100);
   for (std::size_t row = 0; row < 100; ++row) put(tree, numbered_key(row), Bytes(500, 'x'));

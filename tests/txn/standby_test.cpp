@@ -1,6 +1,7 @@
 // Reading under replay, promotion, and transfers from many threads.
 #include <random>
 
+#include "base/fault.h"
 #include "txn/fixture.h"
 
 namespace tideline::txn {
@@ -45,6 +46,43 @@ TEST_F(StandbyTest, AReportedSnapshotIsKeptAndAnOvertakenOneFails) {
   node.database->set_standby_horizon(Lsn::max());
   rewrite_and_clean("y");
   EXPECT_TRUE(fails_with(read_all(reader.txn, reader.statement(), table), ErrorCode::kSnapshotTooOld));
+}
+
+TEST_F(StandbyTest, TheHorizonArrivesBeforeARowIsRemoved) {
+  node.clean_up();
+  follow();
+  Client reader(standby, Isolation::kRepeatableRead);
+  EXPECT_EQ(reader.get(table, "a"), "1");
+  Client writer(node);
+  must(writer.erase(table, "a"));
+  ASSERT_TRUE(node.storage.log->saved().wait(must(writer.txn.commit())));
+  const ArmedFault fault("txn.clean.before_settling", []() -> Result<> { return fail(ErrorCode::kIo, "injected"); });
+  ASSERT_FALSE(node.database->clean_up());
+  standby.storage.catch_up_with(node.storage);
+  EXPECT_TRUE(fails_with(read_all(reader.txn, reader.statement(), table), ErrorCode::kSnapshotTooOld));
+}
+
+TEST_F(StandbyTest, ASnapshotsCatalogVersionIsThatOfWhatItSees) {
+  constexpr std::uint64_t kCommits = 20000;
+  follow();
+  std::vector<std::jthread> readers;
+  for (TestNode* each : {&node, &standby}) {
+    readers.emplace_back([each] {
+      Client client(*each);
+      for (std::uint64_t version = 1; version <= kCommits;) {
+        const Snapshot snapshot = client.statement();
+        version = snapshot.catalog_version();
+        Row row;
+        ASSERT_EQ(must(client.txn.get(snapshot, catalog_tree(0), numbered_key(version - 1), row)), version > 1);
+        ASSERT_FALSE(must(client.txn.get(snapshot, catalog_tree(0), numbered_key(version), row)));
+      }
+    });
+  }
+  Client writer(node);
+  for (std::uint64_t commit = 1; commit <= kCommits; ++commit) {
+    must(writer.insert(catalog_tree(0), numbered_key(commit), ""));
+    writer.commit();
+  }
 }
 
 TEST_F(StandbyTest, PromotionAbortsWhatWasUnfinished) {

@@ -85,6 +85,25 @@ TEST_F(StoreTest, ALoadedRowSharesNoPagesWithTheRowReadBeforeIt) {
   EXPECT_TRUE(client.get(loaded, "loaded") == large);
 }
 
+TEST_F(StoreTest, CleanUpAfterARestartDoesNotFreeAReusedPageAgain) {
+  const Bytes kept(7000, 'k');
+  {
+    Client unfinished(node);  // Keeps what follows from being settled, so it is gone over twice.
+    must(unfinished.insert(table, "unfinished", ""));
+    Client client(node);
+    for (const Bytes& value : {Bytes(7000, 'x'), Bytes("small"), kept}) {
+      must(client.set(table, "a", value));
+      client.commit();
+      node.clean_up();
+    }
+  }
+  node.restart();
+  node.clean_up();
+  Client client(node);
+  must(client.set(table, "b", Bytes(7000, 'y')));
+  EXPECT_TRUE(client.get(table, "a") == kept);
+}
+
 TEST(WriterLimitTest, WritersAreRefusedBeforeTheyPinTheWholeCache) {
   TestNode node({}, kMiB);
   node.lead();
