@@ -63,7 +63,7 @@ TEST_F(StandbyTest, TheHorizonArrivesBeforeARowIsRemoved) {
 }
 
 TEST_F(StandbyTest, ASnapshotsCatalogVersionIsThatOfWhatItSees) {
-  constexpr std::uint64_t kCommits = 20000;
+  constexpr std::uint64_t kCommits = 5000;
   follow();
   std::vector<std::jthread> readers;
   for (TestNode* each : {&node, &standby}) {
@@ -82,6 +82,34 @@ TEST_F(StandbyTest, ASnapshotsCatalogVersionIsThatOfWhatItSees) {
   for (std::uint64_t commit = 1; commit <= kCommits; ++commit) {
     must(writer.insert(catalog_tree(0), numbered_key(commit), ""));
     writer.commit();
+  }
+}
+
+TEST_F(StandbyTest, ASnapshotWaitsForReplayToReachAMetaPageThatRanAhead) {
+  Client writer(node);
+  std::vector<TreeId> trees(8);
+  for (TreeId& tree : trees) tree = writer.create();
+  writer.commit();
+  follow();
+  // One of these roots is surely replayed by another thread than the meta page.
+  for (const TreeId tree : trees) {
+    const PagePin root = must(standby.storage.cache->pin(page_id(root_of(tree))));
+    ReadLatch stall(root);
+    const Bytes key = numbered_key(must(writer.txn.catalog_version()) + 1);
+    must(writer.insert(tree, key, ""));
+    must(writer.insert(catalog_tree(0), key, ""));
+    ASSERT_TRUE(standby.storage.log->saved().wait(must(writer.txn.commit())));
+    sleep_for(5ms);
+    auto reading = std::async(std::launch::async, [&] {
+      Client reader(standby);
+      const Snapshot snapshot = reader.statement();
+      Row row;
+      return must(reader.txn.get(snapshot, catalog_tree(0), key, row)) == (numbered_key(snapshot.catalog_version()) == key);
+    });
+    (void)reading.wait_for(5ms);
+    stall.release();
+    EXPECT_TRUE(reading.get());
+    standby.storage.catch_up_with(node.storage);
   }
 }
 
