@@ -4,6 +4,7 @@
 
 | What | How it was found | Fix |
 |---|---|---|
+| A deposed primary hung for ever in `catching_up`. The background checkpointer held some pages' write turns while it waited for a standby. A backup's spread checkpoint queued for the same turns, and the role thread waited for that backup before it would stop the checkpointer | `stuck`, seed 3002: a primary was cut off 0.2 s into `backup create --checkpoint-spread`. The saved stacks showed the cycle | Interrupting the cache stops the checkpointer too; `InterruptEndsACheckpointThatQueuesBehindTheSweep` |
 
 ## In the torture run itself
 

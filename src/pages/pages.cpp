@@ -79,6 +79,7 @@ void PageCache::interrupt() {
   parts_->interruption.request_stop();
   parts_->position.replayed.close();
   parts_->table.interrupt();
+  parts_->checkpointer.interrupt();
 }
 
 Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {

@@ -1,3 +1,6 @@
+#include <future>
+#include <latch>
+
 #include "base/fault.h"
 #include "base/thread.h"
 #include "pages/edit.h"
@@ -110,6 +113,28 @@ TEST(PageCache, NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved) {
   const Bytes file = must(read_file(first_page_file(node)));
   for (std::size_t at = 0; at < file.size(); at += kPageBytes)
     ASSERT_LE(page_position(&file[at]), state.ceiling);
+}
+
+TEST(PageCache, InterruptEndsACheckpointThatQueuesBehindTheSweep) {
+  std::latch changed(1);
+  const ArmedFault hold_sweep("checkpoint.planned", [&]() -> Result<> {
+    changed.wait();
+    return {};
+  });
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 10ms});
+  node.lead();
+  std::mt19937_64 random(5);
+  change_pages(*node.cache, random, {PageId{0}, 50}, 500);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  node.stop_saving();
+  change_pages(*node.cache, random, {PageId{0}, 50}, 500);
+  changed.count_down();
+  sleep_for(100ms);  // The sweep takes its pages, and waits for them to be saved.
+
+  auto requested = std::async(std::launch::async, [&] { return node.cache->checkpoint({}, {}); });
+  sleep_for(100ms);
+  node.cache->interrupt();
+  EXPECT_EQ(requested.get().error().code, ErrorCode::kStopped);
 }
 
 TEST(PageCache, UnsavedPagesStayOffTheDiskAndOnTheNode) {

@@ -233,15 +233,19 @@ def full_disks(driver: Driver) -> None:
         driver.sleep(1, 2)
 
 
+def write_much(driver: Driver) -> None:
+    for _ in range(driver.rng.randint(4, 12)):
+        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
+        driver.sleep(0.1, 0.4)
+
+
 def long_absence(driver: Driver) -> None:
     """Enough log is written that it would be deleted, were it not needed."""
     if driver.rng.random() < 0.5:
         driver.break_repository()
     else:
         driver.crash(driver.rng.choice(driver.others(driver.primary())))
-    for _ in range(driver.rng.randint(4, 12)):
-        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
-        driver.sleep(0.1, 0.4)
+    write_much(driver)
     if driver.rng.random() < 0.5:
         diverge(driver)
 
@@ -318,6 +322,10 @@ def crash_at(driver: Driver, point: str) -> None:
     if area == "rewind" or area in ("control", "file", "pages") and rng.random() < 0.5:
         name = diverge(driver)
         bring_back(driver, name, armed)
+    elif area == "catch_up":
+        driver.crash(name)
+        write_much(driver)
+        machines.start(name, armed)
     elif area == "resync" or point.startswith("log.restart"):
         restart_armed(driver, name, armed)
         machines.note("resync", name, damage=True)
