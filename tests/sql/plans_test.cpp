@@ -15,7 +15,11 @@ class IndexTest : public EngineTest {
   std::string column() { return pick({"a", "b", "c", "d"}); }
 
   std::string condition() {
-    switch (random_() % 6) {
+    switch (random_() % 8) {
+      case 6:
+        return fmt::format("({} OR {} AND {})", condition(), condition(), condition());
+      case 7:
+        return fmt::format("e LIKE '{}'", pick({"1%", "1_", "12", "%1", "1\\%", "é%", ""}));
       case 0:
         return fmt::format("{} IN ({}, {}, {})", column(), value(), value(), value());
       case 1:
@@ -70,14 +74,37 @@ class IndexTest : public EngineTest {
   std::mt19937 random_{7};  // NOLINT(cert-msc*)
 };
 
+// A row that divides by zero shows whether it was read.
+TEST_F(IndexTest, ReadsOnlyTheRowsThatItMust) {
+  given(R"(CREATE TABLE t (id int PRIMARY KEY, payer int, payee int, memo text, trap int);
+           CREATE INDEX ON t (payer); CREATE INDEX ON t (payee); CREATE INDEX ON t (memo);
+           INSERT INTO t VALUES (1, 1, 2, 'rent', 1), (2, 7, 7, 'trap', 0), (3, 2, 1, 'refund', 1), (4, 1, 1, 'x', 1))");
+  for (const auto& [condition, expected] :
+       std::initializer_list<std::pair<std::string_view, std::string_view>>{
+           {"id > 2", "3;4"},
+           {"id IN (SELECT 3)", "3"},
+           {"payer = ANY ('{2, 3}')", "3"},
+           {"payer < 7 ORDER BY payer DESC LIMIT 1", "3"},
+           {"true ORDER BY id DESC LIMIT 2", "4;3"},
+           {"(payer = 1 OR payee = 1) ORDER BY id LIMIT 5", "1;3;4"},
+           {"memo LIKE 're%' ORDER BY memo", "3;1"}}) {
+    EXPECT_EQ(sql(fmt::format("SELECT id FROM t WHERE 1 / trap = 1 AND {}", condition)), expected)
+        << condition;
+  }
+  expect({{"SELECT max(id) FROM t WHERE 1 / trap = 1", "4"},
+          {"SELECT b.id FROM t a JOIN t b ON 1 / b.trap = 1 AND b.payer = a.payee WHERE a.id = 1", "3"},
+          {"SELECT id FROM t WHERE 1 / trap = 1", "22012"}});
+}
+
 TEST_F(IndexTest, GivesWhatAScanGives) {
-  given(R"(CREATE TABLE plain (id int, a int, b smallint, c numeric, d bigint);
-           CREATE TABLE indexed (id int, a int, b smallint, c numeric, d bigint, PRIMARY KEY (a, id));
-           CREATE INDEX ON indexed (b, c DESC); CREATE INDEX ON indexed (c NULLS FIRST);
+  given(R"(CREATE TABLE plain (id int, a int, b smallint, c numeric, d bigint, e varchar);
+           CREATE TABLE indexed (id int, a int, b smallint, c numeric, d bigint, e varchar, PRIMARY KEY (a, id));
+           CREATE INDEX ON indexed (b, c DESC); CREATE INDEX ON indexed (c NULLS FIRST); CREATE INDEX ON indexed (e DESC);
            CREATE UNIQUE INDEX ON indexed (d DESC NULLS LAST, id); CREATE INDEX ON indexed (b) WHERE d = 1)");
   for (int id = 0; id < 200; ++id) {
     const std::string insert =
-        fmt::format("INSERT INTO @ VALUES ({}, {}, {}, {}, {})", id, id % 8, value(), value(), value());
+        fmt::format("INSERT INTO @ VALUES ({}, {}, {}, {}, {}, '{}')", id, id % 8, value(), value(), value(),
+                    pick({"1", "12", "1%", "1é", "2", "éa", ""}));
     ASSERT_EQ(on("plain", insert), on("indexed", insert));
   }
   for (int i = 0; i < 3000; ++i) {

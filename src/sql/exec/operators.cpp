@@ -22,7 +22,8 @@ class Filter final : public Operator {
   }
   [[nodiscard]] OperatorPtr copy(Copying& copying) const override {
     OperatorPtr source = is_shareable(condition_) ? input().copy(copying) : nullptr;
-    return source ? make_filter(copying.slots, std::move(source), condition_) : nullptr;
+    if (!source) return nullptr;
+    return std::make_unique<Filter>(copying.slots, std::move(source), condition_);
   }
 
  private:
@@ -41,7 +42,8 @@ class Gate final : public Operator {
   bool next() override { return passed_ && input().next(); }
   [[nodiscard]] OperatorPtr copy(Copying& copying) const override {
     OperatorPtr source = is_shareable(condition_) ? input().copy(copying) : nullptr;
-    return source ? make_gate(copying.slots, std::move(source), condition_) : nullptr;
+    if (!source) return nullptr;
+    return std::make_unique<Gate>(copying.slots, std::move(source), condition_);
   }
 
  private:

@@ -7,6 +7,7 @@ namespace {
 
 constexpr double kRowsPerValue = 100;
 constexpr double kValuesPerList = 10;
+constexpr std::size_t kMaxArms = 128;
 constexpr double kRowFetchCost = 3;  // Against reading the next row of a scan.
 
 // A conjunct that compares a column with something known when the scan opens.
@@ -16,7 +17,7 @@ struct Restriction {
   Slot slot;
   Kind kind;
   ExprPtr value;
-  const Conjunct* conjunct;
+  const Conjunct* conjunct;  // The one that it implies, if any.
   bool inclusive = true;
 };
 using Kind = Restriction::Kind;
@@ -39,6 +40,7 @@ class PathFinder {
     for (const Conjunct* conjunct : conjuncts) {
       if (auto found = restriction_of(*conjunct)) restrictions_.push_back(*std::move(found));
     }
+    for (const Conjunct* conjunct : conjuncts) add_prefix_range(*conjunct);
   }
 
   [[nodiscard]] PathChoice best() const {
@@ -88,6 +90,24 @@ class PathFinder {
     return {{left.index, Kind::kAnyOf, conjunct.expr, &conjunct}};
   }
 
+  // LIKE 'abc%' lies in a range, but must still be tested.
+  void add_prefix_range(const Conjunct& conjunct) {
+    const Expr& call = *conjunct.expr;
+    if (call.kind != ExprKind::kCall || function_name(call) != "~~" || !is_own_column(*call.args[0])) return;
+    const TypeId type = call.args[0]->type.id;
+    const Value pattern = call.args[1]->constant.get();
+    if ((type != TypeId::kText && type != TypeId::kVarchar) || call.args[1]->kind != ExprKind::kConstant ||
+        pattern.is_null())
+      return;
+    const Bytes prefix(pattern.as_bytes().substr(0, pattern.as_bytes().find_first_of("%_\\")));
+    if (prefix.empty()) return;
+    const Slot slot = call.args[0]->index;
+    restrictions_.push_back({slot, Kind::kLower, make_constant(type, Value::bytes(prefix)), nullptr});
+    // No UTF-8 text has this byte.
+    restrictions_.push_back(
+        {slot, Kind::kUpper, make_constant(type, Value::bytes(prefix + '\xFF')), nullptr});
+  }
+
   [[nodiscard]] const Restriction* find(Slot slot, Kind kind) const {
     const auto found = std::ranges::find_if(
         restrictions_, [&](const Restriction& each) { return each.slot == slot && each.kind == kind; });
@@ -104,7 +124,7 @@ class PathFinder {
   // Makes the restriction part of the path, if there is one.
   const Restriction* take(PathChoice& choice, const KeyPart& part, Kind kind) const {
     const Restriction* found = find(relation_.first + part.column, kind);
-    if (found == nullptr) return nullptr;
+    if (found == nullptr || found->conjunct == nullptr) return found;
     std::erase(choice.rest, found->conjunct);
     const References& needs = found->conjunct->needs;
     choice.varies = choice.varies || needs.outer || (needs.relations & ~relation_.bit) != 0;
@@ -208,6 +228,35 @@ class PathFinder {
   std::vector<Restriction> restrictions_;
 };
 
+// One scan for each arm of the OR. Each leaves out the rows that an earlier arm has given.
+PathChoice path_for_arms(const QueryScope& scope, const Relation& relation, Conjuncts others,
+                         const Conjunct& choice) {
+  std::erase(others, &choice);
+  PathChoice all;
+  std::vector<ExprPtr> earlier_are_false;
+  for (const ExprPtr& arm : choice.expr->args) {
+    std::vector<ExprPtr> terms;
+    split_and(arm, terms);
+    std::deque<Conjunct> own;
+    Conjuncts conjuncts = others;
+    for (const ExprPtr& term : terms)
+      conjuncts.push_back(&own.emplace_back(Conjunct{term, scope.references(*term)}));
+    PathChoice one = PathFinder(scope, relation, conjuncts, {}).best();
+
+    std::vector<ExprPtr> filter = earlier_are_false;
+    for (const Conjunct* conjunct : one.rest) filter.push_back(conjunct->expr);
+    all.arms.emplace_back(std::move(one.path), all_of(std::move(filter)));
+    all.cost += one.cost;
+    all.rows += one.rows;
+    all.varies = all.varies || one.varies;
+    earlier_are_false.push_back(finish({.kind = ExprKind::kBooleanTest,
+                                        .index = static_cast<std::uint32_t>(BooleanTest::kNotTrue),
+                                        .type = TypeId::kBool,
+                                        .args = {arm}}));
+  }
+  return all;
+}
+
 bool term_implies(const Expr& term, const Expr& condition) {
   if (same_expr(term, condition)) return true;
   if (condition.kind == ExprKind::kOr) {
@@ -230,7 +279,18 @@ double WantedOrder::adjust(double cost, bool ordered) const {
 
 PathChoice choose_path(const QueryScope& scope, const Relation& relation, const Conjuncts& conjuncts,
                        const WantedOrder& order) {
-  return PathFinder(scope, relation, conjuncts, order).best();
+  PathChoice best = PathFinder(scope, relation, conjuncts, order).best();
+  for (const Conjunct* conjunct : conjuncts) {
+    const Expr& term = *conjunct->expr;
+    if (term.kind != ExprKind::kOr || term.args.size() > kMaxArms || term.volatility == Volatility::kVolatile)
+      continue;
+    PathChoice arms = path_for_arms(scope, relation, conjuncts, *conjunct);
+    // Like a single equality, several beat a scan in the wanted order that hopes to stop early.
+    const double cost =
+        order.adjust(arms.cost / static_cast<double>(best.ordered ? term.args.size() : 1), false);
+    if (arms.cost < best.cost && cost < order.adjust(best.cost, best.ordered)) best = std::move(arms);
+  }
+  return best;
 }
 
 bool implies(std::span<const ExprPtr> terms, const ExprPtr& condition) {

@@ -25,6 +25,8 @@ struct WantedOrder {
 };
 
 struct PathChoice {
+  // For an OR whose arms each have a path: the scans that take the place of `path` and `rest`.
+  std::vector<std::pair<AccessPath, ExprPtr>> arms;
   AccessPath path;
   Conjuncts rest;  // Those that the path does not imply.
   double cost = 0;

@@ -211,6 +211,16 @@ class GroupPlanner {
 
   OperatorPtr build_source(Relation& relation, const Conjuncts& conjuncts, PathChoice choice) {
     if (relation.table == nullptr) return make_filter(slots_, std::move(relation.source), all_of(conjuncts));
+    if (!choice.arms.empty()) {
+      std::vector<OperatorPtr> scans;
+      scans.reserve(choice.arms.size());
+      for (auto& [path, filter] : choice.arms) {
+        scans.push_back(
+            std::make_unique<TableScan>(slots_, relation.table_slots(), std::move(path), std::move(filter)));
+      }
+      scan_ = nullptr;
+      return make_append(slots_, std::move(scans));
+    }
     auto scan = std::make_unique<TableScan>(slots_, relation.table_slots(), std::move(choice.path),
                                             all_of(choice.rest));
     scan_ = scan.get();

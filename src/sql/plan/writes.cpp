@@ -31,7 +31,7 @@ class WritePlanner {
       refuse_other_fields(item.base, {"name", "val"});
       const std::uint16_t index = find_columns(table, {item.name})[0];
       const Column& column = table.columns[index];
-      const Node& value = assigned_value(*item.val);
+      const Node& value = *assigned_value(item.val);
       const bool to_default = NODE_IS(value, SET_TO_DEFAULT);
       assignments.push_back(
           {index, to_default ? default_of(column) : assign(scope.bind(value, {"UPDATE"}), column)});
@@ -91,15 +91,15 @@ class WritePlanner {
 
  private:
   // Looks into `SET (a, b) = (1, 2)`.
-  static const Node& assigned_value(const Node& value) {
-    if (!NODE_IS(value, MULTI_ASSIGN_REF)) return value;
-    const PgQuery__MultiAssignRef& part = *value.multi_assign_ref;
+  static const Node* assigned_value(const Node* value) {
+    if (!NODE_IS(*value, MULTI_ASSIGN_REF)) return value;
+    const PgQuery__MultiAssignRef& part = *value->multi_assign_ref;
     if (!NODE_IS(*part.source, ROW_EXPR))
       throw unsupported("assigning several columns from anything but a row");
     if (std::cmp_not_equal(part.source->row_expr->n_args, part.ncolumns)) {
       throw SqlError(sqlstate::kSyntaxError, "number of columns does not match number of values");
     }
-    return *part.source->row_expr->args[part.colno - 1];
+    return part.source->row_expr->args[part.colno - 1];
   }
 
   JoinGroup from_;

@@ -40,7 +40,9 @@ class CursorRows final : public Operator {
 std::unique_ptr<Plan> plan_for_columns(Runtime& runtime, std::vector<OutputColumn> columns,
                                        std::string_view tag) {
   auto plan = std::make_unique<Plan>(runtime);
-  plan->statement = {std::make_unique<Query>(plan->execution), tag, true, false};
+  plan->statement.query = std::make_unique<Query>(plan->execution);
+  plan->statement.tag = tag;
+  plan->statement.returns_rows = true;
   Query& query = *plan->statement.query;
   for (const OutputColumn& column : columns)
     query.outputs.push_back(make_column(column.type, query.slots.add()));
