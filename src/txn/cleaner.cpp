@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
-constexpr Duration kPauseAfterFailure = 5s;
+constexpr Duration kWarningInterval = 30s;
 // So that one huge transaction does not keep the other lanes' pages from being reused.
 constexpr std::size_t kPagesPerTurn = 64;
 
@@ -32,12 +32,16 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
 }
 
 void Cleaner::run_in_background(const std::stop_token& stop) {
+  Instant next_warning;
   for (Duration pause = kShortestPause; sleep_for(pause, stop);) {
     const auto progressed = run_round();
     if (!progressed) {
       if (progressed.error().code == ErrorCode::kStopped) return;
-      report_warning("cleanup.failed", "{}", progressed.error().message);
-      pause = kPauseAfterFailure;
+      if (now() >= next_warning) {
+        report_warning("cleanup.failed", "{}", progressed.error().message);
+        next_warning = now() + kWarningInterval;
+      }
+      pause = kLongestPause;
     } else if (*progressed) {
       const std::lock_guard lock(mutex_);
       pause = has_backlog_ ? Duration() : kShortestPause;
@@ -54,6 +58,7 @@ Result<bool> Cleaner::run_round() {
 
   Lanes& lanes = *primary_.lanes;
   TransactionId first_unsettled = lanes.next_id();
+  std::optional<Error> failure;
   lanes_.resize(lanes.count());
   spent_.resize(lanes_.size());
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
@@ -62,12 +67,17 @@ Result<bool> Cleaner::run_round() {
     const VersionRef end = lanes[index].finished();
     if (active != TransactionId{}) first_unsettled = std::min(first_unsettled, active);
     if (end.page == 0) continue;
-    if (const auto stopped_at = TRY(clean_lane(index, end)))
-      first_unsettled = std::min(first_unsettled, *stopped_at);
+    // One lane's trouble, such as an undo that needs a page of a full disk, must not stop the others
+    // from freeing space.
+    const auto stopped_at = clean_lane(index, end);
+    if (!stopped_at) failure = stopped_at.error();
+    first_unsettled =
+        std::min(first_unsettled, stopped_at.value_or(lanes_[index].newest).value_or(first_unsettled));
   }
   TRY(remover_.finish());
   TRY(settle(first_unsettled));
   TRY(free_spent_pages());
+  if (failure) return fail(*failure);
   return progressed_;
 }
 

@@ -165,6 +165,20 @@ TEST_F(StoreTest, CleanUpCarriesOnAfterAFailureAtAnyStep) {
   }
 }
 
+TEST_F(StoreTest, ALaneThatCannotBeCleanedDoesNotHoldTheOthersUp) {
+  Client first(node);
+  Client second(node);
+  must(first.set(table, "a", Bytes(7000, 'x')));
+  must(second.open().drop_tree(second.create()));
+  first.txn.rollback();
+  ASSERT_TRUE(node.storage.log->saved().wait(must(second.txn.commit())));
+  const std::uint64_t before = node.used_pages();
+  const ArmedFault fault("txn.clean.before_free", injected_failure);
+  EXPECT_TRUE(fails_with(node.database->clean_up(), ErrorCode::kIo));
+  EXPECT_EQ(node.used_pages(), before - 1);
+  EXPECT_EQ(first.get(table, "a"), "1");
+}
+
 TEST(AdmissionTest, AFullDiskRefusesWritesUnloggedButNotCommitsOrDrops) {
   bool full = false;
   TestNode node({.admit_write = [&](bool frees_space) -> Result<> {
