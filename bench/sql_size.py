@@ -68,6 +68,20 @@ def audit_standby(shard: shards.Tideline, rows: int) -> None:
         load.wait()
 
 
+def churn_queue(shard: shards.Tideline) -> None:
+    """Must come first, while the page files are small."""
+    run(shard.conninfo(), "CREATE TABLE queue (id bigserial PRIMARY KEY, job text)")
+    script = shard.args.dir / "queue.sql"
+    script.write_text(
+        "INSERT INTO queue (job) SELECT repeat('x', 1000) FROM generate_series(1, 100);\n"
+        "DELETE FROM queue WHERE id IN (SELECT id FROM queue ORDER BY id LIMIT 110 FOR UPDATE SKIP LOCKED);"
+    )
+    command = ["pgbench", "-n", "-c4", "-t1000", "-Mprepared", "-f", str(script), shard.conninfo()]
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    pages = sum(file.stat().st_size for file in Path(shard.status("n1")["data_dir"], "pages").iterdir())
+    print(f"400 MB through a queue left {pages >> 20} MiB of pages", flush=True)
+
+
 def measure(shard: shards.Tideline, rows: int, connections: int) -> None:
     primary = shard.conninfo()
     for table in ("big", "twin"):
@@ -106,6 +120,7 @@ def main() -> int:
     shard = shards.Tideline(args)
     try:
         shard.up(lambda conninfo: None)
+        churn_queue(shard)
         measure(shard, rows, args.connections)
     finally:
         shard.down()

@@ -7,6 +7,7 @@ namespace {
 
 // With so many writes to a leaf, editing a copy and logging its difference is cheaper.
 constexpr std::size_t kWritesWorthACopy = 6;
+constexpr std::size_t kSlotsWorthAGuess = 3;
 
 bool is_insertion(const BatchWrite& write) {
   return write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
@@ -63,14 +64,17 @@ class BatchWriter {
     return obstacle;
   }
 
-  // Keys often come in order: past all of the leaf's, or each in the slot after the last.
+  // Keys often come in order: past all of the leaf's, or each in a slot just after the last.
   std::optional<std::size_t> find(Node node, ByteView key) {
     if (greatest_key_ && *greatest_key_ < key) {
       greatest_key_ = key;
       return std::nullopt;
     }
-    const auto index =
-        next_index_ < node.count() && node.key(next_index_) == key ? next_index_ : node.find(key);
+    for (const std::size_t end = std::min(next_index_ + kSlotsWorthAGuess, node.count()); next_index_ < end;
+         ++next_index_) {
+      if (node.key(next_index_) == key) return next_index_++;
+    }
+    const auto index = node.find(key);
     if (index) next_index_ = *index + 1;
     return index;
   }

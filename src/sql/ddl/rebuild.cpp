@@ -52,7 +52,7 @@ void load_sorted(Runtime& runtime, Sorter& sorter, TreeId tree, const Table& tab
   };
   WriteBuffer buffer;
   for (sorter.finish(); sorter.next();) {
-    buffer.add({txn::BatchWrite::kLoad, sorter.record().key, sorter.record().payload});
+    buffer.add(txn::BatchWrite::kLoad, sorter.record().key, sorter.record().payload);
     if (buffer.full()) buffer.flush(runtime, snapshot, tree, insert);
   }
   buffer.flush(runtime, snapshot, tree, insert);

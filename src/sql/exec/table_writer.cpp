@@ -182,7 +182,7 @@ void TableWriter::defer_insert(const Value* row) {
     build_entry(entry_, index, row, key_);
     entries.propose(rows.size(), index, entry_, txn::BatchWrite::kInsert);
   }
-  rows.add({txn::BatchWrite::kInsert, key_, value_});
+  rows.add(txn::BatchWrite::kInsert, key_, value_);
 }
 
 void TableWriter::defer_update(const txn::Row& stored, const Value* before, const Value* after) {
@@ -195,7 +195,7 @@ void TableWriter::defer_update(const txn::Row& stored, const Value* before, cons
     entries.propose(rows.size(), *index, old_entry_, txn::BatchWrite::kErase);
     entries.propose(rows.size(), *index, entry_, txn::BatchWrite::kInsert);
   }
-  rows.add({txn::BatchWrite::kUpdate, stored.key, value_, stored.header});
+  rows.add(txn::BatchWrite::kUpdate, stored.key, value_, &stored.header);
 }
 
 void TableWriter::defer_erase(const txn::Row& stored, const Value* before) {
@@ -205,7 +205,7 @@ void TableWriter::defer_erase(const txn::Row& stored, const Value* before) {
     build_entry(old_entry_, index, before, stored.key);
     entries.propose(rows.size(), index, old_entry_, txn::BatchWrite::kErase);
   }
-  rows.add({txn::BatchWrite::kErase, stored.key, {}, stored.header});
+  rows.add(txn::BatchWrite::kErase, stored.key, {}, &stored.header);
 }
 
 void TableWriter::flush(const WriteBuffer::Fallback& redo) {

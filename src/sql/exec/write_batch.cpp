@@ -64,7 +64,7 @@ void DeferredEntries::apply(const txn::Snapshot& snapshot) {
     const Index* index = &table_.indexes[static_cast<std::uint8_t>(key[0])];
     if (current != nullptr && (index != current || buffer_.full())) flush(snapshot, *current);
     current = index;
-    buffer_.add({static_cast<txn::BatchWrite::Action>(payload[0]), key.substr(1), payload.substr(1)});
+    buffer_.add(static_cast<txn::BatchWrite::Action>(payload[0]), key.substr(1), payload.substr(1));
   }
   if (current != nullptr) flush(snapshot, *current);
   sorter_.reset();

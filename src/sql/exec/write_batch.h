@@ -16,11 +16,14 @@ class WriteBuffer {
   // Must make the write with this number itself, by the calls for single rows.
   using Fallback = std::function<void(std::size_t number, const txn::BatchWrite& write)>;
 
-  void add(txn::BatchWrite write) {
-    write.key = arena_.copy(write.key);
-    write.value = arena_.copy(write.value);
-    bytes_ += write.key.size() + write.value.size();
-    writes_.push_back(write);
+  void add(txn::BatchWrite::Action action, ByteView key, ByteView value,
+           const txn::RowHeader* replaces = nullptr) {
+    txn::BatchWrite& write = writes_.emplace_back();
+    write.action = action;
+    write.key = arena_.copy(key);
+    write.value = arena_.copy(value);
+    if (replaces != nullptr) write.replaces = *replaces;
+    bytes_ += key.size() + value.size();
   }
   [[nodiscard]] std::size_t size() const { return writes_.size(); }
   [[nodiscard]] bool full() const { return writes_.size() >= kMaxWrites || bytes_ >= kMaxBytes; }

@@ -1,7 +1,6 @@
 #include "sql/spill/sorter.h"
 
 #include <algorithm>
-#include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace tideline::sql {
@@ -12,11 +11,15 @@ constexpr std::size_t kMaxFanIn = 512;
 constexpr std::size_t kMinMergeBytes = kMiB;
 constexpr std::size_t kKeptEntries = 1024;
 
-std::pair<std::uint64_t, std::uint64_t> prefix_of(ByteView key) {
-  std::array<char, 16> bytes{};
-  key.copy(bytes.data(), bytes.size());
-  return {std::byteswap(load<std::uint64_t>(bytes.data())),
-          std::byteswap(load<std::uint64_t>(bytes.data() + 8))};
+// The first 16 bytes, padded with zeros, as numbers that order as they do.
+inline std::pair<std::uint64_t, std::uint64_t> prefix_of(ByteView key) {
+  const auto word_at = [&](std::size_t at) { return std::byteswap(load<std::uint64_t>(key.data() + at)); };
+  if (key.size() >= 16) return {word_at(0), word_at(8)};
+  if (key.size() > 8) return {word_at(0), word_at(key.size() - 8) << 8 * (16 - key.size())};
+  std::uint64_t high = 0;
+  for (std::size_t i = 0; i < key.size(); ++i)
+    high |= std::uint64_t{static_cast<std::uint8_t>(key[i])} << (56 - 8 * i);
+  return {high, 0};
 }
 
 }  // namespace
