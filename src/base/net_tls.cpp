@@ -22,20 +22,27 @@ struct OpenSslContext final : TlsContext {
   Owned<SSL_CTX, SSL_CTX_free> context{SSL_CTX_new(TLS_method())};
 };
 
-int descriptor_of(BIO* bio) { return static_cast<const Socket*>(BIO_get_data(bio))->descriptor(); }
+struct Wire {
+  const Socket& socket;
+  bool more_follows = false;  // Lets the kernel put several records in one packet.
+};
+
+const Wire& wire_of(BIO* bio) { return *static_cast<const Wire*>(BIO_get_data(bio)); }
 
 // OpenSSL's own socket BIO would block, and raise SIGPIPE.
 const BIO_METHOD* socket_method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tideline socket");
     BIO_meth_set_read(made, [](BIO* bio, char* into, int size) {
-      const ssize_t got = ::recv(descriptor_of(bio), into, size, MSG_DONTWAIT);
+      const ssize_t got = ::recv(wire_of(bio).socket.descriptor(), into, size, MSG_DONTWAIT);
       BIO_clear_retry_flags(bio);
       if (got < 0 && (errno == EAGAIN || errno == EINTR)) BIO_set_retry_read(bio);
       return static_cast<int>(got);
     });
     BIO_meth_set_write(made, [](BIO* bio, const char* from, int size) {
-      const ssize_t sent = ::send(descriptor_of(bio), from, size, MSG_DONTWAIT | MSG_NOSIGNAL);
+      const Wire& wire = wire_of(bio);
+      const int flags = MSG_DONTWAIT | MSG_NOSIGNAL | (wire.more_follows ? MSG_MORE : 0);
+      const ssize_t sent = ::send(wire.socket.descriptor(), from, size, flags);
       BIO_clear_retry_flags(bio);
       if (sent < 0 && (errno == EAGAIN || errno == EINTR)) BIO_set_retry_write(bio);
       return static_cast<int>(sent);
@@ -50,10 +57,10 @@ const BIO_METHOD* socket_method() {
 class OpenSslChannel final : public net::TlsChannel {
  public:
   OpenSslChannel(const Socket& socket, const TlsContext& tls)
-      : socket_(socket), ssl_(SSL_new(dynamic_cast<const OpenSslContext&>(tls).context.get())) {
+      : wire_{socket}, ssl_(SSL_new(dynamic_cast<const OpenSslContext&>(tls).context.get())) {
     BIO* bio = BIO_new(socket_method());
     CHECK(ssl_ && bio != nullptr);
-    BIO_set_data(bio, const_cast<Socket*>(&socket));
+    BIO_set_data(bio, &wire_);
     BIO_set_init(bio, 1);
     SSL_set_bio(ssl_.get(), bio, bio);
   }
@@ -86,6 +93,8 @@ class OpenSslChannel final : public net::TlsChannel {
   Result<> write_parts(std::span<const ByteView> parts, Instant deadline) override {
     // Small parts share a record, and so a system call.
     gathered_.clear();
+    unsent_ = 0;
+    for (const ByteView part : parts) unsent_ += part.size();
     for (const ByteView part : parts) {
       if (gathered_.size() + part.size() > kRecordBytes) {
         TRY(write(gathered_, deadline));
@@ -104,8 +113,15 @@ class OpenSslChannel final : public net::TlsChannel {
   Result<> write(ByteView bytes, Instant deadline) {
     while (!bytes.empty()) {
       std::size_t sent = 0;
-      TRY(retry(deadline, [&] { return SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &sent); }));
+      const std::size_t size = std::min(bytes.size(), kRecordBytes);
+      TRY(retry(deadline, [&] {
+        wire_.more_follows = unsent_ > size;
+        const int status = SSL_write_ex(ssl_.get(), bytes.data(), size, &sent);
+        wire_.more_follows = false;
+        return status;
+      }));
       bytes.remove_prefix(sent);
+      unsent_ -= sent;
     }
     return {};
   }
@@ -123,14 +139,15 @@ class OpenSslChannel final : public net::TlsChannel {
       if (why != SSL_ERROR_WANT_READ && why != SSL_ERROR_WANT_WRITE) {
         return fail(ErrorCode::kUnavailable, "the connection was closed");
       }
-      TRY(socket_.wait(why == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline));
+      TRY(wire_.socket.wait(why == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline));
     }
   }
 
-  const Socket& socket_;
-  std::mutex mutex_;
-  Owned<SSL, SSL_free> ssl_;  // Guarded by mutex_.
-  Bytes gathered_;            // The writer's alone.
+  std::mutex mutex_;  // Guards the next two.
+  Wire wire_;
+  Owned<SSL, SSL_free> ssl_;
+  Bytes gathered_;  // These two are the writer's alone.
+  std::size_t unsent_ = 0;
 };
 
 std::unexpected<Error> unusable(std::string_view what, const Path& path) {

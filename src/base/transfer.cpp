@@ -12,7 +12,9 @@
 namespace tideline {
 namespace {
 
-constexpr unsigned kQueueDepth = 128;
+// Each caller's share of the disk's queue. Commits and the reads of queries wait behind it.
+constexpr unsigned kReadDepth = 16;
+constexpr unsigned kWriteDepth = 8;
 
 // Does the rest of a transfer of which `done` bytes are through.
 Result<> finish(const Transfer& transfer, std::size_t done, bool writing) {
@@ -43,7 +45,7 @@ Result<> run_plainly(std::span<const Transfer> transfers, bool writing) {
 
 class Ring {
  public:
-  Ring() : usable_(io_uring_queue_init(kQueueDepth, &ring_, 0) == 0) {}
+  Ring() : usable_(io_uring_queue_init(kReadDepth, &ring_, 0) == 0) {}
   Ring(const Ring&) = delete;
   Ring& operator=(const Ring&) = delete;
   ~Ring() {
@@ -53,16 +55,17 @@ class Ring {
   // Returns only once the kernel is done with every buffer, after an error too.
   Result<> run(std::span<const Transfer> transfers, bool writing) {
     if (!usable_) return run_plainly(transfers, writing);
+    const unsigned depth = writing ? kWriteDepth : kReadDepth;
     Result<> outcome;
     for (std::size_t submitted = 0, completed = 0; completed < transfers.size();) {
-      for (; submitted < transfers.size() && submitted - completed < kQueueDepth; ++submitted) {
+      for (; submitted < transfers.size() && submitted - completed < depth; ++submitted) {
         const Transfer& transfer = transfers[submitted];
         io_uring_sqe* request = io_uring_get_sqe(&ring_);
         io_uring_prep_rw(writing ? IORING_OP_WRITEV : IORING_OP_READV, request, transfer.file->descriptor(),
                          transfer.parts.data(), transfer.parts.size(), transfer.offset);
         request->user_data = submitted;
       }
-      const std::size_t wanted = submitted < transfers.size() ? kQueueDepth / 2 : submitted - completed;
+      const std::size_t wanted = submitted < transfers.size() ? depth / 2 : submitted - completed;
       const int status = io_uring_submit_and_wait(&ring_, wanted);
       CHECK(status >= 0 || status == -EINTR || status == -EAGAIN || status == -EBUSY);
       for (io_uring_cqe* reply = nullptr; io_uring_peek_cqe(&ring_, &reply) == 0; ++completed) {

@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::uint64_t kPages = 1000;
 constexpr PageRange kAll{PageId{0}, kPages};
-constexpr PageOptions kTinyCache{.cache_bytes = 2 * kMiB};
+// No checkpoint but those that a test asks for, however slow the machine.
+constexpr PageOptions kTinyCache{.cache_bytes = 2 * kMiB, .redo_time = 24h};
 
 void checkpoint_everything(TestStorage& node) {
   ASSERT_TRUE(node.log->saved().wait(node.log->end()));
