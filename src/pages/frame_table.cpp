@@ -37,6 +37,18 @@ PagePin FrameTable::search(PageId id) const {
   return {};
 }
 
+void FrameTable::warm(std::span<const PageId> pages) const {
+  constexpr std::size_t kLineBytes = 64;
+  constexpr std::size_t kHeadBytes = 8 * kLineBytes;
+  for (const PageId id : pages) __builtin_prefetch(&bucket_of(id));
+  for (const PageId id : pages) {
+    const std::uint32_t link = bucket_of(id).load(std::memory_order_acquire);
+    if (link == 0) continue;
+    const char* page = frames_[link - 1].page;
+    for (std::size_t at = 0; at < kHeadBytes; at += kLineBytes) __builtin_prefetch(page + at);
+  }
+}
+
 PagePin FrameTable::find(PageId id) {
   if (PagePin found = search(id)) return found;
   const std::shared_lock lock(latch_of(id));

@@ -26,6 +26,8 @@ class FrameTable {
   [[nodiscard]] PagePin search(PageId id) const;
   // Gives the page an empty frame if it has none, and may wait for the evictor.
   [[nodiscard]] Result<PagePin> find_or_add(PageId id);
+  // Starts loading, into the processor's cache, what finding these pages and reading their start needs.
+  void warm(std::span<const PageId> pages) const;
   // Empty when the frame is free.
   [[nodiscard]] static PagePin pin(Frame& frame);
 

@@ -51,6 +51,7 @@ PagePin PageCache::try_pin(PageId id) {
 }
 
 void PageCache::prefetch(std::span<const PageId> pages) {
+  parts_->table.warm(pages);
   std::vector<PagePin> absent;
   for (const PageId id : pages) {
     // Many sessions may be here at once, and must not pin the whole cache between them.

@@ -4,10 +4,12 @@
 
 namespace tideline::txn {
 
-Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row, Fetch fetch) {
+Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row, Fetch fetch,
+                              PageNumber leaf_hint) {
   TransactionState& state = *state_;
   const Snapshot::View& view = snapshot.view();
-  auto leaf = Tree(state.database.cache, tree).find<false>({key}, state.hints.of(tree));
+  auto leaf =
+      Tree(state.database.cache, tree).find<false>({key}, leaf_hint != 0 ? leaf_hint : state.hints.of(tree));
   if (!leaf) return state.reader.explain(view, leaf.error());
   const auto index = leaf->node().find(key);
   if (index) {
@@ -26,6 +28,16 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
   row.committed_since_snapshot = row.written_since_snapshot = false;
   TRY(state.reader.fill(view, row.stored, row));
   return true;
+}
+
+void Transaction::read_ahead(TreeId tree, std::span<const ByteView> keys, std::vector<PageId>& leaves) {
+  leaves.clear();
+  for (const ByteView key : keys) {
+    const auto parent = Tree(state_->database.cache, tree).find<false>({key}, 0, 1);
+    if (!parent || !parent->latch) break;  // get() will report what is wrong.
+    leaves.push_back(page_id(parent->node().child(parent->node().child_index({key}))));
+  }
+  state_->database.cache.prefetch(leaves);
 }
 
 Result<std::optional<Bytes>> Transaction::key_after(TreeId tree, ByteView key, std::size_t leaves) {

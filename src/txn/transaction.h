@@ -177,7 +177,9 @@ class Transaction {
 
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
-                                 Fetch fetch = Fetch::kValues);
+                                 Fetch fetch = Fetch::kValues, PageNumber leaf_hint = 0);
+  // Reads the leaves of these keys all at once, and gives a hint for each. It may give none.
+  void read_ahead(TreeId tree, std::span<const ByteView> keys, std::vector<PageId>& leaves);
   // Copies the range. The snapshot must outlive the cursor's use.
   [[nodiscard]] Cursor scan(const Snapshot& snapshot, TreeId tree, KeyRange range = {},
                             Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues);

@@ -163,15 +163,17 @@ class HelperTest : public EngineTest {
 };
 
 TEST_F(HelperTest, GiveTheRowsOfOneScanInItsOrder) {
-  expect({{"SELECT count(*), sum(id) FROM t WHERE id > 10 AND id <= 49990", "49980|1249524990"},
-          {"SELECT string_agg(id::text, ',') FROM t WHERE id % 10000 = 0", "10000,20000,30000,40000,50000"},
-          {"SELECT count(*), sum(tag) FROM t JOIN s ON s.id = small", "25000|612500"},
-          {"SELECT count(*), count(tag) FROM t LEFT JOIN s ON tag = small AND t.id > 100", "50000|24950"},
-          {"SELECT count(*) FROM t WHERE small IN (SELECT id FROM s)", "25000"},
-          {"SELECT id FROM t WHERE pad = repeat(md5(id::text), 4) ORDER BY -id LIMIT 2", "50000;49999"},
-          {"SELECT (SELECT count(*) FROM t WHERE small < s.id) FROM s WHERE id < 3", "0;500;1000"},
-          {"SELECT count(*) FROM t WHERE 1 / (id - 40000) < 5", "22012"},
-          {"SELECT sum(1 / (id - 20000)) FROM t", "22012"}});
+  expect(
+      {{"SELECT count(*), sum(id) FROM t WHERE id > 10 AND id <= 49990", "49980|1249524990"},
+       {"SELECT string_agg(id::text, ',') FROM t WHERE id % 10000 = 0", "10000,20000,30000,40000,50000"},
+       {"SELECT count(*), sum(tag) FROM t JOIN s ON s.id = small", "25000|612500"},
+       {"SELECT count(*), count(tag) FROM t LEFT JOIN s ON tag = small AND t.id > 100", "50000|24950"},
+       {"SELECT count(*) FROM t WHERE small IN (SELECT id FROM s)", "25000"},
+       {"SELECT id FROM t WHERE pad = repeat(md5(id::text), 4) ORDER BY -id LIMIT 2", "50000;49999"},
+       {"SELECT (SELECT count(*) FROM t WHERE small < s.id) FROM s WHERE id < 3", "0;500;1000"},
+       {"CREATE INDEX ON t (small); SELECT count(pad), sum(id) FROM t WHERE small >= 0", "50000|1250025000"},
+       {"SELECT count(*) FROM t WHERE 1 / (id - 40000) < 5", "22012"},
+       {"SELECT sum(1 / (id - 20000)) FROM t", "22012"}});
 }
 
 TEST_F(HelperTest, SeeTheSnapshotAndItsTransactionsWrites) {

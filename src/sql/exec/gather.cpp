@@ -187,10 +187,13 @@ class Gather final : public Operator {
   void open() override {
     dismiss();
     input().open();
+    input_has_more_ = true;
   }
 
   bool next() override {
-    if (!team_ && input().next()) return true;
+    // The input may still give some rows after helpers have taken over the rest.
+    input_has_more_ = input_has_more_ && input().next();
+    if (input_has_more_) return true;
     while (rows_left_ == 0) {
       if (!team_ || !team_->next(chunk_)) {
         dismiss();
@@ -229,6 +232,7 @@ class Gather final : public Operator {
 
   TableScan& driver_;
   SlotList kept_;
+  bool input_has_more_ = false;
   std::unique_ptr<Team> team_;
   Chunk chunk_;
   std::size_t rows_left_ = 0;

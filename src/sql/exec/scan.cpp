@@ -11,6 +11,8 @@ namespace {
 
 // Reading so many takes several times as long as starting helper threads does.
 constexpr std::uint32_t kEntriesPerOffer = 8192;
+constexpr std::size_t kFirstWindow = 8;
+constexpr std::size_t kLargestWindow = 64;
 
 }  // namespace
 
@@ -63,6 +65,8 @@ bool TableScan::hands_over(ByteView next_key) {
 }
 
 void TableScan::open() {
+  keys_ahead_.clear();
+  next_ahead_ = 0;
   if (confined_) return open_cursor(*confined_);
   cursor_.reset();
   key_.clear();
@@ -170,30 +174,48 @@ txn::Row* TableScan::next_entry() {
   return nullptr;
 }
 
-void TableScan::read_through_index(const txn::Row& entry) {
-  const ByteView key = row_key_of(*path_.index, entry);
+// The window grows, so that a scan that stops early has read little in vain.
+void TableScan::read_entries_ahead() {
+  const std::size_t window = std::clamp(4 * keys_ahead_.size(), kFirstWindow, kLargestWindow);
+  keys_ahead_.clear();
+  leaves_ahead_.clear();
+  ahead_arena_.reset();
+  next_ahead_ = 0;
+  for (const txn::Row* entry = nullptr; keys_ahead_.size() < window && (entry = next_entry()) != nullptr;) {
+    keys_ahead_.push_back(ahead_arena_.copy(row_key_of(*path_.index, *entry)));
+  }
+  if (keys_ahead_.size() > 1) execution().transaction().read_ahead(table_.tree, keys_ahead_, leaves_ahead_);
+}
+
+bool TableScan::read_row_of_entry() {
+  if (next_ahead_ == keys_ahead_.size()) read_entries_ahead();
+  if (keys_ahead_.empty()) return false;
+  const auto leaf =
+      static_cast<PageNumber>(next_ahead_ < leaves_ahead_.size() ? leaves_ahead_[next_ahead_] : PageId{});
+  row_ = &fetched_;
+  if (must(execution().transaction().get(execution().snapshot, table_.tree, keys_ahead_[next_ahead_++],
+                                         fetched_, row_fetch_, leaf))) {
+    return true;
+  }
+  throw damaged_index(*path_.index);
+}
+
+inline bool TableScan::read_row() {
+  if (!(secondary_ && !path_.index_only ? read_row_of_entry() : (row_ = next_entry()) != nullptr))
+    return false;
+  arena_.reset();
   Value* values = slots().from(source_.first);
   if (path_.index_only) {
-    index_decoder_.decode(entry.key, values, arena_);
-    decoder_.decode_key(key, values, arena_);
-    return;
+    index_decoder_.decode(row_->key, values, arena_);
+    decoder_.decode_key(row_key_of(*path_.index, *row_), values, arena_);
+  } else {
+    decoder_.decode(*row_, values, arena_);
   }
-  if (!must(execution().transaction().get(execution().snapshot, table_.tree, key, fetched_, row_fetch_))) {
-    throw damaged_index(*path_.index);
-  }
-  row_ = &fetched_;
-  decoder_.decode(fetched_, values, arena_);
+  return true;
 }
 
 bool TableScan::next() {
-  while (txn::Row* entry = next_entry()) {
-    arena_.reset();
-    if (secondary_) {
-      read_through_index(*entry);
-    } else {
-      row_ = entry;
-      decoder_.decode(*entry, slots().from(source_.first), arena_);
-    }
+  while (read_row()) {
     if (!slots().passes(filter_)) continue;
     if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
     return true;

@@ -64,7 +64,9 @@ class TableScan final : public Operator {
   void open_cursor(txn::KeyRange range);
   bool hands_over(ByteView next_key);
   txn::Row* next_entry();
-  void read_through_index(const txn::Row& entry);
+  bool read_row();
+  bool read_row_of_entry();
+  void read_entries_ahead();
 
   TableSlots source_;
   const Table& table_;
@@ -89,6 +91,11 @@ class TableScan final : public Operator {
   std::unique_ptr<Sorter> listed_keys_;
   std::optional<txn::Cursor> cursor_;
   txn::Row entry_;
+  // The rows that the next entries of a secondary index point to, and their leaves.
+  std::vector<ByteView> keys_ahead_;
+  std::vector<PageId> leaves_ahead_;
+  std::size_t next_ahead_ = 0;
+  Arena ahead_arena_;
   txn::Row fetched_;
   txn::Row* row_ = nullptr;
   Arena arena_;
