@@ -9,6 +9,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -99,6 +100,7 @@ struct State {
   const std::string repository = setting("TORTURE_REPOSITORY");
   const std::string journals = setting("TORTURE_JOURNALS");
   const std::string victims = setting("TORTURE_VICTIMS");  // On the data's file system, for hard links.
+  int (*const real_clock)(clockid_t, timespec*) = REAL(clock_gettime);
   Control* control;
   std::mutex mutex;  // Guards what follows. The map's items never go.
   std::map<ino_t, Journal> by_inode;
@@ -364,8 +366,10 @@ int statvfs(const char* path, struct statvfs* facts) {
 }
 
 int clock_gettime(clockid_t clock, timespec* time) {
-  const int outcome = REAL(clock_gettime)(clock, time);
-  if (clock == CLOCK_REALTIME && state != nullptr) time->tv_sec += state->control->clock_seconds;
+  // A sanitizer's allocator reads the clock, and looking a function up allocates.
+  if (state == nullptr) return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  const int outcome = state->real_clock(clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec += state->control->clock_seconds;
   return outcome;
 }
 
