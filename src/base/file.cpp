@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <system_error>
 
+#include "base/disk_queue.h"
 #include "base/fault.h"
 #include "base/ids.h"
 
@@ -53,14 +54,18 @@ Result<File> File::open(const Path& path, OpenMode mode) {
       static_cast<int>(TRY(system_call("opening", path, [&] { return ::open(path.c_str(), flags, 0600); })));
   // A file system without direct I/O refuses this, and the file stays cached.
   if (mode.direct) (void)fcntl(file.descriptor_, F_SETFL, O_DIRECT);
+  if (mode.direct && !mode.urgent) file.queue_ = DiskQueue::of_file(file.descriptor_);
   return file;
 }
 
 File::File(File&& other) noexcept
-    : descriptor_(std::exchange(other.descriptor_, -1)), path_(std::move(other.path_)) {}
+    : descriptor_(std::exchange(other.descriptor_, -1)),
+      queue_(other.queue_),
+      path_(std::move(other.path_)) {}
 
 File& File::operator=(File&& other) noexcept {
   std::swap(descriptor_, other.descriptor_);
+  std::swap(queue_, other.queue_);
   std::swap(path_, other.path_);
   return *this;
 }
@@ -72,20 +77,24 @@ File::~File() {
 Result<std::size_t> File::read_at(std::uint64_t offset, ByteSpan into) const {
   std::size_t done = 0;
   while (done < into.size()) {
+    const std::size_t piece = std::min(into.size() - done, DiskQueue::kPieceBytes);
+    const DiskQueue::Turn turn(queue_, piece);
     const std::size_t got = TRY(system_call("reading", path_, [&] {
-      return pread(descriptor_, into.data() + done, into.size() - done, static_cast<off_t>(offset + done));
+      return pread(descriptor_, into.data() + done, piece, static_cast<off_t>(offset + done));
     }));
     done += got;
     // Direct I/O refuses to go on from an unaligned end of file.
-    if (got == 0 || (done < into.size() && offset + done == TRY(size()))) break;
+    if (got == 0 || (got < piece && offset + done == TRY(size()))) break;
   }
   return done;
 }
 
 Result<> File::write_at(std::uint64_t offset, ByteView bytes) const {
   for (std::size_t done = 0; done < bytes.size();) {
+    const std::size_t piece = std::min(bytes.size() - done, DiskQueue::kPieceBytes);
+    const DiskQueue::Turn turn(queue_, piece);
     done += TRY(system_call("writing", path_, [&] {
-      return pwrite(descriptor_, bytes.data() + done, bytes.size() - done, static_cast<off_t>(offset + done));
+      return pwrite(descriptor_, bytes.data() + done, piece, static_cast<off_t>(offset + done));
     }));
   }
   return {};

@@ -19,10 +19,13 @@ using Path = std::filesystem::path;
 // Offsets, sizes and addresses of direct I/O are multiples of this.
 inline constexpr std::size_t kDirectAlignment = 4096;
 
+class DiskQueue;
+
 struct OpenMode {
   bool write = false;
   bool create = false;
   bool exclusive = false;  // With `create`: kExists if the file is there.
+  bool urgent = false;     // Commits wait for this file, so it skips the DiskQueue.
   bool direct = false;     // Bypass the kernel's cache where the file system can.
 };
 
@@ -47,10 +50,12 @@ class File {
   [[nodiscard]] Result<> lock() const;
 
   [[nodiscard]] int descriptor() const { return descriptor_; }
+  [[nodiscard]] DiskQueue* queue() const { return queue_; }
   [[nodiscard]] const Path& path() const { return path_; }
 
  private:
   int descriptor_ = -1;
+  DiskQueue* queue_ = nullptr;
   Path path_;
 };
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/disk_queue.h"
 #include "base/file.h"
 
 namespace tideline {
@@ -91,7 +92,7 @@ bool rings_allowed() {
 }
 
 // Rings are lent out, so that thousands of sessions do not hold a descriptor each.
-Result<> run(std::span<const Transfer> transfers, bool writing) {
+Result<> run_at_once(std::span<const Transfer> transfers, bool writing) {
   static const bool allowed = rings_allowed();
   if (transfers.size() <= 1 || !allowed) return run_plainly(transfers, writing);
 
@@ -107,6 +108,23 @@ Result<> run(std::span<const Transfer> transfers, bool writing) {
   const std::lock_guard lock(mutex);
   idle->push_back(std::move(ring));
   return outcome;
+}
+
+Result<> run(std::span<const Transfer> transfers, bool writing) {
+  constexpr std::size_t kRequestBytes = 8 * kKiB;  // A request costs a disk about as much as this many bytes.
+  while (!transfers.empty()) {
+    DiskQueue* const queue = transfers.front().file->queue();
+    std::size_t count = 0;
+    std::size_t cost = 0;
+    for (; count < transfers.size() && (queue == nullptr || cost < DiskQueue::kPieceBytes); ++count) {
+      cost += kRequestBytes;
+      for (const iovec& part : transfers[count].parts) cost += part.iov_len;
+    }
+    const DiskQueue::Turn turn(queue, cost);
+    TRY(run_at_once(transfers.first(count), writing));
+    transfers = transfers.subspan(count);
+  }
+  return {};
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace {
 constexpr Format kFormat{"TIDELSEG", 1};
 constexpr std::size_t kHeaderBytes = kDirectAlignment;
 constexpr std::size_t kZeroPieceBytes = 256 * kKiB;  // Small, so that flushes do not queue behind it.
+constexpr std::size_t kWritePieceBytes = 2 * kMiB;   // A node that catches up may share its disk.
 constexpr const char* kUnfinishedName = "next.new";
 
 struct alignas(kDirectAlignment) HeaderBlock {
@@ -87,7 +88,7 @@ std::optional<Segments::Extent> Segments::find(Lsn position) const {
 }
 
 Result<File> Segments::open_checked(Extent segment, bool write) const {
-  File file = TRY(File::open(path_of(segment.start), {.write = write, .direct = true}));
+  File file = TRY(File::open(path_of(segment.start), {.write = write, .urgent = write, .direct = true}));
   {
     const std::lock_guard lock(mutex_);
     const auto found = chain_.find(segment.start);
@@ -138,7 +139,7 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
       current_file_ = TRY(open_checked(*segment, true));
       current_ = *segment;
     }
-    const Lsn stop = std::min(until, current_.end);
+    const Lsn stop = std::min({until, current_.end, from + kWritePieceBytes});
     pieces.clear();
     Lsn part_end = until;
     for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
@@ -152,9 +153,10 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
     }
     const Transfer transfer{&current_file_, kHeaderBytes + from.bytes_since(current_.start), pieces};
     TRY(write_all({&transfer, 1}));
+    from = stop;
+    if (from != until && from != current_.end) continue;
     TRY(fault_point("log.sync"));
     TRY(current_file_.sync());
-    from = stop;
   }
   return true;
 }

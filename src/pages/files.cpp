@@ -9,7 +9,7 @@ namespace tideline {
 namespace {
 
 constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
-constexpr std::size_t kMaxTransferPages = 128;
+constexpr std::size_t kMaxTransferPages = 32;
 
 // Growth is by an eighth, so that small nodes stay small and large ones allocate rarely.
 std::uint64_t with_slack(std::uint64_t page_count) {

@@ -1,0 +1,40 @@
+#include "base/disk_queue.h"
+
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <map>
+
+namespace tideline {
+namespace {
+constexpr std::uint64_t kPiecesInFlight = 2;
+thread_local bool has_turn = false;  // The rest of a short transfer belongs to the same turn.
+}  // namespace
+
+DiskQueue* DiskQueue::of_file(int descriptor) {
+  struct stat facts{};
+  if (fstat(descriptor, &facts) != 0 || major(facts.st_dev) == 0) return nullptr;
+  static std::mutex mutex;
+  static auto* const queues = new std::map<dev_t, DiskQueue>;
+  const std::lock_guard lock(mutex);
+  return &(*queues)[facts.st_dev];
+}
+
+DiskQueue::Turn::Turn(DiskQueue* queue, std::size_t bytes)
+    : queue_(bytes > kSmallBytes && !has_turn ? queue : nullptr) {
+  if (queue_ == nullptr) return;
+  has_turn = true;
+  std::unique_lock lock(queue_->mutex_);
+  const std::uint64_t ticket = queue_->asked_++;
+  queue_->moved_.wait(lock, [&] { return ticket < queue_->finished_ + kPiecesInFlight; });
+}
+
+DiskQueue::Turn::~Turn() {
+  if (queue_ == nullptr) return;
+  has_turn = false;
+  const std::lock_guard lock(queue_->mutex_);
+  ++queue_->finished_;
+  queue_->moved_.notify_all();
+}
+
+}  // namespace tideline
