@@ -17,6 +17,7 @@ Result<> Bin::discard(const Path& file) {
   if (!opened) return opened.error().code == ErrorCode::kNotFound ? Result<>() : fail(opened.error());
   const Item item{folder_ / (random_hex(8) + std::string(kSuffix)), TRY(opened->size())};
   if (!rename_file(file, item.path)) return remove_file(file);  // A full disk may have no room for a name.
+  renames_unsynced_ = true;
   const std::lock_guard lock(mutex_);
   items_.push_back(item);
   bytes_ += item.size;
@@ -32,10 +33,20 @@ Result<> Bin::empty(std::uint64_t bytes) {
     bytes_ -= slice;
     bytes -= slice;
     lock.unlock();
-    TRY(item.size == 0 ? remove_file(item.path)
-                       : TRY(File::open(item.path, {.write = true})).truncate(item.size));
+    TRY(item.size == 0 ? remove_file(item.path) : shorten(item));
   }
   return {};
+}
+
+// A power loss could otherwise undo the rename alone, and leave a short segment in the chain.
+Result<> Bin::shorten(const Item& item) {
+  if (renames_unsynced_.exchange(false)) {
+    if (auto synced = sync_directory(folder_); !synced) {
+      renames_unsynced_ = true;
+      return synced;
+    }
+  }
+  return TRY(File::open(item.path, {.write = true})).truncate(item.size);
 }
 
 std::uint64_t Bin::bytes() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -27,7 +28,10 @@ class Bin {
     std::uint64_t size;
   };
 
+  Result<> shorten(const Item& item);
+
   const Path folder_;
+  std::atomic<bool> renames_unsynced_ = false;
   mutable std::mutex mutex_;  // Guards the next two.
   std::deque<Item> items_;
   std::uint64_t bytes_ = 0;

@@ -18,6 +18,7 @@ from .record import Event, Recorder
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
+SANITIZER_OPTIONS = {"TSAN_OPTIONS": f"suppressions={Path(__file__).with_name('tsan.supp')}"}
 SERVING = ("primary", "standby")
 NODE_FACTS = (
     "name state reason pid timeline flushed_lsn replayed_lsn last_rejoin refusing_writes sync".split()
@@ -57,7 +58,7 @@ class Shard:
         after, number = interrupt or (self.patience, signal.SIGKILL)
         pipes: Any = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         with subprocess.Popen(
-            [PROGRAM, *command], text=True, env=os.environ | (env or {}), **pipes
+            [PROGRAM, *command], text=True, env=SANITIZER_OPTIONS | dict(os.environ) | (env or {}), **pipes
         ) as process:
             try:
                 output, errors = process.communicate(timeout=after)
