@@ -44,6 +44,32 @@ Result<> fetch_log(Context& node, const NodeReport& best, Lsn end, LogSource& so
   return {};
 }
 
+// A log that cannot be read is as good as unheard, so the election goes on without it if it can.
+Result<> fetch_best_log(Context& node, const ShardRecord& claim, std::vector<NodeReport> reports,
+                        Mandate mandate, const std::stop_token& stop) {
+  while (true) {
+    const NodeReport best = best_log(claim, reports, node.config.name);
+    if (best.name == node.config.name) return {};
+    const Member* owner = claim.member(best.name);
+    CHECK(owner != nullptr);
+    const Result<> fetched =
+        fetch_log(node, best, tip_of(claim, best).end, *node.peers->log_of(*owner, stop), stop);
+    if (fetched || fetched.error().code == ErrorCode::kConflict || stop.stop_requested()) return fetched;
+
+    std::erase_if(reports, [&](const NodeReport& each) {
+      return each.name == best.name || each.name == node.config.name;
+    });
+    TRY(node.storage.await_flush());
+    reports.push_back(node.standing.report());
+    const bool damaged = fetched.error().code == ErrorCode::kCorrupt;
+    if (!still_needed(claim, reports).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
+      return fail(fetched.error().context("fetching the log of " + best.name));
+    }
+    report_warning("election.fetch", "going on without the log of {}: {}", best.name,
+                   fetched.error().message);
+  }
+}
+
 // Whatever is archived must stay in the shard's history, or the archive and its backups would be
 // those of another database.
 Result<> fetch_archived_log(Context& node, const std::stop_token& stop) {
@@ -64,7 +90,9 @@ Result<std::vector<NodeReport>> fence_members(Context& node, const ShardRecord& 
                                               Mandate mandate) {
   const NodeReport own = node.standing.report();
   const auto enough = [&](const Canvass& answers) {
-    return !answers.reports.empty() && still_needed(record, with(answers.reports, own)).empty();
+    const std::vector<NodeReport> reports = with(answers.reports, own);
+    return still_needed(record, reports).empty() &&
+           (record.sync_set.empty() || !starts_alone(record, own.name, reports, Mandate::kNone));
   };
   const Question fence{.request = Request::kFence,
                        .payload = encode(Fence{turn.timeline, node.config.name}),
@@ -114,19 +142,15 @@ Result<Victory> campaign(Context& node, const ShardRecord& record, Reports probe
   if (mandate == Mandate::kAcceptDataLoss) claim.lossy_timeline = claim.claimed.number;
   TRY(fault_point("election.before_claim"));
   claim = TRY(node.records.swap(claim, node.stopping.get_token()));
-  Victory victory{.turn = TRY(node.standing.begin_own_turn(claim.claimed)),
-                  .alone = starts_alone(claim, mandate)};
+  Victory victory{.turn = TRY(node.standing.begin_own_turn(claim.claimed))};
   const std::stop_token& stop = victory.turn.stop;
   report_info("election.claimed", "claimed timeline {}", claim.claimed.number);
   TRY(fault_point("election.claimed"));
 
-  const std::vector<NodeReport> reports = TRY(fence_members(node, claim, victory.turn, mandate));
+  std::vector<NodeReport> reports = TRY(fence_members(node, claim, victory.turn, mandate));
   TRY(fault_point("election.fenced"));
-  if (const NodeReport& best = best_log(claim, reports, node.config.name); best.name != node.config.name) {
-    const Member* owner = claim.member(best.name);
-    CHECK(owner != nullptr);
-    TRY(fetch_log(node, best, tip_of(claim, best).end, *node.peers->log_of(*owner, stop), stop));
-  }
+  victory.alone = starts_alone(claim, node.config.name, reports, mandate);
+  TRY(fetch_best_log(node, claim, std::move(reports), mandate, stop));
   if (mandate == Mandate::kAcceptDataLoss) TRY(fetch_archived_log(node, stop));
   return victory;
 }

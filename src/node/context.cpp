@@ -10,7 +10,11 @@ Context::Context(Config settings, std::unique_ptr<Control> control,
                  std::unique_ptr<pgwire::Server> client_port)
     : config(std::move(settings)),
       storage(config, std::move(control)),
-      standing(config.name, [this](NodeReport& report) { storage.describe(report); }),
+      standing(config.name,
+               [this](NodeReport& report) {
+                 storage.describe(report);
+                 if (const auto open = replaying.borrow()) report.replayed = open->cache().applied();
+               }),
       records(config, storage.control().state().shard_id,
               [this](const ShardRecord& record) {
                 standing.read_from_etcd(record);

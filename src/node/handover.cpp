@@ -24,21 +24,24 @@ Result<Member> choose_successor(Context& node, const Leader& leader, const std::
   if (!wanted.empty() && record.member(wanted) == nullptr) {
     return fail(ErrorCode::kNotFound, "shard {} has no node {}", record.name, wanted);
   }
-  for (const Instant deadline = now() + kCatchUpTime;;) {
+  for (const Instant began = now();;) {
     std::vector<StandbyProgress> fit = leader.standbys();
+    const bool any_connected = std::ranges::any_of(fit, &StandbyProgress::connected);
     std::erase_if(fit, [&](const StandbyProgress& standby) {
       return !standby.connected || !standby.serving ||
              now() - standby.last_heard > node.config.failover_timeout / 2 ||
              record.member(standby.name) == nullptr || (!wanted.empty() && standby.name != wanted);
     });
     if (fit.empty()) {
-      return fail(ErrorCode::kUnavailable, "{} serves as a standby now; see `tideline status`",
-                  wanted.empty() ? "no node" : "no node named " + wanted);
+      // A standby that has just begun to serve says so with its next report.
+      if (any_connected && now() < began + node.config.failover_timeout && sleep_for(5ms, stop)) continue;
+      return fail(ErrorCode::kUnavailable, "{} as a standby now; see `tideline status`",
+                  wanted.empty() ? "no node serves" : wanted + " does not serve");
     }
     const StandbyProgress& best = *std::ranges::max_element(fit, {}, &StandbyProgress::replayed);
     const std::uint64_t lag = node.storage.log().saved().get().bytes_since(best.replayed);
     if (lag <= kLargestReplayLagBytes) return *record.member(best.name);
-    if (now() > deadline || !sleep_for(20ms, stop)) {
+    if (now() > began + kCatchUpTime || !sleep_for(20ms, stop)) {
       return fail(ErrorCode::kTimeout, "{} is {} MiB behind; retry once it has caught up", best.name,
                   lag / kMiB);
     }

@@ -20,6 +20,7 @@ Bytes encode(const NodeReport& report) {
   Encoder out(bytes);
   out.put_sized(report.name).put(report.promised).put_sized(report.history.encode());
   out.put(report.end).put(report.ceiling).put(report.archived).put(report.record_generation);
+  out.put(report.start).put(report.replayed);
   for (const auto flag : kReportFlags) out.put(static_cast<std::uint8_t>(report.*flag));
   return bytes;
 }
@@ -34,6 +35,8 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.ceiling = in.get<Lsn>();
   report.archived = in.get<Lsn>();
   report.record_generation = in.get<std::uint64_t>();
+  report.start = in.get<Lsn>();
+  report.replayed = in.get<Lsn>();
   for (const auto flag : kReportFlags) report.*flag = in.get<std::uint8_t>() != 0;
   TRY(finish(in));
   return report;

@@ -48,16 +48,13 @@ class RunningNode final : public Node {
                       .history = report.history,
                       .redo = node_.storage.control().state().redo,
                       .flushed = report.end,
+                      .replayed = report.replayed,
                       .archived = report.archived,
                       .time_until_full = housekeeping_.time_until_full(),
                       .last_rejoin = view.last_rejoin,
                       .sessions = node_.clients->stats().sessions};
-    status.replayed = status.redo;
     if (const auto disk = disk_space(node_.config.data_dir)) status.disk_free_bytes = disk->free_bytes;
-    if (const auto runtime = node_.replaying.borrow()) {
-      status.replayed = runtime->cache().applied();
-      status.pages = runtime->cache().statistics();
-    }
+    if (const auto runtime = node_.replaying.borrow()) status.pages = runtime->cache().statistics();
     if (const auto log = node_.storage.borrow_log()) describe_log(*log, status);
     if (const auto leader = node_.leader.borrow()) leader->describe(status);
     if (view.state == NodeState::kRewinding || view.state == NodeState::kResyncing) {

@@ -26,6 +26,11 @@ Result<> Storage::reopen_log_saved_past(Lsn cut) {
   });
 }
 
+Result<> Storage::await_flush() const {
+  if (log_ && log_->flushed().wait(log_->end(), now() + 10s)) return {};
+  return fail(ErrorCode::kIo, "the log does not reach the disk");
+}
+
 Result<> Storage::reshaping(const std::function<Result<>()>& work) {
   std::unique_lock lock(mutex_);
   NodeReport before{.trusted = true};
@@ -60,6 +65,8 @@ void Storage::describe_locked(NodeReport& report) {
     report.history = log->history();
     const ControlState state = control_->state();
     report.ceiling = std::max(state.ceiling, state.redo);
+    report.start = log->start();
+    report.replayed = state.redo;
     report.sound = state.condition == Condition::kSound;
   } else {
     report.trusted = false;

@@ -33,6 +33,9 @@ class Storage {
   [[nodiscard]] bool has_log() const { return log_ != nullptr; }
   [[nodiscard]] Log& log() const { return *log_; }
 
+  // Reports give only what is flushed.
+  [[nodiscard]] Result<> await_flush() const;
+
   // Runs something that cuts or replaces the log. Meanwhile describe() gives the log as it was, since
   // its history and its end do not change in one step.
   [[nodiscard]] Result<> reshaping(const std::function<Result<>()>& work);

@@ -10,6 +10,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::uint64_t kReplayStepBytes = 256 * kMiB;
+
 // The start record of the recorded timeline is saved, and every recorded holder has flushed it. One
 // that lacks it has therefore lost its log.
 bool kept_its_log(const ShardRecord& record, const NodeReport& report) {
@@ -18,20 +20,24 @@ bool kept_its_log(const ShardRecord& record, const NodeReport& report) {
 
 bool vouches_alone(const NodeReport* report) { return report != nullptr && report->trusted; }
 
-// Whether `node` could take over the best log, and then get a timeline start flushed on another node.
+// Whether `node` could take over the best log, and has another node to save writes with.
 bool could_lead(const ShardRecord& record, const NodeReport& node, Reports reports) {
   const NodeReport& best = best_log(record, reports, node.name);
   if (!can_adopt(node, best.history)) return false;
-  if (record.sync_set.empty()) return node.name == record.primary;
-  return std::ranges::any_of(reports, [&](const NodeReport& other) {
-    return may_be_sync(record, node.name, other.name) && other.sound;
-  });
+  const Lsn shared = std::min(node.end, node.history.fork_from(best.history));
+  if (&best != &node && shared < best.start) return false;
+  if (record.sync_set.empty() && node.name == record.primary) return true;
+  return std::ranges::any_of(
+      reports, [&](const NodeReport& other) { return may_be_sync(record, node.name, other.name); });
 }
 
-// A warm cache comes first: fetching a log's tail is quicker than replaying from the redo pointer.
+// Writes wait until the winner has fetched and replayed the best log, so what it lacks comes first, in
+// coarse steps, and then a warm cache.
 std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
+  const Lsn goal = tip_of(record, best_log(record, reports, self.name)).end;
   const auto merit = [&](const NodeReport& node) {
-    return std::tuple(node.serving, tip_of(record, node), node.name == record.primary);
+    const auto steps_behind = static_cast<std::int64_t>(goal.bytes_since(node.replayed) / kReplayStepBytes);
+    return std::tuple(-steps_behind, node.serving, tip_of(record, node), node.name == record.primary);
   };
   return static_cast<std::size_t>(std::ranges::count_if(reports, [&](const NodeReport& other) {
     const bool ahead = merit(other) > merit(self) || (merit(other) == merit(self) && other.name < self.name);
@@ -116,8 +122,12 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const std::st
   return {};
 }
 
-bool starts_alone(const ShardRecord& record, Mandate mandate) {
-  return record.sync_set.empty() || mandate == Mandate::kAcceptDataLoss;
+bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports, Mandate mandate) {
+  if (record.sync_set.empty() || mandate == Mandate::kAcceptDataLoss) return true;
+  const History& history = best_log(record, reports, self).history;
+  return std::ranges::none_of(reports, [&](const NodeReport& other) {
+    return may_be_sync(record, self, other.name) && can_adopt(other, history);
+  });
 }
 
 Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,
@@ -137,7 +147,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
       return wait_because("automatic failover is paused; run `tideline resume` or `tideline failover`");
     }
   }
-  if (record.timeline == Timeline{} && self != record.primary && mandate != Mandate::kAcceptDataLoss) {
+  if (record.timeline == Timeline{} && report_of(reports, record.primary) == nullptr &&
+      mandate != Mandate::kAcceptDataLoss) {
     return wait_because(fmt::format("waiting for {} to start the shard", record.primary));
   }
   if (const Names needed = still_needed(record, reports);
@@ -152,8 +163,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
     return wait_because("this node must be rewound or resynced before it can lead");
   }
   if (mandate != Mandate::kAcceptDataLoss && !could_lead(record, *own, reports)) {
-    if (record.sync_set.empty()) return wait_because(fmt::format("waiting for {} to lead", record.primary));
-    return wait_because("waiting for another node, in another zone if there is one, to save writes with");
+    return wait_because(
+        "waiting for another node to lead, or to save writes with; in another zone, if there is one");
   }
   const bool unrivalled = mandate != Mandate::kNone || record.paused;
   return {.verdict = Candidacy::Verdict::kClaim, .rank = unrivalled ? 0 : rank_of(record, *own, reports)};

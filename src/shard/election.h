@@ -23,6 +23,8 @@ struct NodeReport {
   bool leading = false;  // It is primary on `promised`, or campaigns for it.
   bool hears_primary = false;
   bool serving = false;
+  Lsn start;     // Of its log.
+  Lsn replayed;  // Its redo pointer, while its cache is closed.
 
   Lsn archived;                         // As far as it has heard.
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
@@ -81,7 +83,8 @@ enum class Mandate : std::uint8_t {
 
 // Whether the winner records itself with an empty sync set: where the other members must copy pages
 // before they can flush anything. It lets no client in until one of them has joined the set.
-[[nodiscard]] bool starts_alone(const ShardRecord& record, Mandate mandate);
+[[nodiscard]] bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports,
+                                Mandate mandate);
 
 // `reports` includes that of `self`.
 [[nodiscard]] Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,

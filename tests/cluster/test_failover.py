@@ -262,3 +262,28 @@ def test_a_primary_whose_disk_hangs_gives_way(new_shard):
         shard.kill("n3")
         payments.await_more()
     payments.check(shard.conninfo())
+
+
+def test_the_winner_fetches_the_log_that_it_lacks(five):
+    lagging = min(set(five.standbys()) - set(sync_set(five)))
+    five.run("pause")
+    five.run("cluster", "stop", lagging)
+    five.sql("INSERT INTO payments VALUES (1, 5)")
+    five.kill("n1")
+    five.run("cluster", "start", lagging)
+    five.await_state(lagging, "catching_up")
+    assert five.json("failover", "--to", lagging)["primary"] == lagging
+    assert five.sql("SELECT id FROM payments") == [(1,)]
+
+
+def test_a_primary_can_restart_while_its_only_standby_is_in_mid_resync(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.sql(Payments.TABLE)
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    restart(shard, "n2", "resync.marked=crash")
+    shard.await_state("n2", "standby")
+    shard.run("resync", "n2", check=False)
+    shard.await_state("n2", "down")
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "up")
+    assert shard.sql("SELECT id FROM payments", node="n2") == [(1,)]

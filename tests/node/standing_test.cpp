@@ -74,6 +74,8 @@ TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
                           .ceiling = Lsn(5),
                           .trusted = true,
                           .serving = true,
+                          .start = Lsn(1),
+                          .replayed = Lsn(2),
                           .archived = Lsn(3),
                           .record_generation = 8};
   const Bytes bytes = encode(report);

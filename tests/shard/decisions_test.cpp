@@ -101,6 +101,15 @@ TEST(Candidacy, TheWarmNodeWithTheBestLogGoesFirst) {
   EXPECT_EQ(candidacy("n1", reports).rank, 3);
 }
 
+TEST(Candidacy, ANodeWithMuchToReplayGoesLater) {
+  std::vector reports = {standby("n2", 3 * kGiB), standby("n3", 3 * kGiB - 1), standby("n4", kGiB)};
+  reports[1].replayed = reports[1].end;
+  EXPECT_EQ(candidacy("n3", reports).rank, 0);
+  EXPECT_EQ(candidacy("n4", reports).rank, 2);
+  reports[0].start = Lsn(2 * kGiB);  // n4 could not fetch what it lacks.
+  EXPECT_EQ(candidacy("n4", reports).verdict, Verdict::kWait);
+}
+
 TEST(Candidacy, NobodyClaimsWhileASyncStandbyHearsThePrimary) {
   std::vector reports = {standby("n2", 80), standby("n3", 80), standby("n4", 90)};
   reports[2].hears_primary = true;

@@ -50,7 +50,6 @@ void Shard::read_etcd(Node& node) {
 void Shard::claim(Node& node, bool rehearse) {
   if (!node.memory.record || node.disk.unusable || node.cut_off) return;
   const ShardRecord& record = *node.memory.record;
-  if (record.sync_set.empty() && node.name != record.primary) return;
   std::vector<NodeReport> probed;
   for (const Node& other : nodes_) {
     const bool silent = other.disk.unusable && !keeps(Omission::kReportingInEveryState);
@@ -124,7 +123,8 @@ void Shard::conclude(Node& node) {
   log.push_back(timeline.id);
   shipped_[timeline.id] = log;
   node.memory.tenure = {.timeline = timeline, .started = end_of(log)};
-  if (starts_alone(campaign.claim, Mandate::kNone)) node.memory.tenure->first_set.emplace();
+  if (starts_alone(campaign.claim, node.name, campaign.reports, Mandate::kNone))
+    node.memory.tenure->first_set.emplace();
 }
 
 void Shard::connect(Node& node) {

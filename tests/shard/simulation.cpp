@@ -98,8 +98,7 @@ void Shard::deliver_one() {
 void Shard::restart(Node& node) {
   node.up = true;
   node.memory = {.incarnation = ++next_id_};
-  // The first primary's disk is the only copy until a standby has joined.
-  if (!calm_ && lost_disk_ == nullptr && !etcd_.sync_set.empty() && below(3) == 0) {
+  if (!calm_ && lost_disk_ == nullptr && below(3) == 0) {
     const bool unusable = node.disk.unusable;
     node.disk = below(2) == 0 ? Disk{} : node.old_disk;
     node.disk.unusable = unusable;
@@ -165,7 +164,7 @@ void Shard::act(Node& node, std::size_t action) {
       node.memory = {.incarnation = ++next_id_};
       return;
     case kCutOff:
-      node.cut_off = !node.cut_off && std::ranges::none_of(nodes_, &Node::cut_off);
+      node.cut_off = !node.cut_off && std::ranges::count_if(nodes_, &Node::cut_off) < std::ssize(nodes_) / 2;
       return;
     case kSnapshot:
       node.old_disk = node.disk;
@@ -217,7 +216,10 @@ void Shard::settle() {
       if (timed_out) stop_turn(node);
     }
   }
-  if (saved_.size() <= saved_before + 2) violate("the shard never saved a write again: " + describe());
+  // A primary that starts alone is the only recorded holder. If its disk goes, an operator must decide.
+  const bool lost_only_holder = etcd_.sync_set.empty() && lost_disk_ == &named(etcd_.primary);
+  if (saved_.size() <= saved_before + 2 && !lost_only_holder)
+    violate("the shard never saved a write again: " + describe());
 }
 
 Outcome Shard::run() {

@@ -62,13 +62,13 @@ INSTANTIATE_TEST_SUITE_P(Simulation, Omitting,
                                          Case{"StoppingAtAFence", Omission::kStoppingAtAFence},
                                          Case{"ReportingInEveryState", Omission::kReportingInEveryState},
                                          Case{"DistrustAfterRestart", Omission::kDistrustAfterRestart},
-                                         Case{"FlushingBeforeTrust", Omission::kFlushingBeforeTrust, 5900},
+                                         Case{"FlushingBeforeTrust", Omission::kFlushingBeforeTrust, 49300},
                                          Case{"ReadingEtcdBeforeFollowing",
-                                              Omission::kReadingEtcdBeforeFollowing, 36500},
-                                         Case{"PromisingByFollowing", Omission::kPromisingByFollowing, 19600},
+                                              Omission::kReadingEtcdBeforeFollowing, 9200},
+                                         Case{"PromisingByFollowing", Omission::kPromisingByFollowing, 9100},
                                          Case{"RankingByTimeline", Omission::kRankingByTimeline},
                                          Case{"RecordingBeforeSaving", Omission::kRecordingBeforeSaving},
-                                         Case{"ConfirmingReads", Omission::kConfirmingReads, 3300}),
+                                         Case{"ConfirmingReads", Omission::kConfirmingReads}),
                          [](const testing::TestParamInfo<Case>& test) { return test.param.name; });
 
 }  // namespace

@@ -1,0 +1,83 @@
+# Electing a primary
+
+## The problem
+
+Payers feel the time from a primary's loss to the next commit. The invariants fix what an election
+must establish. They leave open who runs it, when, and what the winner must do before it takes writes.
+
+## Who runs it
+
+| Option | Verdict |
+|---|---|
+| A lease in etcd; whoever sees it lapse takes over | Reasoned only. etcd's shortest lease is two seconds, and commits would depend on etcd |
+| Any node claims, fences, and nominates the owner of the best log | Reasoned only. A nomination can be repeated, so two processes could write under one timeline id |
+| Nodes rehearse the election, the best placed claims, and it fetches what it lacks | Chosen |
+
+A claim stops all writes, so a node claims only when a probe shows that it would win. Only the claimant
+ever writes under a claim. Fetching the tail costs little, and also covers a switchover to a named node
+and a best log whose owner is unusable. The winner is a standby that keeps its cache and its sessions.
+
+On the 32-core machine, shared with other work, the logs of three crashes under load showed 28 to 38 ms
+from the first broken connection to a writable primary. `bench/failover.py` gives the client's view.
+
+## A timeline that was never recorded does not count
+
+By (timeline, length) alone, a failed candidate's start record outranks the old primary's longer log.
+The old primary must then rewind, which it may not do from an unrecorded timeline. With two nodes, each
+would wait for the other for ever. The claim shows which timeline was last recorded, and nothing newer
+was saved, so newer timelines are left out of the comparison. This was found by reasoning, before any run.
+
+## The first primary starts alone
+
+The members of a restored shard have no log to flush a timeline start onto until they have cloned, and
+they may clone only from a recorded timeline. So the first primary records an empty sync set and lets no
+client in until a standby has joined it. A promotion that accepts data loss does the same, and so does a
+winner whose partners must all rewind or resync first. The price: if that primary loses its disk before
+a standby has joined, the election waits for an operator. The simulation's check of recovery exempts
+that one state; its checks of safety do not.
+
+## Wrong guesses
+
+- **One probe for everyone.** A silent primary kept that probe open for 0.2 s, so the other answers
+  were stale: "a sync standby still hears it". The next probe waited twice as long. Three silent losses
+  took 1.04, 1.49 and 1.55 s. With the primary asked first and the others after, five took 1.02 to 1.08 s.
+- **A warm cache always goes first.** A standby can serve while it is gigabytes behind. Candidates
+  are now ranked by the log that they would have to replay. This was reasoned, not measured.
+- **Heartbeats show that a primary works.** They go on while its disk hangs, so it now resigns when
+  standbys have had log that it cannot flush for ten timeouts.
+- **A name identifies a standby.** A replaced node that has not heard of it would be counted in its
+  successor's place, where no fence reaches it. Streams carry the name and the address.
+
+## How it was checked
+
+`tests/shard` runs the real decision functions in a simulation, and a separate model in spin.
+
+`src/shard/README.md` has the commands.
+
+| Step left out | Simulation: first failing seed | Spin |
+|---|---|---|
+| Recording a member before counting it | 99 | caught |
+| Waiting for a remaining member before dropping one | 65 | caught |
+| Counting only members of both sets while in doubt | 64 | caught |
+| Stopping at a fence | 382 | not modelled |
+| Reporting in every state | 43, as a shard that never recovers | not modelled |
+| Distrust after a restart | 12 | caught |
+| Flushing through the primary's end before trust | 49,349 | not modelled |
+| Reading etcd before following | 9,295 | caught |
+| Promising by following | 9,131 | caught |
+| Ranking logs by timeline first | 100 | not modelled |
+| Recording a timeline before saving under it | 135 | not modelled |
+| Confirming reads | 987 | not modelled |
+
+The first simulation missed the omissions of reading etcd and of promising in 200,000 schedules: an old
+primary always heard its fence too soon. Cutting nodes off from elections and etcd exposed both.
+
+| Spin bounds: nodes, timelines, crashes, sync-set changes | States | Errors |
+|---|---|---|
+| 3, 2, 1, 1 (the tests) | 453,472 | 0 |
+| 3, 2, 1, 2 | 1,349,704 | 0 |
+| 3, 3, 1, 1 | 10,352,330 | 0 |
+| 4, 2, 1, 1 | Stopped at 6 GB, after 26.6 million | 0 so far |
+
+Neither covers membership changes, accepted data loss or the recovery of etcd. `tests/cluster` runs those
+on real processes.
