@@ -10,3 +10,4 @@
 | An insertion waited for a row that was only locked, and could deadlock, where PostgreSQL reports the duplicate at once | Concurrent schedules run against PostgreSQL | It looks past locks to the last real change |
 | Bulk-loaded rows have an empty header, which also meant "no large value was read". Updating one could share the pages of the row read before it | Reviewing the batch writer against the sharing of pages | Ask for the large-value flag too |
 | A failure in one lane ended the whole round of clean-up, so an undo that needed a page of a full disk could keep a dropped table from ever being freed | Reading the code against I12 | The other lanes go on, and the error is reported afterwards |
+| A deadlock could cost two victims: the first released the mutex before it left its row's queue, so the other still saw the cycle | `ACycleThroughARowAndATableCostsOneVictim` failed once in 55 runs on a busy machine | A failed waiter leaves the queue before it lets the mutex go |

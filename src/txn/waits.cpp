@@ -91,19 +91,25 @@ Result<> Waits::wait_for_row(Waiter& waiter, TreeId tree, ByteView key, RowHolde
     waiter.queue = queue;
   }
   RowQueue& queue = **waiter.queue;
-  if (queue.waiters.front() != &waiter) {
-    return sleep_until(lock, waiter, [&](bool) { return queue.waiters.front() == &waiter; });
-  }
-  queue.holder = holder;
-  return sleep_until(lock, waiter, [&](bool) {
+  const bool first = queue.waiters.front() == &waiter;
+  if (first) queue.holder = holder;
+  auto woken = sleep_until(lock, waiter, [&](bool) {
+    if (!first) return queue.waiters.front() == &waiter;
     holder.lane->has_waiters.store(true);
     return !holder.may_still_hold();
   });
+  // Before the mutex is released, or the others in a cycle could take themselves for victims too.
+  if (!woken) dequeue(waiter);
+  return woken;
 }
 
 void Waits::leave_queue(Waiter& waiter) {
   if (!waiter.queue) return;
   const std::lock_guard lock(mutex_);
+  dequeue(waiter);
+}
+
+void Waits::dequeue(Waiter& waiter) {
   const auto queue = *waiter.queue;
   waiter.queue.reset();
   const bool was_first = queue->waiters.front() == &waiter;
