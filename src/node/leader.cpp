@@ -243,7 +243,7 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
     const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);
     if (standby != standbys.end()) hold.move_to(standby->flushed);
     floor = std::min(floor, hold.position());
-    needs[member.name] = hold.position();
+    needs[stream_name(member.name, member.peer)] = hold.position();
   }
   sender_->set_needs(std::move(needs));
   floor_ = floor;

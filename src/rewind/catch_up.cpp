@@ -2,6 +2,7 @@
 #include <mutex>
 
 #include "base/fault.h"
+#include "base/logging.h"
 #include "rewind/page_copier.h"
 
 namespace tideline {
@@ -26,10 +27,12 @@ Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, L
   const std::vector<PageRange> changed = TRY(from_source(source.changed_since(before.redo)));
   std::uint64_t count = 0;
   for (const PageRange& range : changed) count += range.count;
-  if (!copying_is_cheaper(restart.bytes_since(log.end()), log.end().bytes_since(before.redo),
-                          count * kPageBytes)) {
-    return false;
-  }
+  const std::uint64_t missed = restart.bytes_since(log.end());
+  const std::uint64_t own = log.end().bytes_since(before.redo);
+  const bool copying = copying_is_cheaper(missed, own, count * kPageBytes);
+  report_info("catch_up.chosen", "by {}: {} MiB of missed log and {} MiB of its own, against {} MiB of pages",
+              copying ? "pages" : "log", missed / kMiB, own / kMiB, count * kPageBytes / kMiB);
+  if (!copying) return false;
   std::vector<PageId> pages;
   for (const PageRange& range : changed) {
     for (std::uint64_t i = 0; i < range.count; ++i) pages.push_back(range.first + i);
