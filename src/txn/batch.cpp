@@ -94,6 +94,10 @@ class BatchWriter {
     if (!present) return inserts;
     if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
       return false;
+    const bool snapshot_may_see_row = state_.isolation == Isolation::kRepeatableRead &&
+                                      present->writer >= view_.settled &&
+                                      present->writer != state_.reader.own.id;
+    if (inserts && snapshot_may_see_row) return false;
     return present->has(RowHeader::kErased) == inserts && write.replaces.value_or(*present) == *present;
   }
 

@@ -187,7 +187,8 @@ class Transaction {
   [[nodiscard]] Result<std::optional<Bytes>> key_after(TreeId tree, ByteView key, std::size_t leaves);
 
   // Waits for any writer of the key, but not for a mere lock(). False if the key is taken, whether or
-  // not the snapshot sees that; `existing` then gets the newest version.
+  // not the snapshot sees that; `existing` then gets the newest version. REPEATABLE READ fails with
+  // kConflict if the key is free but the snapshot still sees a row there.
   [[nodiscard]] Result<bool> insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
                                     Row* existing = nullptr);
   // These wait for any writer of the row, and act if `row` is still its newest version. They go

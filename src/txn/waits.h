@@ -97,6 +97,7 @@ class Waits {
   // Whether those who are merely earlier in a table's queue count as being in the way.
   enum class Courtesy : bool { kNone, kToEarlier };
 
+  void dequeue(Waiter& waiter);  // With the mutex held.
   // Sleeps until `ready(bool overdue)`, with the checks that every wait needs.
   template <class Ready>
   Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, Ready ready);

@@ -86,6 +86,7 @@ class RowWriter {
   enum class Locks : bool { kAwait, kIgnore };
   Result<Newest> latch_newest(ByteView key, PageNumber hint, Locks locks = Locks::kAwait);
   Result<> look_past_locks(RowHeader header, Row* existing);
+  Result<> refuse_if_snapshot_sees_row(RowHeader header);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
   Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
@@ -199,10 +200,18 @@ Result<> RowWriter::hand_back(Newest& newest, Row& row) {
 }
 
 Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing) {
+  std::optional<RowHeader> checked_erasure;
   for (PageNumber hint = state_.hints.of(tree_.id());;) {
     Newest newest = TRY(latch_newest(key, hint, Locks::kIgnore));
     hint = newest.leaf.number();
     if (!newest.exists()) {
+      if (state_.isolation == Isolation::kRepeatableRead && newest.index &&
+          newest.header != checked_erasure) {
+        newest.leaf.latch.release();
+        TRY(refuse_if_snapshot_sees_row(newest.header));
+        checked_erasure = newest.header;
+        continue;
+      }
       if (!TRY(put(newest, key, version))) continue;
       state_.hints.note(tree_.id(), hint);
       return true;
@@ -216,6 +225,19 @@ Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* exi
     TRY(look_past_locks(newest.header, existing));
     return false;
   }
+}
+
+// A key shows one row. Ours would hide the erased one from the snapshot in this tree, but not in
+// the table's other trees, so an index and a scan would disagree.
+Result<> RowWriter::refuse_if_snapshot_sees_row(RowHeader header) {
+  while (header.writer >= view_.settled && header.writer != reader_.own.id &&
+         (header.has(RowHeader::kLockOnly) || TRY(reader_.commit_of(view_, header)) > view_.position)) {
+    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous;
+    if (!previous) return {};
+    header = *previous;
+  }
+  if (header.has(RowHeader::kErased)) return {};
+  return fail(ErrorCode::kConflict, "could not serialize access due to concurrent removal of the same key");
 }
 
 // A duplicate is the last real change, which is committed or our own.

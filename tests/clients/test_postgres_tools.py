@@ -47,6 +47,7 @@ def test_psql_describes_a_schema_as_it_does_on_postgres(tools, lone_node, postgr
         assert without_owner[0] == without_owner[1]
     assert "Superuser" in psql(tools, ours, r"\du")
     assert "UTF8" in psql(tools, ours, r"\l")
+    assert "catalog column relacl is not supported" in psql(tools, ours, r"\dp", succeeds=False)
 
 
 @pytest.mark.parametrize("flags", [[], ["--inserts"]], ids=["copy", "inserts"])
@@ -57,6 +58,16 @@ def test_a_dump_loads_and_reads_back_the_same(flags, folder, lone_node, postgres
     psql(tools, ours, file=folder / "dump.sql")
     for command in DESCRIPTIONS + CONTENTS:
         assert psql(tools, ours, command) == psql(tools, postgres, command)
+
+
+def test_a_dump_with_a_foreign_key_is_refused_by_name_and_loads_nothing(folder, lone_node, postgres):
+    tools, ours, dump = postgres_program("psql").parent, lone_node.conninfo(), folder / "dump.sql"
+    sql(postgres, "CREATE TABLE accounts (id int PRIMARY KEY, parent int REFERENCES accounts)")
+    run(tools / "pg_dump", "--no-owner", "-f", dump, postgres)
+    flags = ["-X", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", "--single-transaction"]
+    complaint = run(tools / "psql", *flags, "-f", dump, ours, succeeds=False)
+    assert "0A000" in complaint and "FOREIGN KEY" in complaint.upper()
+    assert sql(ours, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == [(0,)]
 
 
 def test_psql_copies_out_and_in_and_loads_nothing_of_a_bad_file(tools, folder, lone_node):

@@ -224,7 +224,7 @@ class Expressions:
         elif draw < 0.75 and kind in FORMS:
             form = rng.choice(FORMS[kind])
         elif rng.random() < 0.5:
-            form = rng.choice(CHOICES[:3] if "json" in kind else CHOICES)
+            form = rng.choice(CHOICES)
         else:
             form = "CAST({kin} AS " + rng.choice([kind, *MODIFIED.get(kind, [])]) + ")"
         return "(" + form.format_map(Operands(self, operand_kind, depth - 1)) + ")"
@@ -251,7 +251,8 @@ def expression_statement(rng):
         return f"SET TIME ZONE {quoted(rng.choice(ZONES))}"
     if draw < 0.2:
         text = quoted(mistyped(rng, value(rng, kind)))
-        return f"SELECT {text}::{rng.choice([kind, kind, *MODIFIED.get(kind, [])])}"
+        target = rng.choice([kind, kind, *MODIFIED.get(kind, [])])
+        return Statement(f"SELECT {text}::{target}", mistyped_time=kind in [*family("date"), "interval"])
     if draw < 0.3:
         source = Expressions(rng, parameters=[])
         return Statement(f"SELECT {source.expression(kind, 1)}", parameters=source.parameters, binary=binary)

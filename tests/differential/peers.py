@@ -18,6 +18,7 @@ class Statement:
     parameters: list | None = None  # As text, with their types left to the server.
     binary: bool = False
     copy_data: bytes = b""
+    mistyped_time: bool = False
 
 
 @dataclass
@@ -95,7 +96,13 @@ class Tally:
         self.states[theirs.state] += 1
         if ours == theirs:
             return True
-        if ours.state == "0A000":
+        if getattr(what, "mistyped_time", False) and ours.state.startswith("22"):
+            self.refusals["a mistyped time that PostgreSQL reads or refuses in another way"] += 1
+        elif theirs.state == "22P02" and "ordering operator for type json" in ours.message:
+            self.refusals[
+                "greatest() of json, which PostgreSQL refuses only after reading the parameters"
+            ] += 1
+        elif ours.state == "0A000":
             self.refusals[re.sub(r'".*"', '"..."', ours.message)] += 1
         else:
             self.differences.append(

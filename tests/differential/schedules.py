@@ -7,7 +7,7 @@ the same answers.
 from collections import Counter
 
 from harness import eventually
-from peers import Peer, Statement, Tally
+from peers import Answer, Peer, Statement, Tally
 
 KEYS = 4
 STEPS = 30
@@ -37,6 +37,7 @@ def step(rng, in_transaction):
             f"UPDATE accounts SET balance = balance + 2 WHERE tag = {tag} RETURNING *",
             f"UPDATE accounts SET tag = {tag} WHERE id = {key}",
             f"DELETE FROM accounts WHERE id = {key} RETURNING *",
+            f"UPDATE accounts SET id = {rng.randrange(KEYS + 1)} WHERE id = {key} RETURNING *",
             insert,
             f"{insert} ON CONFLICT DO NOTHING RETURNING *",
             f"{insert} ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance RETURNING *",
@@ -69,6 +70,10 @@ class Schedules:
         self.ours, self.theirs = [Peer(tideline), Peer(tideline)], [Peer(postgres), Peer(postgres)]
         self.watcher, self.waits_in_tideline, self.tally = Peer(postgres), waits_in_tideline, Tally()
         self.history, self.running, self.events = [], ["", ""], Counter()
+        self.rechecked = [
+            False,
+            False,
+        ]  # Whether the transaction has waited for a row, and so tested it again.
 
     def waits_in_postgres(self, pid):
         return self.watcher.run(f"SELECT pg_blocking_pids({pid}) <> '{{}}'").rows == [[b"t"]]
@@ -89,13 +94,27 @@ class Schedules:
             # Which of the two is the victim depends on timing, on both servers.
             answers = unwind(self.ours)
             victims = [answer.state for answer in answers].count("40P01")
-            assert victims == 1 or met_duplicate(self.running[who], answers[who]), self.story()
+            assert victims == 1 or met_duplicate(self.running[who], answers[who]), (
+                f"{self.story()}\n{answers}"
+            )
             raise Parted("deadlocks" if victims else "duplicates seen without waiting")
         ours = self.outcome(self.ours[who], self.waits_in_tideline, may_wait)
+        if ours and ours != theirs and "removal of the same key" in ours.message:
+            raise Parted("keys reused while the snapshot still sees their row")
+        if ours and ours.state == "40P01":
+            upsert_locks_tag_first = any("ON CONFLICT (tag)" in text for text in self.running)
+            if (theirs and theirs.state == "40001") or upsert_locks_tag_first:
+                raise Parted("deadlocks from another order of locking")
         if theirs and ours:
             return self.tally.record(f"{self.story()}\nSession {who}:", ours, theirs), False
         if ours and met_duplicate(self.running[who], ours):
             raise Parted("duplicates seen without waiting")
+        if ours and self.rechecked[1 - who]:
+            raise Parted("rows that PostgreSQL keeps locked although they no longer matched")
+        if (theirs or ours or Answer()).state == "40001":
+            # The row has changed since the snapshot and is also locked: either may be noticed first.
+            assert unwind(self.ours if theirs else self.theirs)[who].state == "40001", self.story()
+            raise Parted("serialization failures on either side of a wait")
         if theirs or ours:
             self.tally.differences.append(
                 f"{self.story()}\nSession {who}:\n  Tideline:   {ours or 'waits'}"
@@ -121,7 +140,7 @@ class Schedules:
         unwind(self.ours)
 
     def interleave(self, rng):
-        self.history = []
+        self.history, self.rechecked = [], [False, False]
         self.send(
             0,
             "DROP TABLE IF EXISTS accounts;"
@@ -137,6 +156,8 @@ class Schedules:
                 who, text or step(rng, in_transaction), other_waits=waiter is not None
             )
             self.events["waits"] += waiting
+            self.rechecked[who] &= in_transaction
+            self.rechecked[who] |= waiting and not self.running[who].startswith("INSERT")
             if agreed and waiter is not None:
                 who = waiter
                 agreed, waiting = self.settle(waiter, may_wait=True)

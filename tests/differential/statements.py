@@ -4,6 +4,8 @@ SQL leaves some things open: which of two errors comes first, which of 1.0 and 1
 group, which rows a LIMIT without a full order takes. Nothing generated here depends on them.
 """
 
+import re
+
 from literals import mistyped, quoted
 from peers import Statement
 
@@ -28,6 +30,19 @@ NUMBERS = ["n", "big", "amount", "rate"]
 KIN = [NUMBERS, ["note", "code", "unit"], ["day", "at"], ["done"], ["blob"]]
 TABLES = ["entries", "parties"]
 IDS = 80
+
+
+def with_parameters(statement):
+    """The same statement, with a parameter for each quoted literal."""
+    values = []
+
+    def replace(literal):
+        values.append(literal[1].replace("''", "'"))
+        return f"${len(values)}"
+
+    statement.text = re.sub(r"'((?:[^']|'')*)'", replace, statement.text)
+    statement.parameters = values
+    return statement
 
 
 class Statements:
@@ -113,7 +128,7 @@ class Statements:
                 f"{other}.id = {alias}.id + 1",
             )
             extra = self.maybe(f" AND {self.condition(self.pick(other, alias), 0)}")
-            clause += f" {self.pick('JOIN', 'LEFT JOIN')} {table} {alias} ON {link}{extra}"
+            clause += f" {self.pick('', '', 'LEFT ', 'LEFT ', 'RIGHT ')}JOIN {table} {alias} ON {link}{extra}"
         return clause, aliases
 
     def aggregate(self, alias):
@@ -133,6 +148,8 @@ class Statements:
         listed, order = ", ".join(shown), ", ".join(column + self.direction() for column in shown)
         ids = ", ".join(f"{alias}.id{self.pick('', ' DESC')}" for alias in aliases)
         totals = ", ".join(self.aggregate(self.pick(*aliases)) for _ in range(self.rng.randint(1, 3)))
+        latest = f"SELECT s.id FROM entries s WHERE s.n = a.n AND {self.condition('s', 0)}"
+        latest += " ORDER BY s.at DESC, 1 LIMIT 1"
         having = self.maybe(f" HAVING count(*) {self.pick('>', '=', '<')} 2", 0.3)
         return self.pick(
             Statement(f"SELECT a.id, {listed} {tail}", ordered=False),
@@ -142,6 +159,9 @@ class Statements:
                 binary=self.rng.random() < 0.2,
             ),
             Statement(f"SELECT DISTINCT {listed} {tail} ORDER BY {order}{self.limit()}"),
+            Statement(f"SELECT DISTINCT ON ({listed}) a.id {tail} ORDER BY {order}, {ids}"),
+            Statement(f"SELECT a.n {tail} UNION {self.maybe('ALL ')}SELECT id FROM parties", ordered=False),
+            Statement(f"SELECT a.id, ({latest}) {tail}", ordered=False),
             Statement(f"SELECT {totals} {tail}{having}"),
             Statement(
                 f"SELECT {listed}, {totals} {tail} GROUP BY {listed}{having} ORDER BY {order}{self.limit()}"
@@ -237,6 +257,9 @@ class Statements:
             f"ALTER TABLE {table} ADD CONSTRAINT rule_{self.serial} CHECK (n <> {self.rng.randint(-3, 30)})",
         )
 
+    def fill(self, table):
+        return (self.insert(table) for _ in range(IDS))
+
     def tables(self):
         yield f"DROP TABLE IF EXISTS {', '.join(TABLES)}"
         columns = ", ".join(
@@ -252,7 +275,7 @@ class Statements:
                 "UNIQUE (id), PRIMARY KEY (amount, id)",
             )
             yield f"CREATE TABLE {table} (id bigint NOT NULL, {columns}, {key}, CHECK (amount > -2))"
-            yield from (self.insert(table) for _ in range(IDS))
+            yield from self.fill(table)
         yield from (self.index() for _ in range(4))
 
     def control(self):
@@ -263,4 +286,6 @@ class Statements:
         if failed and self.rng.random() < 0.8:
             return self.pick("ROLLBACK", "ROLLBACK TO s", "COMMIT")
         kinds = [self.query, self.write, self.copy_in, self.schema_change, self.control]
-        return self.rng.choices(kinds, [55, 30, 5, 2, 8])[0]()
+        statement = self.rng.choices(kinds, [55, 30, 5, 2, 8])[0]()
+        takes_parameters = isinstance(statement, Statement) and not statement.text.startswith("COPY")
+        return with_parameters(statement) if takes_parameters and self.rng.random() < 0.3 else statement

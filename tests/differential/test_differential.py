@@ -8,6 +8,7 @@ import random
 from pathlib import Path
 
 import pytest
+from bulk import Bulk
 from expressions import expression_statement, sample_table
 from literals import ZONES
 from peers import Pair, Tally
@@ -57,13 +58,14 @@ def test_expressions(servers):
     conclude(pair.tally, most_refused=0.03)
 
 
-def test_queries_writes_and_schema_changes(servers):
+@pytest.mark.parametrize(("generator", "count"), [(Statements, 1000), (Bulk, 25)], ids=["small", "bulk"])
+def test_queries_writes_and_schema_changes(servers, generator, count):
     tally = Tally()
     for seed in SEEDS:
-        pair, source = Pair(*servers), Statements(random.Random(seed))
+        pair, source = Pair(*servers), generator(random.Random(seed))
         pair.check(f"SET TIME ZONE '{ZONES[seed % len(ZONES)]}'")
         agreed = all(map(pair.check, source.tables()))
-        for _ in range(1000):
+        for _ in range(count):
             # After a difference the two may hold different data.
             failed = pair.theirs.connection.transaction_status == pq.TransactionStatus.INERROR
             agreed = agreed and pair.check(source.next(failed))

@@ -35,11 +35,11 @@ def running_postgres(folder):
         command = [*as_owner, postgres_program(program), "-D", folder / "data", *words]
         subprocess.run(command, check=True, cwd=folder, stdout=subprocess.DEVNULL)
 
-    port = free_ports(1)
     password = secrets.token_hex(16)
     (folder / "password").write_text(password)
     login = ["--username=postgres", "--auth=scram-sha-256", "--pwfile", folder / "password"]
     run("initdb", *login, "--locale=C", "--encoding=UTF8", "--no-sync")
+    port = free_ports(1)
     settings = f"-k {folder} -p {port} -c listen_addresses=127.0.0.1 -c fsync=off -c timezone=UTC -c jit=off"
     run("pg_ctl", "start", "-o", settings, "-l", folder / "server.txt")
     try:

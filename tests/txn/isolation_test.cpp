@@ -95,6 +95,23 @@ TEST_F(IsolationTest, RepeatableReadFailsOnAChangeButNotOnAMereLock) {
   EXPECT_TRUE(fails_with(repeatable.append(table, "b", "x"), ErrorCode::kConflict));
 }
 
+TEST_F(IsolationTest, RepeatableReadCannotReuseTheKeyOfARowThatItStillSees) {
+  Client repeatable(node, Isolation::kRepeatableRead);
+  Client other(node);
+  (void)repeatable.statement();
+  must(other.insert(table, "c", "never seen"));
+  other.commit();
+  must(other.erase(table, "b"));
+  must(other.erase(table, "c"));
+  other.commit();
+  EXPECT_TRUE(must(repeatable.insert(table, "c", "mine")));
+  must(repeatable.erase(table, "a"));
+  EXPECT_TRUE(must(repeatable.insert(table, "a", "mine")));
+  const BatchWrite batch{BatchWrite::kInsert, "b", "mine"};
+  EXPECT_EQ(must(repeatable.txn.write_batch(repeatable.statement(), table, {&batch, 1})), 0);
+  EXPECT_TRUE(fails_with(repeatable.insert(table, "b", "mine"), ErrorCode::kConflict));
+}
+
 TEST_F(IsolationTest, AnInsertionWaitsToLearnWhetherItsKeyIsTaken) {
   for (const bool commits : {false, true}) {
     Client first(node);

@@ -240,11 +240,7 @@ ExprPtr NodeBinder::case_when(const PgQuery__CaseExpr& node) {
 ExprPtr NodeBinder::variadic(ExprKind kind, ParsedNodes nodes, std::string_view construct, int location) {
   std::vector<ExprPtr> args = bind_all(nodes);
   const Type type = binder_.unify(args, construct);
-  if (kind == ExprKind::kCoalesce) {
-    refuse_set_calls(args, construct);
-  } else {
-    require_comparable(type.id, "ordering", location);
-  }
+  if (kind == ExprKind::kCoalesce) refuse_set_calls(args, construct);
   return finish({.kind = kind, .type = type, .location = location, .args = std::move(args)});
 }
 

@@ -89,6 +89,8 @@ ExprPtr fold_plain(const ExprPtr& root) {
   const ExprPtr node =
       rewrite(root, [&root](const ExprPtr& arg) { return arg == root ? nullptr : fold_constants(arg); });
   if (node->kind == kAggregate || node->kind == kSetCall || node->kind == kSubquery) return node;
+  if (node->kind == kGreatest || node->kind == kLeast)
+    require_comparable(node->type.id, "ordering", node->location);
   const bool strict =
       node->kind == kCompare || node->kind == kCast || (node->kind == kCall && node->function->strict);
   if (strict && std::ranges::any_of(node->args, is_null_constant))

@@ -81,6 +81,7 @@ class FromBinder {
     const auto view = std::ranges::find(system_views(), name.relname, &SystemView::name);
     const bool system = view != system_views().end() && (schema.empty() || schema == "pg_catalog");
     Relation& relation = system ? add_view(*view) : add_table(name);
+    relation.is_system_view = system;
     apply_alias(relation, name.alias);
     return relation;
   }

@@ -174,6 +174,7 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
     } else if (Relation* relation = scope->find_relation(qualifier)) {
       const auto matches = std::ranges::count(relation->columns, name, &OutputColumn::name);
       if (matches == 0) {
+        if (relation->is_system_view) throw unsupported(fmt::format("the catalog column {}", name), location);
         throw SqlError(sqlstate::kUndefinedColumn, "column {}.{} does not exist", relation->name, name)
             .at(location);
       }
@@ -190,6 +191,9 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
   for (const std::string_view system_column : {"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}) {
     if (name == system_column && !relations.empty())
       throw unsupported(fmt::format("system column {}", name), location);
+  }
+  if (!relations.empty() && std::ranges::all_of(relations, &Relation::is_system_view)) {
+    throw unsupported(fmt::format("the catalog column {}", name), location);
   }
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name).at(location);
 }

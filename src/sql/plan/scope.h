@@ -36,6 +36,7 @@ struct Relation {
   OperatorPtr source;
   References needs;
   bool is_subquery = false;
+  bool is_system_view = false;  // It has only some of the columns that PostgreSQL's has.
 
   [[nodiscard]] TableSlots table_slots() const { return {table, first, used, key}; }
 };

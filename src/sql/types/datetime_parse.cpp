@@ -175,7 +175,8 @@ class DatetimeParser {
     const std::string_view digits = text.substr(0, text.find('.'));
     const std::size_t size = digits.size();
     if (size == text.size() && !has(kWholeDate) && size >= 6) {
-      set_year(small_number(digits.substr(0, size - 4)), size - 4);
+      constexpr std::size_t kMaxYearDigits = 9;  // More are out of range, unless something else is wrong too.
+      set_year(size - 4 > kMaxYearDigits ? 0 : small_number(digits.substr(0, size - 4)), size - 4);
       claim(kMonth | kDay);
       date_.month = small_number(digits.substr(size - 4, 2));
       date_.day = small_number(digits.substr(size - 2));
@@ -366,7 +367,8 @@ std::int64_t parse_datetime(TypeId type, std::string_view text, const FormatCont
     parser.read(split_fields(text, is_keyword));
   } catch (DatetimeFault fault) {
     if (fault == DatetimeFault::kFieldRange) {
-      throw SqlError(sqlstate::kDatetimeOverflow, "date/time field value out of range: \"{}\"", text);
+      throw SqlError(sqlstate::kDatetimeOverflow, "date/time field value out of range: \"{}\"", text)
+          .with_hint("Dates are read as year-month-day, or else with the month before the day.");
     }
     if (fault == DatetimeFault::kZoneRange) {
       throw SqlError(sqlstate::kInvalidTimeZoneDisplacement, "time zone displacement out of range: \"{}\"",
