@@ -52,8 +52,6 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   }
 
   TRY(cover(newest, unsaved, stop));
-  const std::lock_guard in_turn(double_write_mutex_);
-  TRY(double_write({staging.data(), copies.size() * kPageBytes}));
   if (auto written = files_.write(copies); !written) {
     if (written.error().code != ErrorCode::kDiskFull) panic(written.error().message);
     return written;
@@ -67,21 +65,6 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     latch.frame().dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
   }
   return {};
-}
-
-Result<> PageWriter::double_write(ByteView pages) {
-  if (pages.empty()) return {};
-  if (double_write_area_.descriptor() < 0) {
-    double_write_area_ =
-        TRY(File::open(control_.data_dir() / "double-write", {.create = true, .direct = true}));
-  }
-  if (double_write_used_ + pages.size() > 64 * kMiB) {
-    TRY(files_.sync());
-    double_write_used_ = 0;
-  }
-  TRY(double_write_area_.write_at(double_write_used_, pages));
-  double_write_used_ += pages.size();
-  return double_write_area_.sync();
 }
 
 Result<> PageWriter::cover(Lsn position, Unsaved unsaved, const std::stop_token& stop) {

@@ -38,11 +38,6 @@ class PageWriter {
   Loader& loader_;
   ChangeMap& changes_;
   const CachePosition& position_;
-  Result<> double_write(ByteView pages);
-
-  std::mutex double_write_mutex_;
-  File double_write_area_;
-  std::uint64_t double_write_used_ = 0;
   std::mutex cover_mutex_;
   std::atomic<Lsn> covered_;  // The control file admits pages up to here.
   std::atomic<std::uint64_t> pages_written_ = 0;
