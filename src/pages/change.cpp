@@ -146,11 +146,6 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   Draft& edits = draft();
   PageCache::Parts& parts = cache_.parts();
   for (Draft::Page& page : edits.touched()) {
-    if (!page.frame->dirty() && !page.cleared) {
-      page.cleared = true;
-      static const Bytes zeros(kPageBodyBytes, 0);
-      find_differences(zeros.data(), {page_body(page.frame->page), kPageBodyBytes}, 0, page.runs);
-    }
     merge(page.runs);
     // Dirty before logged, so that a checkpoint that covers the record also finds the page (I4).
     if (!page.frame->dirty()) parts.table.mark_dirty(*page.frame, parts.log.end());
