@@ -8,7 +8,7 @@
 
 namespace tideline {
 
-inline constexpr std::size_t kSyncSetSize = 1;
+inline constexpr std::size_t kSyncSetSize = 2;
 
 // Where the members span zones, only another zone may save the primary's writes.
 [[nodiscard]] bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby);
