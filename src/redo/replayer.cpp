@@ -142,13 +142,6 @@ class ParallelReplayer final : public Replayer {
     for (const LoggedEdit& logged : share) {
       TRY(parts_.loader.replay(logged.edit, logged.record_start, logged.record_end));
     }
-    std::vector<PagePin> absent;
-    for (const LoggedEdit& logged : share) {
-      PagePin pin = TRY(parts_.table.find_or_add(logged.edit.page));
-      if (!pin.frame().loaded()) absent.push_back(std::move(pin));
-    }
-    std::ranges::sort(absent, {}, &PagePin::id);
-    TRY(parts_.loader.load(absent));
     return {};
   }
 
