@@ -32,7 +32,7 @@ Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, L
   const bool copying = copying_is_cheaper(missed, own, count * kPageBytes);
   report_info("catch_up.chosen", "by {}: {} MiB of missed log and {} MiB of its own, against {} MiB of pages",
               copying ? "pages" : "log", missed / kMiB, own / kMiB, count * kPageBytes / kMiB);
-  if (!copying || count > 0) return false;
+  if (!copying) return false;
   std::vector<PageId> pages;
   for (const PageRange& range : changed) {
     for (std::uint64_t i = 0; i < range.count; ++i) pages.push_back(range.first + i);
