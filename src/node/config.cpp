@@ -231,6 +231,8 @@ const std::vector<Setting>& settings() {
     {"Memory and disk", "cache_size", size(&C::cache_size, 16 * kMiB), "The page cache."},
     {"Memory and disk", "log_buffer", size(&C::log_buffer, 4 * kMiB), "Recent log kept in memory."},
     {"Memory and disk", "log_limit", size(&C::log_limit, 64 * kMiB), "The most log to keep on disk; writes are refused beyond it. 0 is what the disk allows."},
+    {"Memory and disk", "standby_hold_time", duration(&C::standby_hold_time, 0ms), "How long a query on a standby may keep old row versions on the primary. An older one fails with \"snapshot too old\"."},
+    {"Memory and disk", "standby_hold_log", size(&C::standby_hold_log, 0), "The same limit as an amount of log, which is about the disk space that such a query can cost each node."},
     {"Memory and disk", "redo_distance", size(&C::redo_distance, kMiB), "The most log to replay after a crash. Less gives a faster rejoin and more page writes."},
     {"Memory and disk", "redo_time", duration(&C::redo_time, 100ms), "The longest that a change waits to be written to the page files."},
     {"Memory and disk", "replay_threads", number(&C::replay_threads, 0, 256), "Threads that replay log. 0 suits the machine."},

@@ -15,7 +15,9 @@ Runtime::Runtime(const Config& config, std::unique_ptr<PageCache> cache)
     : config_(config),
       cache_(std::move(cache)),
       replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
-      database_(*cache_, {.admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
+      database_(*cache_, {.standby_hold_time = config.standby_hold_time,
+                          .standby_hold_bytes = config.standby_hold_log,
+                          .admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
 
 Runtime::~Runtime() { interrupt(); }
 
