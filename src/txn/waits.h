@@ -101,7 +101,6 @@ class Waits {
   // Sleeps until `ready(bool overdue)`, with the checks that every wait needs.
   template <class Ready>
   Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, Ready ready);
-  void dequeue(Waiter& waiter);
   Result<> wait_for_table(Waiter& waiter, TableLock lock);
   void wake_table_waiters(TableLock released);
   [[nodiscard]] std::vector<const Waiter*> blockers(const Waiter& waiter, Courtesy courtesy) const;
