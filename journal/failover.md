@@ -41,6 +41,11 @@ that one state; its checks of safety do not.
 - **One probe for everyone.** A silent primary kept that probe open for 0.2 s, so the other answers
   were stale: "a sync standby still hears it". The next probe waited twice as long. Three silent losses
   took 1.04, 1.49 and 1.55 s. With the primary asked first and the others after, five took 1.02 to 1.08 s.
+- **etcd is elsewhere.** `init` puts its members on the first three nodes, so a lost machine can take the
+  primary, the endpoint in use and etcd's leader at once. Six such losses took 1.3 to 3.1 s when silent
+  and 0.2 to 2.8 s by crash. The client now asks the next endpoint after 150 ms, a repeated swap that
+  finds its own value succeeds, and that etcd elects after 240 ms instead of a second. Six more took 1.1
+  to 1.3 s and 0.3 to 1.0 s. Both runs shared the machine with other work.
 - **A warm cache always goes first.** A standby can serve while it is gigabytes behind. Candidates
   are now ranked by the log that they would have to replay. This was reasoned, not measured.
 - **Heartbeats show that a primary works.** They go on while its disk hangs, so it now resigns when
@@ -52,7 +57,9 @@ that one state; its checks of safety do not.
 
 `tests/shard` runs the real decision functions in a simulation, and a separate model in spin.
 
-`src/shard/README.md` has the commands.
+`src/shard/README.md` has the commands. 10,000,000 schedules, with 21,182,221 elections,
+14,036,187 sync-set changes and 8,425,354 lost disks, ended without a violation. The first such run
+found two ways in which a shard never recovered; see `bugs/node.md`.
 
 | Step left out | Simulation: first failing seed | Spin |
 |---|---|---|

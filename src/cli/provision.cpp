@@ -150,9 +150,11 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
                     side + "cert-file=" + config.etcd_tls.certificate.string(),
                     side + "key-file=" + config.etcd_tls.key.string()});
   }
-  // A member that is alone still waits out one election timeout at each start.
-  if (members.size() == 1)
-    command.insert(command.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
+  // A machine that is lost may take etcd's leader and the primary at once, and writes then wait for both
+  // elections. A member that is alone still waits out one election timeout at each start.
+  command.insert(command.end(),
+                 {"--pre-vote", members.size() == 1 ? "--heartbeat-interval=20" : "--heartbeat-interval=40",
+                  members.size() == 1 ? "--election-timeout=100" : "--election-timeout=240"});
   return command;
 }
 

@@ -38,6 +38,17 @@ Bytes from_base64(const std::string& text) {
   return bytes;
 }
 
+// A member that is lost, or whose leader is, does not answer at all. Asking the next is then quicker than
+// waiting, and every request here is safe to repeat.
+constexpr Duration kFirstPatience = 150ms;
+
+// One request to one endpoint.
+struct Attempt {
+  std::size_t endpoint;
+  Duration patience;
+  std::stop_token stop;
+};
+
 // One HTTP connection, kept open between requests.
 class Connection {
  public:
@@ -47,7 +58,6 @@ class Connection {
     curl_easy_setopt(easy_, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(easy_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
     curl_easy_setopt(easy_, CURLOPT_PROXY, "");  // Credentials go to etcd and nowhere else.
-    curl_easy_setopt(easy_, CURLOPT_TIMEOUT_MS, static_cast<long>(options.timeout / 1ms));
     curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &collect);
     if (!options.tls.authority.empty()) {
       curl_easy_setopt(easy_, CURLOPT_CAINFO, options.tls.authority.c_str());
@@ -66,10 +76,12 @@ class Connection {
   }
 
   Result<std::string> post(const std::string& url, const std::string& token, const std::string& body,
-                           const std::stop_token& stop) {
+                           const Attempt& attempt) {
+    const std::stop_token& stop = attempt.stop;
     std::string answer;
     curl_slist* headers = curl_slist_append(nullptr, "Expect:");
     if (!token.empty()) headers = curl_slist_append(headers, ("Authorization: " + token).c_str());
+    curl_easy_setopt(easy_, CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.patience / 1ms));
     curl_easy_setopt(easy_, CURLOPT_URL, url.c_str());
     curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, headers);
     curl_easy_setopt(easy_, CURLOPT_POSTFIELDS, body.c_str());
@@ -78,7 +90,8 @@ class Connection {
     curl_slist_free_all(headers);
     if (outcome == CURLE_OK) return answer;
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped while waiting for etcd");
-    return fail(ErrorCode::kUnavailable, "{}", curl_easy_strerror(outcome));
+    return fail(outcome == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}",
+                curl_easy_strerror(outcome));
   }
 
  private:
@@ -131,6 +144,15 @@ auto read_fields(const Read& read) -> Result<decltype(read())> {
   }
 }
 
+std::vector<EtcdEntry> entries_of(const Json& range) {
+  std::vector<EtcdEntry> entries;
+  for (const Json& entry : range.value("kvs", Json::array())) {
+    entries.push_back({from_base64(entry.at("key")), from_base64(entry.value("value", "")),
+                       std::stoll(entry.at("mod_revision").get<std::string>())});
+  }
+  return entries;
+}
+
 class Gateway final : public Etcd {
  public:
   explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {
@@ -155,77 +177,82 @@ class Gateway final : public Etcd {
                             {"result", "EQUAL"},
                             {"mod_revision", std::to_string(expected)}};
     const Json put = {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}};
-    const Json request = {{"compare", Json::array({unchanged})}, {"success", Json::array({put})}};
+    const Json look = {{"request_range", {{"key", to_base64(key)}}}};
+    const Json request = {{"compare", Json::array({unchanged})},
+                          {"success", Json::array({put, look})},
+                          {"failure", Json::array({look})}};
     const Json answer = TRY(call("kv/txn", request, stop));
-    if (!answer.contains("succeeded") || answer["succeeded"] != true) {
+    // Finding the value there is success, whichever of this call's tries stored it.
+    const std::vector<EtcdEntry> present =
+        TRY(read_fields([&] { return entries_of(answer.at("responses").back().at("response_range")); }));
+    if (present.empty() || present.front().value != value) {
       return fail(ErrorCode::kConflict, "{} changed in etcd meanwhile", key);
     }
-    return read_fields(
-        [&]() -> std::int64_t { return std::stoll(answer["header"].at("revision").get<std::string>()); });
+    return present.front().revision;
   }
 
  private:
   Result<std::vector<EtcdEntry>> range(const Json& request, const std::stop_token& stop) {
     const Json answer = TRY(call("kv/range", request, stop));
-    return read_fields([&] {
-      std::vector<EtcdEntry> entries;
-      for (const Json& entry : answer.value("kvs", Json::array())) {
-        entries.push_back({from_base64(entry.at("key")), from_base64(entry.value("value", "")),
-                           std::stoll(entry.at("mod_revision").get<std::string>())});
-      }
-      return entries;
-    });
+    return read_fields([&] { return entries_of(answer); });
   }
 
-  // Starts at the endpoint that answered last.
+  // Starts at the endpoint that answered last, and goes round with more patience while any is silent.
   Result<Json> call(const std::string& method, const Json& request, const std::stop_token& stop) {
-    Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
+    const std::size_t count = options_.endpoints.size();
     const std::size_t first = preferred_;
-    for (std::size_t i = 0; i < options_.endpoints.size(); ++i) {
-      const std::size_t endpoint = (first + i) % options_.endpoints.size();
-      auto answer = call_logged_in(endpoint, method, request, stop);
-      if (answer) {
-        preferred_ = endpoint;
-        return answer;
+    const Instant give_up_at = now() + options_.timeout;
+    Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
+    for (Duration patience = count > 1 ? kFirstPatience : options_.timeout;; patience = patience * 3 / 2) {
+      bool any_silent = false;
+      for (std::size_t i = 0; i < count; ++i) {
+        const std::size_t endpoint = (first + i) % count;
+        auto answer = call_logged_in(method, request, {endpoint, patience, stop});
+        if (answer) {
+          preferred_ = endpoint;
+          return answer;
+        }
+        last = answer.error().context("etcd at " + options_.endpoints[endpoint]);
+        if (last.code != ErrorCode::kUnavailable && last.code != ErrorCode::kTimeout) return fail(last);
+        any_silent = any_silent || last.code == ErrorCode::kTimeout;
+        last.code = ErrorCode::kUnavailable;
       }
-      last = answer.error().context("etcd at " + options_.endpoints[endpoint]);
-      if (last.code != ErrorCode::kUnavailable) break;
+      if (!any_silent || count == 1 || (now() >= give_up_at && patience >= options_.timeout / 2))
+        return fail(last);
     }
-    return fail(last);
   }
 
   // A token lapses when it is idle or etcd restarts; a refusal is the only way to learn that.
-  Result<Json> call_logged_in(std::size_t endpoint, const std::string& method, const Json& request,
-                              const std::stop_token& stop) {
+  Result<Json> call_logged_in(const std::string& method, const Json& request, const Attempt& attempt) {
     std::unique_lock lock(mutex_);
-    std::string token = tokens_[endpoint];
+    std::string token = tokens_[attempt.endpoint];
     lock.unlock();
     if (!token.empty() || options_.user.empty()) {
-      auto answer = post(endpoint, method, token, request, stop);
+      auto answer = post(method, token, request, attempt);
       if (answer || answer.error().code != ErrorCode::kDenied || options_.user.empty()) return answer;
     }
-    token = TRY(log_in(endpoint, stop));
+    token = TRY(log_in(attempt));
     lock.lock();
-    tokens_[endpoint] = token;
+    tokens_[attempt.endpoint] = token;
     lock.unlock();
-    return post(endpoint, method, token, request, stop);
+    return post(method, token, request, attempt);
   }
 
-  Result<std::string> log_in(std::size_t endpoint, const std::stop_token& stop) {
-    const auto answer = post(endpoint, "auth/authenticate", "",
-                             {{"name", options_.user}, {"password", options_.password}}, stop);
+  Result<std::string> log_in(const Attempt& attempt) {
+    const auto answer =
+        post("auth/authenticate", "", {{"name", options_.user}, {"password", options_.password}}, attempt);
     if (!answer && answer.error().message.contains("not enabled")) return "";
     if (!answer) return fail(answer.error());
     return read_fields([&] { return answer->at("token").get<std::string>(); });
   }
 
-  Result<Json> post(std::size_t endpoint, const std::string& method, const std::string& token,
-                    const Json& request, const std::stop_token& stop) {
+  Result<Json> post(const std::string& method, const std::string& token, const Json& request,
+                    const Attempt& attempt) {
     std::unique_ptr<Connection> connection = take_connection();
-    std::string url = options_.endpoints[endpoint];
+    std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    const std::string answer = TRY(connection->post(url + "/v3/" + method, token, body, stop));
+    const std::string answer = TRY(connection->post(url + "/v3/" + method, token, body, attempt));
     const std::scoped_lock lock(mutex_);
     idle_.push_back(std::move(connection));
     return parse_answer(answer);

@@ -19,7 +19,7 @@ struct EtcdOptions {
   TlsFiles tls;  // Each file is optional.
   std::string user;
   std::string password;
-  Duration timeout = 2s;  // For one request to one endpoint.
+  Duration timeout = 2s;  // About the longest that one endpoint is waited for.
 };
 
 struct EtcdEntry {
@@ -39,8 +39,8 @@ class Etcd {
   [[nodiscard]] virtual Result<std::vector<EtcdEntry>> list(const std::string& prefix) = 0;
 
   // Stores `value` if the key's revision is still `expected` (0: absent), and gives the new revision.
-  // kConflict means that the key has another revision, so this write cannot happen later; an earlier
-  // try of it may be the reason. After any other error the write may have happened, or happen later.
+  // Finding `value` already there is success. kConflict means that the key has another revision, so this
+  // write cannot happen later. After any other error it may have happened, or happen later.
   [[nodiscard]] virtual Result<std::int64_t> swap(const std::string& key, std::int64_t expected,
                                                   ByteView value, const std::stop_token& stop = {}) = 0;
 };

@@ -132,6 +132,21 @@ TEST_F(InEtcd, OneOfManySwapsWins) {
   EXPECT_EQ(must(store.read("main")).generation, record.generation + 1);
 }
 
+TEST_F(InEtcd, ARepeatedSwapSucceedsOnce) {
+  ShardStore store(options_);
+  ShardRecord record = must(store.create(two_nodes()));
+  record.paused = true;
+  const ShardRecord first = must(store.swap(record));
+  EXPECT_EQ(must(store.swap(record)), first);
+}
+
+TEST_F(InEtcd, DoesNotWaitOutASilentEndpoint) {
+  const auto silent = any_port();
+  options_.endpoints.insert(options_.endpoints.begin(), url_of(*silent));
+  options_.timeout = 24h;
+  must(ShardStore(options_).create(two_nodes()));
+}
+
 TEST_F(InEtcd, TriesTheNextEndpoint) {
   const auto rude = any_port();
   const std::jthread hang_up = start_thread("rude", [&](const std::stop_token& stop) {
