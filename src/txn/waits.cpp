@@ -63,8 +63,6 @@ Result<> Waits::sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, 
     TRY(check_interrupt(waiter));
     if (overdue && waits_for_itself(waiter, Courtesy::kNone)) {
       ++deadlocks_;
-      // Before the mutex is released, or another member of the cycle could fail too.
-      if (waiter.queue) dequeue(waiter);
       return fail(ErrorCode::kDeadlock, "deadlock detected");
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
