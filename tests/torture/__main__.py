@@ -1,6 +1,7 @@
 """Checks Tideline's promises under load and faults. Exits with 0 only if none is broken."""
 
 import argparse
+import fnmatch
 import functools
 import random
 import signal
@@ -12,10 +13,14 @@ from .trial import Plan, torture, watch
 from .verdict import Verdict, judge
 
 
-def episode_named(name: str) -> episodes.Episode:
-    if name in episodes.named_fault_points():
-        return functools.update_wrapper(functools.partial(episodes.crash_at, point=name), episodes.crash_at)
-    return {episode.__name__: episode for episode in episodes.WEIGHTS}[name]
+def episodes_matching(pattern: str) -> list[episodes.Episode]:
+    named = {episode.__name__: episode for episode in episodes.WEIGHTS}
+    for point in episodes.points_in_nodes():
+        named[point] = functools.partial(episodes.crash_at, point=point)
+        named[point].__name__ = point
+    if not (names := fnmatch.filter(named, pattern)):
+        raise argparse.ArgumentTypeError(f"choose from {', '.join(named)}")
+    return [named[name] for name in names]
 
 
 def parse() -> argparse.Namespace:
@@ -34,7 +39,11 @@ def parse() -> argparse.Namespace:
     run.add_argument("--rounds", type=int, default=1, help="each has a new shard and the next seed")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
     run.add_argument(
-        "--episode", action="append", default=[], help="play just these episodes or fault points"
+        "--episode",
+        action="extend",
+        type=episodes_matching,
+        default=[],
+        help="play just the episodes or fault points that match",
     )
     large.add_argument("failure", choices=["slow-checkpoint", "orphans", "dirty-pages"])
     large.add_argument("--pages", type=int, default=100_000, help="to dirty in one checkpoint")
@@ -68,7 +77,7 @@ def main() -> Verdict:
     total = Verdict()
     for seed in range(options.seed, options.seed + options.rounds):
         this = plan(seed)
-        this.settings, this.episodes = options.set, list(map(episode_named, options.episode))
+        this.settings, this.episodes = options.set, options.episode
         total += torture(this)
         if total.violations:
             print(f"Seed {seed} broke a promise. Its record and shard are in {this.folder}.")

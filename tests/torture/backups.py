@@ -15,7 +15,7 @@ from pathlib import Path
 
 from .clients import Load, Reader, Watchdog, connect
 from .record import Event, lsn_text, position
-from .shard import Observer, Shard, is_whole
+from .shard import Observer, Shard, fault_points, is_whole
 
 
 @dataclass
@@ -39,12 +39,15 @@ class Restorer:
         between = (max(earliest, default=-math.inf), min(latest, default=math.inf))
         return Target(["--to-lsn", lsn_text(offset)], between, offset)
 
-    def restore(self, target: Target, backup: str | None) -> None:
+    def restore(self, target: Target, backup: str | None, crash: dict[str, str] | None = None) -> None:
+        """With `crash`, a first attempt runs in that environment."""
         flags = [*target.flags, *(["--backup", backup] if backup else []), "--from-repo", self.repository]
         flags += ["--standbys", "0", "--port", str(self.port), "--set", "cache_size=64MiB"]
         facts: Event = {"backup": backup, "target_between": target.between}
         facts |= {} if target.position is None else {"target_position": target.position}
         try:
+            if crash:
+                self.copy.run("cluster", "up", *flags, env=crash)
             if self.copy.run("cluster", "up", *flags, must=True):
                 with contextlib.closing(connect(self.copy.conninfos()["n1"])) as connection:
                     name = f"the restore of {backup} {' '.join(target.flags)}"
@@ -106,7 +109,12 @@ class Backups:
 
     def _expire(self) -> None:
         interrupt = (self.rng.uniform(0.005, 0.05), signal.SIGKILL) if self.rng.random() < 0.3 else None
-        self.shard.run("backup", "expire", "--keep", 2, interrupt=interrupt)
+        self.shard.run("backup", "expire", "--keep", 2, interrupt=interrupt, env=self._crash_in("expire."))
+
+    def _crash_in(self, area: str) -> dict[str, str]:
+        """Sometimes, the environment that crashes a command at one of its fault points."""
+        point = f"{self.rng.choice(fault_points(area))}=crash@{self.rng.choice([1, 1, 3])}"
+        return {"TIDELINE_FAULTS": point} if self.rng.random() < 0.3 else {}
 
     def listing(self) -> list[Event]:
         began, outcome = time.monotonic(), self.shard.run("backup", "list", "--json", must=True)
@@ -124,7 +132,7 @@ class Backups:
             # The oldest has been through expiry. Both must give the very same state.
             target = self._later_target(position(complete[-1]["end_lsn"]))
             for identity in {complete[0]["id"], complete[-1]["id"]}:
-                self.restorer.restore(target, identity)
+                self.restorer.restore(target, identity, self._crash_in("restore."))
 
     def _later_target(self, end_mark: int) -> Target:
         kind = self.rng.choice(["position", "name", "time"])

@@ -71,7 +71,7 @@ def check_processes(events: Events) -> Iterator[Violation]:
         elif messages.get("unasked") and not messages["may_stop"] and "event=fault.crash" not in text:
             yield "crash", f"{messages['node']} ended by itself before {messages['ended']}: {text[-600:]}"
     for command in events["command"]:
-        killed = command["code"] < 0 and not command["interrupted"]
+        killed = command["code"] < 0 and not command["interrupted"] and "fault.crash" not in command["errors"]
         if killed or BUG_MESSAGE.search(command["errors"]):
             yield "crash", f"{command}"
         elif command["must"] and command["code"] != 0:
@@ -115,9 +115,9 @@ def check_rewinds(events: Events) -> Iterator[Violation]:
     starts = [read["began"] for read in reads]
     for earlier, later in itertools.pairwise(events["status"]):
         for name, node in earlier["nodes"].items():
-            again = later["nodes"][name]
+            again = later["nodes"].get(name, {})
             if node["state"] in ("rewinding", "resyncing", "unusable") and all(
-                node[fact] == again[fact] for fact in ("state", "pid", "timeline")
+                node[fact] == again.get(fact) for fact in ("state", "pid", "timeline")
             ):
                 span = reads[bisect.bisect(starts, earlier["ended"]) : bisect.bisect(starts, later["began"])]
                 if any(read["node"] == name and read["ended"] < later["began"] for read in span):
@@ -145,6 +145,10 @@ def check_retention(events: Events) -> Iterator[Violation]:
     flushed: dict[str, int] = {}
     unknown: set[str] = set()
     for before, sample, after in zip(samples, samples[1:], samples[2:], strict=False):
+        if not before["nodes"].keys() == sample["nodes"].keys() == after["nodes"].keys():
+            flushed = dict.fromkeys(after["nodes"], 0)  # A replica was added or removed.
+            unknown = set(flushed)
+            continue
         archived = max(archived, archive_end(after))
         primary = after["nodes"].get(after["primary"])
         if primary:

@@ -321,7 +321,7 @@ class Load:
         script = self.folder / "background.sql"
         script.write_text(ledger.BACKGROUND_SCRIPT)
         command = [pgbench(), "-n", "-Mprepared", f"-R{self.rate}", "-L1000", "-T3600", f"-f{script}"]
-        command += [f"-c{4 + self.rate // 1000}", f"-j{1 + self.rate // 15000}"]
+        command += [f"-c{4 + self.rate // 300}", f"-j{1 + self.rate // 8000}"]
         while self._goes_on(0.05):
             if self.resting.is_set():
                 continue

@@ -1,6 +1,5 @@
 """Stories of failure. Each starts on a whole shard, and loses at most one disk."""
 
-import re
 import shutil
 import signal
 import time
@@ -9,7 +8,7 @@ from collections.abc import Callable
 from .driver import Driver
 from .litter import littering
 from .machines import ETCD
-from .shard import ROOT, Stuck
+from .shard import Stuck, fault_points
 
 PAGE = 8192
 
@@ -269,6 +268,34 @@ def lost_disk(driver: Driver) -> None:
     driver.sleep(0, 1.5)
 
 
+def replaced_node(driver: Driver) -> None:
+    """A replica is removed, perhaps as the primary dies, and comes back new under its old name."""
+    rng, machines = driver.rng, driver.machines
+    driver.disarm()
+    name = rng.choice([*driver.synchronous(), rng.choice(driver.others(driver.primary()))])
+    machines.note("removed node", name, damage=True)
+    machines.process(name).may_stop = True
+    driver.names.remove(name)
+    removing = driver.pool.submit(driver.shard.run, "node", "remove", name)
+    if rng.random() < 0.6:
+        driver.sleep(0, 0.15)
+        driver.crash(driver.primary())
+        driver.sleep(0, 1)
+        driver.revive()
+    removing.result()
+    insist(driver, "node", "remove", name, until=lambda: name not in driver.shard.conninfos())
+    machines.kill(name)
+    machines.disks[name].settle()
+    for retired in machines.folder.glob(f"{name}.removed-*"):
+        shutil.rmtree(retired)
+    driver.recover()
+    rng.choice([diverge, storm])(driver)
+    driver.recover()
+    driver.shard.require("node", "add", name)
+    driver.shard.require("cluster", "stop", name)  # It was started without the shim and the relays.
+    driver.names.append(name)
+
+
 def damaged_disk(driver: Driver) -> None:
     rng, machines, name = driver.rng, driver.machines, driver.victim()
     part = rng.choice(["pages/*.pages", "pages/*.pages", "log/*[0-9a-f].log"])
@@ -287,22 +314,17 @@ def damaged_disk(driver: Driver) -> None:
     insist(driver, "resync", name)
 
 
-def insist(driver: Driver, command: str, *nodes: str) -> None:
+def insist(driver: Driver, *command: str, until: Callable[[], bool] = bool) -> None:
     """Repeats a repair until it is done. Its node must not be the primary."""
     deadline = time.monotonic() + driver.shard.patience
     while time.monotonic() < deadline:
         driver.revive()
-        if driver.primary() in nodes:
+        if driver.primary() in command:
             driver.switch_over()
-        if outcome := driver.shard.run(command, *nodes):
+        if (outcome := driver.shard.run(*command)) or until():
             return
         time.sleep(0.3)
     raise Stuck(f"{command} keeps failing: {outcome.errors}")
-
-
-def named_fault_points() -> list[str]:
-    sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
-    return sorted(set(re.findall(r'fault_point\("([a-z_.]+)"\)', sources)))
 
 
 def restart_armed(driver: Driver, name: str, armed: str) -> None:
@@ -311,11 +333,15 @@ def restart_armed(driver: Driver, name: str, armed: str) -> None:
     driver.await_serving(name)
 
 
-def crash_at(driver: Driver, point: str) -> None:
+def points_in_nodes() -> list[str]:
+    """Expiry and restore run in their commands, and `backups.py` crashes those."""
+    return [point for point in fault_points() if not point.startswith(("expire.", "restore."))]
+
+
+def crash_at(driver: Driver, point: str, action: str = "crash") -> None:
     """Arms the point, and does what should reach it. It stays armed until the node ends."""
     rng, machines, area = driver.rng, driver.machines, point.split(".")[0]
     frequent = area in ("control", "file", "pages", "peer", "replay", "stream", "tree") or point == "log.sync"
-    action = rng.choice(["crash"] * 4 + ["fail", f"sleep:{rng.choice([300, 2500])}"])
     armed = f"{point}={action}@{rng.choice([1, 2, 5, 20]) if frequent else rng.choice([1, 1, 1, 2])}"
     name = rng.choice(driver.others(driver.primary()))
     machines.note("failing fault point" if action == "fail" else "armed fault point", point=armed)
@@ -339,7 +365,9 @@ def crash_at(driver: Driver, point: str) -> None:
         if machines.lives(name):
             driver.switch_over(name)
             driver.write(driver.prepare_write(name), bulk=True)
-        if area in ("backup", "repo"):
+        if area == "checkpoint":
+            driver.shard.run("backup", "create", "--from", name, "--checkpoint-spread", "100ms")
+        elif area in ("backup", "repo"):
             driver.shard.run("backup", "create", "--from", name, interrupt=(5, signal.SIGINT))
         elif area == "switchover":
             driver.switch_over()
@@ -354,9 +382,10 @@ def crash_at(driver: Driver, point: str) -> None:
 
 
 def crash_at_a_fault_point(driver: Driver) -> None:
-    points = named_fault_points()
+    points = points_in_nodes()
     in_rewind = [point for point in points if point.startswith("rewind.")]
-    crash_at(driver, driver.rng.choice(points + in_rewind * 2))
+    action = driver.rng.choice(["crash"] * 6 + ["fail", "fail", "sleep:300", "sleep:2500"])
+    crash_at(driver, driver.rng.choice(points + in_rewind * 2), action)
 
 
 Episode = Callable[[Driver], None]
@@ -381,5 +410,6 @@ WEIGHTS: dict[Episode, int] = {
     long_absence: 1,
     lost_disk: 2,
     damaged_disk: 1,
+    replaced_node: 1,
     crash_at_a_fault_point: 6,
 }

@@ -45,7 +45,10 @@ def slow_checkpoint(plan: Plan) -> Verdict:
     """
     plan.standbys, plan.unshimmed, plan.patience = 1, ["n1", "n2"], plan.patience + plan.seconds
     plan.settings = [*NO_OWN_CHECKPOINTS, "cache_size=2GiB", "log_limit=64GiB", "log_buffer=128MiB"]
-    plan.settings += ["failover_timeout=30s"]
+    plan.settings += [
+        "failover_timeout=30s",
+        "n2.redo_distance=256MiB",
+    ]  # Only the primary keeps all its log.
     with local_trial(plan) as (trial, driver), trial.clients() as clients:
         moves = (trial.nodes[driver.primary()], "SELECT sum(moves) FROM background")
         trial.observer.until(lambda _: value(*moves) > 0, plan.patience)

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -126,6 +127,11 @@ def node_facts(node: Event) -> Event:
 def is_whole(sample: Event) -> bool:
     states = [node["state"] for node in sample["nodes"].values()]
     return bool(sample["primary"]) and states.count("primary") == 1 and set(states) <= set(SERVING)
+
+
+def fault_points(prefix: str = "") -> list[str]:
+    sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
+    return sorted(set(re.findall(rf'fault_point\("({prefix}[a-z_.]+)"\)', sources)))
 
 
 def free_ports(count: int) -> int:

@@ -44,8 +44,10 @@ def count(events: Events) -> Counter[str]:
         counts[f"rejoins by {node['last_rejoin']['method']}"] += 1
         if node["last_rejoin"]["method"] == "rewind" and node["last_rejoin"]["bytes_copied"]:
             counts["rejoins by rewind that copied pages"] += 1
-    for messages in events["messages"]:
-        counts.update(f"crashes at {name}" for name in re.findall(r"crash at ([\w.]+)", messages["text"]))
+    for text in [each["text"] for each in events["messages"]] + [
+        each["errors"] for each in events["command"]
+    ]:
+        counts.update(f"crashes at {name}" for name in re.findall(r"crash at ([\w.]+)", text))
     listed = {backup["id"]: backup["state"] for each in events["backups"] for backup in each["listed"]}
     counts.update(f"backups {state}" for state in listed.values())
     counts["changes of primary"] = max(len({s["timeline"] for s in events["status"] if s["primary"]}) - 1, 0)
