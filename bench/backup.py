@@ -130,8 +130,8 @@ def measure_postgres(args: argparse.Namespace) -> None:
 
         restore_s = timed(unpack)
         server.ports, server.leader = {"restored": args.port}, "restored"
-        server.start("restored")
-        server.wait_for("restored")
+        server.configure("restored", archive_mode="off", synchronous_standby_names="")
+        server.run("pg_ctl", "start", "--wait", "-D", "restored", "-l", "restored.log")
         if sql(server.conninfo(), CHECK.format(rows=args.rows, changed=0)) != "t":
             raise RuntimeError("PostgreSQL's restored copy is wrong")
     finally:
