@@ -54,7 +54,7 @@ With a 256 MiB cache both restores took 17 s. Two attempts from this side failed
 
 - Having eviction write a page's dirty neighbours too made no clear difference: 17.0 and 18.1 s against 17.2 and
   19.1 s on the ledger.
-- Keeping deferred edits without a frame, a change made for rejoin, brought the two to 1.9 and 5.3 s. Giving the
+- Keeping deferred edits without a frame, a separate change to the loader, brought the two to 1.9 and 5.3 s. Giving the
   restore twice the room for them and sweeping in parallel rounds was slower, 2.3 and 7.0 s, and was dropped.
 
 Replaying log that only creates pages ran at 320 to 520 MB/s, far below the rate at which the archive is read.
