@@ -176,6 +176,13 @@ TEST_F(HelperTest, GiveTheRowsOfOneScanInItsOrder) {
        {"SELECT sum(1 / (id - 20000)) FROM t", "22012"}});
 }
 
+TEST_F(HelperTest, ShareALargeSort) {
+  EXPECT_EQ(
+      sql(R"(SELECT count(*) FROM (SELECT id, row_number() OVER (ORDER BY id * 7919 % 50000) AS n FROM t)
+                   WHERE n = id * 7919 % 50000 + 1)"),
+      "50000");
+}
+
 TEST_F(HelperTest, SeeTheSnapshotAndItsTransactionsWrites) {
   given(
       "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE id = 30000; DECLARE c CURSOR FOR SELECT "

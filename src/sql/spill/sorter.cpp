@@ -1,7 +1,10 @@
 #include "sql/spill/sorter.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "base/thread.h"
 
 namespace tideline::sql {
 namespace {
@@ -10,6 +13,8 @@ constexpr std::size_t kBlockBytes = 32 * kKiB;
 constexpr std::size_t kMaxFanIn = 512;
 constexpr std::size_t kMinMergeBytes = kMiB;
 constexpr std::size_t kKeptEntries = 1024;
+constexpr std::size_t kEntriesWorthAHelper = 32768;
+constexpr std::size_t kMaxHelpers = 3;
 
 // The first 16 bytes, padded with zeros, as numbers that order as they do.
 inline std::pair<std::uint64_t, std::uint64_t> prefix_of(ByteView key) {
@@ -110,16 +115,33 @@ void Sorter::append(const SpillRecord& record) {
   largest_record_ = std::max(largest_record_, record.size());
 }
 
+void Sorter::sort_part(std::span<Entry> entries, std::size_t helpers) {
+  const auto before = [](const Entry& left, const Entry& right) {
+    if (left.high == right.high && left.low == right.low) [[unlikely]] {
+      return SpillRecord::read(left.record).key < SpillRecord::read(right.record).key;
+    }
+    __extension__ using Wide = unsigned __int128;
+    return (Wide{left.high} << 64 | left.low) < (Wide{right.high} << 64 | right.low);
+  };
+  if (helpers == 0 || entries.size() < kEntriesWorthAHelper) {
+    return boost::sort::pdqsort_branchless(entries.begin(), entries.end(), before);
+  }
+  std::array<Entry, 101> sample{};
+  for (std::size_t i = 0; i < sample.size(); ++i) sample[i] = entries[i * entries.size() / sample.size()];
+  std::ranges::sort(sample, before);
+  const Entry median = sample[sample.size() / 2];
+  const auto split = std::partition(entries.begin(), entries.end(),
+                                    [&](const Entry& entry) { return before(entry, median); });
+  const std::jthread helper = start_thread(
+      "sql-helper", [=](const std::stop_token&) { sort_part({entries.begin(), split}, (helpers - 1) / 2); });
+  sort_part({split, entries.end()}, helpers / 2);
+}
+
 void Sorter::sort_entries() {
   environment_.check_interrupts();
-  boost::sort::pdqsort_branchless(
-      entries_.begin(), entries_.end(), [](const Entry& left, const Entry& right) {
-        if (left.high == right.high && left.low == right.low) [[unlikely]] {
-          return SpillRecord::read(left.record).key < SpillRecord::read(right.record).key;
-        }
-        __extension__ using Wide = unsigned __int128;
-        return (Wide{left.high} << 64 | left.low) < (Wide{right.high} << 64 | right.low);
-      });
+  if (entries_.size() < kEntriesWorthAHelper) return sort_part(entries_, 0);
+  const HelperTokens helpers(workspace_, kMaxHelpers);
+  sort_part(entries_, helpers.count());
 }
 
 void Sorter::drop_unwanted() {

@@ -47,6 +47,7 @@ class Sorter {
   class Merger;
 
   void append(const SpillRecord& record);
+  static void sort_part(std::span<Entry> entries, std::size_t helpers);
   void sort_entries();
   void drop_unwanted();
   void spill();
