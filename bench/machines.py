@@ -111,7 +111,9 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     result["quiet"] = lags(args)
     backup_from = time.time()
     if args.backup_s:
-        subprocess.run(["tideline", "backup", "create", "--config", args.config], check=True, capture_output=True)
+        subprocess.run(
+            ["tideline", "backup", "create", "--config", args.config], check=True, capture_output=True
+        )
     backup_to = time.time()
     sleep_until(freeze_at(args) - 0.5)
     heartbeat.stop()
@@ -142,7 +144,9 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     add = parser.add_argument
     add("part", choices=["fill", "client", "node"])
     add("--config", required=True, help="the shard's settings; for `node`, that node's")

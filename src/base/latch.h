@@ -15,7 +15,8 @@ class Latch {
   bool try_lock() {
     std::uint32_t state = state_.load(std::memory_order_relaxed);
     return (state & (kWriter | kReaders)) == 0 &&
-           state_.compare_exchange_strong(state, (state | kWriter) & ~kWriterWaits, std::memory_order_acquire);
+           state_.compare_exchange_strong(state, (state | kWriter) & ~kWriterWaits,
+                                          std::memory_order_acquire);
   }
   void unlock() {
     if ((state_.exchange(0, std::memory_order_release) & kSleepers) != 0) wake_all();

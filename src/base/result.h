@@ -62,12 +62,12 @@ template <class... Args>
   (__builtin_expect(!!(__VA_ARGS__), 1) ? void() : ::tideline::check_failed(#__VA_ARGS__, __FILE__, __LINE__))
 
 // Yields the value of a Result, or returns its error to the caller: `auto file = TRY(File::open(...));`
-#define TRY(...)                                                                      \
-  __extension__({                                                                     \
-    auto try_result = (__VA_ARGS__);                                                  \
-    if (!try_result) [[unlikely]]                                                     \
-      return ::std::unexpected(::std::move(try_result).error());                      \
-    ::tideline::detail::unwrap(::std::move(try_result));                              \
+#define TRY(...)                                                 \
+  __extension__({                                                \
+    auto try_result = (__VA_ARGS__);                             \
+    if (!try_result) [[unlikely]]                                \
+      return ::std::unexpected(::std::move(try_result).error()); \
+    ::tideline::detail::unwrap(::std::move(try_result));         \
   })
 
 namespace tideline::detail {

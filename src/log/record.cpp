@@ -38,16 +38,15 @@ std::optional<Record> parse(ByteView bytes, Lsn start) {
   Decoder in(bytes.substr(0, size));
   const auto header = in.get<RecordHeader>();
   const auto kind = static_cast<RecordKind>(header.kind);
-  const ByteView note = in.get_raw(header.note_size == kLongNote ? in.get<std::uint32_t>() : header.note_size);
+  const ByteView note =
+      in.get_raw(header.note_size == kLongNote ? in.get<std::uint32_t>() : header.note_size);
   if (!in.ok() || kind < RecordKind::kPages || kind > RecordKind::kRestorePoint) return std::nullopt;
   return Record{kind, start, start + size, note, in.rest()};
 }
 
 }  // namespace
 
-void CommitNote::encode(Bytes& out) const {
-  Encoder(out).put(time).put_varint(transaction).put_raw(summary);
-}
+void CommitNote::encode(Bytes& out) const { Encoder(out).put(time).put_varint(transaction).put_raw(summary); }
 
 Result<CommitNote> CommitNote::decode(ByteView note) {
   Decoder in(note);
@@ -66,7 +65,8 @@ std::optional<Record> RecordCursor::next() {
 }
 
 std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes) {
-  return sizeof(RecordHeader) + (note_bytes >= kLongNote ? sizeof(std::uint32_t) : 0) + note_bytes + edit_bytes;
+  return sizeof(RecordHeader) + (note_bytes >= kLongNote ? sizeof(std::uint32_t) : 0) + note_bytes +
+         edit_bytes;
 }
 
 void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, ByteView note, ByteView edits) {

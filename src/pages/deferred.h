@@ -31,7 +31,9 @@ class EditChain {
   [[nodiscard]] Lsn since() const { return since_; }
   [[nodiscard]] std::size_t size() const { return edits_.size(); }
   // With its share of a table that is half empty.
-  [[nodiscard]] std::size_t memory() const { return edits_.capacity() + 2 * (sizeof(*this) + sizeof(PageId)); }
+  [[nodiscard]] std::size_t memory() const {
+    return edits_.capacity() + 2 * (sizeof(*this) + sizeof(PageId));
+  }
 
  private:
   Lsn since_;

@@ -32,7 +32,7 @@ struct alignas(64) Frame {
   char* page = nullptr;
   // At or before the start of the first record that the page files lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
-  Latch write_latch;                // Held from copying the page until that copy is written.
+  Latch write_latch;  // Held from copying the page until that copy is written.
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;
   std::atomic<bool> referenced = false;

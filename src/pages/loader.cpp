@@ -162,8 +162,8 @@ void Loader::read_in_background(const std::stop_token& stop) {
     for (const OwedPage& owed : deferred_.owed_before(Lsn::max())) all.push_back(owed.page);
     std::ranges::sort(all);
     std::ranges::rotate(all, std::ranges::lower_bound(all, swept_to));
-    swept_to =
-        read_while(all, [&] { return !stop.stop_requested() && deferred_.memory() > max_deferred_bytes_ / 2; });
+    swept_to = read_while(
+        all, [&] { return !stop.stop_requested() && deferred_.memory() > max_deferred_bytes_ / 2; });
     if (crowded()) sleep_for(10ms, stop);  // Reads may be failing.
   }
 }

@@ -148,7 +148,8 @@ Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
       const auto [id, page] = reads[i];
       const bool intact = page_is_intact(id, page);
       if (!intact) TRY(check_on_disk(id, page));
-      if (!intact || was_dirty[i] || !bring_up_to_date(id, page, chains[i])) TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
+      if (!intact || was_dirty[i] || !bring_up_to_date(id, page, chains[i]))
+        TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
       digests.push_back(Digest::of(page));
       newest = std::max(newest, page_position(page));
     }

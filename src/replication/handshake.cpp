@@ -16,7 +16,8 @@ Bytes proof_of(ByteView side, const PeerIdentity& self, ByteView hello, ByteView
   Encoder(text).put_sized(side).put_sized(hello).put_sized(challenge);
   std::array<unsigned char, 32> digest{};
   CHECK(HMAC(EVP_sha256(), self.secret.data(), static_cast<int>(self.secret.size()),
-             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(), nullptr) != nullptr);
+             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
+             nullptr) != nullptr);
   return Bytes(bytes_of(digest));
 }
 
@@ -32,7 +33,11 @@ Result<> check_proof(ByteView given, ByteView expected) {
 Result<> Handshake::as_client(PeerConnection& connection, const PeerIdentity& self, Purpose purpose,
                               Instant deadline) {
   Bytes hello;
-  Encoder(hello).put(purpose).put_sized(self.shard_id).put_sized(self.name).put_sized(random_hex(kNonceBytes));
+  Encoder(hello)
+      .put(purpose)
+      .put_sized(self.shard_id)
+      .put_sized(self.name)
+      .put_sized(random_hex(kNonceBytes));
   const Bytes challenge = TRY(connection.call(kHandshake, hello, deadline));
   const Bytes proof = TRY(connection.call(kHandshake, proof_of("client", self, hello, challenge), deadline));
   TRY(check_proof(proof, proof_of("server", self, hello, challenge)));

@@ -15,8 +15,8 @@ namespace tideline {
 
 class Handshake {
  public:
-  [[nodiscard]] static Result<> as_client(PeerConnection& connection, const PeerIdentity& self, Purpose purpose,
-                                          Instant deadline);
+  [[nodiscard]] static Result<> as_client(PeerConnection& connection, const PeerIdentity& self,
+                                          Purpose purpose, Instant deadline);
   // Asks `admit` about the purpose of an authenticated client.
   [[nodiscard]] static Result<> as_server(PeerConnection& connection, const PeerIdentity& self,
                                           const std::function<Result<>(Purpose)>& admit, Instant deadline);

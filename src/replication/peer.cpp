@@ -53,8 +53,13 @@ Result<> PeerConnection::send_with_bulk(MessageType type, ByteView payload, Byte
   if (payload.size() > kMaxMessageBytes || bulk.size() > kMaxMessageBytes) {
     return fail(ErrorCode::kTooLarge, "a peer message may have at most {} bytes", kMaxMessageBytes);
   }
-  FrameHeader header{kMagic,          kVersion, type, static_cast<std::uint32_t>(payload.size()),
-                     static_cast<std::uint32_t>(bulk.size()), crc32c(payload), 0};
+  FrameHeader header{kMagic,
+                     kVersion,
+                     type,
+                     static_cast<std::uint32_t>(payload.size()),
+                     static_cast<std::uint32_t>(bulk.size()),
+                     crc32c(payload),
+                     0};
   header.header_crc = header.checksum();
   const std::array parts{bytes_of(header), payload, bulk};
   const std::lock_guard lock(send_mutex_);
@@ -84,15 +89,17 @@ Result<Message> PeerConnection::read_message(ByteSpan& bulk, Instant deadline) {
   }
   if (header.header_crc != header.checksum()) return fail(ErrorCode::kCorrupt, "a peer message is damaged");
   if (header.version != kVersion) {
-    return fail(ErrorCode::kUnsupported, "peer protocol versions {} and {} do not match; upgrade the older node",
-                header.version, kVersion);
+    return fail(ErrorCode::kUnsupported,
+                "peer protocol versions {} and {} do not match; upgrade the older node", header.version,
+                kVersion);
   }
   if (header.payload_bytes > payload_limit_ || header.bulk_bytes > bulk.size()) {
     return fail(ErrorCode::kTooLarge, "a peer message is larger than allowed");
   }
   Message message{header.type, Bytes(header.payload_bytes, '\0')};
   TRY(read(message.payload, deadline));
-  if (header.payload_crc != crc32c(message.payload)) return fail(ErrorCode::kCorrupt, "a peer message is damaged");
+  if (header.payload_crc != crc32c(message.payload))
+    return fail(ErrorCode::kCorrupt, "a peer message is damaged");
   bulk = bulk.first(header.bulk_bytes);
   TRY(read(bulk, deadline));
   return message;
@@ -117,7 +124,8 @@ Result<Bytes> PeerConnection::call(MessageType type, ByteView payload, Instant d
   // A late answer must not be taken for that of the next call.
   if (!answer && answer.error().code == ErrorCode::kTimeout) shutdown();
   if (!answer) return fail(std::move(answer).error());
-  if (answer->type != type) return fail(ErrorCode::kCorrupt, "a peer answered another question than was asked");
+  if (answer->type != type)
+    return fail(ErrorCode::kCorrupt, "a peer answered another question than was asked");
   return std::move(answer->payload);
 }
 

@@ -93,7 +93,8 @@ class Server final : public PeerServer {
       if (visits_.size() >= kMostConnections) continue;
       make_room_for_stranger();
       const auto visit = visits_.emplace(visits_.end(), std::make_unique<PeerConnection>(*std::move(stream)));
-      visit->thread = start_thread("peer", [this, visit](const std::stop_token& ended) { run(visit, ended); });
+      visit->thread =
+          start_thread("peer", [this, visit](const std::stop_token& ended) { run(visit, ended); });
     }
   }
 

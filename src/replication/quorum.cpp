@@ -52,7 +52,8 @@ void Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream
 
 void Quorum::leave(const std::string& name, std::uint64_t stream_id) {
   const std::lock_guard lock(mutex_);
-  if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id) standby.progress.connected = false;
+  if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id)
+    standby.progress.connected = false;
 }
 
 void Quorum::record(Standby& standby, const stream::Ack& ack) {

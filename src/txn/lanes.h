@@ -92,7 +92,7 @@ class Lanes {
   RecentCommits recent_;
 };
 
-// A transaction's hold on its lane. It keeps the status page pinned, so a commit cannot fail.
+// A transaction's hold on its lane. It keeps the page of its status pinned, so a commit cannot fail.
 class LaneWriter {
  public:
   [[nodiscard]] Result<> start(Lanes& lanes, PageCache& cache, Waiter& owner);

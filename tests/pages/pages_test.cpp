@@ -73,7 +73,7 @@ TEST(Change, LogsOnlyTheBytesThatDiffer) {
   EXPECT_EQ(ByteView(page.body(), kPageBodyBytes), body);
 }
 
-// The brief's third failure in small: many more dirty pages than frames, writers that hold latches,
+// A checkpoint under pressure: many more dirty pages than frames, writers that hold latches,
 // a slow disk and checkpoints that overlap.
 TEST(PageCache, WritersCheckpointsAndASlowDiskNeverDeadlock) {
   TestStorage node({.cache_bytes = 2 * kMiB, .redo_bytes = kMiB});

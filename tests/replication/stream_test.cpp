@@ -172,7 +172,9 @@ TEST(Stream, CarriesProgressBothWays) {
 // Stands in for the archive.
 struct Borrowed final : LogSource {
   explicit Borrowed(LogSource& source) : source(source) {}
-  Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override { return source.read(from, limit, into); }
+  Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
+    return source.read(from, limit, into);
+  }
   LogSource& source;
 };
 
@@ -187,7 +189,8 @@ struct PrimaryWithArchive {
   }
 
   Standby archive{"archive"};
-  Primary primary{{.open_archive = [this](const std::stop_token&) { return std::make_unique<Borrowed>(*archive.log); }}};
+  Primary primary{
+      {.open_archive = [this](const std::stop_token&) { return std::make_unique<Borrowed>(*archive.log); }}};
   Lsn middle;
   Lsn end;
 };
@@ -210,7 +213,8 @@ TEST(Stream, TakesDeletedLogFromTheArchive) {
 TEST(Stream, TakesDamagedLogFromTheArchive) {
   PrimaryWithArchive shard;
   const Path folder = shard.primary.dir.path() / "log";
-  must(must(File::open(folder / must(list_directory(folder)).front(), {.write = true})).write_at(9000, "damage"));
+  must(must(File::open(folder / must(list_directory(folder)).front(), {.write = true}))
+           .write_at(9000, "damage"));
   Standby standby("n2");
   standby.follow(shard.primary.server->address());
   EXPECT_EQ(standby.await_failure(), ErrorCode::kCorrupt);

@@ -41,7 +41,7 @@ def primary_facts(trial: Trial) -> dict:
 def slow_checkpoint(plan: Plan) -> Verdict:
     """One backup spans a slow checkpoint, and a second starts from the redo pointer that it leaves.
 
-    All the while transactions fill new status pages and extend the page files. Both are restored.
+    All the while transactions fill new version pages and extend the page files. Both are restored.
     """
     plan.standbys, plan.unshimmed, plan.patience = 1, ["n1", "n2"], plan.patience + plan.seconds
     plan.settings = [*NO_OWN_CHECKPOINTS, "cache_size=2GiB", "log_limit=64GiB", "log_buffer=128MiB"]

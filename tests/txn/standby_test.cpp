@@ -56,7 +56,8 @@ TEST_F(StandbyTest, TheHorizonArrivesBeforeARowIsRemoved) {
   Client writer(node);
   must(writer.erase(table, "a"));
   ASSERT_TRUE(node.storage.log->saved().wait(must(writer.txn.commit())));
-  const ArmedFault fault("txn.clean.before_settling", []() -> Result<> { return fail(ErrorCode::kIo, "injected"); });
+  const ArmedFault fault("txn.clean.before_settling",
+                         []() -> Result<> { return fail(ErrorCode::kIo, "injected"); });
   ASSERT_FALSE(node.database->clean_up());
   standby.storage.catch_up_with(node.storage);
   EXPECT_TRUE(fails_with(read_all(reader.txn, reader.statement(), table), ErrorCode::kSnapshotTooOld));
@@ -73,7 +74,8 @@ TEST_F(StandbyTest, ASnapshotsCatalogVersionIsThatOfWhatItSees) {
         const Snapshot snapshot = client.statement();
         version = snapshot.catalog_version();
         Row row;
-        ASSERT_EQ(must(client.txn.get(snapshot, catalog_tree(0), numbered_key(version - 1), row)), version > 1);
+        ASSERT_EQ(must(client.txn.get(snapshot, catalog_tree(0), numbered_key(version - 1), row)),
+                  version > 1);
         ASSERT_FALSE(must(client.txn.get(snapshot, catalog_tree(0), numbered_key(version), row)));
       }
     });
@@ -104,7 +106,8 @@ TEST_F(StandbyTest, ASnapshotWaitsForReplayToReachAMetaPageThatRanAhead) {
       Client reader(standby);
       const Snapshot snapshot = reader.statement();
       Row row;
-      return must(reader.txn.get(snapshot, catalog_tree(0), key, row)) == (numbered_key(snapshot.catalog_version()) == key);
+      return must(reader.txn.get(snapshot, catalog_tree(0), key, row)) ==
+             (numbered_key(snapshot.catalog_version()) == key);
     });
     (void)reading.wait_for(5ms);
     stall.release();
