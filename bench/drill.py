@@ -13,8 +13,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import tools
@@ -222,20 +222,26 @@ class Drill:
         except (TimeoutError, subprocess.CalledProcessError) as error:
             self.result["failed"] = f"{error} {str(getattr(error, 'stderr', None) or '')[-600:]}".strip()
             self.screen.done(self.result["failed"], "✗")
-        finally:
-            self.stop()
         return self.result
 
 
-def run(args: argparse.Namespace, screen: Screen) -> Result:
-    args.var = args.var or ["accounts=4000000"]
+@contextmanager
+def prepared(args: argparse.Namespace, screen: Screen, accounts: int) -> Iterator[Drill]:
+    """A drill with ports and a folder of its own. Whatever it starts is stopped afterwards."""
+    args.var = args.var or [f"accounts={accounts}"]
     args.port = args.port or tools.free_ports()
     args.dir.mkdir(parents=True)
-    try:
-        return Drill(args, screen).run()
-    finally:
+    with ExitStack() as afterwards:
         if not args.keep:
-            shutil.rmtree(args.dir)
+            afterwards.callback(shutil.rmtree, args.dir)
+        rig = Drill(args, screen)
+        afterwards.callback(rig.stop)
+        yield rig
+
+
+def run(args: argparse.Namespace, screen: Screen) -> Result:
+    with prepared(args, screen, accounts=4_000_000) as rig:
+        return rig.run()
 
 
 def passed(result: Result) -> bool:

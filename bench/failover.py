@@ -8,7 +8,6 @@ under one second behind, with the load on again.
 
 import json
 import os
-import shutil
 import signal
 import statistics
 import sys
@@ -79,22 +78,14 @@ def main() -> int:
     parser.set_defaults(system="tideline", seconds=4, cache_mb=min(4096, tools.memory_mb() // 12))
     parser.set_defaults(clients=min(128, 8 * tools.cores()))
     args = parser.parse_args()
-    args.var = args.var or ["accounts=1000000"]
-    args.port = args.port or tools.free_ports()
     tools.prepare_path()
-    args.dir.mkdir(parents=True)
-    rig = drill.Drill(args, Screen())
-    assert isinstance(rig.shard, Tideline)
-    try:
+    with drill.prepared(args, Screen(), accounts=1_000_000) as rig:
+        assert isinstance(rig.shard, Tideline)
         rig.start_shard()
         results = {
             loss: summary([lose_once(rig, rig.shard, loss) for _ in range(args.rounds)])
             for loss in args.loss or LOSSES
         }
-    finally:
-        rig.stop()
-        if not args.keep:
-            shutil.rmtree(args.dir)
     print(json.dumps(results))
     return 0
 

@@ -6,7 +6,6 @@ more client, which reconnects at once through the list of all nodes.
 """
 
 import json
-import shutil
 import statistics
 import sys
 import threading
@@ -67,19 +66,11 @@ def main() -> int:
     parser.set_defaults(system="tideline", seconds=6, cache_mb=min(4096, tools.memory_mb() // 12))
     parser.set_defaults(clients=min(128, 8 * tools.cores()))
     args = parser.parse_args()
-    args.var = args.var or ["accounts=1000000"]
-    args.port = args.port or tools.free_ports()
     tools.prepare_path()
-    args.dir.mkdir(parents=True)
-    rig = drill.Drill(args, Screen())
-    assert isinstance(rig.shard, Tideline)
-    try:
+    with drill.prepared(args, Screen(), accounts=1_000_000) as rig:
+        assert isinstance(rig.shard, Tideline)
         rig.start_shard()
         rounds = [switch_once(rig, rig.shard) for _ in range(args.rounds)]
-    finally:
-        rig.stop()
-        if not args.keep:
-            shutil.rmtree(args.dir)
     pauses = [each["pause_s"] for each in rounds]
     print(
         json.dumps(

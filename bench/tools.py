@@ -1,6 +1,7 @@
-"""Finds programs, ports and space for the demo and the benchmarks."""
+"""Finds programs, ports and space for the demo, the benchmarks and the tests."""
 
 import os
+import random
 import socket
 from contextlib import ExitStack
 from pathlib import Path
@@ -17,7 +18,9 @@ def prepare_path() -> None:
 
 
 def free_ports(count: int = 100) -> int:
-    for first in range(6400, 32000, count):
+    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
+    firsts = range(16000, 32000 - count, count)
+    for first in random.SystemRandom().sample(firsts, len(firsts)):
         try:
             with ExitStack() as sockets:
                 for port in range(first, first + count):

@@ -20,7 +20,7 @@ clean-up must visit row by row: 1.4 to 2.0 million a second on its one thread, a
 
 ## Where the status lives
 
-The starting design had striped status pages indexed by transaction id. They need a directory, a rule for
+The first design had striped status pages indexed by transaction id. They need a directory, a rule for
 truncation, and a latch that unrelated commits share. We reasoned, without building it, that a status can
 instead be the transaction's first record in a chain of version pages that it has to itself. The commit then
 edits a page that the transaction has already pinned and dirtied, so it cannot fail or wait, and there is

@@ -5,7 +5,7 @@ say otherwise.
 
 ## No sibling links
 
-Readers under replay cannot couple latches, and the starting design answered with right links. But a link
+Readers under replay cannot couple latches, and the first design answered with right links. But a link
 does not help once the page it names has been merged away and reused, so nodes had to prove their identity
 anyway. With that, and with each split in one record, a reader that is misled can simply start again at the
 root. Dropping the links removed half-finished splits, a third page from every merge, and any need to hold

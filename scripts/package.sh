@@ -15,7 +15,7 @@ install -D -t "$root/DEBIAN" packaging/{postinst,prerm,postrm}
 echo /etc/tideline/node.toml.example >"$root/DEBIAN/conffiles"
 mkdir -p "$docs" "$root/usr/share/bash-completion/completions"
 build/bin/tideline completion bash >"$root/usr/share/bash-completion/completions/tideline"
-for manual in README.md docs; do
+for manual in README.md CHANGELOG.md docs; do
   if [[ -e $manual ]]; then cp -r --no-preserve=mode "$manual" "$docs"; fi
 done
 

@@ -6,8 +6,10 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import LocalShard, eventually, free_ports, require_tool
+from harness import LocalShard, eventually, require_tool
 from postgres import running_postgres
+
+from bench.tools import free_ports
 
 
 @pytest.fixture

@@ -136,7 +136,7 @@ class ControlFile final : public Control {
     auto written = write_slot(file_, 0, sealed);
     if (written) written = fault_point("control.between_slots");
     if (written) written = write_slot(file_, 1, sealed);
-    // The disk may now hold either state, and only a restart finds out which (H34).
+    // The disk may now hold either state, and only a restart finds out which.
     if (!written) panic(written.error().message);
     const std::lock_guard lock(state_mutex_);
     slot_ = std::move(next);
@@ -160,7 +160,7 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir) {
   TRY(lock.lock());
   if (!path_exists(data_dir / "control")) TRY(create(data_dir));
   File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
-  // A process that crashed may have left these unsynced (H35).
+  // A process that crashed may have left these unsynced.
   TRY(sync_directory(data_dir));
   TRY(file.sync());
   Newest newest = TRY(read_newest(file));

@@ -20,7 +20,7 @@ constexpr Duration kBinTick = 20ms;
 constexpr std::uint64_t kBinSliceBytes = 4 * kMiB;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
 constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
-// These bound what opening has to scan, and how much lost log can pass for a torn tail (H10).
+// These bound what opening has to scan, and how much lost log can pass for a torn tail.
 constexpr std::uint64_t kReachBytes = 32 * kMiB;
 constexpr Duration kReachTime = 1s;
 

@@ -37,7 +37,7 @@ Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
     end = end + intact;
     if (size - intact >= kMaxRecordBytes) break;
   }
-  TRY(segments.sync(vouched, end));  // A process that crashed may have left it unsynced (H35).
+  TRY(segments.sync(vouched, end));  // A process that crashed may have left it unsynced.
   return end;
 }
 
@@ -125,7 +125,7 @@ class SegmentedLog final : public Log {
 
   Result<Lsn> start_timeline(Timeline timeline) override {
     const History before = history();
-    // Bytes that were ever shipped under a timeline must never be written anew under it (H6, H8).
+    // Bytes that were ever shipped under a timeline must never be written anew under it.
     if (timeline == before.newest() || timeline == before.timeline_until(end())) {
       return fail(ErrorCode::kInvalid, "timeline {} was started before; claim a new one", timeline.number);
     }
@@ -304,7 +304,7 @@ class SegmentedLog final : public Log {
     notify(&LogObserver::on_written, to);
     const Instant began = now();
     const Result<> stored = store_blocks(from, to);
-    if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);  // H34
+    if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
     if (!stored && !stalled_)
       report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
     stalled_ = !stored;

@@ -2,7 +2,7 @@
 //
 // R1. Log goes only when it is archived, behind the redo pointer, and behind every live Hold.
 // R2. The floor only rises. hold() and raise_floor() share one lock, so a backup either gets its log
-//     or is refused before it starts (H9).
+//     or is refused before it starts.
 //
 // Thread-safe, and does no I/O. Holds live in memory, and nothing counts as archived at first: after
 // a start, retake the holds, then call set_archived(). All positions are record boundaries.

@@ -34,7 +34,7 @@ std::optional<Lsn> start_in(const std::string& name) {
 Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
   std::unique_ptr<Segments> segments(new Segments(data_dir / "log"));
   TRY(make_directories(segments->folder_));
-  TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced (H35).
+  TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced.
   segments->end_ = block_start(log_start);
   for (const std::string& name : TRY(list_directory(segments->folder_))) {
     const std::optional<Lsn> start = start_in(name);

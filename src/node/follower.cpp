@@ -181,7 +181,7 @@ class Follower {
     node_.close_runtime(NodeState::kResyncing,
                         fmt::format("copying the pages of {} that differ", leader_.name));
     node_.standing.giving_up_log();
-    // Should this node lead next, it must be able to fill the archive (H16).
+    // Should this node lead next, it must be able to fill the archive.
     const Lsn unarchived =
         node_.config.repo.empty() ? Lsn::max() : std::max(leader_archived_, primary.log_start);
     TRY(resync_from(node_.storage, source, unarchived, node_.copy_progress, turn_.stop));

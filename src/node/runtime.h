@@ -1,5 +1,5 @@
 // All that a node derives from its log: the cache, replay, transactions, SQL, and what it serves
-// from them. A deposed primary destroys it whole (I11), and so does a rewind before it starts (H22).
+// from them. A deposed primary destroys it whole (I11), and so does a rewind before it starts.
 #pragma once
 
 #include <atomic>

@@ -106,7 +106,7 @@ Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
   for (std::size_t i = 0; i < uncached.size(); ++i) {
     const auto [id, page] = uncached[i];
     if (page_is_intact(id, page) && bring_up_to_date(id, page, chains[i])) continue;
-    // It may have come into the cache and been written meanwhile (H11).
+    // It may have come into the cache and been written meanwhile.
     TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
   }
   Lsn newest;

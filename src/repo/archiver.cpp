@@ -61,7 +61,7 @@ class StreamArchiver final : public Archiver {
   };
 
   void run(const std::stop_token& stop) {
-    // Until the timeline's first record is saved, the timeline may yet be abandoned (H19).
+    // Until the timeline's first record is saved, the timeline may yet be abandoned.
     if (history_.entries().empty() || !log_.saved().wait(history_.entries().back().start + 1, kNever, stop)) {
       return;
     }

@@ -15,8 +15,8 @@ struct ArchiveStatus {
   std::optional<Error> failure;  // Why it is stuck, while it is.
 };
 
-// Copies a primary's saved log to the repository, from wherever earlier primaries left off (H16). It
-// retries for ever and never skips (H37). Thread-safe. Destruction is prompt and abandons uploads.
+// Copies a primary's saved log to the repository, from wherever earlier primaries left off. It
+// retries for ever and never skips. Thread-safe. Destruction is prompt and abandons uploads.
 class Archiver {
  public:
   // Start it after Log::start_timeline(); it waits until that record is saved. The repository is

@@ -98,7 +98,7 @@ Result<Outcome> BackupJob::attempt() {
     return fail(connected.error());
   }
   if (auto decided = TRY(folder_.outcome())) return *std::move(decided);
-  // The lease comes before the choice of a start and a parent, so expiry cannot take them (H14).
+  // The lease comes before the choice of a start and a parent, so expiry cannot take them.
   TRY(renew_lease(stop_));
   const std::jthread keeper = start_thread("backup-lease", [this](const auto& stop) { keep_lease(stop); });
   TRY(fault_point("backup.after_lease"));

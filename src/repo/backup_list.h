@@ -27,7 +27,7 @@ struct BackupInfo {
   std::string failure;
   bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
 
-  // Whether it is complete, and its end mark is part of that history (H21).
+  // Whether it is complete, and its end mark is part of that history.
   [[nodiscard]] bool restorable_on(const History& history) const {
     return state == BackupState::kComplete && history.timeline_until(end) == timeline;
   }

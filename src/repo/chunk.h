@@ -50,7 +50,7 @@ struct ChunkName {
 struct Chunk : ChunkName {
   std::string key;
   std::uint64_t stored_bytes = 0;
-  Lsn usable_end;  // Below `end` where its writer's history parts from the reader's (H19).
+  Lsn usable_end;  // Below `end` where its writer's history parts from the reader's.
 };
 
 // When a commit or a timeline start was logged.

@@ -123,7 +123,7 @@ Result<const Codec*> Repository::codec(const std::stop_token& stop) {
   return codec_.get();
 }
 
-// An unmounted disk looks just like an empty one, so nothing counts as absent without this check (H20).
+// An unmounted disk looks just like an empty one, so nothing counts as absent without this check.
 Result<> Repository::confirm_present(const std::stop_token& stop) {
   auto present = connect(stop);
   if (!present && present.error().code == ErrorCode::kNotFound)

@@ -32,7 +32,7 @@ class Repository {
   [[nodiscard]] Result<> connect_to_write(const std::stop_token& stop);
   [[nodiscard]] const std::string& url() const { return options_.url; }
 
-  // Durable on return. Finding the same contents there is success (H18); other contents are kExists.
+  // Durable on return. Finding the same contents there is success; other contents are kExists.
   // `scratch` is working memory that the caller may keep between calls.
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, Blob& scratch,
                              const std::stop_token& stop);

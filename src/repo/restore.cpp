@@ -117,7 +117,7 @@ class PageRestorer {
   std::vector<std::vector<std::string>> keys_by_slice_;
 };
 
-// A replayer waits for a source that ends early. Here that is a failure (H20).
+// A replayer waits for a source that ends early. Here that is a failure.
 class WholeLog final : public LogSource {
  public:
   explicit WholeLog(std::unique_ptr<LogSource> source) : source_(std::move(source)) {}

@@ -38,7 +38,7 @@ struct RestorePlan {
   std::vector<std::string> warnings;
 };
 
-// Changes nothing. Refuses a gap in the log and a target that cannot be reached (H20, H21).
+// Changes nothing. Refuses a gap in the log and a target that cannot be reached.
 [[nodiscard]] Result<RestorePlan> plan_restore(Repository& repository, const RestoreTarget& target,
                                                const std::stop_token& stop);
 

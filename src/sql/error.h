@@ -20,7 +20,6 @@ namespace sqlstate {
 inline constexpr SqlState kProtocolViolation = "08P01";
 inline constexpr SqlState kFeatureNotSupported = "0A000";
 inline constexpr SqlState kCardinalityViolation = "21000";
-inline constexpr SqlState kDataException = "22000";
 inline constexpr SqlState kStringTooLong = "22001";
 inline constexpr SqlState kNumericOutOfRange = "22003";
 inline constexpr SqlState kNullValueNotAllowed = "22004";
@@ -55,7 +54,6 @@ inline constexpr SqlState kInvalidCursorName = "34000";
 inline constexpr SqlState kInvalidSavepoint = "3B001";
 inline constexpr SqlState kInvalidSchemaName = "3F000";
 inline constexpr SqlState kSerializationFailure = "40001";
-inline constexpr SqlState kCompletionUnknown = "40003";
 inline constexpr SqlState kDeadlockDetected = "40P01";
 inline constexpr SqlState kInsufficientPrivilege = "42501";
 inline constexpr SqlState kSyntaxError = "42601";

@@ -5,7 +5,9 @@ import socket
 import subprocess
 
 import pytest
-from harness import PROGRAM, ROOT, free_ports, tideline
+from harness import PROGRAM, ROOT, tideline
+
+from bench.tools import free_ports
 
 
 def commands(*path):

@@ -18,12 +18,13 @@ from harness import (
     Payments,
     Shard,
     eventually,
-    free_ports,
     require_tool,
     set_flags,
     sql,
     tideline,
 )
+
+from bench.tools import free_ports
 
 
 class Machines(Shard):

@@ -12,7 +12,7 @@ TEST(History, ForksWhereTheTimelinesOfTwoLogsFirstDiffer) {
   std::mt19937_64 random(1);
   std::vector<History> histories{History().branch({1, 1}, {})};
   for (int i = 0; i < 60; ++i) {
-    // Numbers repeat, as when two promotions race (H28).
+    // Numbers repeat, as when two promotions race.
     const History& parent = histories[random() % histories.size()];
     histories.push_back(parent.branch({parent.newest().number + 1, random()}, Lsn(random() % kPositions)));
   }

@@ -2,18 +2,17 @@
 
 import json
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import threading
 import time
-from contextlib import ExitStack
 from pathlib import Path
 
 import psycopg
 import pytest
+
+from bench.tools import free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
@@ -45,19 +44,6 @@ def eventually(what, probe):
         assert time.monotonic() < deadline, f"never happened: {what}"
         time.sleep(0.05)
     return result
-
-
-def free_ports(count=100):
-    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
-    while True:
-        first = random.SystemRandom().randrange(16000, 32000, 100)
-        try:
-            with ExitStack() as sockets:
-                for port in range(first, first + count):
-                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first
-        except OSError:
-            continue
 
 
 def skip_without(what):

@@ -7,7 +7,9 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness import ROOT, free_ports, skip_without
+from harness import ROOT, skip_without
+
+from bench.tools import free_ports
 
 BIN = Path(os.environ.get("TIDELINE_PG_BIN", ROOT / ".tools/postgres/bin"))
 

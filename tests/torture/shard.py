@@ -2,15 +2,12 @@
 
 import json
 import os
-import random
 import re
 import signal
-import socket
 import subprocess
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -132,16 +129,3 @@ def is_whole(sample: Event) -> bool:
 def fault_points(prefix: str = "") -> list[str]:
     sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
     return sorted(set(re.findall(rf'fault_point\("({prefix}[a-z_.]+)"\)', sources)))
-
-
-def free_ports(count: int) -> int:
-    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
-    while True:
-        first = random.SystemRandom().randrange(16000, 32000, count)
-        try:
-            with ExitStack() as sockets:
-                for port in range(first, first + count):
-                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first
-        except OSError:
-            continue

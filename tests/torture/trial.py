@@ -10,6 +10,8 @@ from pathlib import Path
 
 import psycopg
 
+from bench.tools import free_ports
+
 from . import ledger
 from .backups import Backups, Restorer
 from .clients import Load, Reader, Watchdog, connect
@@ -17,7 +19,7 @@ from .driver import Driver
 from .episodes import WEIGHTS, Episode
 from .machines import Machines
 from .record import Event, Recorder, load, position
-from .shard import Observer, Shard, Stuck, free_ports, is_whole
+from .shard import Observer, Shard, Stuck, is_whole
 from .verdict import Verdict, judge
 
 
