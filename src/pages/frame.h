@@ -3,6 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/clock.h"
 #include "base/latch.h"
 #include "pages/page.h"
 
@@ -41,5 +42,7 @@ static_assert(sizeof(Frame) == 64);
 
 // The newest page that this thread has read. See PageCache::pin().
 inline thread_local Lsn newest_position_seen;
+// When this thread last had to read the files.
+inline thread_local Instant last_cache_miss;
 
 }  // namespace tideline

@@ -41,6 +41,7 @@ Result<> Loader::load(std::span<const PagePin> pins) {
     auto read = files_.read(reads);
     for (Frame* frame : claimed) read ? finish_loading(*frame) : abandon_loading(*frame);
     if (!read) return read;
+    last_cache_miss = now();
     pages_read_.fetch_add(reads.size(), std::memory_order_relaxed);
     // Others are waited for only now, with no claim held.
     for (const PagePin& pin : pins) pin.frame().state.wait(Frame::kLoading);

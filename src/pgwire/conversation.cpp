@@ -11,6 +11,7 @@ using sql::sqlstate::kProtocolViolation;
 
 // A result larger than this streams.
 constexpr std::size_t kFlushBytes = 64 * kKiB;
+constexpr int kMostAnticipated = 32;
 
 enum Request : char {
   kBind = 'B',
@@ -125,6 +126,7 @@ Outcome<> Conversation::dispatch(const Message& request) {
       replies_.parse_complete();
       return {};
     case kBind:
+      if (!std::exchange(looked_ahead_, true) && session_->anticipation_pays()) look_ahead();
       TRY(abort_on_error(bind_.decode(request.body)));
       TRY(session_->bind(bind_.portal, bind_.statement, bind_.parameters, bind_.result_formats));
       replies_.bind_complete();
@@ -149,6 +151,19 @@ Outcome<> Conversation::dispatch(const Message& request) {
     default:
       return fatal(kProtocolViolation,
                    fmt::format("invalid frontend message type {}", static_cast<unsigned char>(request.type)));
+  }
+}
+
+// Tells the session of the statements that have already arrived behind this one.
+void Conversation::look_ahead() {
+  std::size_t offset = 0;
+  for (int seen = 0; seen < kMostAnticipated;) {
+    const std::optional<Message> next = link_.inbox().peek(offset);
+    if (!next || next->type == kSync) return;
+    if (next->type != kBind) continue;
+    if (!bind_.decode(next->body)) return;
+    session_->anticipate(bind_.statement, bind_.parameters);
+    ++seen;
   }
 }
 
@@ -195,7 +210,7 @@ void Conversation::report(const Diagnostic& error) {
 void Conversation::ready() {
   const sql::TransactionStatus status = session_->status();
   replies_.ready(status);
-  skipping_to_sync_ = false;
+  skipping_to_sync_ = looked_ahead_ = false;
   at_rest_ = status == sql::TransactionStatus::kIdle;
   std::ignore = flush();
 }

@@ -37,6 +37,7 @@ class Conversation final : public sql::Client {
   std::optional<Message> next_request();
   void serve(const Message& request);
   Outcome<> dispatch(const Message& request);
+  void look_ahead();
   Outcome<> describe(ByteView body);
   Outcome<> execute(ByteView body);
   void describe_rows(const std::vector<sql::ColumnDescription>* columns);
@@ -62,6 +63,7 @@ class Conversation final : public sql::Client {
   ParseRequest parse_;
   BindRequest bind_;
   bool at_rest_ = false;
+  bool looked_ahead_ = false;  // Since the last Sync.
   bool skipping_to_sync_ = false;
   bool error_unsent_ = false;
   bool ended_ = false;  // Nothing more is sent.

@@ -56,6 +56,15 @@ bool Inbox::has_message() const {
   return unread > kLengthBytes && unread > length_at(&buffer_->bytes[begin_ + 1]);
 }
 
+std::optional<Message> Inbox::peek(std::size_t& offset) const {
+  const ByteView rest = ByteView(buffer_->bytes.get(), end_).substr(begin_ + offset);
+  if (rest.size() <= kLengthBytes) return std::nullopt;
+  const std::size_t length = length_at(&rest[1]);
+  if (length < kLengthBytes || length >= rest.size()) return std::nullopt;
+  offset += 1 + length;
+  return Message{rest.front(), rest.substr(1 + kLengthBytes, length - kLengthBytes)};
+}
+
 void Inbox::keep_message() {
   if (!kept_) kept_ = replace_buffer(kOrdinaryBytes);
 }

@@ -49,6 +49,10 @@ class Session {
   [[nodiscard]] virtual Outcome<> bind(std::string_view portal, std::string_view statement,
                                        std::span<const BoundParameter> parameters,
                                        std::span<const WireFormat> result_formats) = 0;
+  // A hint that such a bind() will follow. The session may read rows from disk now, and not later
+  // while it holds locks that others wait for. It has no other effect, whatever the arguments.
+  virtual void anticipate(std::string_view /*statement*/, std::span<const BoundParameter> /*parameters*/) {}
+  [[nodiscard]] virtual bool anticipation_pays() const { return false; }
   // Null for NoData. Valid until the next call.
   [[nodiscard]] virtual Outcome<const std::vector<ColumnDescription>*> describe_portal(
       std::string_view portal) = 0;

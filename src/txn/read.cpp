@@ -40,6 +40,12 @@ void Transaction::read_ahead(TreeId tree, std::span<const ByteView> keys, std::v
   state_->database.cache.prefetch(leaves);
 }
 
+void Transaction::prefetch(TreeId tree, ByteView key) {
+  (void)Tree(state_->database.cache, tree).find<false>({key});
+}
+
+bool Transaction::prefetching_pays() { return now() < last_cache_miss + 1s; }
+
 Result<std::optional<Bytes>> Transaction::key_after(TreeId tree, ByteView key, std::size_t leaves) {
   const ReadNode parent = TRY(Tree(state_->database.cache, tree).find<false>({key}, 0, 1));
   if (!parent.latch) return std::nullopt;

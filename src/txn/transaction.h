@@ -180,6 +180,10 @@ class Transaction {
                                  Fetch fetch = Fetch::kValues, PageNumber leaf_hint = 0);
   // Reads the leaves of these keys all at once, and gives a hint for each. It may give none.
   void read_ahead(TreeId tree, std::span<const ByteView> keys, std::vector<PageId>& leaves);
+  // Only brings the key's leaf into memory. It needs no snapshot, and the tree may have been dropped.
+  void prefetch(TreeId tree, ByteView key);
+  // Whether this thread has waited for the disk lately.
+  [[nodiscard]] static bool prefetching_pays();
   // Copies the range. The snapshot must outlive the cursor's use.
   [[nodiscard]] Cursor scan(const Snapshot& snapshot, TreeId tree, KeyRange range = {},
                             Direction direction = Direction::kForward, Fetch fetch = Fetch::kValues);

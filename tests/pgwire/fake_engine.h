@@ -26,6 +26,7 @@ class FakeEngine final : public sql::Engine {
   std::atomic<int> waiting = 0;  // Sessions in "sleep", or waiting for `saved`.
   std::atomic<int> executed = 0;
   std::atomic<int> reads = 0;
+  std::atomic<int> anticipated = 0;
 
   Result<> bootstrap(const std::string&, const std::string&, const std::string&) override { return {}; }
   Result<std::optional<sql::Role>> find_role(std::string_view name) override {
@@ -81,6 +82,8 @@ class FakeEngine final : public sql::Engine {
       parameter_ = parameters.empty() ? "" : parameters[0].bytes.value_or("null");
       return {};
     }
+    void anticipate(std::string_view, std::span<const sql::BoundParameter>) override { ++engine_.anticipated; }
+    [[nodiscard]] bool anticipation_pays() const override { return true; }
     Outcome<const std::vector<sql::ColumnDescription>*> describe_portal(std::string_view) override {
       return text_ == "echo" ? &columns_ : nullptr;
     }

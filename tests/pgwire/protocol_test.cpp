@@ -94,6 +94,13 @@ TEST(Protocol, APipelinedTransactionCostsOneReadOneReleaseAndOneWrite) {
   EXPECT_EQ(test.script.writes, 2);
 }
 
+TEST(Protocol, LooksAheadOnceToEachSyncAndOnlyAtWholeMessages) {
+  const Bytes three = statement("a") + statement("b") + statement("c") + message('S');
+  Harness test(three + three + statement("a") + statement("b").substr(0, 20));
+  EXPECT_EQ(test.converse(), "12nC12nC12nCZ12nC12nC12nCZ");
+  EXPECT_EQ(test.engine.anticipated, 4);
+}
+
 TEST(Protocol, SkipsToSyncAfterAnError) {
   EXPECT_EQ(Harness(statement("fail") + statement("a") + query("a") + message('S') + query("")).converse(),
             "12nEZIZ");

@@ -20,6 +20,13 @@ struct Execution {
     txn::LockMode mode;
   };
 
+  // A row that parameters alone name, by its primary key.
+  struct KnownRow {
+    const Table* table;
+    const Index* key;
+    std::vector<std::uint32_t> parameters;  // One for each part of the key.
+  };
+
   explicit Execution(Runtime& session) : Execution(session, session.transaction) {}
   // For a helper thread, which reads through a transaction of its own.
   Execution(Runtime& session, txn::Transaction& reader);
@@ -39,6 +46,7 @@ struct Execution {
   // Set by planning.
   CatalogPtr catalog;
   std::vector<TableUse> tables;
+  std::vector<KnownRow> known_rows;
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.
   bool is_volatile = false;

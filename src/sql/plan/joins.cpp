@@ -209,6 +209,16 @@ class GroupPlanner {
     return lookup;
   }
 
+  void note_known_row(const Table& table, const AccessPath& path) {
+    if (path.index == nullptr || !path.index->primary || !path.whole_keys || path.any_of) return;
+    Execution::KnownRow row{&table, path.index, {}};
+    for (const ExprPtr& part : path.equal) {
+      if (!part || part->kind != ExprKind::kParameter) return;
+      row.parameters.push_back(part->index);
+    }
+    slots_.execution.known_rows.push_back(std::move(row));
+  }
+
   OperatorPtr build_source(Relation& relation, const Conjuncts& conjuncts, PathChoice choice) {
     if (relation.table == nullptr) return make_filter(slots_, std::move(relation.source), all_of(conjuncts));
     if (!choice.arms.empty()) {
@@ -221,6 +231,7 @@ class GroupPlanner {
       scan_ = nullptr;
       return make_append(slots_, std::move(scans));
     }
+    note_known_row(*relation.table, choice.path);
     auto scan = std::make_unique<TableScan>(slots_, relation.table_slots(), std::move(choice.path),
                                             all_of(choice.rest));
     scan_ = scan.get();

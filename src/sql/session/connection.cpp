@@ -330,6 +330,25 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
   });
 }
 
+void Connection::anticipate(std::string_view statement, std::span<const BoundParameter> parameters) try {
+  const Prepared& prepared = *commands_.find_statement(statement);
+  const std::vector<TypeId>& types = prepared.parameters.types;
+  if (!prepared.idle_plan || parameters.size() != types.size()) return;
+  for (const Execution::KnownRow& row : prepared.idle_plan->execution.known_rows) {
+    Bytes key;
+    for (std::size_t part = 0; part < row.parameters.size(); ++part) {
+      const std::uint32_t at = row.parameters[part];
+      // Reading a regclass takes a snapshot, which would be an effect.
+      if (types[at] == TypeId::kRegclass || parameters[at].bytes.value_or("").size() > kMaxKeyBytes) return;
+      anticipated_values_.reset();
+      const Value value = read_parameter(types[at], parameters[at], anticipated_values_);
+      append_key(row.key->parts[part].type, value, row.key->parts[part].order, key);
+    }
+    runtime_.transaction.prefetch(row.table->tree, key);
+  }
+} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): bind() reports it, in its turn.
+}
+
 Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
   return guarded([&] { return run(portals_.find(portal, "portal"), row_limit, Protocol::kExtended); });
 }

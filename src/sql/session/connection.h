@@ -26,6 +26,8 @@ class Connection final : public Session {
   Outcome<> bind(std::string_view portal, std::string_view statement,
                  std::span<const BoundParameter> parameters,
                  std::span<const WireFormat> result_formats) override;
+  void anticipate(std::string_view statement, std::span<const BoundParameter> parameters) override;
+  [[nodiscard]] bool anticipation_pays() const override { return txn::Transaction::prefetching_pays(); }
   Outcome<const std::vector<ColumnDescription>*> describe_portal(std::string_view portal) override;
   Outcome<PortalState> execute(std::string_view portal, std::uint32_t row_limit) override;
   void close_statement(std::string_view statement) override { commands_.close_statement(statement); }
@@ -94,6 +96,7 @@ class Connection final : public Session {
   bool was_in_recovery_ = false;
   std::string tag_;
   Bytes row_;
+  Arena anticipated_values_;
   std::vector<ColumnDescription> description_;
 
   mutable std::mutex shown_mutex_;

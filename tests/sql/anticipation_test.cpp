@@ -1,0 +1,59 @@
+#include "sql/engine_fixture.h"
+
+namespace tideline::sql_test {
+namespace {
+
+class Anticipation : public EngineTest {
+ protected:
+  void SetUp() override {
+    given("CREATE TABLE t (a bigint, b text, n int, pad text, PRIMARY KEY (a, b))");
+    given("INSERT INTO t SELECT i, 'k', 0, repeat('x', 500) FROM generate_series(1, 2000) i");
+    ASSERT_TRUE(node.storage.log->saved().wait(node.storage.log->end()));
+    must(node.storage.cache->checkpoint());
+  }
+
+  static void prepare(TestSession& session) {
+    ASSERT_TRUE(session.session->parse("add", "UPDATE t SET n = n + 1 WHERE b = $1 AND a = $2", {}));
+    ASSERT_EQ(session.execute("add", {"k", "1"}), "UPDATE 1");
+    ASSERT_TRUE(session.session->sync());
+  }
+
+  static void anticipate(TestSession& session, std::string_view statement,
+                         const std::vector<BoundParameter>& parameters) {
+    session.session->anticipate(statement, parameters);
+  }
+};
+
+TEST_F(Anticipation, ReadsTheLeafSoThatTheStatementNeedNot) {
+  sql.session.reset();
+  node.restart();
+  TestSession cold(node);
+  prepare(cold);
+  const Instant before = last_cache_miss;
+  anticipate(cold, "add", {{"k"}, {"1500"}});
+  const Instant anticipated = last_cache_miss;
+  EXPECT_GT(anticipated, before);
+  EXPECT_EQ(cold.execute("add", {"k", "1500"}), "UPDATE 1");
+  EXPECT_EQ(last_cache_miss, anticipated);
+}
+
+TEST_F(Anticipation, HasNoOtherEffectWhateverItIsGiven) {
+  prepare(sql);
+  TestSession other(node);
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ");
+  const std::string huge(100'000, 'k');
+  anticipate(sql, "add", {{"k"}, {"2"}});
+  anticipate(sql, "add", {{"k"}, {"not a number"}});
+  anticipate(sql, "add", {{huge}, {"2"}});
+  anticipate(sql, "add", {{}, {"x", WireFormat::kBinary}});
+  anticipate(sql, "add", {{}, {}});
+  anticipate(sql, "add", {});
+  anticipate(sql, "unknown", {});
+  // It holds no lock, and has taken no snapshot.
+  EXPECT_EQ(other("DROP TABLE t; CREATE TABLE u (n int); INSERT INTO u SELECT generate_series(1, 9000)"), "INSERT 0 9000");
+  anticipate(sql, "add", {{"k"}, {"2"}});
+  expect({{"SELECT count(*) FROM u", "9000"}, {"COMMIT", "COMMIT"}});
+}
+
+}  // namespace
+}  // namespace tideline::sql_test
