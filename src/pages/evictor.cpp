@@ -6,6 +6,7 @@ namespace tideline {
 namespace {
 
 constexpr int kThreads = 3;
+constexpr std::uint64_t kRunPages = 64;
 // Unsaved pages are written only when users have waited this long for the standbys.
 constexpr Duration kPatience = 20ms;
 
@@ -16,6 +17,37 @@ Evictor::Evictor(FrameTable& table, PageWriter& writer, const CachePosition& pos
   for (int i = 0; i < kThreads; ++i) {
     threads_.push_back(start_thread("evictor", [this](const std::stop_token& stop) { run(stop); }));
   }
+}
+
+// Frames are reused in no order, but one transfer costs about the same for a page as for a run of them.
+// So a victim takes along the pages beside it that would soon be victims too.
+void Evictor::write_with_neighbours(std::span<const PagePin> victims, PageWriter::Unsaved unsaved,
+                                    ByteSpan staging, const std::stop_token& stop) {
+  const auto cold_and_dirty = [&](std::uint64_t page) {
+    PagePin pin = table_.search(PageId{page});
+    return pin && pin.frame().dirty() && !pin.frame().referenced ? std::move(pin) : PagePin();
+  };
+  std::vector<PagePin> batch;
+  const auto write = [&] {
+    // After a failure, such as a full disk, the pages are still dirty and come round again.
+    (void)writer_.write(batch, unsaved, staging, stop);
+    batch.clear();
+  };
+  std::uint64_t next = 0;
+  for (const PagePin& victim : victims) {
+    const std::uint64_t page = number_of(victim.id());
+    if (page < next) continue;
+    const std::uint64_t group = page / kRunPages * kRunPages;
+    std::uint64_t first = page;
+    while (first > std::max(next, group) && cold_and_dirty(first - 1)) --first;
+    for (next = first; next < group + kRunPages; ++next) {
+      PagePin pin = next == page ? FrameTable::pin(victim.frame()) : cold_and_dirty(next);
+      if (!pin && next > page) break;
+      if (pin) batch.push_back(std::move(pin));
+      if (batch.size() * kPageBytes == staging.size()) write();
+    }
+  }
+  write();
 }
 
 void Evictor::run(const std::stop_token& stop) {
@@ -42,8 +74,7 @@ void Evictor::run(const std::stop_token& stop) {
     std::ranges::sort(dirty, {}, &PagePin::id);
     const Lsn saved = position_.settled().get();
     const auto unsaved = stuck_at == saved ? PageWriter::Unsaved::kWrite : PageWriter::Unsaved::kSkip;
-    // After a failure, such as a full disk, the pages are still dirty and come round again.
-    (void)writer_.write(dirty, unsaved, staging.span(), stop);
+    write_with_neighbours(dirty, unsaved, staging.span(), stop);
     for (PagePin& pin : dirty) {
       Frame& frame = pin.frame();
       pin = {};

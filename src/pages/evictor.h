@@ -13,6 +13,9 @@ class Evictor {
   Evictor(FrameTable& table, PageWriter& writer, const CachePosition& position);
 
  private:
+  // `victims` are sorted.
+  void write_with_neighbours(std::span<const PagePin> victims, PageWriter::Unsaved unsaved, ByteSpan staging,
+                             const std::stop_token& stop);
   void run(const std::stop_token& stop);
 
   FrameTable& table_;
