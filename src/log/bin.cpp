@@ -7,15 +7,19 @@
 namespace tideline {
 namespace {
 constexpr std::string_view kSuffix = ".retired";
-}
+constexpr std::size_t kNameDigits = 16;
+}  // namespace
 
-bool Bin::holds(std::string_view name) { return name.ends_with(kSuffix); }
+bool Bin::holds(std::string_view name) {
+  return name.size() == kNameDigits + kSuffix.size() && name.ends_with(kSuffix) &&
+         name.find_first_not_of("0123456789abcdef") == kNameDigits;
+}
 
 Result<> Bin::discard(const Path& file) {
   if (const std::lock_guard lock(mutex_); std::ranges::count(items_, file, &Item::path) != 0) return {};
   const auto opened = File::open(file);
   if (!opened) return opened.error().code == ErrorCode::kNotFound ? Result<>() : fail(opened.error());
-  const Item item{folder_ / (random_hex(8) + std::string(kSuffix)), TRY(opened->size())};
+  const Item item{folder_ / (random_hex(kNameDigits / 2) + std::string(kSuffix)), TRY(opened->size())};
   if (!rename_file(file, item.path)) return remove_file(file);  // A full disk may have no room for a name.
   renames_unsynced_ = true;
   const std::lock_guard lock(mutex_);

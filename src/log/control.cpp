@@ -160,6 +160,7 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir) {
   TRY(lock.lock());
   if (!path_exists(data_dir / "control")) TRY(create(data_dir));
   File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
+  TRY(file.lock());  // Somebody may have taken the lock file for stale, and deleted it.
   // A process that crashed may have left these unsynced.
   TRY(sync_directory(data_dir));
   TRY(file.sync());

@@ -215,7 +215,7 @@ const std::vector<Setting>& settings() {
     {"Repository", "repo", {.read = read_repo, .is_path = true}, "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},
     {"Repository", "repo_key_file", secret(&C::repo_key), "With a key, everything in the repository is encrypted. Keep a copy away from the nodes."},
     {"Repository", "s3_endpoint", text(&C::s3_endpoint), "The S3 service's URL. `https` is required off loopback."},
-    {"Repository", "s3_region", text(&C::s3_region), "Its region."},
+    {"Repository", "s3_region", text(&C::s3_region), "Its region. Without it, `AWS_REGION` or `us-east-1`."},
     {"Repository", "s3_access_key", text(&C::s3_access_key), "The access key's id."},
     {"Repository", "s3_secret_key_file", secret(&C::s3_secret_key), "The access key's secret."},
     {"Repository", "s3_ca_file", path(&C::s3_ca_file), "The authority that signed the service's certificate, if the system does not trust it."},

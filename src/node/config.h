@@ -65,7 +65,7 @@ struct Config {
   std::string repo;  // A folder, or s3://BUCKET/PREFIX.
   Secret repo_key;   // With a key, every object is encrypted.
   std::string s3_endpoint;
-  std::string s3_region = "us-east-1";
+  std::string s3_region;
   std::string s3_access_key;
   Secret s3_secret_key;
   Path s3_ca_file;

@@ -74,8 +74,10 @@ Result<> Leader::run(const std::string& why, Order* order) {
   std::optional<std::stop_callback<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&runtime] { runtime.interrupt(); });
   runtime.database().set_standby_horizon(Lsn());
-  TRY(runtime.promote(*sender_, node_.peers->self().shard_id));
+  const Result<> promoted = runtime.promote(*sender_, node_.peers->self().shard_id);
   interrupt.reset();
+  if (!promoted) TRY(node_.check_runtime());  // A damaged node must not campaign again.
+  TRY(promoted);
   TRY(fault_point("promotion.writable"));
   node_.serve_copies();
   if (runtime.backups() != nullptr) {

@@ -195,6 +195,7 @@ Error Loader::damaged_page(PageId id) {
 }
 
 std::optional<Error> Loader::damage() const {
+  if (const PageId lost = lost_; number_of(lost) < kMaxPageCount) return damaged_page(lost);
   if (!position_.consistent() || !any_torn_) return std::nullopt;
   const std::lock_guard lock(mutex_);
   if (torn_.empty()) return std::nullopt;

@@ -40,6 +40,7 @@ class Loader {
   // A page that is still torn once replay is consistent is damaged.
   [[nodiscard]] std::optional<Error> damage() const;
   [[nodiscard]] static Error damaged_page(PageId id);
+  void note_lost(PageId id) { lost_ = id; }
   [[nodiscard]] std::uint64_t pages_read() const { return pages_read_; }
 
  private:
@@ -66,6 +67,7 @@ class Loader {
   std::vector<PageId> busy_;    // Guarded by mutex_. Deferred pages that are worth a frame.
   std::vector<PageId> wanted_;  // Guarded by mutex_. Those that are worth one that nobody else uses.
   std::atomic<bool> any_torn_ = false;
+  std::atomic<PageId> lost_ = PageId{kMaxPageCount};  // A page of zeros that should hold something.
   std::condition_variable_any pages_wanted_;
   std::jthread reader_;
 };

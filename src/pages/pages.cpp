@@ -40,6 +40,13 @@ Result<PagePin> PageCache::pin(PageId id) {
   return pinned;
 }
 
+Result<PagePin> PageCache::pin_written(PageId id) {
+  PagePin pinned = TRY(pin(id));
+  if (ReadLatch(pinned).position() != Lsn()) return pinned;
+  parts_->loader.note_lost(id);
+  return fail(Loader::damaged_page(id));
+}
+
 Result<PagePin> PageCache::pin_new(PageId id) {
   TRY(parts_->files->grow(number_of(id) + 1));
   return parts_->table.find_or_add(id);

@@ -35,6 +35,9 @@ class PageCache {
   // every page that this thread has read. A reader that holds one latch at a time, and pins anew
   // before each, therefore sees time move only forwards, as it would on a primary.
   [[nodiscard]] Result<PagePin> pin(PageId id);
+  // For a page that must have been written. Zeros pass for a page that never was, but they are also what
+  // a failing disk gives; here they count as damage.
+  [[nodiscard]] Result<PagePin> pin_written(PageId id);
   // For a page whose first edit will be Change::clear(): skips the read. Past the end of the files
   // it takes disk space first, or fails with kDiskFull.
   [[nodiscard]] Result<PagePin> pin_new(PageId id);

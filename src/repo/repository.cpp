@@ -59,7 +59,7 @@ Result<> Repository::create(const std::stop_token& stop) {
   TRY(store_->prepare(stop));
   auto stored = store_->put(kIdentityKey, Blob(identity), stop);
   if (!stored && stored.error().code != ErrorCode::kExists) return stored;
-  return connect(stop);
+  return connect_to_write(stop);
 }
 
 Result<> Repository::connect(const std::stop_token& stop) {
@@ -76,7 +76,24 @@ Result<> Repository::connect(const std::stop_token& stop) {
 
 Result<> Repository::connect_to_write(const std::stop_token& stop) {
   TRY(connect(stop));
+  TRY(check_that_objects_stay(stop));
   return store_->prepare(stop);
+}
+
+// Some S3 servers ignore the condition on a put. A backup and its expiry could then both win.
+Result<> Repository::check_that_objects_stay(const std::stop_token& stop) {
+  if (objects_stay_ || !url().starts_with("s3://")) return {};
+  std::unique_lock lock(mutex_);
+  const Blob identity(identity_);
+  lock.unlock();
+  if (const auto stored = store_->put(kIdentityKey, identity, stop); !stored) {
+    objects_stay_ = stored.error().code == ErrorCode::kExists;
+    return {};
+  }
+  return fail(
+      ErrorCode::kUnsupported,
+      "the server of {} ignores `If-None-Match: *` and overwrites objects; upgrade it, or use a folder",
+      url());
 }
 
 Result<> Repository::accept_identity(ByteView identity) {

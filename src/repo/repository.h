@@ -2,6 +2,7 @@
 // a key, encrypted.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -48,12 +49,14 @@ class Repository {
   static constexpr const char* kIdentityKey = "repository";
 
  private:
+  Result<> check_that_objects_stay(const std::stop_token& stop);
   Result<const Codec*> codec(const std::stop_token& stop);
   Result<> accept_identity(ByteView identity);
   Result<> confirm_present(const std::stop_token& stop);
 
   const RepositoryOptions options_;
   const std::unique_ptr<Store> store_;
+  std::atomic<bool> objects_stay_ = false;
   std::mutex mutex_;
   // Both are set once, and guarded by mutex_.
   Bytes identity_;

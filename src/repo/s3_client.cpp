@@ -81,14 +81,14 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (status == 412) return fail(ErrorCode::kExists, "{}", said);
   if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
-  if (status == 401 || status == 403) {
+  if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken") {
     return fail(ErrorCode::kDenied, "{}; check the S3 credentials, their rights and this machine's clock",
                 said);
   }
   if (status == 507) return fail(ErrorCode::kDiskFull, "{}", said);
   const bool passing = status / 100 == 2 || (status >= 500 && status != 501) || status == 408 ||
                        status == 409 || status == 429 || name == "RequestTimeout" || name == "BadDigest" ||
-                       name == "NoSuchUpload";
+                       name == "IncompleteBody" || name.ends_with("Mismatch") || name == "NoSuchUpload";
   if (passing) return fail(ErrorCode::kUnavailable, "{}", said);
   return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
 }

@@ -12,6 +12,7 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::uint32_t kMaxSessionId = INT32_MAX;
+constexpr Duration kLoginPatience = 2s;
 
 // For the engine's own work, whose callers deal in Results.
 template <class Body>
@@ -54,13 +55,8 @@ class SqlEngine final : public Engine {
     }));
     if (!changed) return {};
     TRY(fault_point("sql.bootstrap.before_commit"));
-    const Lsn committed = TRY(transaction.commit());
-    const Watermark& saved = services_.database.cache().log().saved();
-    while (!saved.wait(committed, now() + 50ms)) {
-      if (saved.closed()) return fail(ErrorCode::kStopped, "the node stopped before its catalog was saved");
-      TRY(transaction.check_interrupt());
-    }
-    return {};
+    TRY(transaction.commit());
+    return await_saved(transaction, kNever);
   }
 
   Result<std::optional<Role>> find_role(std::string_view name) override {
@@ -128,10 +124,23 @@ class SqlEngine final : public Engine {
   }
 
  private:
+  Result<> await_saved(const txn::Transaction& transaction, Instant deadline) {
+    const Watermark& saved = services_.database.cache().log().saved();
+    while (!saved.wait(transaction.dependency(), now() + 50ms)) {
+      if (saved.closed()) return fail(ErrorCode::kStopped, "the node stopped before its catalog was saved");
+      if (now() > deadline)
+        return fail(ErrorCode::kUnavailable, "a change of the catalog awaits a standby; try again");
+      TRY(transaction.check_interrupt());
+    }
+    return {};
+  }
+
+  // Whether a login works tells of the catalog too (I7).
   Result<CatalogPtr> newest_catalog() {
     txn::Transaction transaction(services_.database);
     transaction.begin();
     const txn::Snapshot snapshot = TRY(transaction.snapshot());
+    TRY(await_saved(transaction, now() + kLoginPatience));
     return as_result([&] { return services_.catalogs.get(transaction, snapshot); });
   }
 

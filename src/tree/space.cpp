@@ -71,7 +71,7 @@ void Space::Claim::record(Change& change, const WriteLatch& map) {
 Result<> Space::format(PageCache& cache) { return start_map(cache, 0, {.extents = 1}); }
 
 Result<std::unique_ptr<Space>> Space::open(PageCache& cache) {
-  const PagePin pin = TRY(cache.pin(map_of(0)));
+  const PagePin pin = TRY(cache.pin_written(map_of(0)));
   const auto header = load<MapHeader>(ReadLatch(pin).body());
   if (header.kind != PageKind::kSpaceMap) return fail(ErrorCode::kCorrupt, "page 0 is not a space map");
   return std::unique_ptr<Space>(new Space(cache, header.extents));
@@ -82,7 +82,7 @@ Space::Space(PageCache& cache, Extent extents)
 
 Result<Space::Claim> Space::reserve(Owner owner) {
   const PageNumber number = TRY(choose(owner));
-  auto map = cache_.pin(map_of(number));
+  auto map = cache_.pin_written(map_of(number));
   auto page = map ? cache_.pin_new(page_id(number)) : fail(map.error());
   if (!page) {
     give_back(owner, number);
@@ -123,7 +123,7 @@ Result<> Space::grow() {
   if (extent % kGroupExtents == 0) TRY(start_map(cache_, extent++, {}));
   TRY(fault_point("space.grow"));
 
-  const PagePin pin = TRY(cache_.pin(map_of(0)));
+  const PagePin pin = TRY(cache_.pin_written(map_of(0)));
   const WriteLatch map(pin);
   Change change(cache_);
   change.set(map, 0, MapHeader{.extents = extent + 1});
@@ -162,7 +162,7 @@ void Space::release(Change& change, const WriteLatch& map, Owner owner, PageNumb
 
 Result<> Space::release_all(Owner owner) {
   for (Extent first = 0; first < extents_.load(); first += kGroupExtents) {
-    const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+    const PagePin pin = TRY(cache_.pin_written(page_id(first_page(first))));
     const WriteLatch map(pin);
     Change change(cache_);
     bool changed = false;
@@ -188,7 +188,7 @@ Result<bool> Space::survey() {
   const Extent first = group * kGroupExtents;
   if (first >= extents_at_open_) return false;
 
-  const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+  const PagePin pin = TRY(cache_.pin_written(page_id(first_page(first))));
   const ReadLatch map(pin);
   lock.lock();
   if (surveyed_groups_ != group) return true;
@@ -207,7 +207,7 @@ Result<bool> Space::survey() {
 Result<std::uint64_t> Space::used_pages() {
   std::uint64_t used = 0;
   for (Extent first = 0; first < extents_.load(); first += kGroupExtents) {
-    const PagePin pin = TRY(cache_.pin(page_id(first_page(first))));
+    const PagePin pin = TRY(cache_.pin_written(page_id(first_page(first))));
     const ReadLatch map(pin);
     for (Extent extent = first; extent < first + kGroupExtents; ++extent) {
       used += std::popcount(entry_of(map.body(), extent).used);

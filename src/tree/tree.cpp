@@ -47,7 +47,11 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
       ReadLatch latch(pin);
       const Node node(latch.body());
       if (!expected) {
-        if (!node.belongs_to(id_)) return fail(ErrorCode::kNotFound, "tree {} was dropped", serial_of(id_));
+        if (!node.belongs_to(id_)) {
+          latch.release();
+          TRY(cache_.pin_written(page_id(root)));
+          return fail(ErrorCode::kNotFound, "tree {} was dropped", serial_of(id_));
+        }
         if (node.level() < level) return LatchedNode<kExclusive>{};
       }
       if (!expected || is_at(node, target, *expected)) {

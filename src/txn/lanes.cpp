@@ -57,7 +57,7 @@ Result<std::unique_ptr<Lanes>> Lanes::open(Space& space, std::uint64_t transacti
   std::unique_ptr<Lanes> lanes(new Lanes(space, transaction_count));
   std::vector<PageId> last_pages;
   for (std::size_t lane = 0; lane < kMaxWriters; ++lane) {
-    const PagePin pin = TRY(space.cache().pin(directory_page(lane)));
+    const PagePin pin = TRY(space.cache().pin_written(directory_page(lane)));
     const auto entry = load<DirectoryEntry>(ReadLatch(pin).body() + entry_offset(lane));
     if (entry.first == 0) continue;
     (*lanes)[lane].first_page = entry.first;
@@ -73,7 +73,7 @@ Result<std::unique_ptr<Lanes>> Lanes::open(Space& space, std::uint64_t transacti
 Result<> Lanes::load_lane(std::size_t lane) {
   VersionRef end = lanes_[lane].finished();
   if (end.page == 0) return {};
-  const PagePin pin = TRY(space_.cache().pin(page_id(end.page)));
+  const PagePin pin = TRY(space_.cache().pin_written(page_id(end.page)));
   const ReadLatch page(pin);
   if (kind_of(page.body()) != PageKind::kVersions) return malformed_version();
   while (const std::size_t size = record_at(page.body(), end.offset).size()) {
@@ -122,7 +122,7 @@ Result<> Lanes::log_numbers_through(std::uint64_t number) {
 Result<PagePin> Lanes::extend(std::size_t lane, const PagePin& last) {
   PageCache& cache = space_.cache();
   TRY(fault_point("txn.lane.extend"));
-  const PagePin directory_pin = TRY(cache.pin(directory_page(lane)));
+  const PagePin directory_pin = TRY(cache.pin_written(directory_page(lane)));
   Space::Claim claim = TRY(space_.reserve(kVersionPageOwner));
 
   const WriteLatch previous = last ? WriteLatch(last) : WriteLatch();
@@ -143,8 +143,8 @@ Result<PagePin> Lanes::extend(std::size_t lane, const PagePin& last) {
 }
 
 Result<> Lanes::free_first(std::size_t lane, PageNumber first, PageNumber next) {
-  const PagePin directory_pin = TRY(space_.cache().pin(directory_page(lane)));
-  const PagePin map_pin = TRY(space_.cache().pin(Space::map_of(first)));
+  const PagePin directory_pin = TRY(space_.cache().pin_written(directory_page(lane)));
+  const PagePin map_pin = TRY(space_.cache().pin_written(Space::map_of(first)));
   const WriteLatch directory(directory_pin);
   CHECK(load<DirectoryEntry>(directory.body() + entry_offset(lane)).first == first);
   const WriteLatch map(map_pin);
@@ -161,7 +161,7 @@ Result<> LaneWriter::start(Lanes& lanes, PageCache& cache, Waiter& owner) {
   preferred_lane_ = lane_of(id_);
   end_ = lane().finished();
   if (end_.page == 0) return {};
-  auto pinned = cache.pin(page_id(end_.page));
+  auto pinned = cache.pin_written(page_id(end_.page));
   if (!pinned) {
     finish(RecentCommits::kAborted);
     return fail(pinned.error());

@@ -12,6 +12,9 @@ static_assert(number_of(kFirstLanePage) + Lanes::kDirectoryPages <= root_of(cata
 static_assert(root_of(catalog_tree(kCatalogTrees - 1)) < Space::kExtentPages);
 static_assert(serial_of(catalog_tree(kCatalogTrees - 1)) < Meta{}.next_tree_serial);
 
+// Such a log holds only timeline starts and unfinished attempts.
+constexpr Lsn kLongestLogBeforeFormat{kMiB};
+
 template <Plain T>
 Result<> start_page(PageCache& cache, PageId id, const T& contents) {
   const PagePin pin = TRY(cache.pin_new(id));
@@ -41,6 +44,11 @@ Result<MetaReading> read_meta(PageCache& cache) {
 }
 
 Result<> format_store(PageCache& cache) {
+  // Formatting a store whose meta page was merely lost would empty it on every node.
+  const PagePin first_taken = TRY(cache.pin(page_id(Space::kExtentPages)));
+  if (ReadLatch(first_taken).position() != Lsn() || cache.applied() > kLongestLogBeforeFormat) {
+    TRY(cache.pin_written(kMetaPage));
+  }
   TRY(Space::format(cache));
   for (std::size_t page = 0; page < Lanes::kDirectoryPages; ++page) {
     TRY(start_page(cache, kFirstLanePage + page, PageKind::kLanes));

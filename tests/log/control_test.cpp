@@ -1,6 +1,7 @@
 #include "base/checksum.h"
 #include "base/fault.h"
 #include "log/fixture.h"
+#include "support/fuzz.h"
 
 namespace tideline {
 namespace {
@@ -67,6 +68,8 @@ TEST(Control, AFolderHasOneOwner) {
   const ScratchDir dir;
   const auto owner = must(Control::open(dir.path()));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kConflict));
+  must(remove_file(dir.path() / "lock"));
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kConflict));
 }
 
 TEST(Control, AFolderWithLogButNoControlFileIsDamaged) {
@@ -75,6 +78,29 @@ TEST(Control, AFolderWithLogButNoControlFileIsDamaged) {
   node.close();
   must(remove_file(node.dir.path() / "control"));
   EXPECT_TRUE(fails_with(Control::open(node.dir.path()), ErrorCode::kCorrupt));
+}
+
+// The checksum is mended, so that the fields themselves are tried.
+TEST(Control, AnyFieldsGiveAnErrorOrAPossibleState) {
+  constexpr Format kFormat{"TIDECTRL", 1};
+  const ScratchDir dir;
+  must(must(Control::open(dir.path()))->update([](ControlState& state) {
+    state.shard_id = "shard";
+    state.history = History().branch({1, 11}, Lsn()).branch({2, 22}, Lsn(500));
+  }));
+  const Bytes stored = must(read_file(dir.path() / "control"));
+  const Bytes sound(must(kFormat.open(stored)));
+  const File file = must(File::open(dir.path() / "control", {.write = true}));
+  std::mt19937_64 random(1);
+  int accepted = 0;
+  for (int round = 0; round < 300; ++round) {
+    must(file.truncate(0));
+    must(file.write_at(0, kFormat.seal(mutate(sound, random))));
+    const auto state = Control::peek(dir.path());
+    ASSERT_TRUE(state ? state->condition <= Condition::kUnusable : state.error().code == ErrorCode::kCorrupt);
+    accepted += state ? 1 : 0;
+  }
+  EXPECT_GT(accepted, 10);
 }
 
 }  // namespace

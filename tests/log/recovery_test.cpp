@@ -120,12 +120,13 @@ TEST(Recovery, LeavesOtherProgramsFilesAlone) {
   const Lsn end = node.flush();
   node.close();
   const Path folder = node.dir.path() / "log";
-  for (const char* name : {"0.log", "0000000000000000.log.partial", "notes", "next.new"}) {
+  for (const char* name : {"0.log", "0000000000000000.log.partial", "notes.retired", "next.new"}) {
     must(replace_file(folder / name, "half-written"));
   }
   node.reopen();
   EXPECT_EQ(node.log->end(), end);
   EXPECT_EQ(must(read_file(folder / "0000000000000000.log.partial")), "half-written");
+  EXPECT_EQ(must(read_file(folder / "notes.retired")), "half-written");
 }
 
 TEST(Recovery, ARestartCutShortLeavesAnEmptyLog) {

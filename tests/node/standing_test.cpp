@@ -1,4 +1,5 @@
 #include "node/standing.h"
+#include "support/fuzz.h"
 
 #include "base/thread.h"
 #include "node/lender.h"
@@ -81,6 +82,24 @@ TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
   const Bytes bytes = encode(report);
   EXPECT_EQ(must(decode_report(bytes)), report);
   for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_report(bytes.substr(0, size)));
+}
+
+TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
+  const Bytes report =
+      encode(NodeReport{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))});
+  const Bytes fence = encode(Fence{kSecond, "n2"});
+  const Bytes range = encode(LogRange{Lsn(1), Lsn(2)});
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 50'000; ++round) {
+    if (const auto decoded = decode_report(mutate(report, random))) {
+      ASSERT_EQ(must(decode_report(encode(*decoded))), *decoded);
+    }
+    if (const auto decoded = decode_fence(mutate(fence, random))) {
+      ASSERT_EQ(must(decode_fence(encode(*decoded))).claimant, decoded->claimant);
+    }
+    const Bytes damaged = mutate(range, random);
+    ASSERT_EQ(decode_log_range(damaged).has_value(), damaged.size() == range.size());
+  }
 }
 
 }  // namespace

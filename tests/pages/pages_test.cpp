@@ -58,6 +58,30 @@ TEST(Edit, RandomBytesNeverEscapeThePage) {
   EXPECT_GT(applied, 100);
 }
 
+TEST(Edit, APageThatIsAheadKeepsItsLaterBytes) {
+  Bytes page(kPageBytes, 0);
+  patch_body(page.data(), 0, "later");
+  store(page.data(), Lsn(9));
+  const Bytes before = page;
+  EXPECT_TRUE(apply_edit(page.data(), false, {PageId{0}, 0, true, {}}, Lsn(9)));
+  EXPECT_EQ(page, before);
+}
+
+TEST(ChangeDeathTest, AnEditThatBypassedTheLogNeverReachesTheDisk) {
+  const ScratchDir dir;
+  const auto bypass = [&] {
+    setenv("TMPDIR", dir.path().c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+    TestStorage node;
+    node.lead();
+    std::mt19937_64 random(8);
+    change_pages(*node.cache, random, {PageId{0}, 1}, 10);
+    page_body(must(node.cache->pin(PageId{0})).frame().page)[100] ^= 1;
+    CHECK(node.log->saved().wait(node.log->end()));
+    must(node.cache->checkpoint());
+  };
+  EXPECT_DEATH(bypass(), "without a log record");
+}
+
 TEST(Change, LogsOnlyTheBytesThatDiffer) {
   TestStorage node;
   node.lead();

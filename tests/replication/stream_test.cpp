@@ -3,6 +3,7 @@
 #include "base/fault.h"
 #include "replication/fixture.h"
 #include "replication/stream_messages.h"
+#include "support/fuzz.h"
 
 namespace tideline {
 namespace {
@@ -264,6 +265,56 @@ TEST(Stream, IgnoresAStandbyThatAcknowledgesWhatWasNeverSent) {
   must(stream::send(*peer, stream::Ack{.flushed = Lsn(kGiB)}, generously()));
   EXPECT_TRUE(fails_with(peer->receive(generously()), ErrorCode::kInvalid));
   EXPECT_FALSE(saved_soon(*primary.log, primary.commit()));
+}
+
+TEST(Stream, ArbitraryMessagesSaveNothingAndHarmNobody) {
+  Primary primary;
+  primary.sender->count({"n2"});
+  const Lsn commit = primary.commit();
+  const std::array<std::pair<MessageType, Bytes>, 3> sound{
+      {{stream::Start::kType, Bytes(bytes_of(stream::Start{}))},
+       {stream::Ack::kType, Bytes(bytes_of(stream::Ack{}))},
+       {stream::JoinLane::kType, Bytes(bytes_of(stream::JoinLane{}))}}};
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    const Purpose purpose = round % 4 == 0 ? Purpose::kStreamLane : Purpose::kStream;
+    const auto peer =
+        must(PeerConnection::connect(member("n3"), primary.server->address(), purpose, generously()));
+    for (const std::size_t step : {0, 1, 1}) {
+      const auto& [type, body] = sound[random() % 4 == 0 ? random() % sound.size() : step];
+      (void)peer->send(type, random() % 2 == 0 ? body : mutate(body, random), generously());
+    }
+    (void)peer->send(0x7F, "no such message", generously());
+    while (peer->receive(generously())) {
+    }
+  }
+  EXPECT_LT(primary.log->saved().get(), commit);
+  Standby standby("n2");
+  standby.follow(primary.server->address());
+  EXPECT_TRUE(primary.log->saved().wait(commit, generously()));
+}
+
+TEST(Stream, TellsAStandbyWhatTheOthersNeed) {
+  Primary primary;
+  Standby standby("n2");
+  standby.follow(primary.server->address());
+  EXPECT_EQ(standby.receiver->greeting().needed_by_others, Lsn()) << "all of it, until that is known";
+  primary.sender->set_needs({{"", Lsn(9)}, {"n2", Lsn(1)}, {"n3", Lsn(5)}});
+  standby.follow(primary.server->address());
+  EXPECT_EQ(standby.receiver->greeting().needed_by_others, Lsn(5));
+}
+
+TEST(Stream, AnAcknowledgementFromBeforeTheQuestionConfirmsNothing) {
+  Primary primary;
+  primary.sender->count({"n2"});
+  const auto peer =
+      must(PeerConnection::connect(member("n2"), primary.server->address(), Purpose::kStream, generously()));
+  must(stream::send(*peer, stream::Start{}, generously()));
+  const std::jthread held_up_acks([&](const std::stop_token& stop) {
+    while (sleep_for(1ms, stop)) must(stream::send(*peer, stream::Ack{}, generously()));
+  });
+  ASSERT_TRUE(eventually([&] { return !primary.sender->standbys().empty(); }));
+  EXPECT_TRUE(fails_with(primary.sender->confirm_leadership(now() + 100ms), ErrorCode::kTimeout));
 }
 
 }  // namespace

@@ -225,5 +225,15 @@ TEST(Backup, RefusesBadRequests) {
   EXPECT_TRUE(fails_with(runner->start({.id = "d"}), ErrorCode::kConflict));
 }
 
+TEST(Backup, IsNotCompleteIfAPieceVanishedMeanwhile) {
+  Shard shard;
+  shard.commit_many(100);
+  const ArmedFault lose_one("backup.after_pieces", [&] {
+    return remove_file(shard.root() / keys_in(shard.root(), "/pages/").at(0));
+  });
+  EXPECT_NE(shard.run_backup({.id = "b"}).phase, Phase::kComplete);
+  EXPECT_NE(shard.listed("b").state, BackupState::kComplete);
+}
+
 }  // namespace
 }  // namespace tideline::repo

@@ -3,28 +3,12 @@
 #include "repo/codec.h"
 #include "repo/fixture.h"
 #include "repo/manifest.h"
+#include "support/fuzz.h"
 
 namespace tideline::repo {
 namespace {
 
 const Bytes kKey(32, 'k');
-
-Bytes mutate(Bytes bytes, std::mt19937_64& random) {
-  for (std::uint64_t edits = 1 + random() % 3; edits > 0 && !bytes.empty(); --edits) {
-    const std::size_t at = random() % bytes.size();
-    switch (random() % 4) {
-      case 0:
-        bytes.resize(at);
-        break;
-      case 1:
-        bytes.insert(at, 1 + random() % 9, static_cast<char>(random()));
-        break;
-      default:
-        bytes[at] = static_cast<char>(bytes[at] ^ (1 + random() % 255));
-    }
-  }
-  return bytes;
-}
 
 Bytes sample(std::size_t text_bytes, std::size_t noise_bytes) {
   std::mt19937_64 random(1);
@@ -136,6 +120,27 @@ TEST(Names, OnlyExactOnesParse) {
       ASSERT_LT(chunk->start, chunk->end);
       ASSERT_EQ(chunk->to_string().substr(0, 68), mutated.substr(0, 68));
     }
+  }
+}
+
+TEST(Chunk, OnlyTheLogThatItsNameSaysLoads) {
+  Shard shard;
+  const Lsn start = shard.archive_all();
+  shard.commit_many(3);
+  const Lsn end = shard.archive_all();
+  Bytes sound(kMaxRecordBytes, '\0');
+  sound.resize(must(shard.first.log->read(start, end, sound)));
+  std::mt19937_64 random(5);
+  for (int round = 0; round < 200; ++round) {
+    const Bytes contents = round == 0 ? sound : mutate(sound, random);
+    const Chunk chunk{ChunkName::describe(sound, start, start), fmt::format("chunk-{}", round), 0, end};
+    must(shard.repository->put(chunk.key, contents, {}));
+    Blob records;
+    Blob scratch;
+    const Result<> loaded =
+        load_chunk(*shard.repository, chunk, shard.first.log->history(), records, scratch, {});
+    ASSERT_TRUE(contents == sound ? loaded.has_value()
+                                  : !loaded && loaded.error().code == ErrorCode::kCorrupt);
   }
 }
 

@@ -7,7 +7,7 @@
 namespace tideline::repo {
 namespace {
 
-// Gives each connection the next reply. An empty one is never sent, and the connection stays open.
+// Gives each connection the next reply. An empty one is silence.
 class ScriptedServer {
  public:
   explicit ScriptedServer(std::vector<std::string> replies)
@@ -21,27 +21,30 @@ class ScriptedServer {
             }
             ++requests;
             must((*stream)->write(reply));
-            if (reply.empty()) silent_.push_back(*std::move(stream));
+            open_.push_back(*std::move(stream));  // Closing with a body unread would reset the connection.
           }
         }) {}
   ScriptedServer(const ScriptedServer&) = delete;
   ScriptedServer& operator=(const ScriptedServer&) = delete;
   ~ScriptedServer() { listener_->shutdown(); }
 
+  [[nodiscard]] RepositoryOptions place(int attempts, Duration timeout = 60s) const {
+    return {.url = "s3://bucket",
+            .s3 = {.endpoint = "http://" + listener_->address().to_string(),
+                   .access_key = "a",
+                   .secret_key = "b",
+                   .timeout = timeout,
+                   .attempts = attempts}};
+  }
   [[nodiscard]] std::unique_ptr<Store> store(int attempts, Duration timeout = 60s) const {
-    return must(Store::open({.url = "s3://bucket",
-                             .s3 = {.endpoint = "http://" + listener_->address().to_string(),
-                                    .access_key = "a",
-                                    .secret_key = "b",
-                                    .timeout = timeout,
-                                    .attempts = attempts}}));
+    return must(Store::open(place(attempts, timeout)));
   }
 
   std::atomic<int> requests = 0;
 
  private:
   std::unique_ptr<Listener> listener_ = must(Listener::listen({"127.0.0.1", 0}));
-  std::vector<std::unique_ptr<Stream>> silent_;
+  std::vector<std::unique_ptr<Stream>> open_;
   std::jthread thread_;
 };
 
@@ -100,6 +103,23 @@ TEST(S3, NamesWrongCredentialsAndAMissingBucket) {
   const auto refused = must(Repository::open(options))->connect({});
   ASSERT_TRUE(fails_with(refused, ErrorCode::kDenied));
   EXPECT_THAT(refused.error().message, testing::Not(testing::HasSubstr("not-the-secret")));
+}
+
+TEST(S3, TellsLapsedCredentialsFromABodyDamagedOnItsWay) {
+  const ScriptedServer server({reply(400, "<Error><Code>IncompleteBody</Code></Error>"),
+                               reply(400, "<Error><Code>XAmzContentSHA256Mismatch</Code></Error>"),
+                               reply(400, "<Error><Code>ExpiredToken</Code></Error>")});
+  EXPECT_TRUE(fails_with(server.store(4)->put("key", Blob("x"), {}), ErrorCode::kDenied));
+  EXPECT_EQ(server.requests, 3);
+}
+
+TEST(S3, RefusesToWriteToAServerThatOverwrites) {
+  const Shard shard;
+  const std::string identity = reply(200, must(read_file(shard.root() / "repository")));
+  const ScriptedServer server({identity, reply(200, ""), identity, reply(412, "")});
+  const auto repository = must(Repository::open(server.place(1)));
+  EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnsupported));
+  EXPECT_TRUE(repository->connect_to_write({}));
 }
 
 }  // namespace

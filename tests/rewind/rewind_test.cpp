@@ -1,4 +1,7 @@
 #include "rewind/rewind.h"
+#include "base/checksum.h"
+#include "rewind/diverged_log.h"
+#include "support/fuzz.h"
 
 #include "base/fault.h"
 #include "support/page_load.h"
@@ -96,6 +99,22 @@ TEST_F(Rewind, IgnoresOtherProgramsFiles) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, IsMarkedBeforeItCopiesAndSyncsBeforeItCuts) {
+  diverge();
+  static thread_local int syncs = 0;
+  const ArmedFault count("file.sync", []() -> Result<> { return ++syncs, Result<>(); });
+  const ArmedFault copied("rewind.before_sync", [&]() -> Result<> {
+    EXPECT_EQ(old_.control->state().condition, Condition::kRewinding);
+    syncs = 0;
+    return {};
+  });
+  const ArmedFault cut("rewind.before_cut", []() -> Result<> {
+    EXPECT_GT(syncs, 0);
+    return {};
+  });
+  must(rewind_from(next_));
+}
+
 class InterruptedRewind : public Rewind, public testing::WithParamInterface<const char*> {};
 
 TEST_P(InterruptedRewind, FinishesFromALaterPrimary) {
@@ -168,6 +187,22 @@ TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
   old_.log.reset();
   must(resync(*old_.control, next_.cache->source(), fork_, progress_, {}));
   expect_it_rejoins(next_);
+}
+
+TEST(Discarded, AnyContentsGiveAListOrAnError) {
+  constexpr Format kFormat{"TLDISCRD", 1};
+  const ScratchDir dir;
+  must(write_discarded(dir.path(),
+                       {Lsn(5), {1, 11}, 100, {{Lsn(50), {}, 1, "one"}, {Lsn(90), {}, 2, "two"}}}));
+  const Path path = dir.path() / "discarded" / must(list_directory(dir.path() / "discarded")).at(0);
+  const Bytes stored = must(read_file(path));
+  const File file = must(File::open(path, {.write = true}));
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 2000; ++round) {
+    must(file.write_at(0, kFormat.seal(mutate(Bytes(must(kFormat.open(stored))), random))));
+    const auto read = read_discarded(dir.path());
+    ASSERT_TRUE(read ? read->commits.size() <= 3 : read.error().code == ErrorCode::kCorrupt);
+  }
 }
 
 }  // namespace

@@ -175,6 +175,55 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
   EXPECT_TRUE(is_held(writer));
 }
 
+TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (4, 0)");
+  TestSession cursor(node);
+  EXPECT_EQ(cursor("BEGIN; DECLARE c CURSOR FOR SELECT id FROM t ORDER BY id; FETCH 1 FROM c"), "1");
+  EXPECT_FALSE(is_held(cursor));
+  EXPECT_EQ(cursor("MOVE ALL IN c"), "MOVE 3");
+  EXPECT_TRUE(is_held(cursor));
+
+  TestSession portal(node);
+  ASSERT_TRUE(portal.session->parse("", "SELECT id FROM t WHERE id > 3", {}));
+  ASSERT_TRUE(portal.session->bind("", "", {}, {}));
+  EXPECT_FALSE(is_held(portal));
+  EXPECT_EQ(portal.session->execute("", 1).value(), PortalState::kSuspended);
+  EXPECT_TRUE(is_held(portal));
+
+  TestSession copier(node);
+  copier.copy_input = {"4\t0\n"};
+  EXPECT_EQ(copier("COPY t FROM STDIN"), "23505");
+  EXPECT_TRUE(is_held(copier));
+}
+
+TEST_F(SessionTest, HoldsSequenceValuesOfAnUnsavedRange) {
+  given("CREATE SEQUENCE s");
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  for (const std::string_view text :
+       {"SELECT nextval('s')", "SELECT nextval('s')", "SELECT setval('s', 5000)"}) {
+    TestSession other(node);
+    other(text);
+    EXPECT_TRUE(is_held(other)) << text;
+  }
+}
+
+TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  given("DROP TABLE t; CREATE ROLE clerk LOGIN PASSWORD 'secret'");
+  TestSession other(node);  // Loads the new catalog for all who follow.
+  for (const std::string_view text :
+       {"SELECT * FROM t", "DROP TABLE IF EXISTS t", "SELECT rolname FROM pg_roles"}) {
+    TestSession reader(node);
+    reader(text);
+    EXPECT_TRUE(is_held(reader)) << text;
+  }
+  EXPECT_TRUE(fails_with(node.engine->find_role("clerk"), ErrorCode::kUnavailable));
+}
+
 TEST(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   int asked = 0;
   bool deposed = false;
