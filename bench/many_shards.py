@@ -109,8 +109,8 @@ def spread(name: str, values: Iterable[float]) -> dict[str, float]:
 
 
 def measure(shards: list[Shard], args: argparse.Namespace, screen: Screen) -> dict[str, float]:
-    def on_all(work: Callable[[Shard], Any]) -> list[Any]:
-        with ThreadPoolExecutor(len(shards)) as pool:
+    def on_all(work: Callable[[Shard], Any], at_once: int = len(shards)) -> list[Any]:
+        with ThreadPoolExecutor(at_once) as pool:
             return list(pool.map(work, shards))
 
     screen.step(f"Starting {len(shards)} shards")
@@ -118,7 +118,7 @@ def measure(shards: list[Shard], args: argparse.Namespace, screen: Screen) -> di
         shard.create(shards[0])
     for node in NODES[:3]:
         shards[0].start(node, "serve-etcd")
-    on_all(Shard.bring_up)
+    on_all(Shard.bring_up, 4)
     screen.done(f"{len(shards) * len(NODES)} nodes serve")
 
     screen.step("Idling")
@@ -140,7 +140,7 @@ def measure(shards: list[Shard], args: argparse.Namespace, screen: Screen) -> di
     time.sleep(args.seconds)
     figures |= spread("rejoin_s", on_all(Shard.rejoin_s))
     figures |= spread("outage_s", (prober.longest_gap_s(lost_at) for prober in probers))
-    on_all(Shard.await_all)
+    on_all(Shard.await_all, 4)
     stored = on_all(lambda shard: shard.read(shard.status["primary"], "SELECT count(*) FROM drill_batch"))
     figures["shards_that_lost_a_commit"] = sum(
         count < len(prober.commits) for count, prober in zip(stored, probers, strict=True)

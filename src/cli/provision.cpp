@@ -154,7 +154,7 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
   // elections. A member that is alone still waits out one election timeout at each start.
   command.insert(command.end(),
                  {"--pre-vote", members.size() == 1 ? "--heartbeat-interval=20" : "--heartbeat-interval=40",
-                  members.size() == 1 ? "--election-timeout=100" : "--election-timeout=240"});
+                  members.size() == 1 ? "--election-timeout=100" : "--election-timeout=400"});
   return command;
 }
 

@@ -10,6 +10,7 @@ namespace tideline {
 namespace {
 
 constexpr Duration kRecordGap = 1s;
+constexpr int kRoundsBetweenStandbyReads = 3;
 constexpr int kRoundsBetweenGreetings = 5;
 constexpr Duration kSpaceGap = 500ms;
 constexpr Duration kGrowthWindow = 60s;  // Longer than a checkpoint cycle, which frees log in bursts.
@@ -48,7 +49,9 @@ std::optional<Duration> Housekeeping::time_until_full() const {
 
 void Housekeeping::watch_record(const std::stop_token& stop) {
   for (int round = 0; sleep_for(kRecordGap, stop); ++round) {
-    (void)node_.records.refresh(stop);
+    // A standby hears what is urgent from its primary, and reads afresh if it loses that.
+    const bool following = node_.standing.view().activity == Standing::Activity::kFollowing;
+    if (!following || round % kRoundsBetweenStandbyReads == 0) (void)node_.records.refresh(stop);
     if (round % kRoundsBetweenGreetings == 0 && node_.joined)
       node_.peers->keep_warm(node_.records.known()->members);
   }

@@ -61,6 +61,7 @@ class Search {
     failed_to_follow_ = !parting.streamed || parting.why.code == ErrorCode::kCorrupt;
     if (!failed_to_follow_) pause_ = fresh_pause();
     claimable_since_.reset();
+    if (parting.streamed) looks_ = 0;
     why_ = fmt::format("{} {} ({})", parting.streamed ? "lost" : "cannot follow", turn_.leader,
                        parting.why.message);
     explain(why_);
@@ -77,7 +78,9 @@ class Search {
         probe_members(node_, record, Mandate::kNone, patience_, turn_.stop, turn_.leader);
     if (leader) reports.push_back(*leader);
 
-    record = TRY(node_.records.refresh(turn_.stop));
+    // Many nodes may wait on one etcd, so after the first looks they leave reading it to housekeeping.
+    const bool fresh = ++looks_ <= kEagerLooks || claimable_since_;
+    if (fresh) record = TRY(node_.records.refresh(turn_.stop));
     if (!node_.is_member(record)) node_.standing.end_turn();
     if (turn_.stop.stop_requested()) return false;
     const Candidacy candidacy = consider_claim(record, node_.config.name, reports, Mandate::kNone);
@@ -91,7 +94,7 @@ class Search {
     const bool silent = !leader && leader.error().code == ErrorCode::kTimeout;
     if (silent && now() < last_heard_ + timeout_ * 9 / 10) return false;
     if (!claimable_since_) claimable_since_ = now();
-    if (now() < *claimable_since_ + timeout_ / 2 * candidacy.rank) return false;
+    if (!fresh || now() < *claimable_since_ + timeout_ / 2 * candidacy.rank) return false;
     TRY(stand_for_election(node_, record, reports, nullptr, why_));
     return false;
   }
@@ -109,7 +112,8 @@ class Search {
                               explained_.size() < kMostExplanations && explained_.insert(reason).second);
   }
 
-  static Backoff fresh_pause() { return {2ms, 100ms}; }
+  static Backoff fresh_pause() { return {2ms, 200ms}; }
+  static constexpr int kEagerLooks = 3;
   static constexpr std::size_t kMostExplanations = 100;
 
   Context& node_;
@@ -119,6 +123,7 @@ class Search {
   Backoff pause_ = fresh_pause();
   Instant last_heard_ = now();
   std::optional<Instant> claimable_since_;
+  int looks_ = 0;
   bool failed_to_follow_ = false;
   std::string why_ = "the shard had no primary";
   std::set<std::string> explained_;

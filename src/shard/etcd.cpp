@@ -39,8 +39,9 @@ Bytes from_base64(const std::string& text) {
 }
 
 // A member that is lost, or whose leader is, does not answer at all. Asking the next is then quicker than
-// waiting, and every request here is safe to repeat.
-constexpr Duration kFirstPatience = 150ms;
+// waiting, and every request here is safe to repeat. But giving up costs etcd a new handshake, so patience
+// follows how slow it has lately been.
+constexpr Duration kLeastPatience = 150ms;
 
 // One request to one endpoint.
 struct Attempt {
@@ -197,29 +198,33 @@ class Gateway final : public Etcd {
     return read_fields([&] { return entries_of(answer); });
   }
 
-  // Starts at the endpoint that answered last, and goes round with more patience while any is silent.
+  // Starts at the endpoint that answered last, and goes round again while any is silent.
   Result<Json> call(const std::string& method, const Json& request, const std::stop_token& stop) {
     const std::size_t count = options_.endpoints.size();
     const std::size_t first = preferred_;
     const Instant give_up_at = now() + options_.timeout;
     Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
-    for (Duration patience = count > 1 ? kFirstPatience : options_.timeout;; patience = patience * 3 / 2) {
-      bool any_silent = false;
+    for (bool any_silent = true; std::exchange(any_silent, false) && now() < give_up_at;) {
       for (std::size_t i = 0; i < count; ++i) {
         const std::size_t endpoint = (first + i) % count;
+        const Instant began = now();
+        const Duration patience = count > 1 ? std::min(patience_.load(), options_.timeout) : options_.timeout;
         auto answer = call_logged_in(method, request, {endpoint, patience, stop});
         if (answer) {
           preferred_ = endpoint;
+          patience_ = std::max({kLeastPatience, patience * 3 / 4, (now() - began) * 4});
           return answer;
         }
         last = answer.error().context("etcd at " + options_.endpoints[endpoint]);
-        if (last.code != ErrorCode::kUnavailable && last.code != ErrorCode::kTimeout) return fail(last);
-        any_silent = any_silent || last.code == ErrorCode::kTimeout;
-        last.code = ErrorCode::kUnavailable;
+        if (last.code == ErrorCode::kTimeout) {
+          patience_ = patience * 3 / 2;
+          any_silent = true;
+          last.code = ErrorCode::kUnavailable;
+        }
+        if (last.code != ErrorCode::kUnavailable) return fail(last);
       }
-      if (!any_silent || count == 1 || (now() >= give_up_at && patience >= options_.timeout / 2))
-        return fail(last);
     }
+    return fail(last);
   }
 
   // A token lapses when it is idle or etcd restarts; a refusal is the only way to learn that.
@@ -268,6 +273,7 @@ class Gateway final : public Etcd {
 
   const EtcdOptions options_;
   std::atomic<std::size_t> preferred_ = 0;
+  std::atomic<Duration> patience_ = kLeastPatience;
   std::mutex mutex_;
   std::vector<std::string> tokens_;                // By endpoint. Guarded by mutex_.
   std::vector<std::unique_ptr<Connection>> idle_;  // Guarded by mutex_.
