@@ -21,7 +21,7 @@ check() {
     mypy) on_files '*.py' ':!tests/' -- mypy ;;
     tidy)
       on_files '*.cpp' -- -n 1 -P "${JOBS:-1}" clang-tidy-19 -p build --quiet \
-        --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/warnings\? generated/d'
+        --extra-arg=-Wno-unknown-warning-option 2>&1 | sed -u '/warnings\? generated/d'
       ;;
     *) echo "There is no check named $1" >&2 && false ;;
   esac
