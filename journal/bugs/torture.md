@@ -5,6 +5,7 @@
 | What | How it was found | Fix |
 |---|---|---|
 | A deposed primary hung for ever in `catching_up`. The background checkpointer held some pages' write turns while it waited for a standby. A backup's spread checkpoint queued for the same turns, and the role thread waited for that backup before it would stop the checkpointer | `stuck`, seed 3002: a primary was cut off 0.2 s into `backup create --checkpoint-spread`. The saved stacks showed the cycle | Interrupting the cache stops the checkpointer too; `InterruptEndsACheckpointThatQueuesBehindTheSweep` |
+| A stopped checkpoint that queued for those same turns did not end until the log was saved or the cache closed | `NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved` hung under the address sanitizer on a busy machine | The wait for a turn hears the stop |
 | A node became `unusable` after a power loss. A spare log segment was renamed into the bin and then shortened, with no sync of the folder between. The rename was undone and the truncation kept, so a short segment was back in the chain | `crash`, `needless resync`, seed 3004, eight minutes after the bin was added. The file's header named 2 MiB and it held 12 KiB | The bin syncs the folder before it shortens a file. Only the torture run covers this |
 
 ## In the torture run itself

@@ -19,7 +19,7 @@ class Checkpointer {
 
   [[nodiscard]] Result<> checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
-  // Ends the sweep. It may be waiting for a standby with pages that a requested checkpoint needs.
+  // Ends the sweep. It may be waiting for a standby.
   void interrupt() { thread_.request_stop(); }
   [[nodiscard]] Lsn redo() const { return redo_; }
   [[nodiscard]] std::uint64_t completed() const { return completed_; }

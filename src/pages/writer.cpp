@@ -25,11 +25,11 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   Lsn newest;
   for (const PagePin& pin : pins) {
     Frame& frame = pin.frame();
-    std::unique_lock turn(frame.write_latch, std::defer_lock);
-    if (unsaved == Unsaved::kWait) {
-      turn.lock();
-    } else if (!turn.try_lock()) {
-      continue;
+    std::unique_lock turn(frame.write_latch, std::try_to_lock);
+    if (!turn && unsaved != Unsaved::kWait) continue;
+    // The other writer may be waiting for a standby that never comes, and a latch would not hear the stop.
+    while (!turn && !turn.try_lock()) {
+      if (!sleep_for(1ms, stop)) return fail(ErrorCode::kStopped, "the checkpoint was stopped");
     }
     ReadLatch latch(pin);
     if (!frame.dirty()) continue;

@@ -139,7 +139,7 @@ TEST(PageCache, NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved) {
     ASSERT_LE(page_position(&file[at]), state.ceiling);
 }
 
-TEST(PageCache, InterruptEndsACheckpointThatQueuesBehindTheSweep) {
+TEST(PageCache, AStopOrAnInterruptEndsACheckpointThatQueuesBehindTheSweep) {
   std::latch changed(1);
   const ArmedFault hold_sweep("checkpoint.planned", [&]() -> Result<> {
     changed.wait();
@@ -155,8 +155,12 @@ TEST(PageCache, InterruptEndsACheckpointThatQueuesBehindTheSweep) {
   changed.count_down();
   sleep_for(100ms);  // The sweep takes its pages, and waits for them to be saved.
 
+  std::stop_source stop;
+  auto stopped = std::async(std::launch::async, [&] { return node.cache->checkpoint({}, stop.get_token()); });
   auto requested = std::async(std::launch::async, [&] { return node.cache->checkpoint({}, {}); });
   sleep_for(100ms);
+  stop.request_stop();
+  EXPECT_TRUE(fails_with(stopped.get(), ErrorCode::kStopped));
   node.cache->interrupt();
   EXPECT_EQ(requested.get().error().code, ErrorCode::kStopped);
 }
