@@ -1,0 +1,26 @@
+# Bugs found by a review
+
+The code was read against [the hazards](../../docs/hazards.md), the invariants, and the documentation of S3,
+etcd, `fsync` and PostgreSQL's protocol.
+
+| What | How it was found | Fix |
+|---|---|---|
+| A meta page of zeros passed for a store that was never formatted. The primary formatted it anew, which is logged, so it would have emptied every node | Asking of each page what happens if it reads as zeros, which passes the checksum. Without the fix, the test that zeroes each page in turn gets wrong rows | Formatting is refused once a page was ever taken or the log is long. The node becomes `unusable` |
+| A lane directory of zeros hid aborted writes from clean-up, which then showed as committed | The same; wrong rows | `pin_written()` takes zeros for damage |
+| A space map of zeros would have offered live pages as free | The same reading; the test has only the first map, which was already checked | The same |
+| A root of zeros read as a dropped tree, whose undo clean-up skips | The same | The same |
+| A node that met damage while it was promoted was not marked `unusable`, and could campaign again | Following the errors above upwards | It checks for damage when promotion fails |
+| Whether a login worked could depend on an unsaved `CREATE ROLE` or `DROP ROLE` | Listing each way in which a byte reaches a client (I7) | A login waits up to 2 s for the catalog to be saved, then is told to try again |
+| Deleting the `lock` file, as operators do with stale ones, let a second process open the folder | H22 | The control file is locked too |
+| Any file in `log/` that ended in `.retired` was deleted | H22 | Only the exact form of the log's own names |
+| An S3 server that ignores `If-None-Match` went unnoticed, so a manifest could overwrite the failure that expiry had recorded | S3's documentation, and reports of such servers | The identity is put once more before writing; a server that accepts it is refused |
+| S3's `ExpiredToken` comes with status 400, and was blamed on the endpoint. `IncompleteBody` and checksum mismatches were not retried | S3's error codes | They are classed by name |
+| `AWS_REGION` was ignored, against the manual, because `s3_region` had a default | Rereading the defaults | The default applies after the environment |
+
+No mismatch was found with etcd's gateway or PostgreSQL's message flow.
+
+## Left as it is
+
+A disk that confirms a write and later returns the older page defeats the checksum. Catching that needs each
+page's position kept somewhere else, which costs a second write or a structure as large as the database.
+`tideline compare` finds it. Reasoned, not tried on a running shard.

@@ -1,0 +1,136 @@
+"""Writes version-N.tar.xz: a crashed shard and its repository, for later versions to open.
+
+    PYTHONPATH=.:tests/support /usr/bin/python3 tests/stored/make_stored.py N
+
+Run it when a stored format gets a new version, and keep the older archives.
+"""
+
+import json
+import sys
+import tarfile
+import tempfile
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+import psycopg
+from harness import LocalShard, eventually, position, sql
+
+NODES = ("n1", "n2", "n3")
+SCHEMA = """
+CREATE TABLE accounts (
+    id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, owner text NOT NULL UNIQUE,
+    balance numeric(18, 2) NOT NULL DEFAULT 0 CHECK (balance >= 0), opened date, seen timestamptz,
+    token uuid, active boolean, rate float8, details jsonb);
+CREATE INDEX ON accounts (opened, balance DESC) WHERE active;
+CREATE TABLE receipts (id int PRIMARY KEY, body text, scan bytea);
+CREATE TABLE notes (line text);
+CREATE ROLE auditor;
+GRANT SELECT ON accounts TO auditor
+"""
+ACCOUNTS = """
+INSERT INTO accounts (owner, balance, opened, seen, token, active, rate, details)
+SELECT 'owner ' || n, n * 1.25, date '2020-01-01' + n % 40, timestamptz '2020-01-01Z' + n * interval '1 hour',
+    md5((n % 7)::text)::uuid, n % 3 > 0, n % 5 / 4.0, CASE WHEN n % 2 = 0 THEN '{{"tier": [1]}}'::jsonb END
+FROM generate_series({}, {}) AS n
+"""
+UNSAVED = """
+UPDATE accounts SET rate = 9;
+INSERT INTO receipts SELECT n, repeat('x', 1000000) FROM generate_series(10, 29) AS n
+"""
+QUERIES = [
+    "SELECT * FROM accounts ORDER BY id",
+    "SELECT id FROM accounts WHERE owner = 'owner 500'",
+    "SELECT id FROM accounts WHERE active AND opened = '2020-01-05' ORDER BY balance DESC",
+    "SELECT id, md5(body), md5(scan) FROM receipts ORDER BY id",
+    "SELECT * FROM notes ORDER BY line",
+    "SELECT rolname FROM pg_roles ORDER BY rolname",
+]
+
+
+def made_up_secrets(folder: Path) -> list[str]:
+    """The settings that the stored password and repository need."""
+    settings = []
+    for name in ("superuser_password", "repo_key"):
+        (folder / name).touch(0o600)
+        (folder / name).write_text(f"the {name} of the stored test data")
+        settings.append(f"{name}_file={folder / name}")
+    return settings
+
+
+def answers(conninfo: str, queries: list[str]) -> dict[str, str]:
+    """Each query's rows, as the server prints them."""
+    with psycopg.connect(conninfo, autocommit=True) as connection:
+        found = {}
+        for query in queries:
+            with connection.cursor().copy(f"COPY ({query}) TO STDOUT") as rows:
+                found[query] = b"".join(bytes(row) for row in rows).decode()
+        return found
+
+
+def diverge(shard: LocalShard) -> None:
+    """Leaves n1 dead with a commit of its own, too large for its cache, and another node leading."""
+    conninfo = shard.conninfo("n1")
+    shard.await_replay()
+    shard.kill("n2", "n3")
+    before = position(shard.node("n1")["flushed_lsn"])
+
+    def write_unsaved() -> None:
+        with suppress(psycopg.OperationalError):
+            sql(conninfo, UNSAVED)
+
+    writer = threading.Thread(target=write_unsaved)
+    writer.start()
+    eventually("the write", lambda: position(shard.node("n1")["flushed_lsn"]) > before + 20_000_000)
+    writer.join(1)
+    shard.kill("n1")
+    for name in ("n2", "n3"):
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "catching_up")
+    shard.run("failover", "--accept-data-loss", "--yes")
+    eventually("a standby", shard.standbys)
+    eventually("writes", lambda: shard.node(shard.primary())["state"] == "primary")
+
+
+def play(shard: LocalShard) -> dict[str, dict[str, str]]:
+    """Gives the answers at the restore point and at the end."""
+    shard.sql(SCHEMA)
+    shard.sql(ACCOUNTS.format(1, 600))
+    shard.sql(
+        "INSERT INTO receipts VALUES (1, repeat('receipt ', 9000), decode(repeat('00ff', 9000), 'hex'))"
+    )
+    shard.sql("INSERT INTO notes VALUES ('no key'), (NULL)")
+    shard.run("backup", "create", "--checkpoint-spread", "1ms")
+    shard.sql("DELETE FROM accounts WHERE id % 10 = 1; ALTER TABLE accounts ADD COLUMN branch int DEFAULT 7")
+    shard.run("restore-point", "before the failover")
+    expected = {"before the failover": answers(shard.conninfo(), QUERIES)}
+
+    diverge(shard)
+    shard.sql("UPDATE accounts SET balance = balance + 1 WHERE id % 4 = 0")
+    shard.run("backup", "create", "--incremental")
+    with psycopg.connect(shard.conninfo()) as unfinished:
+        unfinished.execute("UPDATE accounts SET owner = 'never committed' WHERE id = 500")
+        shard.sql(ACCOUNTS.format(601, 650))
+        shard.sql("UPDATE receipts SET body = body || 'amended'")
+        expected["end"] = answers(shard.conninfo(), QUERIES)
+        shard.await_archive()
+        shard.kill("n2", "n3")
+        unfinished.close()
+    return expected
+
+
+def main(version: str) -> None:
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
+        shard = LocalShard(Path(scratch) / "shard")
+        try:
+            shard.up(settings=["cache_size=16MiB", "redo_time=1h", *made_up_secrets(Path(scratch))])
+            (shard.dir / "expected.json").write_text(json.dumps(play(shard)))
+        finally:
+            shard.down()
+        with tarfile.open(Path(__file__).with_name(f"version-{version}.tar.xz"), "w:xz", preset=9) as archive:
+            for name in (*NODES, "repo", "expected.json"):
+                archive.add(shard.dir / name, name)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
