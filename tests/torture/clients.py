@@ -84,7 +84,7 @@ class Writer:
 
     def _accounts(self, write: Event) -> list[int]:
         others = sorted([write["payer"], write["payee"]])
-        return others[::-1] if self.rng.random() < 0.002 else others  # Sometimes invite a deadlock.
+        return others[::-1] if self.rng.random() < 0.1 else others  # Sometimes invite a deadlock.
 
     def _at_once(self, connection: Connection, write: Event) -> None:
         """One message, so that it commits on a primary that holds back every answer."""

@@ -63,19 +63,21 @@ class Driver:
             return connect(self.conninfos[node])
         return None
 
-    def write(self, connection: psycopg.Connection | None, bulk: bool, seconds: float = 8) -> Future[bool]:
+    def write(
+        self, connection: psycopg.Connection | None, bulk: bool, seconds: float = 8, **extras: object
+    ) -> Future[bool]:
         """A bulk write dirties more pages than the cache holds, and drops and creates a table."""
         if connection is None or not self._writers:
             return self.pool.submit(bool)
         writer = self._writers.pop(0)
-        write = writer.next_transfer()
+        write = writer.next_transfer() | extras
         if bulk:
             write["ballast"] = [writer.rng.randint(1, 5000), ledger.BALLAST_ROWS]
             write["side"] = ledger.random_side_change(writer.rng)
 
         def send() -> bool:
             with contextlib.closing(connection):
-                sent = writer.send(connection, write, seconds, at_once=True)
+                sent = writer.send(connection, write, seconds, at_once=not extras)
             self._writers.append(writer)
             return bool(sent["outcome"] == "acknowledged")
 

@@ -232,10 +232,26 @@ def full_disks(driver: Driver) -> None:
         driver.sleep(1, 2)
 
 
-def write_much(driver: Driver) -> None:
-    for _ in range(driver.rng.randint(4, 12)):
-        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
-        driver.sleep(0.1, 0.4)
+def fall_far_behind(driver: Driver) -> str:
+    """A node misses much log that changes few pages, so that it catches up by copying those."""
+    rng = driver.rng
+    name = diverge(driver) if rng.random() < 0.4 else rng.choice(driver.others(driver.primary()))
+    driver.crash(name)
+    for _ in range(50):
+        document = {"slot": 0, "size": 1_400_000}
+        driver.write(driver.prepare_write(driver.primary()), bulk=False, document=document).result()
+    driver.sleep(1, 1.5)
+    return name
+
+
+def disturbed_catching_up(driver: Driver) -> None:
+    name = fall_far_behind(driver)
+    driver.machines.disks[name]["bytes_per_second"] = 30_000_000
+    bring_back(driver, name)
+    for _ in range(driver.rng.randint(0, 3)):
+        driver.sleep(0.1, 1)
+        driver.rng.choice([driver.crash, driver.disturb])(driver.rng.choice([name, driver.primary()]))
+        driver.revive()
 
 
 def long_absence(driver: Driver) -> None:
@@ -244,7 +260,9 @@ def long_absence(driver: Driver) -> None:
         driver.break_repository()
     else:
         driver.crash(driver.rng.choice(driver.others(driver.primary())))
-    write_much(driver)
+    for _ in range(driver.rng.randint(4, 12)):
+        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
+        driver.sleep(0.1, 0.4)
     if driver.rng.random() < 0.5:
         diverge(driver)
 
@@ -349,9 +367,8 @@ def crash_at(driver: Driver, point: str, action: str = "crash") -> None:
         name = diverge(driver)
         bring_back(driver, name, armed)
     elif area == "catch_up":
-        driver.crash(name)
-        write_much(driver)
-        machines.start(name, armed)
+        name = fall_far_behind(driver)
+        bring_back(driver, name, armed)
     elif area == "resync" or point.startswith("log.restart"):
         restart_armed(driver, name, armed)
         machines.note("resync", name, damage=True)
@@ -408,6 +425,7 @@ WEIGHTS: dict[Episode, int] = {
     polite_stop: 1,
     full_disks: 1,
     long_absence: 1,
+    disturbed_catching_up: 2,
     lost_disk: 2,
     damaged_disk: 1,
     replaced_node: 1,

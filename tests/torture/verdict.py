@@ -48,6 +48,9 @@ def count(events: Events) -> Counter[str]:
         each["errors"] for each in events["command"]
     ]:
         counts.update(f"crashes at {name}" for name in re.findall(r"crash at ([\w.]+)", text))
+    counts["rejoins that caught up by pages"] = sum(
+        m["text"].count("copied_pages") for m in events["messages"]
+    )
     listed = {backup["id"]: backup["state"] for each in events["backups"] for backup in each["listed"]}
     counts.update(f"backups {state}" for state in listed.values())
     counts["changes of primary"] = max(len({s["timeline"] for s in events["status"] if s["primary"]}) - 1, 0)
