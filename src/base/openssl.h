@@ -1,4 +1,4 @@
-// Ownership of OpenSSL's objects, and its errors as text.
+// Ownership of OpenSSL's objects, the types in which it takes bytes, and its errors as text.
 #pragma once
 
 #include <openssl/err.h>
@@ -6,6 +6,8 @@
 #include <memory>
 #include <string>
 #include <system_error>
+
+#include "base/bytes.h"
 
 namespace tideline::openssl {
 
@@ -16,6 +18,12 @@ struct Deleter {
 
 template <class T, auto Free>
 using Owned = std::unique_ptr<T, Deleter<T, Free>>;
+
+inline const unsigned char* in(ByteView bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+inline unsigned char* out(ByteSpan bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+inline int size_of(ByteView bytes) { return static_cast<int>(bytes.size()); }
 
 // The first cause in this thread's error queue, which it empties.
 inline std::string take_error() {

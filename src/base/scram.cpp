@@ -1,60 +1,26 @@
 #include "base/scram.h"
 
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
-#include <openssl/sha.h>
 #include <stringprep.h>
 
 #include <algorithm>
 #include <charconv>
 #include <optional>
 
+#include "base/crypto.h"
+#include "base/openssl.h"
+
 namespace tideline {
 namespace {
 
 constexpr std::string_view kPrefix = "SCRAM-SHA-256$";
-constexpr std::size_t kKeyBytes = SHA256_DIGEST_LENGTH;
+constexpr std::size_t kKeyBytes = kSha256Bytes;
 constexpr std::size_t kSaltBytes = 16;
 constexpr std::size_t kNonceBytes = 18;
 
-const unsigned char* in(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
-unsigned char* out(Bytes& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
-int size_of(ByteView bytes) { return static_cast<int>(bytes.size()); }
-
 Bytes random_bytes(std::size_t size) {
   Bytes bytes(size, '\0');
-  CHECK(RAND_bytes(out(bytes), size_of(bytes)) == 1);
-  return bytes;
-}
-
-Bytes hmac(ByteView key, ByteView message) {
-  Bytes digest(kKeyBytes, '\0');
-  CHECK(HMAC(EVP_sha256(), key.data(), size_of(key), in(message), message.size(), out(digest), nullptr) !=
-        nullptr);
-  return digest;
-}
-
-Bytes sha256(ByteView message) {
-  Bytes digest(kKeyBytes, '\0');
-  SHA256(in(message), message.size(), out(digest));
-  return digest;
-}
-
-std::string to_base64(ByteView bytes) {
-  std::string text(((bytes.size() + 2) / 3 * 4) + 1, '\0');
-  text.resize(EVP_EncodeBlock(out(text), in(bytes), size_of(bytes)));
-  return text;
-}
-
-// Accepts only the one spelling that to_base64() gives.
-std::optional<Bytes> from_base64(std::string_view text) {
-  if (text.empty() || text.size() % 4 != 0) return std::nullopt;
-  Bytes bytes(text.size() / 4 * 3, '\0');
-  if (EVP_DecodeBlock(out(bytes), in(text), size_of(text)) < 0) return std::nullopt;
-  bytes.resize(bytes.size() - std::ranges::count(text.substr(text.size() - 2), '='));
-  if (to_base64(bytes) != text) return std::nullopt;
+  CHECK(RAND_bytes(openssl::out(bytes), openssl::size_of(bytes)) == 1);
   return bytes;
 }
 
@@ -93,15 +59,13 @@ ScramVerifier ScramVerifier::from_password(std::string_view password) {
 }
 
 ScramVerifier ScramVerifier::from_password(std::string_view password, Bytes salt, std::uint32_t iterations) {
-  const std::string prepared = normalised(password);
-  Bytes salted(kKeyBytes, '\0');
-  CHECK(PKCS5_PBKDF2_HMAC(prepared.data(), size_of(prepared), in(salt), size_of(salt),
-                          static_cast<int>(iterations), EVP_sha256(), size_of(salted), out(salted)) == 1);
-  return {iterations, std::move(salt), sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key")};
+  const Bytes salted = pbkdf2_sha256(normalised(password), salt, iterations);
+  return {iterations, std::move(salt), sha256(hmac_sha256(salted, "Client Key")),
+          hmac_sha256(salted, "Server Key")};
 }
 
 ScramVerifier ScramVerifier::decoy(std::string_view user, ByteView secret) {
-  return {kIterations, hmac(sha256(secret), user).substr(0, kSaltBytes), random_bytes(kKeyBytes),
+  return {kIterations, hmac_sha256(sha256(secret), user).substr(0, kSaltBytes), random_bytes(kKeyBytes),
           random_bytes(kKeyBytes)};
 }
 
@@ -167,12 +131,12 @@ Result<std::string> ScramExchange::verify(std::string_view client_final) const {
   const auto proof = from_base64(client_final.substr(proof_at + kProofLabel.size()));
   if (!proof || proof->size() != kKeyBytes) return malformed("the proof has the wrong form");
 
-  Bytes client_key = hmac(verifier_.stored_key, signed_text);
+  Bytes client_key = hmac_sha256(verifier_.stored_key, signed_text);
   std::ranges::transform(client_key, *proof, client_key.begin(), std::bit_xor<char>());
-  if (CRYPTO_memcmp(sha256(client_key).data(), verifier_.stored_key.data(), kKeyBytes) != 0) {
+  if (!same_secret(sha256(client_key), verifier_.stored_key)) {
     return fail(ErrorCode::kDenied, "wrong password");
   }
-  return "v=" + to_base64(hmac(verifier_.server_key, signed_text));
+  return "v=" + to_base64(hmac_sha256(verifier_.server_key, signed_text));
 }
 
 }  // namespace tideline

@@ -1,8 +1,6 @@
 #include "replication/handshake.h"
 
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
-
+#include "base/crypto.h"
 #include "base/ids.h"
 
 namespace tideline {
@@ -14,17 +12,11 @@ constexpr std::size_t kNonceBytes = 16;
 Bytes proof_of(ByteView side, const PeerIdentity& self, ByteView hello, ByteView challenge) {
   Bytes text;
   Encoder(text).put_sized(side).put_sized(hello).put_sized(challenge);
-  std::array<unsigned char, 32> digest{};
-  CHECK(HMAC(EVP_sha256(), self.secret.data(), static_cast<int>(self.secret.size()),
-             reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data(),
-             nullptr) != nullptr);
-  return Bytes(bytes_of(digest));
+  return hmac_sha256(self.secret, text);
 }
 
 Result<> check_proof(ByteView given, ByteView expected) {
-  if (given.size() == expected.size() && CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0) {
-    return {};
-  }
+  if (same_secret(given, expected)) return {};
   return fail(ErrorCode::kDenied, "the two ends have different shard secrets; give both the shard's secret");
 }
 

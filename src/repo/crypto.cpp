@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 
+#include "base/crypto.h"
 #include "base/openssl.h"
 #include "base/result.h"
 
@@ -15,23 +15,19 @@ constexpr int kStretchRounds = 100'000;
 
 using Cipher = openssl::Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
 
-const unsigned char* as_unsigned(ByteView bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes.data());
-}
-unsigned char* as_writable(ByteSpan bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
-int length_of(ByteView bytes) { return static_cast<int>(bytes.size()); }
+using openssl::in;
+using openssl::out;
+using openssl::size_of;
 
 Cipher run_cipher(ByteView key, ByteView associated, ByteSpan data, bool encrypting) {
   constexpr std::array<unsigned char, 12> kNonce{};
   Cipher cipher(EVP_CIPHER_CTX_new());
   int length = 0;
   CHECK(key.size() == kKeyBytes && cipher);
-  CHECK(EVP_CipherInit_ex(cipher.get(), EVP_aes_256_gcm(), nullptr, as_unsigned(key), kNonce.data(),
+  CHECK(EVP_CipherInit_ex(cipher.get(), EVP_aes_256_gcm(), nullptr, in(key), kNonce.data(),
                           encrypting ? 1 : 0) == 1);
-  CHECK(EVP_CipherUpdate(cipher.get(), nullptr, &length, as_unsigned(associated), length_of(associated)) ==
-        1);
-  CHECK(EVP_CipherUpdate(cipher.get(), as_writable(data), &length, as_writable(data),
-                         length_of(view_of(data))) == 1);
+  CHECK(EVP_CipherUpdate(cipher.get(), nullptr, &length, in(associated), size_of(associated)) == 1);
+  CHECK(EVP_CipherUpdate(cipher.get(), out(data), &length, out(data), size_of(view_of(data))) == 1);
   return cipher;
 }
 
@@ -43,19 +39,9 @@ bool finish(const Cipher& cipher) {
 
 }  // namespace
 
-Bytes stretch_key(ByteView user_key, ByteView salt) {
-  Bytes key(kKeyBytes, '\0');
-  CHECK(PKCS5_PBKDF2_HMAC(user_key.data(), length_of(user_key), as_unsigned(salt), length_of(salt),
-                          kStretchRounds, EVP_sha256(), kKeyBytes, as_writable(key)) == 1);
-  return key;
-}
+Bytes stretch_key(ByteView user_key, ByteView salt) { return pbkdf2_sha256(user_key, salt, kStretchRounds); }
 
-Bytes derive_key(ByteView master_key, ByteView label) {
-  Bytes key(kKeyBytes, '\0');
-  CHECK(HMAC(EVP_sha256(), master_key.data(), length_of(master_key), as_unsigned(label), label.size(),
-             as_writable(key), nullptr) != nullptr);
-  return key;
-}
+Bytes derive_key(ByteView master_key, ByteView label) { return hmac_sha256(master_key, label); }
 
 Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data) {
   const Cipher cipher = run_cipher(one_time_key, associated, data, true);
@@ -72,9 +58,8 @@ bool decrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Tag tag)
 }
 
 std::string sha256_hex(ByteView bytes) {
-  std::array<unsigned char, 32> digest{};
-  CHECK(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, EVP_sha256(), nullptr) == 1);
-  return fmt::format("{:02x}", fmt::join(digest, ""));
+  const Bytes digest = sha256(bytes);
+  return fmt::format("{:02x}", fmt::join(in(digest), in(digest) + digest.size(), ""));
 }
 
 }  // namespace tideline::repo

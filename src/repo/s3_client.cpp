@@ -1,6 +1,5 @@
 #include "repo/s3_client.h"
 
-#include <curl/curl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,6 +8,8 @@
 #include <pugixml.hpp>
 
 #include "base/checksum.h"
+#include "base/crypto.h"
+#include "base/curl.h"
 #include "base/fault.h"
 #include "base/ids.h"
 #include "base/net.h"
@@ -61,11 +62,8 @@ Result<> complete_credentials(S3Options& options) {
 
 // S3 checks the body against this, at a fraction of the cost of SHA-256.
 std::string checksum_header(ByteView body) {
-  constexpr std::string_view kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
-  const std::uint64_t bits = std::uint64_t{crc32c(body)} << 4;
-  std::string header = "x-amz-checksum-crc32c: ";
-  for (int shift = 30; shift >= 0; shift -= 6) header += kDigits[(bits >> shift) & 63];
-  return header + "==";
+  const std::uint32_t big_endian = std::byteswap(crc32c(body));
+  return "x-amz-checksum-crc32c: " + to_base64(bytes_of(big_endian));
 }
 
 // Nothing for success. kUnavailable is worth another attempt.
@@ -95,97 +93,69 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
 
 }  // namespace
 
-// One kept-alive connection. It runs on libcurl's multi interface, whose wait a stop request can wake.
 class S3Client::Connection {
  public:
-  Connection() { CHECK(easy_ && multi_); }
-
   // Gives the HTTP status.
   Result<long> exchange(const std::string& url, const S3Request& request, const S3Options& options,
                         Blob& reply, const std::stop_token& stop) {
-    curl_easy_reset(easy_.get());
+    curl_.reset();
     set_connection_options(url, options);
-    set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options.region).c_str());
-    set(CURLOPT_USERNAME, options.access_key.c_str());
-    set(CURLOPT_PASSWORD, options.secret_key.c_str());
-    const Headers headers = headers_for(request, options);
-    set(CURLOPT_HTTPHEADER, headers.get());
+    curl_.set(CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options.region).c_str());
+    curl_.set(CURLOPT_USERNAME, options.access_key.c_str());
+    curl_.set(CURLOPT_PASSWORD, options.secret_key.c_str());
 
     unsent_ = request.body;
     const std::string_view method = request.method;
     if (method == "PUT" || method == "POST") {
-      set(CURLOPT_UPLOAD, 1L);
-      set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
-      set(CURLOPT_READFUNCTION, &send_part);
-      set(CURLOPT_READDATA, this);
+      curl_.set(CURLOPT_UPLOAD, 1L);
+      curl_.set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
+      curl_.set(CURLOPT_READFUNCTION, &send_part);
+      curl_.set(CURLOPT_READDATA, this);
     }
-    set(CURLOPT_CUSTOMREQUEST, request.method);
+    curl_.set(CURLOPT_CUSTOMREQUEST, request.method);
     reply_ = &reply;
     reply.resize(0);
-    set(CURLOPT_WRITEFUNCTION, &receive_part);
-    set(CURLOPT_WRITEDATA, this);
+    curl_.set(CURLOPT_WRITEFUNCTION, &receive_part);
+    curl_.set(CURLOPT_WRITEDATA, this);
 
-    TRY(perform(stop));
+    TRY(perform(headers_for(request, options), stop));
     long status = 0;
-    curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &status);
+    curl_easy_getinfo(curl_.easy(), CURLINFO_RESPONSE_CODE, &status);
     return status;
   }
 
   [[nodiscard]] std::string etag() const {
     curl_header* header = nullptr;
-    return curl_easy_header(easy_.get(), "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
-                                                                                            : "";
+    return curl_easy_header(curl_.easy(), "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK ? header->value
+                                                                                             : "";
   }
 
  private:
-  using Headers = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
-
-  template <class T>
-  void set(CURLoption option, T value) {
-    curl_easy_setopt(easy_.get(), option, value);
-  }
-
   void set_connection_options(const std::string& url, const S3Options& options) {
     const long seconds = std::chrono::ceil<std::chrono::seconds>(options.timeout).count();
-    set(CURLOPT_URL, url.c_str());
-    set(CURLOPT_PROTOCOLS_STR, "http,https");
-    set(CURLOPT_PROXY, "");
-    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-    set(CURLOPT_NOSIGNAL, 1L);
-    set(CURLOPT_QUICK_EXIT, 1L);  // Do not wait for a hung name lookup.
-    set(CURLOPT_CONNECTTIMEOUT, seconds);
-    set(CURLOPT_LOW_SPEED_LIMIT, 1L);
-    set(CURLOPT_LOW_SPEED_TIME, seconds);
-    set(CURLOPT_BUFFERSIZE, kSocketBufferBytes);
-    set(CURLOPT_UPLOAD_BUFFERSIZE, kSocketBufferBytes);
-    set(CURLOPT_ERRORBUFFER, error_.data());
+    curl_.set(CURLOPT_URL, url.c_str());
+    curl_.set(CURLOPT_CONNECTTIMEOUT, seconds);
+    curl_.set(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_.set(CURLOPT_LOW_SPEED_TIME, seconds);
+    curl_.set(CURLOPT_BUFFERSIZE, kSocketBufferBytes);
+    curl_.set(CURLOPT_UPLOAD_BUFFERSIZE, kSocketBufferBytes);
+    curl_.set(CURLOPT_ERRORBUFFER, error_.data());
     error_.front() = '\0';
-    if (!options.ca_file.empty()) set(CURLOPT_CAINFO, options.ca_file.c_str());
+    if (!options.ca_file.empty()) curl_.set(CURLOPT_CAINFO, options.ca_file.c_str());
   }
 
-  static Headers headers_for(const S3Request& request, const S3Options& options) {
+  static std::vector<std::string> headers_for(const S3Request& request, const S3Options& options) {
     const bool whole_object = std::string_view(request.method) == "PUT" && request.query.empty();
     std::vector<std::string> lines = {"x-amz-content-sha256: " +
                                       (whole_object ? "UNSIGNED-PAYLOAD" : sha256_hex(request.body))};
     if (whole_object) lines.push_back(checksum_header(request.body));
     if (request.only_if_absent) lines.emplace_back("If-None-Match: *");
     if (!options.session_token.empty()) lines.push_back("x-amz-security-token: " + options.session_token);
-    curl_slist* list = nullptr;
-    for (const std::string& line : lines) list = curl_slist_append(list, line.c_str());
-    return {list, curl_slist_free_all};
+    return lines;
   }
 
-  Result<> perform(const std::stop_token& stop) {
-    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(multi_.get()); });
-    curl_multi_add_handle(multi_.get(), easy_.get());
-    for (int running = 1; !stop.stop_requested();) {
-      if (curl_multi_perform(multi_.get(), &running) != CURLM_OK || running == 0) break;
-      curl_multi_poll(multi_.get(), nullptr, 0, 500, nullptr);
-    }
-    int left = 0;
-    const CURLMsg* done = curl_multi_info_read(multi_.get(), &left);
-    const CURLcode code = done != nullptr ? done->data.result : CURLE_ABORTED_BY_CALLBACK;
-    curl_multi_remove_handle(multi_.get(), easy_.get());
+  Result<> perform(std::span<const std::string> headers, const std::stop_token& stop) {
+    const CURLcode code = curl_.perform(headers, stop);
     if (code == CURLE_OK) return {};
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
     const char* why = error_.front() != '\0' ? error_.data() : curl_easy_strerror(code);
@@ -206,7 +176,7 @@ class S3Client::Connection {
     const auto& connection = *static_cast<Connection*>(self);
     Blob& reply = *connection.reply_;
     curl_off_t promised = 0;
-    curl_easy_getinfo(connection.easy_.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &promised);
+    curl_easy_getinfo(connection.curl_.easy(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &promised);
     const std::uint64_t expected = std::max<curl_off_t>(promised, 0);
     if (std::max<std::uint64_t>(expected, reply.size() + size * count) > kMaxObjectBytes) return 0;
     if (reply.size() == 0) reply.reserve(expected);
@@ -214,8 +184,7 @@ class S3Client::Connection {
     return size * count;
   }
 
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{curl_easy_init(), curl_easy_cleanup};
-  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), curl_multi_cleanup};
+  Curl curl_;
   std::array<char, CURL_ERROR_SIZE> error_{};
   ByteView unsent_;
   Blob* reply_ = nullptr;
@@ -239,8 +208,6 @@ Result<std::unique_ptr<S3Client>> S3Client::open(std::string bucket, S3Options o
     return fail(ErrorCode::kInvalid, "the S3 bucket's name or s3_region is malformed");
   }
   TRY(complete_credentials(options));
-  static const CURLcode kInitialised = curl_global_init(CURL_GLOBAL_DEFAULT);
-  CHECK(kInitialised == CURLE_OK);
   std::string base_url = options.virtual_hosted ? fmt::format("{}{}.{}/", scheme, bucket, host)
                                                 : fmt::format("{}{}/{}/", scheme, host, bucket);
   return std::make_unique<S3Client>(std::move(bucket), std::move(options), std::move(base_url));

@@ -1,12 +1,13 @@
 #include "shard/etcd.h"
 
-#include <curl/curl.h>
 #include <fmt/format.h>
-#include <openssl/evp.h>
 
 #include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
+
+#include "base/crypto.h"
+#include "base/curl.h"
 
 namespace tideline {
 namespace {
@@ -21,21 +22,8 @@ constexpr int kPermissionDenied = 7;
 constexpr int kFailedPrecondition = 9;
 constexpr int kUnauthenticated = 16;
 
-std::string to_base64(ByteView bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), static_cast<int>(bytes.size()));
-  return text;
-}
-
-Bytes from_base64(const std::string& text) {
-  Bytes bytes(text.size(), '\0');
-  const int size =
-      EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(text.data()), static_cast<int>(text.size()));
-  const int padding = static_cast<int>(text.ends_with("=")) + static_cast<int>(text.ends_with("=="));
-  bytes.resize(static_cast<std::size_t>(std::max(0, size - padding)));
-  return bytes;
+Bytes bytes_in(const Json& entry, const char* field) {
+  return from_base64(entry.value(field, "")).value_or("");
 }
 
 // A member that is lost, or whose leader is, does not answer at all. Asking the next is then quicker than
@@ -53,42 +41,29 @@ struct Attempt {
 // One HTTP connection, kept open between requests.
 class Connection {
  public:
-  explicit Connection(const EtcdOptions& options) : multi_(curl_multi_init()), easy_(curl_easy_init()) {
-    CHECK(multi_ != nullptr && easy_ != nullptr);
-    curl_easy_setopt(easy_, CURLOPT_NOSIGNAL, 1L);
-    curl_easy_setopt(easy_, CURLOPT_PROTOCOLS_STR, "http,https");
-    curl_easy_setopt(easy_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-    curl_easy_setopt(easy_, CURLOPT_PROXY, "");  // Credentials go to etcd and nowhere else.
-    curl_easy_setopt(easy_, CURLOPT_WRITEFUNCTION, &collect);
+  explicit Connection(const EtcdOptions& options) {
+    curl_.set(CURLOPT_WRITEFUNCTION, &collect);
     if (!options.tls.authority.empty()) {
-      curl_easy_setopt(easy_, CURLOPT_CAINFO, options.tls.authority.c_str());
-      curl_easy_setopt(easy_, CURLOPT_CAPATH, nullptr);
+      curl_.set(CURLOPT_CAINFO, options.tls.authority.c_str());
+      curl_.set(CURLOPT_CAPATH, nullptr);
     }
     if (!options.tls.certificate.empty()) {
-      curl_easy_setopt(easy_, CURLOPT_SSLCERT, options.tls.certificate.c_str());
-      curl_easy_setopt(easy_, CURLOPT_SSLKEY, options.tls.key.c_str());
+      curl_.set(CURLOPT_SSLCERT, options.tls.certificate.c_str());
+      curl_.set(CURLOPT_SSLKEY, options.tls.key.c_str());
     }
-  }
-  Connection(const Connection&) = delete;
-  Connection& operator=(const Connection&) = delete;
-  ~Connection() {
-    curl_easy_cleanup(easy_);
-    curl_multi_cleanup(multi_);
   }
 
   Result<std::string> post(const std::string& url, const std::string& token, const std::string& body,
                            const Attempt& attempt) {
     const std::stop_token& stop = attempt.stop;
     std::string answer;
-    curl_slist* headers = curl_slist_append(nullptr, "Expect:");
-    if (!token.empty()) headers = curl_slist_append(headers, ("Authorization: " + token).c_str());
-    curl_easy_setopt(easy_, CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.patience / 1ms));
-    curl_easy_setopt(easy_, CURLOPT_URL, url.c_str());
-    curl_easy_setopt(easy_, CURLOPT_HTTPHEADER, headers);
-    curl_easy_setopt(easy_, CURLOPT_POSTFIELDS, body.c_str());
-    curl_easy_setopt(easy_, CURLOPT_WRITEDATA, &answer);
-    const CURLcode outcome = perform(stop);
-    curl_slist_free_all(headers);
+    std::vector<std::string> headers = {"Expect:"};
+    if (!token.empty()) headers.push_back("Authorization: " + token);
+    curl_.set(CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.patience / 1ms));
+    curl_.set(CURLOPT_URL, url.c_str());
+    curl_.set(CURLOPT_POSTFIELDS, body.c_str());
+    curl_.set(CURLOPT_WRITEDATA, &answer);
+    const CURLcode outcome = curl_.perform(headers, stop);
     if (outcome == CURLE_OK) return answer;
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped while waiting for etcd");
     return fail(outcome == CURLE_OPERATION_TIMEDOUT ? ErrorCode::kTimeout : ErrorCode::kUnavailable, "{}",
@@ -103,22 +78,7 @@ class Connection {
     return size;
   }
 
-  CURLcode perform(const std::stop_token& stop) {
-    const std::stop_callback wake(stop, [this] { curl_multi_wakeup(multi_); });
-    curl_multi_add_handle(multi_, easy_);
-    int running = 1;
-    while (!stop.stop_requested() && curl_multi_perform(multi_, &running) == CURLM_OK && running != 0) {
-      curl_multi_poll(multi_, nullptr, 0, 1000, nullptr);
-    }
-    int queued = 0;
-    const CURLMsg* done = curl_multi_info_read(multi_, &queued);
-    const CURLcode outcome = done != nullptr ? done->data.result : CURLE_ABORTED_BY_CALLBACK;
-    curl_multi_remove_handle(multi_, easy_);
-    return outcome;
-  }
-
-  CURLM* multi_;
-  CURL* easy_;
+  Curl curl_;
 };
 
 // The gateway's answer, or the error that it describes.
@@ -148,7 +108,7 @@ auto read_fields(const Read& read) -> Result<decltype(read())> {
 std::vector<EtcdEntry> entries_of(const Json& range) {
   std::vector<EtcdEntry> entries;
   for (const Json& entry : range.value("kvs", Json::array())) {
-    entries.push_back({from_base64(entry.at("key")), from_base64(entry.value("value", "")),
+    entries.push_back({bytes_in(entry, "key"), bytes_in(entry, "value"),
                        std::stoll(entry.at("mod_revision").get<std::string>())});
   }
   return entries;
@@ -156,10 +116,7 @@ std::vector<EtcdEntry> entries_of(const Json& range) {
 
 class Gateway final : public Etcd {
  public:
-  explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {
-    static const CURLcode started = curl_global_init(CURL_GLOBAL_DEFAULT);
-    CHECK(started == CURLE_OK);
-  }
+  explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {}
 
   Result<EtcdEntry> get(const std::string& key, const std::stop_token& stop) override {
     std::vector<EtcdEntry> entries = TRY(range({{"key", to_base64(key)}}, stop));

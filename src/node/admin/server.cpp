@@ -1,10 +1,9 @@
 #include "node/admin/server.h"
 
-#include <openssl/crypto.h>
-
 #include <future>
 #include <list>
 
+#include "base/crypto.h"
 #include "base/logging.h"
 #include "base/thread.h"
 #include "node/admin/http_stream.h"
@@ -19,10 +18,7 @@ constexpr Duration kProgressInterval = 200ms;
 constexpr const char* kAnswerType = "application/x-ndjson";
 
 bool carries(const httplib::Request& request, const std::string& token) {
-  const std::string given = request.get_header_value("Authorization");
-  const std::string wanted = "Bearer " + token;
-  return !token.empty() && given.size() == wanted.size() &&
-         CRYPTO_memcmp(given.data(), wanted.data(), wanted.size()) == 0;
+  return !token.empty() && same_secret(request.get_header_value("Authorization"), "Bearer " + token);
 }
 
 void answer(httplib::Response& response, const Result<Json>& outcome) {
