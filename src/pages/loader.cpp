@@ -135,9 +135,14 @@ Result<> Loader::replay(const Edit& edit, Lsn record_start, Lsn record_end) {
   return {};
 }
 
-void Loader::read_deferred_pages() {
+bool Loader::reader_has_work() const {
+  return crowded() || (caught_up_ && !(busy_.empty() && wanted_.empty()));
+}
+
+void Loader::read_deferred_pages(bool caught_up) {
   const std::lock_guard lock(mutex_);
-  if (!busy_.empty() || !wanted_.empty() || crowded()) pages_wanted_.notify_one();
+  caught_up_ = caught_up_ || caught_up;
+  if (reader_has_work()) pages_wanted_.notify_one();
 }
 
 // The further this falls behind, the more neighbours each pass finds, and the faster it reads.
@@ -147,8 +152,7 @@ void Loader::read_in_background(const std::stop_token& stop) {
     std::vector<PageId> wanted;
     {
       std::unique_lock lock(mutex_);
-      if (!pages_wanted_.wait(lock, stop, [&] { return !busy_.empty() || !wanted_.empty() || crowded(); }))
-        return;
+      if (!pages_wanted_.wait(lock, stop, [&] { return reader_has_work(); })) return;
       busy.swap(busy_);
       wanted.swap(wanted_);
     }

@@ -31,8 +31,9 @@ class Loader {
 
   // Edits of one page must come in log order.
   [[nodiscard]] Result<> replay(const Edit& edit, Lsn record_start, Lsn record_end);
-  // Wakes the background reader if it has work.
-  void read_deferred_pages();
+  // Wakes the background reader if it has work. Until replay has first `caught_up`, the disk is left to
+  // the log, and pages are read only to bound memory.
+  void read_deferred_pages(bool caught_up);
   // Edits only ever move from here to a dirty frame, and from there to the files. So whoever looks for
   // a page's changes in that order misses none.
   [[nodiscard]] const DeferredEdits& deferred() const { return deferred_; }
@@ -49,6 +50,7 @@ class Loader {
   void finish_loading(Frame& frame);
   void abandon_loading(Frame& frame);
   void set_torn(Frame& frame, bool torn);
+  [[nodiscard]] bool reader_has_work() const;
   void read_in_background(const std::stop_token& stop);
   // Reads the deferred ones of these pages for as long as `go_on` holds. Gives where it stopped.
   PageId read_while(std::span<const PageId> pages, const std::function<bool()>& go_on);
@@ -68,6 +70,7 @@ class Loader {
   std::vector<PageId> wanted_;  // Guarded by mutex_. Those that are worth one that nobody else uses.
   std::atomic<bool> any_torn_ = false;
   std::atomic<PageId> lost_ = PageId{kMaxPageCount};  // A page of zeros that should hold something.
+  bool caught_up_ = false;  // Guarded by mutex_.
   std::condition_variable_any pages_wanted_;
   std::jthread reader_;
 };

@@ -81,6 +81,7 @@ std::optional<Error> PageCache::damage() const { return parts_->loader.damage();
 void PageCache::start_writing() {
   CHECK(parts_->position.consistent());
   parts_->position.writable = true;
+  parts_->loader.read_deferred_pages(true);
 }
 
 void PageCache::interrupt() {

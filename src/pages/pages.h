@@ -16,7 +16,7 @@ namespace tideline {
 struct PageOptions {
   std::uint64_t cache_bytes = kGiB;
   // The checkpointer keeps the redo pointer within about this much log, and this much time.
-  std::uint64_t redo_bytes = 4 * kGiB;
+  std::uint64_t redo_bytes = 2 * kGiB;
   Duration redo_time = 30s;
 };
 

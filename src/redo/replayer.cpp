@@ -16,6 +16,7 @@ constexpr std::size_t kBatchesInFlight = 8;
 // A node that keeps up gathers log for this long, and applies a small batch without waking anybody.
 constexpr Duration kGatherTime = 2ms;
 constexpr std::size_t kSmallBatchEdits = 1000;
+constexpr int kShortBatchesWhenCaughtUp = 10;  // In a row.
 
 struct LoggedEdit {
   Edit edit;
@@ -58,6 +59,7 @@ class ParallelReplayer final : public Replayer {
  private:
   Result<> dispatch(const std::stop_token& stop) {
     Lsn next = replayed().get();
+    int short_batches = 0;
     for (Lsn awaited = next + 1; limit_.wait(awaited, kNever, stop) && !stop.stop_requested();) {
       const Instant began = now();
       const Lsn limit = limit_.get();
@@ -73,6 +75,8 @@ class ParallelReplayer final : public Replayer {
       next = batch->end;
       awaited = next + 1;
       parts_.position.dispatched = next;
+      short_batches = next == limit && size < kBatchBytes / 4 ? short_batches + 1 : 0;
+      if (short_batches == kShortBatchesWhenCaughtUp) caught_up_ = true;
       TRY(run(*batch, edits));
       if (next == limit) sleep_for(began + kGatherTime - now(), stop);
     }
@@ -147,7 +151,7 @@ class ParallelReplayer final : public Replayer {
 
   void publish(Lsn end) {
     parts_.position.replayed.raise(end);
-    parts_.loader.read_deferred_pages();
+    parts_.loader.read_deferred_pages(caught_up_);
     if (auto damage = parts_.loader.damage()) give_up(*damage);
   }
 
@@ -160,6 +164,7 @@ class ParallelReplayer final : public Replayer {
   PageCache::Parts& parts_;
   LogSource& source_;
   const Watermark& limit_;
+  std::atomic<bool> caught_up_ = false;
 
   mutable std::mutex mutex_;  // Guards what follows, and each batch's unfinished_shares.
   std::array<Batch, kBatchesInFlight> batches_;
