@@ -19,7 +19,8 @@ recycle.
 
 ## The 300 ms stall
 
-It came once a checkpoint, and we blamed the sync. It was the deletion that followed: the file system
+It came about once a checkpoint, and we blamed the sync. The likelier cause is the deletion that
+follows: the file system
 discards freed blocks at once, 16 to 18 ms for a 64 MiB segment, and five nodes each freed dozens.
 Segments are now renamed and freed 4 MiB at a time. With that and the sweep, `ledger` at 40,000 a
 second had a p99 of 4.4 ms.
