@@ -97,10 +97,8 @@ class Shard:
         raise TimeoutError(f"{node} of {self.name} never rejoined")
 
     def processor_s(self) -> float:
-        threads = [
-            thread for node in NODES for thread in Path(f"/proc/{self.processes[node].pid}/task").iterdir()
-        ]
-        return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+        stats = (Path(f"/proc/{self.processes[node].pid}/stat").read_text().split() for node in NODES)
+        return sum(int(fields[13]) + int(fields[14]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
 
 def spread(name: str, values: Iterable[float]) -> dict[str, float]:

@@ -13,7 +13,7 @@ import plot
 import tools
 from screen import Result, Screen, table
 
-PARTS = ("drill", "failover", "switchover", "sql", "backup")
+PARTS = ("drill", "failover", "switchover", "many_shards", "sql", "backup")
 
 
 def run_drills(args: argparse.Namespace) -> bool:

@@ -43,9 +43,15 @@ that one state; its checks of safety do not.
   took 1.04, 1.49 and 1.55 s. With the primary asked first and the others after, five took 1.02 to 1.08 s.
 - **etcd is elsewhere.** `init` puts its members on the first three nodes, so a lost machine can take the
   primary, the endpoint in use and etcd's leader at once. Six such losses took 1.3 to 3.1 s when silent
-  and 0.2 to 2.8 s by crash. The client now asks the next endpoint after 150 ms, a repeated swap that
-  finds its own value succeeds, and that etcd elects after 240 ms instead of a second. Six more took 1.1
-  to 1.3 s and 0.3 to 1.0 s. Both runs shared the machine with other work.
+  and 0.2 to 2.8 s by crash. The client now asks the next endpoint after 300 ms, a repeated swap that
+  finds its own value succeeds, and that etcd elects after 400 ms instead of a second. Six more took 1.1
+  to 1.4 s and 0.2 to 0.8 s. Both runs shared the machine with other work.
+- **Giving up on etcd early is free.** With a fixed 150 ms, 200 nodes on a saturated machine never came
+  up: each abandoned request cost etcd a TLS handshake, which made the next one late. Patience now follows
+  etcd's latency. Killing 40 primaries at once then took up to 4.4 and 5.2 s in two runs, mostly waiting for
+  etcd. With 300 ms at least, and only the node about to claim reading the record, it took up to 2.4 s
+  (median 1.2 s; up to 1.0 s from the broken connection to a writable primary). The 32 cores were saturated
+  by other work in all of these runs (`bench/many_shards.py`).
 - **A warm cache always goes first.** A standby can serve while it is gigabytes behind. Candidates
   are now ranked by the log that they would have to replay. This was reasoned, not measured.
 - **Heartbeats show that a primary works.** They go on while its disk hangs, so it now resigns when

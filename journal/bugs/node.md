@@ -9,3 +9,4 @@
 | Idle shards forecast a full disk within minutes, from other programs' bursts | Watching `status` | In the first minute only the node's own log counts |
 | A two-node shard never recovered when the winner's only partner had to rewind or resync: it needed that node's flush to be recorded, and that node could copy only from a recorded timeline | The simulation, at seed 3,018,866 | Such a winner starts alone, and lets clients in once the partner has caught up |
 | If a primary that had started alone became unusable, nobody else would stand | The simulation, at seed 83,766 | Any node may lead once it has heard that primary |
+| 200 nodes starting on a busy machine kept etcd too busy with handshakes to answer | `bench/many_shards.py` | Patience follows etcd's latency, and waiting nodes read less often |

@@ -78,24 +78,31 @@ class Search {
         probe_members(node_, record, Mandate::kNone, patience_, turn_.stop, turn_.leader);
     if (leader) reports.push_back(*leader);
 
-    // Many nodes may wait on one etcd, so after the first looks they leave reading it to housekeeping.
-    const bool fresh = ++looks_ <= kEagerLooks || claimable_since_;
-    if (fresh) record = TRY(node_.records.refresh(turn_.stop));
-    if (!node_.is_member(record)) node_.standing.end_turn();
-    if (turn_.stop.stop_requested()) return false;
-    const Candidacy candidacy = consider_claim(record, node_.config.name, reports, Mandate::kNone);
-    if (candidacy.verdict != Candidacy::Verdict::kClaim) {
-      claimable_since_.reset();
-      if (reports.size() < record.members.size()) patience_ = std::min(patience_ * 2, timeout_);
-      if (candidacy.verdict == Candidacy::Verdict::kWait) explain(candidacy.reason);
-      return false;
-    }
-
     const bool silent = !leader && leader.error().code == ErrorCode::kTimeout;
     if (silent && now() < last_heard_ + timeout_ * 9 / 10) return false;
-    if (!claimable_since_) claimable_since_ = now();
-    if (!fresh || now() < *claimable_since_ + timeout_ / 2 * candidacy.rank) return false;
+
+    // Many shards may lose their primaries at once, so a node reads etcd only if it means to claim, or
+    // at first if the record that it knows may be what holds it back.
+    const bool claiming = time_to_claim(record, reports);
+    // A slow link needs more time to answer.
+    if (!claimable_since_ && reports.size() < record.members.size())
+      patience_ = std::min(patience_ * 3 / 2, timeout_);
+    if (!claiming && (claimable_since_ || ++looks_ > kEagerLooks)) return false;
+    record = TRY(node_.records.refresh(turn_.stop));
+    if (!node_.is_member(record)) node_.standing.end_turn();
+    if (turn_.stop.stop_requested() || !time_to_claim(record, reports)) return false;
     TRY(stand_for_election(node_, record, reports, nullptr, why_));
+    return false;
+  }
+
+  bool time_to_claim(const ShardRecord& record, Reports reports) {
+    const Candidacy candidacy = consider_claim(record, node_.config.name, reports, Mandate::kNone);
+    if (candidacy.verdict == Candidacy::Verdict::kClaim) {
+      if (!claimable_since_) claimable_since_ = now();
+      return now() >= *claimable_since_ + timeout_ / 2 * candidacy.rank;
+    }
+    claimable_since_.reset();
+    if (candidacy.verdict == Candidacy::Verdict::kWait) explain(candidacy.reason);
     return false;
   }
 

@@ -29,7 +29,7 @@ Bytes bytes_in(const Json& entry, const char* field) {
 // A member that is lost, or whose leader is, does not answer at all. Asking the next is then quicker than
 // waiting, and every request here is safe to repeat. But giving up costs etcd a new handshake, so patience
 // follows how slow it has lately been.
-constexpr Duration kLeastPatience = 150ms;
+constexpr Duration kLeastPatience = 300ms;
 
 // One request to one endpoint.
 struct Attempt {
