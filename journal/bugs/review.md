@@ -17,10 +17,12 @@ etcd, `fsync` and PostgreSQL's protocol.
 | S3's `ExpiredToken` comes with status 400, and was blamed on the endpoint. `IncompleteBody` and checksum mismatches were not retried | S3's error codes | They are classed by name |
 | `AWS_REGION` was ignored, against the manual, because `s3_region` had a default | Rereading the defaults | The default applies after the environment |
 
-No mismatch was found with etcd's gateway or PostgreSQL's message flow.
+No mismatch was found with etcd's gateway or PostgreSQL's message flow. About 50 statements that a role
+without privileges must not run were all refused.
 
 ## Left as it is
 
 A disk that confirms a write and later returns the older page defeats the checksum. Catching that needs each
 page's position kept somewhere else, which costs a second write or a structure as large as the database.
-`tideline compare` finds it. Reasoned, not tried on a running shard.
+Tried by putting an old page back on a stopped primary: it served the old row, and `tideline compare` named the
+page. The next write to that page made both standbys `unusable`.
