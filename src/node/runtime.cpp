@@ -47,9 +47,9 @@ Result<> Runtime::admit_write(bool frees_space) const {
 Result<> Runtime::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.temporary_dir = config_.data_dir / "temporary"};
-  options.confirm_leadership = [this](Instant /*since*/, const std::stop_token& stop) -> Result<> {
+  options.confirm_leadership = [this](Instant deadline, const std::stop_token& stop) -> Result<> {
     LogSender* sender = sender_.load();
-    return sender == nullptr ? Result<>() : sender->confirm_leadership(kNever, stop);
+    return sender == nullptr ? Result<>() : sender->confirm_leadership(deadline, stop);
   };
   sql_ = TRY(sql::Engine::open(database_, std::move(options)));
   return {};

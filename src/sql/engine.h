@@ -29,10 +29,10 @@ struct EngineOptions {
   std::uint64_t total_work_memory_bytes = 512 * kMiB;  // All of them together.
   std::size_t helper_threads = cpu_count() / 2;        // For long scans, of all sessions together.
 
-  // I11, on a primary: returns once a sync standby has confirmed, at some time after `since`, that
+  // I11, on a primary: returns once a sync standby has confirmed, at some time after the call, that
   // this node is still primary. Called before output of a transaction that logged no commit leaves.
-  // Empty: there is nobody to ask.
-  std::function<Result<>(Instant since, const std::stop_token& stop)> confirm_leadership;
+  // kTimeout at the deadline. Empty: there is nobody to ask.
+  std::function<Result<>(Instant deadline, const std::stop_token& stop)> confirm_leadership;
 };
 
 struct Role {

@@ -101,7 +101,10 @@ Diagnostic Connection::handle_failure(const SqlError& error) {
 void Connection::abort_transaction() {
   portals_.leave(true);
   runtime_.transaction.set_limits({});
+  // The error may have to wait until what it shows is saved, and that wait must time out too.
+  const Instant deadline = deadline_after(now(), runtime_.settings.effects().statement_timeout);
   block_.fail();
+  runtime_.transaction.set_limits({.deadline = deadline});
   gate_.statement_ended(false);
   become_idle();
 }

@@ -27,13 +27,21 @@ Result<> OutputGate::wait_until_saved() const {
   return {};
 }
 
+Result<> OutputGate::wait_until_confirmed() const {
+  // Each try needs a whole round trip, so the tries lengthen until one fits.
+  for (Duration patience = kInterruptCheckInterval;; patience += kInterruptCheckInterval) {
+    Result<> confirmed = options_.confirm_leadership(now() + patience, killed_);
+    if (confirmed || confirmed.error().code != ErrorCode::kTimeout) return confirmed;
+    TRY(transaction_.check_interrupt());
+  }
+}
+
 Outcome<> OutputGate::release() {
   if (!held_ && !running_) return {};
   // A standby replays only what is saved.
   Result<> released = database_.writable() ? wait_until_saved() : Result<>();
   if (released && unconfirmed_ && (holds_finished_read_ || !transaction_.has_written())) {
-    if (options_.confirm_leadership && database_.writable())
-      released = options_.confirm_leadership(*unconfirmed_, killed_);
+    if (options_.confirm_leadership && database_.writable()) released = wait_until_confirmed();
     confirmed_ = *unconfirmed_;
     unconfirmed_.reset();
   }

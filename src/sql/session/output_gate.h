@@ -35,6 +35,7 @@ class OutputGate {
 
  private:
   [[nodiscard]] Result<> wait_until_saved() const;
+  [[nodiscard]] Result<> wait_until_confirmed() const;
 
   txn::Database& database_;
   const txn::Transaction& transaction_;

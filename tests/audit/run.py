@@ -1,0 +1,164 @@
+"""One audit: clients, backups and faults side by side, then a last look at every node."""
+
+import random
+import secrets
+import time
+import traceback
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from threading import Event, Thread
+
+from bench.tools import free_ports
+from tests.support.harness import PATIENCE_S, LocalShard, Shard, eventually, set_flags
+
+from . import clients, faults, ledger
+from .backups import Archivist
+from .record import Record
+
+# Small enough that pages are evicted unsaved, an absent node catches up by pages, and the log fills.
+TIGHT = ["cache_size=16MiB", "log_buffer=8MiB", "redo_distance=32MiB", "log_limit=512MiB"]
+
+
+@dataclass
+class Options:
+    seed: int
+    scratch: Path
+    seconds: float = 120  # At least; each of `faults` is inflicted once in any case.
+    faults: list[str] = field(default_factory=lambda: faults.ALL)
+    standbys: int = 4
+    clients: int = 32
+    rows: int = 100_000
+    port: int | None = None
+    settings: list[str] = field(default_factory=list)
+    config: Path | None = None  # A running, empty shard, whose faults come from outside.
+
+
+class Audit:
+    def __init__(self, options: Options, shard: Shard, restore_settings: list[str]) -> None:
+        self.options, self.shard = options, shard
+        self.record, self.stop = Record(options.seed), Event()
+        self.threads: list[Thread] = []
+        self.conninfos = {"primary": shard.conninfo()}
+        self.rejoins: set[tuple] = set()
+        port = options.port and options.port + 100
+        self.archivist = Archivist(self.record, shard, options.scratch, restore_settings, port)
+
+    def guarded(self, work: Callable, *arguments: object) -> None:
+        try:
+            work(*arguments)
+        except Exception:
+            self.record.complain("stuck or failed", traceback.format_exc()[-2000:])
+
+    def spawn(self, work: Callable, *arguments: object) -> None:
+        self.threads.append(Thread(target=self.guarded, args=(work, *arguments), daemon=True))
+        self.threads[-1].start()
+
+    def spawn_client(self, client: Callable, *arguments: object) -> None:
+        self.spawn(client, self.record, self.stop, self.conninfos, *arguments)
+
+    def survey(self) -> None:
+        """Gives new nodes their readers, and counts rejoins."""
+        status = self.shard.status()
+        nodes = {node["name"]: node for node in status["nodes"]}
+        if status["etcd_error"]:
+            return
+        self.conninfos["primary"] = status["conninfo"]
+        for name in self.conninfos.keys() - nodes.keys() - {"primary"}:
+            del self.conninfos[name]
+        for name, node in nodes.items():
+            is_new = name not in self.conninfos
+            self.conninfos[name] = node["conninfo"]
+            for deep in (False, True) if is_new else ():
+                self.spawn_client(clients.read, name, deep)
+            if node["state"] == "unusable":
+                self.record.complain("unusable without damage", node)
+            if (rejoin := node.get("last_rejoin")) and (key := (name, *rejoin.values())) not in self.rejoins:
+                self.rejoins.add(key)
+                copied = ", with pages" if rejoin["bytes_copied"] else ""
+                self.record.counts[f"rejoins by {rejoin['method']}{copied}"] += 1
+
+    def await_payments(self) -> None:
+        since = time.time()
+        eventually(
+            "writes resume",
+            lambda: any(a.outcome == "saved" and a.answered > since for a in self.record.attempts[-50:]),
+        )
+
+    def disturb(self) -> None:
+        deadline = time.time() + self.options.seconds
+        if not isinstance(self.shard, LocalShard):
+            while time.time() < deadline:
+                self.survey()
+                time.sleep(0.5)
+            return
+        hand = faults.Faults(self.record, self.shard, self.archivist.repo_present)
+        draw, names = random.Random(self.options.seed), self.options.faults
+        pending = draw.sample(names, len(names))
+        while (pending or time.time() < deadline) and not self.record.complaints:
+            name = pending.pop() if pending else draw.choice(names)
+            print(time.strftime("%T"), name, flush=True)
+            hand.inflict(name)
+            self.record.counts["faults"] += 1
+            self.survey()
+            self.await_payments()
+            hand.linger(1.5)
+
+    def conclude(self) -> None:
+        shard, record = self.shard, self.record
+        shard.run("status", "--wait", "90s")
+        if (compared := shard.run("compare", check=False)).returncode != 0:
+            record.complain("pages differ", compared.stdout + compared.stderr)
+        record.stored = [
+            list(row) for row in shard.sql("SELECT writer, number, attempt, ticket FROM payments")
+        ]
+        record.counts["background transactions"] = int(shard.sql("SELECT sum(moves) FROM bulk")[0][0])
+        record.counts["changes of primary"] = len(shard.status()["timelines"]) - 1
+        shard.await_replay()
+        for node in shard.status()["nodes"]:
+            with clients.connect(node["conninfo"]) as db:
+                record.views.append(clients.look_at_all(db, node["name"]))
+            record.views[-1].holds_acknowledged_by = record.views[-1].asked
+        shard.await_archive()
+        self.archivist.restore("the archive's end", [], time.time(), None)
+        shard.run("backup", "verify", "--work-dir", self.options.scratch)
+
+    def run(self) -> Record:
+        with clients.connect(self.conninfos["primary"]) as db:
+            ledger.create(db, self.options.rows)
+        self.shard.await_replay()
+        self.archivist.back_up()
+        self.survey()
+        for writer in range(ledger.WRITERS):
+            self.spawn_client(clients.write, writer)
+        self.spawn_client(clients.reindex)
+        self.spawn_client(clients.press, self.options.clients, self.options.rows)
+        self.spawn(self.archivist.work, self.stop)
+        self.guarded(self.disturb)
+        self.guarded(self.await_payments)
+        self.stop.set()
+        deadline = time.time() + PATIENCE_S
+        for thread in self.threads:
+            thread.join(max(0, deadline - time.time()))
+            if thread.is_alive():
+                self.record.complain("stuck or failed", "a client never got its answer")
+        self.guarded(self.conclude)
+        self.record.counts.update(f"payments {attempt.outcome}" for attempt in self.record.attempts)
+        self.record.counts["snapshots"] = len(self.record.views)
+        return self.record
+
+
+def audit(options: Options) -> Record:
+    options.scratch.mkdir(parents=True, exist_ok=True)
+    if options.config:
+        return Audit(options, Shard("--config", options.config), options.settings).run()
+    key = options.scratch / "repo_key"
+    key.touch(0o600)
+    key.write_text(secrets.token_hex(32))
+    shard, encrypted = LocalShard(options.scratch / "shard"), [f"repo_key_file={key}"]
+    flags = ["--standbys", options.standbys, "--port", options.port or free_ports()]
+    try:
+        shard.run("cluster", "up", *flags, *set_flags([*TIGHT, *encrypted, *options.settings]))
+        return Audit(options, shard, [*encrypted, "cache_size=256MiB"]).run()
+    finally:
+        shard.down()

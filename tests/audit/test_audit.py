@@ -1,0 +1,87 @@
+"""A short audit, and proof that the checker notices each kind of lie in its record."""
+
+import copy
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from bench.tools import SCRATCH, prepare_path
+from tests.support.harness import require_tool
+
+from .checker import check, length
+from .run import Options, audit
+
+
+@pytest.fixture(scope="module")
+def record():
+    prepare_path()
+    require_tool("pgbench")
+    faults = ["diverge", "switch_over", "empty_primary", "long_absence"]
+    with tempfile.TemporaryDirectory(prefix="tideline-audit-", dir=SCRATCH) as scratch:
+        return audit(Options(7, Path(scratch), seconds=0, faults=faults, standbys=2, clients=2, rows=20_000))
+
+
+def test_every_promise_holds(record):
+    assert check(record) == {}
+    assert record.counts["changes of primary"] >= 3
+    assert record.counts["restores to the archive's end"] == 1
+
+
+def saved(record):
+    return next(attempt for attempt in record.attempts if attempt.outcome == "saved")
+
+
+def last_view(record):
+    return max((view for view in record.views if view.facts and view.source == "n1"), key=length)
+
+
+def first_view(record):
+    return min(record.views, key=length)
+
+
+def replay_old_view(record, **changes):
+    view = copy.deepcopy(first_view(record))
+    view.asked = view.answered = max(view.answered for view in record.views) + 1
+    record.views.append(view)
+    vars(view).update({name: view.asked if value is ... else value for name, value in changes.items()})
+
+
+def show_one_writer_late(record):
+    view = last_view(record)
+    view.made[view.made.index(max(view.made))] = 0
+
+
+def repeat_ticket(record):
+    next(a for a in record.attempts if a.ticket != saved(record).ticket).ticket = saved(record).ticket
+
+
+def restore_too_much(record):
+    vars(last_view(record)).update(source="restore", lacks_sent_after=saved(record).commit_sent)
+
+
+LIES = {
+    "lost write": lambda r: r.stored.clear(),
+    "paid twice": lambda r: r.stored.append(r.stored[0]),
+    "refused write appears": lambda r: setattr(saved(r), "outcome", "refused"),
+    "altered write": lambda r: setattr(saved(r), "ticket", -1),
+    "false duplicate": lambda r: vars(saved(r)).update(outcome="duplicate", number=10**9),
+    "sequence value reused": repeat_ticket,
+    "mixed state": lambda r: last_view(r).facts.update(accounts="1"),
+    "discarded write shown": lambda r: setattr(last_view(r), "attempts", [-1] * len(last_view(r).made)),
+    "commits out of order": show_one_writer_late,
+    "order ignores real time": show_one_writer_late,
+    "node went back": lambda r: replay_old_view(r, source="n1"),
+    "stale read": lambda r: replay_old_view(r, source="n9", holds_acknowledged_by=...),
+    "restore stops early": lambda r: replay_old_view(r, source="restore", holds_acknowledged_by=...),
+    "restore goes too far": restore_too_much,
+    "uncommitted write shown": lambda r: vars(last_view(r)).update(asked=1, answered=1),
+    "log deleted": lambda r: setattr(r.holds[0], "kept", r.holds[0].needed + 1),
+}
+
+
+@pytest.mark.parametrize("rule", LIES)
+def test_a_doctored_record_is_caught(record, rule):
+    doctored = copy.deepcopy(record)
+    LIES[rule](doctored)
+    assert rule in check(doctored)
