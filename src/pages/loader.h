@@ -70,7 +70,7 @@ class Loader {
   std::vector<PageId> wanted_;  // Guarded by mutex_. Those that are worth one that nobody else uses.
   std::atomic<bool> any_torn_ = false;
   std::atomic<PageId> lost_ = PageId{kMaxPageCount};  // A page of zeros that should hold something.
-  bool caught_up_ = false;  // Guarded by mutex_.
+  bool caught_up_ = false;                            // Guarded by mutex_.
   std::condition_variable_any pages_wanted_;
   std::jthread reader_;
 };

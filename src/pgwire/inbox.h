@@ -38,7 +38,8 @@ class Inbox {
   [[nodiscard]] bool empty() const { return begin_ == end_; }
   // Whether read() would return without asking the stream.
   [[nodiscard]] bool has_message() const;
-  // The whole message, if one has arrived, that starts `offset` bytes into what is unread. Moves `offset` past it.
+  // The whole message, if one has arrived, that starts `offset` bytes into what is unread. Moves `offset`
+  // past it.
   [[nodiscard]] std::optional<Message> peek(std::size_t& offset) const;
 
   // Keeps the last message valid through further reads, until release_message(). A COPY reads its

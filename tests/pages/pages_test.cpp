@@ -126,7 +126,9 @@ TEST(PageCache, NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved) {
   node.stop_saving();
   const Lsn saved = node.log->saved().get();
   change_pages(*node.cache, random, {PageId{0}, 1000}, 2000);
-  std::jthread([&](const std::stop_token& stop) { (void)node.cache->checkpoint({}, stop); });
+  std::jthread stopped([&](const std::stop_token& stop) { (void)node.cache->checkpoint({}, stop); });
+  stopped.request_stop();
+  stopped.join();
   const Lsn flushed_at_most = node.log->end();
   node.close();
 

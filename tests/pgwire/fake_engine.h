@@ -82,7 +82,9 @@ class FakeEngine final : public sql::Engine {
       parameter_ = parameters.empty() ? "" : parameters[0].bytes.value_or("null");
       return {};
     }
-    void anticipate(std::string_view, std::span<const sql::BoundParameter>) override { ++engine_.anticipated; }
+    void anticipate(std::string_view, std::span<const sql::BoundParameter>) override {
+      ++engine_.anticipated;
+    }
     [[nodiscard]] bool anticipation_pays() const override { return true; }
     Outcome<const std::vector<sql::ColumnDescription>*> describe_portal(std::string_view) override {
       return text_ == "echo" ? &columns_ : nullptr;

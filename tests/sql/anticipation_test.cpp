@@ -50,7 +50,8 @@ TEST_F(Anticipation, HasNoOtherEffectWhateverItIsGiven) {
   anticipate(sql, "add", {});
   anticipate(sql, "unknown", {});
   // It holds no lock, and has taken no snapshot.
-  EXPECT_EQ(other("DROP TABLE t; CREATE TABLE u (n int); INSERT INTO u SELECT generate_series(1, 9000)"), "INSERT 0 9000");
+  EXPECT_EQ(other("DROP TABLE t; CREATE TABLE u (n int); INSERT INTO u SELECT generate_series(1, 9000)"),
+            "INSERT 0 9000");
   anticipate(sql, "add", {{"k"}, {"2"}});
   expect({{"SELECT count(*) FROM u", "9000"}, {"COMMIT", "COMMIT"}});
 }

@@ -35,10 +35,10 @@
 #include <vector>
 
 // The C library's own function.
-#define REAL(name)                                                                       \
-  [] {                                                                                   \
-    static const auto real = reinterpret_cast<decltype(&name)>(dlsym(RTLD_NEXT, #name)); \
-    return real;                                                                         \
+#define REAL(name)                                                                         \
+  [] {                                                                                     \
+    static const auto real = reinterpret_cast<decltype(&(name))>(dlsym(RTLD_NEXT, #name)); \
+    return real;                                                                           \
   }()
 
 namespace {
