@@ -19,3 +19,4 @@ Each of these was first reported as a violation, and traced to the harness befor
 | `needless resync` (seed 1100) | After an empty disk the node made its data folder anew. The shim journaled that, but not the sync of the parent, which is outside the folder. A power loss half a minute later removed the whole folder | An empty disk is an empty folder |
 | `log deleted` (seeds 1101, 1302, 1401, 3000) | A replica flushed more, and was restarted, between two statuses. The checker held the deletion against its last report | A replica that ended is bounded by the primary's log end in the following status |
 | `needless resync` (seed 3001) | `status` reads a node's pid after its report. A restart in between made an earlier, excused resync look new | A rejoin counts when the node's `last_rejoin` changes |
+| `log deleted` (seed 4100) | The observer listed a log folder while the driver was emptying that disk | A listing counts only if the same process runs in the next status |

@@ -163,7 +163,8 @@ def check_retention(events: Events) -> Iterator[Violation]:
             earlier = before["nodes"][name]
             serving = node["state"] in SERVING and earlier["state"] in SERVING
             steady = serving and all(node[fact] == earlier[fact] for fact in ("pid", "last_rejoin"))
-            if not steady or log_start(node) <= log_start(earlier):
+            survived = node["pid"] == after["nodes"][name]["pid"]  # Else its disk may have been replaced.
+            if not (steady and survived) or log_start(node) <= log_start(earlier):
                 continue
             needs = {f"replica {other}": flushed[other] for other in flushed.keys() - unknown}
             needs |= {"the archive": archived} if primary or after["restorable"] else {}
