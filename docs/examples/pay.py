@@ -3,6 +3,8 @@
 PGHOST and PGPORT list every node, separated by commas.
 """
 
+import itertools
+import os
 import sys
 import time
 
@@ -19,15 +21,20 @@ def pay(connection: psycopg.Connection, key: str, payer: int, payee: int, amount
 
 
 def main() -> None:
+    # Given the whole list, psycopg 3.1.7 stops at the first machine that is down. So try each in turn.
+    hosts, ports = os.environ["PGHOST"].split(","), os.environ.get("PGPORT", "5432").split(",")
+    nodes = zip(itertools.cycle(hosts), itertools.cycle(ports))
     connection = None
     for line in sys.stdin:
         key, payer, payee, amount = line.split()
         deadline = time.monotonic() + 60
         while True:
             try:
-                connection = connection or psycopg.connect(
-                    target_session_attrs="read-write", connect_timeout=2
-                )
+                if connection is None:
+                    host, port = next(nodes)
+                    connection = psycopg.connect(
+                        host=host, port=port, target_session_attrs="read-write", connect_timeout=2
+                    )
                 pay(connection, key, int(payer), int(payee), int(amount))
                 break
             except (psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction):

@@ -15,3 +15,12 @@ with no deadline and ignored a cancel. They now ask again at growing intervals, 
 Neither fault gave a wrong answer.
 
 Test: `test_an_answer_that_cannot_be_saved_or_confirmed_times_out`.
+
+## The manual's advice for psycopg did not survive a dead node
+
+With seed 9103, one connection to a shard with a full log and a dead `n1` failed with "server closed the
+connection unexpectedly". The first guess, a race in accepting connections, was wrong: the error belonged
+to the first host of the list, where nothing listened. It was reproduced without Tideline, with a socket
+that refuses late. psycopg 3.1.7 polls libpq before the TCP connection is made, so libpq takes it as made,
+and then does not try the next host. On loopback a refusal is nearly always instant, which hid this; across
+a network it never is. The manual, its Python example and the tests' harness now try each host in turn.

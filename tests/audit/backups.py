@@ -22,6 +22,7 @@ class Archivist:
     scratch: Path
     settings: list[str]  # What a restored copy needs to read the repository.
     port: int | None
+    clock_error: float
     repo_present: Lock = field(default_factory=Lock)
 
     def __post_init__(self) -> None:
@@ -87,7 +88,7 @@ class Archivist:
             ):
                 if stop.wait(0.1):
                     return
-            before = after = moment
+            before, after = moment - self.clock_error, moment + self.clock_error
             target = ["--to-time", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(moment))]
             lsn = eventually("a primary", lambda: (s := self.shard.status())["primary"] and s["saved_lsn"])
         else:

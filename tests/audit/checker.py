@@ -70,6 +70,10 @@ def length(view: View) -> int:
     return sum(view.made)
 
 
+def longer_of(a: View, b: View) -> View:
+    return max(a, b, key=length)
+
+
 def is_prefix(shorter: View, longer: View) -> bool:
     return all(a <= b for a, b in zip(shorter.made, longer.made, strict=True))
 
@@ -83,7 +87,7 @@ def order(record: Record) -> Findings:
         by_source[view.source].append(view)
     for views in by_source.values():
         answered = [view.answered for view in views]
-        longest = list(accumulate(views, lambda a, b: a if length(a) >= length(b) else b))
+        longest = list(accumulate(views, longer_of))
         for view in views:
             if (before := bisect_left(answered, view.asked)) and not is_prefix(longest[before - 1], view):
                 yield "node went back", (longest[before - 1], view)

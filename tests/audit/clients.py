@@ -10,6 +10,8 @@ from threading import Event
 
 import psycopg
 
+from tests.support import harness
+
 from . import ledger
 from .record import Attempt, Record, View
 
@@ -21,7 +23,7 @@ PASSING = ("08", "40003", "57P01", "57P03", "25006", "40001", "40P01", "53")
 
 
 def connect(conninfo: str) -> psycopg.Connection:
-    return psycopg.connect(f"{conninfo} {IMPATIENT}", autocommit=True)
+    return harness.connect(f"{conninfo} {IMPATIENT}", autocommit=True)
 
 
 def note_error(record: Record, who: str, error: psycopg.Error) -> None:

@@ -32,6 +32,7 @@ class Options:
     port: int | None = None
     settings: list[str] = field(default_factory=list)
     config: Path | None = None  # A running, empty shard, whose faults come from outside.
+    clock_error: float = 0
 
 
 class Audit:
@@ -42,7 +43,9 @@ class Audit:
         self.conninfos = {"primary": shard.conninfo()}
         self.rejoins: set[tuple] = set()
         port = options.port and options.port + 100
-        self.archivist = Archivist(self.record, shard, options.scratch, restore_settings, port)
+        self.archivist = Archivist(
+            self.record, shard, options.scratch, restore_settings, port, options.clock_error
+        )
 
     def guarded(self, work: Callable, *arguments: object) -> None:
         try:
@@ -106,12 +109,13 @@ class Audit:
 
     def conclude(self) -> None:
         shard, record = self.shard, self.record
-        shard.run("status", "--wait", "90s")
-        if (compared := shard.run("compare", check=False)).returncode != 0:
-            record.complain("pages differ", compared.stdout + compared.stderr)
+        shard.primary()
         record.stored = [
             list(row) for row in shard.sql("SELECT writer, number, attempt, ticket FROM payments")
         ]
+        shard.run("status", "--wait", "90s")
+        if (compared := shard.run("compare", check=False)).returncode != 0:
+            record.complain("pages differ", compared.stdout + compared.stderr)
         record.counts["background transactions"] = int(shard.sql("SELECT sum(moves) FROM bulk")[0][0])
         record.counts["changes of primary"] = len(shard.status()["timelines"]) - 1
         shard.await_replay()

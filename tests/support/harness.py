@@ -62,8 +62,22 @@ def position(lsn):
     return int(high, 16) << 32 | int(low, 16)
 
 
+def connect(conninfo, **options):
+    """Tries each host by itself, since psycopg 3.1.7 stops at one whose refusal is not instant."""
+    named = psycopg.conninfo.conninfo_to_dict(conninfo)
+    if "," not in named.get("host", ""):
+        return psycopg.connect(conninfo, **options)
+    failures = []
+    for host, port in zip(named["host"].split(","), named["port"].split(","), strict=True):
+        try:
+            return psycopg.connect(conninfo, host=host, port=port, **options)
+        except psycopg.OperationalError as error:
+            failures.append(str(error))
+    raise psycopg.OperationalError("\n".join(failures))
+
+
 def sql(conninfo, statement, parameters=None):
-    with psycopg.connect(conninfo, autocommit=True) as connection:
+    with connect(conninfo, autocommit=True) as connection:
         cursor = connection.execute(statement, parameters)
         return cursor.fetchall() if cursor.description else None
 
@@ -171,7 +185,7 @@ class Payments(threading.Thread):
     def run(self):
         while not self.stopping.wait(0.01):
             try:
-                with psycopg.connect(self.conninfo) as connection:
+                with connect(self.conninfo) as connection:
                     while not self.stopping.wait(0.001):
                         self.pay(connection)
             except psycopg.Error:
