@@ -5,7 +5,7 @@ import shutil
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from threading import Event, Lock, Thread
@@ -192,7 +192,7 @@ def churning(conninfo: str) -> Iterator[None]:
     stop, db = Event(), connect(conninfo)
 
     def churn() -> None:
-        with suppress(psycopg.Error), db:
+        with suppress(psycopg.Error), closing(db):
             while not stop.is_set():
                 db.execute(
                     "BEGIN; INSERT INTO documents SELECT -n, decode(repeat(md5(n::text), 60000), 'hex') "

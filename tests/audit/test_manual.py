@@ -206,3 +206,46 @@ def test_accepting_a_loss_keeps_what_was_archived(new_shard):
     shard.run("failover", "--accept-data-loss", "--yes")
     shard.primary()
     assert shard.sql("SELECT memo FROM t ORDER BY id") == [("first",), ("archived",)]
+
+
+def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_shard):
+    shard = ledger(new_shard().up(standbys=4))
+    shard.kill("n4", "n5")
+    eventually("n2 and n3 save the writes", lambda: shard.status()["sync_set"] == ["n2", "n3"])
+    (shard.dir / "repo").rename(shard.dir / "away")
+    shard.sql("INSERT INTO t VALUES (4242, 'only on the lost nodes')")
+    shard.kill("n1", "n2", "n3")
+    (shard.dir / "away").rename(shard.dir / "repo")
+    for name in ("n4", "n5"):
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "catching_up")
+    shard.refusal("failover")
+    shard.run("failover", "--accept-data-loss", "--yes")
+    shard.primary()
+    shard.run("cluster", "up")
+    shard.await_replay()
+    for node in shard.status()["nodes"]:
+        assert sql(node["conninfo"], "SELECT memo FROM t") == [("first",)]
+    assert "4242" in shard.run("discarded", "n1").stdout
+    shard.run("compare")
+
+
+def test_a_query_that_holds_clean_up_back_too_long_fails_and_is_never_wrong(new_shard):
+    shard = ledger(new_shard().up(settings=["standby_hold_time=500ms"]))
+    with psycopg.connect(shard.conninfo("n2"), autocommit=True) as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+
+        def churn_and_read():
+            shard.sql("UPDATE t SET memo = repeat(md5(memo), 200)")
+            assert session.execute("SELECT memo FROM t").fetchall() == [("first",)]
+
+        with pytest.raises(errors.SerializationFailure):
+            eventually("the snapshot is too old", churn_and_read)
+
+
+def test_a_node_refuses_a_secret_that_others_can_read(lone_node):
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "secrets/peer_secret").chmod(0o644)
+    done = tideline("serve", "--config", lone_node.dir / "n1.toml", check=False, timeout=PATIENCE_S)
+    assert done.returncode == 1
+    assert "peer_secret" in done.stderr
