@@ -17,9 +17,14 @@ async function connectToPrimary() {
     } catch (error) {
       if (!isTemporary(error)) throw error;
     }
-    await client.end();
+    discard(client);
   }
   throw new Error("no node is primary");
+}
+
+// Does not wait: in pg 8.8, end() never settles once the connection has broken.
+function discard(client) {
+  client?.end().catch(() => {});
 }
 
 function isTemporary(error) {
@@ -49,7 +54,7 @@ async function main() {
       } catch (error) {
         // Past the deadline the outcome is unknown: keep the key, and try again later.
         if (!isTemporary(error) || Date.now() > deadline) throw error;
-        await client?.end();
+        discard(client);
         client = null;
       }
     }

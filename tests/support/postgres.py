@@ -23,6 +23,7 @@ def postgres_program(name):
 @contextmanager
 def running_postgres(folder):
     """Gives its conninfo. `folder` must not exist yet."""
+    postgres_program("initdb")
     folder.mkdir(0o700)
     as_owner = []
     if os.geteuid() == 0:
