@@ -103,6 +103,8 @@ class Observer(threading.Thread):
         """The first status from now on of which it holds."""
         asked = time.monotonic()
         while time.monotonic() < asked + seconds:
+            if not self.is_alive():
+                raise RuntimeError("the observer failed, so the record is not whole")
             if self.samples and (sample := self.samples[-1])["began"] > asked and holds(sample):
                 return sample
             time.sleep(0.02)
