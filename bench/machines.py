@@ -15,6 +15,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -135,7 +136,8 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     result["quiet"] |= before.window(*quiet)
     result["backup"] = before.window(backup_from, backup_to) | {"seconds": round(backup_to - backup_from, 1)}
     result["rejoin"] = after.window(killed_at + args.down_s, back_at)
-    verdicts = [line for node in nodes for line in script(args, node, "check.sql").splitlines()]
+    with ThreadPoolExecutor() as pool:
+        verdicts = "".join(pool.map(lambda node: script(args, node, "check.sql"), nodes)).splitlines()
     result["invariants_hold"] = bool(verdicts) and all(line.endswith("|t") for line in verdicts)
     counts = {int(sql(node, "SELECT count(*) FROM transfers") or 0) for node in nodes}
     acknowledged = sum(len(load.acknowledged) for load in (top, before, after))
