@@ -20,3 +20,4 @@ Each of these was first reported as a violation, and traced to the harness befor
 | `log deleted` (seeds 1101, 1302, 1401, 3000) | A replica flushed more, and was restarted, between two statuses. The checker held the deletion against its last report | A replica that ended is bounded by the primary's log end in the following status |
 | `needless resync` (seed 3001) | `status` reads a node's pid after its report. A restart in between made an earlier, excused resync look new | A rejoin counts when the node's `last_rejoin` changes |
 | `log deleted` (seed 4100) | The observer listed a log folder while the driver was emptying that disk | A listing counts only if the same process runs in the next status |
+| `wrong restore`, eight times, on separate machines (seed 2) | Restores to a time held writes begun up to 56 ms after it. The time came from the client's clock, and the nodes' clocks were 78 to 194 ms behind that | The time comes from the primary. The same seed and faults then passed |

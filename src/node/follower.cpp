@@ -14,6 +14,7 @@ constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no furth
 constexpr std::uint64_t kFarBehindBytes = 256 * kMiB;  // Less log than this is replayed without a thought.
 constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kDamageCheckGap = 500ms;
+constexpr std::size_t kLanesBetweenMachines = 8;  // A network may cap each connection; loopback does not.
 
 class Follower {
  public:
@@ -66,7 +67,8 @@ class Follower {
     leader_archived_ = report.archived;
 
     // The rest of the timeout is for asking the others.
-    const ReceiverOptions options{.silence_limit = patience * 3 / 4};
+    ReceiverOptions options{.silence_limit = patience * 3 / 4};
+    if (node_.config.uses_tls()) options.lanes = kLanesBetweenMachines;
     PeerIdentity self = node_.peers->self();
     self.name = stream_name(self.name, node_.config.peer_address);
     receiver_ = TRY(LogReceiver::connect(self, peer_route(node_.config, leader_), options, now() + patience));

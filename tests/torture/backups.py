@@ -13,9 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+import psycopg
+
 from .clients import Load, Reader, Watchdog, connect
 from .record import Event, lsn_text, position
-from .shard import Observer, Shard, fault_points, is_whole
+from .shard import Observer, Shard, Stuck, fault_points, is_whole
 
 
 @dataclass
@@ -144,14 +146,24 @@ class Backups:
     def _quiet_target(self, by_time: bool) -> Target | None:
         name = f"point-{self.rng.getrandbits(32)}"
         with self.load.at_rest():
-            began, now = time.monotonic(), datetime.datetime.now(datetime.UTC)
+            began, now = time.monotonic(), self._primary_clock()
             made = self.shard.run("restore-point", name, "--json")
             between = (began, time.monotonic())
         if not made:
             return None
-        if by_time and self.clocks_are_true and self._archive_passes(now):
+        if by_time and now and self.clocks_are_true and self._archive_passes(now):
             return Target(["--to-time", now.isoformat()], between)
         return Target(["--to-name", name], between, position(made.json()["lsn"]))
+
+    def _primary_clock(self) -> datetime.datetime | None:
+        """Commits carry the primary's time, and on another machine that is not ours."""
+        try:
+            anywhere = self.shard.require("status", "--json").json()["conninfo"]
+            with contextlib.closing(connect(anywhere)) as connection:
+                [(now,)] = connection.execute("SELECT clock_timestamp()")
+        except (Stuck, psycopg.Error):
+            return None
+        return now
 
     def _archive_passes(self, moment: datetime.datetime) -> bool:
         """A time is a valid target only once a later commit is archived."""

@@ -1,0 +1,48 @@
+# Separate machines
+
+The machines and the method are in [docs/scale.md](../docs/scale.md). `receipts` stopped at 12,000 a second, far
+from the 40,000 of the peak.
+
+## What the limit was
+
+Plain TCP from one machine, in MB/s:
+
+| To | Connections to each | Rate |
+|---|---|---|
+| One machine | 1, 2, 4, 8 | 198, 380, 387, 431 |
+| Four | 1, 4 | 737, 796 |
+| Five | 8 | 905 |
+
+All of it passes one tunnel thread, which the primary's profile showed at a whole core in each of these:
+
+| Load | Transactions a second | Sent, MB/s |
+|---|---|---|
+| `ledger`, five nodes | 42,000 | 115 |
+| `receipts`, five nodes | 12,000 | 480 |
+
+Three nodes made 19,000 `receipts` a second, at 465 MB/s. These fit a cost of about 20 microseconds for a client's
+request and reply, and 1.2 ms a megabyte. At 40,000 a second the clients alone would take four fifths of the thread,
+so no way of shipping the log reaches peak there. The round trip on busy connections rose from 1.2 to 7 ms. Lost
+packets are the likely cause of the stalls of about 230 ms in the percentiles: the primary's machine counted
+55,000 fast retransmissions over all runs.
+
+## Connections for one standby
+
+One standby, rows of 64 KB, in MB/s of log:
+
+| Round trip | 1 lane | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 1 to 2 ms, 128 clients | 200 | 210 | 270 | Not run |
+| 4 ms, 256 clients | 240 | Not run | 220 | 320; 390 in another run |
+
+Single runs, and noisy: probably several lanes can share one path through the tunnel. Only eight passed 300 MB/s, so a
+shard with TLS uses eight. Loopback keeps four.
+
+## Tried, or not built
+
+- **Several TLS records in a packet.** Each 16 KiB record had been sent at once. The guess was that this was the
+  limit; with `MSG_MORE` the rate stayed at 11,000 to 12,000, and the senders' share of the processors fell from 9.2%
+  to 7.5%, on different machines. It stays, as it costs nothing.
+- **Standbys that feed other standbys** would cut the primary's five streams to three. Three nodes show what that
+  gives here: 13,000 against 11,000 on one machine. It would not reach peak, and it adds a failure case to every
+  change of the sync set. Not built; it is what a primary with a 10 Gbit/s link would need at peak.
