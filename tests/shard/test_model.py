@@ -20,8 +20,8 @@ def verify(folder, *macros):
     return output
 
 
-def test_no_reachable_state_loses_a_saved_write(tmp_path):
-    output = verify(tmp_path, *os.environ.get("TIDELINE_MODEL", "TIMELINES=2").split())
+def test_no_reachable_state_loses_a_saved_write(folder):
+    output = verify(folder, *os.environ.get("TIDELINE_MODEL", "TIMELINES=2").split())
     assert "errors: 0" in output and "Search not completed" not in output and "too small" not in output
 
 
@@ -36,5 +36,5 @@ def test_no_reachable_state_loses_a_saved_write(tmp_path):
         "PROMISING_BY_FOLLOWING",
     ],
 )
-def test_leaving_out_a_step_loses_one(tmp_path, step):
-    assert "assertion violated" in verify(tmp_path, f"OMIT_{step}")
+def test_leaving_out_a_step_loses_one(folder, step):
+    assert "assertion violated" in verify(folder, f"OMIT_{step}")

@@ -23,9 +23,9 @@ def durable(name, data): file = create(name); write(file, data); c.fdatasync(fil
 
 
 @pytest.fixture
-def disk(tmp_path):
-    (tmp_path / "data").mkdir()
-    disk = Disk(tmp_path / "data", str(tmp_path / "repository"), SHIM)
+def disk(folder):
+    (folder / "data").mkdir()
+    disk = Disk(folder / "data", str(folder / "repository"), SHIM)
     yield disk
     disk.close()
 
