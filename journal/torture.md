@@ -38,3 +38,10 @@ Each defence was removed in a scratch build, and a few fitting episodes were pla
 | Raising a backup's end mark to its newest page | `audit failed` on the restored copy |
 | A primary's confirmation before a read | Missed at first: under load, a cut-off primary's reads already wait for unsaved commits. The episode `quiet_deposition` was added, and reports `stale read` |
 | Raising the consistency point after a rewind | Missed, in nine episodes. A standby also waits until it has replayed all that was saved when it connected, which is later |
+
+## Whose clock names a restore's time
+
+On separate machines the clocks were 78 to 194 ms apart, so a time target is now read from the primary
+with `clock_timestamp()`. It is still taken while the writers rest, inside the same recorded window, so
+the restore must still hold exactly the commits before it. One thing is no longer caught: an error in
+the engine's clock that commit times and `clock_timestamp()` share.
