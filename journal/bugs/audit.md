@@ -24,3 +24,31 @@ to the first host of the list, where nothing listened. It was reproduced without
 that refuses late. psycopg 3.1.7 polls libpq before the TCP connection is made, so libpq takes it as made,
 and then does not try the next host. On loopback a refusal is nearly always instant, which hid this; across
 a network it never is. The manual, its Python example and the tests' harness now try each host in turn.
+
+## A standby's query can be too old after seconds
+
+The manual said that a standby's query fails with `40001` only after ten minutes or 16 GiB of log. On
+separate machines, under partitions and a slow network, ten of about 66,000 snapshots or payments met that
+error; the one whose text was recorded was a standby's "snapshot too old". A primary forgets the queries of
+a standby that it has not heard from. The error is safe, so the manual was corrected.
+
+## Not fixed: a scan can fall behind the updates for good
+
+Seed 20417, with `--clients 64`, failed because no payment was saved for 97 s. Nothing was lost or wrong.
+The record showed that whole-table reads took 20 to 100 s on every node, and that the payments resumed as
+the primary's read ended. The likely link is the audit's `DROP INDEX`, which queues behind a reader, and writers
+behind it, as in PostgreSQL.
+
+The slow read is the defect. Rows are updated in place, so a scan walks back through one version for each
+update since its snapshot. When those are not cached, the scan slows, which gives it more to undo. Summing
+100,000 rows under 64 pgbench clients:
+
+| Cache | Age of the snapshot | Load | The scan took |
+|---|---|---|---|
+| 1 GiB | 3 s | 15,000 transactions a second | 53 ms |
+| 16 MiB | New | 8,300 | 0.5 s |
+| 16 MiB | 3 s | 8,100, for 30 s | 31 s: it ended only after the load did |
+
+By reasoning, the same awaits any cache once a scan runs long enough at peak. A fix would read the versions
+that a batch of rows needs in parallel. The manual names the limit. The audit's workload and patience are
+unchanged, so it can fail this way again on a busy disk.

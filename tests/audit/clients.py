@@ -29,6 +29,8 @@ def connect(conninfo: str) -> psycopg.Connection:
 def note_error(record: Record, who: str, error: psycopg.Error) -> None:
     if error.sqlstate:
         record.counts[f"error {error.sqlstate}"] += 1
+        if error.sqlstate.startswith("40"):
+            print(f"{time.strftime('%T')} {who}: {error}", flush=True)
         if not error.sqlstate.startswith(PASSING):
             record.complain("unexpected error", f"{who}: {error.sqlstate} {error}")
 
