@@ -1,7 +1,5 @@
 #include "pages/local_source.h"
 
-#include <isa-l/crc64.h>
-
 #include "pages/parts.h"
 
 namespace tideline {
@@ -22,8 +20,7 @@ bool bring_up_to_date(PageId id, char* page, const std::optional<EditChain>& cha
 }  // namespace
 
 PageSource::Digest PageSource::Digest::of(const char* page) {
-  const auto* body = reinterpret_cast<const unsigned char*>(page + sizeof(PageHeader));
-  return {page_position(page), crc64_ecma_refl(0, body, kPageBodyBytes)};
+  return {page_position(page), compute_body_digest(page)};
 }
 
 std::uint64_t LocalSource::page_count() const {

@@ -1,5 +1,7 @@
 #include "pages/page.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
 #include <array>
 
@@ -8,7 +10,8 @@
 namespace tideline {
 namespace {
 
-constexpr std::uint32_t kPageVersion = 1;
+constexpr std::uint32_t kPageVersion = 2;
+constexpr std::uint32_t kVersionWithoutDigest = 1;
 
 std::uint32_t linear_crc(ByteView bytes) { return ~crc32c(bytes, ~0U); }
 
@@ -45,14 +48,22 @@ std::uint32_t append_zeros(std::uint32_t crc, std::size_t count) {
          linear_crc(bytes_of(static_cast<std::uint32_t>(product)));
 }
 
+// Values that end in their own CRC32C all leave the same CRC32C behind, so the body's checksum cannot
+// tell a stale one in a torn page from its successor. A digest with another polynomial can.
 std::uint32_t compute_header_crc(const char* page) {
-  return crc32c({page, offsetof(PageHeader, header_crc)});
+  const std::uint32_t fields = crc32c({page, offsetof(PageHeader, header_crc)});
+  if (load<PageHeader>(page).version == kVersionWithoutDigest) return fields;
+  return crc32c(bytes_of(compute_body_digest(page)), fields);
 }
 
 }  // namespace
 
 std::uint32_t compute_body_crc(const char* page) {
   return linear_crc({page + sizeof(PageHeader), kPageBodyBytes});
+}
+std::uint64_t compute_body_digest(const char* page) {
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(page + sizeof(PageHeader)),
+                         kPageBodyBytes);
 }
 std::uint32_t stated_body_crc(const char* page) {
   return load<std::uint32_t>(page + offsetof(PageHeader, body_crc));
@@ -79,7 +90,8 @@ void seal_page(PageId id, char* page) {
 bool page_is_intact(PageId id, const char* page) {
   const auto header = load<PageHeader>(page);
   if (header.position == Lsn()) return page[0] == 0 && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
-  return header.version == kPageVersion && header.number == static_cast<std::uint32_t>(number_of(id)) &&
+  const bool known = header.version == kPageVersion || header.version == kVersionWithoutDigest;
+  return known && header.number == static_cast<std::uint32_t>(number_of(id)) &&
          header.header_crc == compute_header_crc(page) && header.body_crc == compute_body_crc(page);
 }
 

@@ -12,11 +12,11 @@ namespace tideline {
 inline constexpr std::size_t kPageBytes = 8192;
 
 struct PageHeader {
-  Lsn position;            // The end of the last record that changed the page.
-  std::uint32_t body_crc;  // Kept current by every edit, and carried by every record.
-  std::uint32_t version;   // This field and the next two are set when a page leaves the cache.
-  std::uint32_t number;    // The low half of the page's id, against misplaced writes.
-  std::uint32_t header_crc;
+  Lsn position;              // The end of the last record that changed the page.
+  std::uint32_t body_crc;    // Kept current by every edit, and carried by every record.
+  std::uint32_t version;     // This field and the next two are set when a page leaves the cache.
+  std::uint32_t number;      // The low half of the page's id, against misplaced writes.
+  std::uint32_t header_crc;  // Also covers the body's digest.
 };
 static_assert(sizeof(PageHeader) == 24);
 
@@ -30,6 +30,8 @@ inline char* page_body(char* page) { return page + sizeof(PageHeader); }
 // The checksum of a body is a CRC32C without its inversions. That makes it linear: an edit updates it
 // at the cost of the bytes changed, and a body of zeros has the checksum zero.
 [[nodiscard]] std::uint32_t compute_body_crc(const char* page);
+// A CRC-64, which sees changes that the checksum cannot.
+[[nodiscard]] std::uint64_t compute_body_digest(const char* page);
 [[nodiscard]] std::uint32_t stated_body_crc(const char* page);
 void state_body_crc(char* page, std::uint32_t crc);
 // Overwrites part of the body and keeps the stated checksum current. `bytes` may overlap the page.

@@ -1,6 +1,7 @@
 #include <future>
 #include <latch>
 
+#include "base/checksum.h"
 #include "base/fault.h"
 #include "base/thread.h"
 #include "pages/edit.h"
@@ -39,6 +40,24 @@ TEST(Page, EveryFlippedByteAndAWrongPlaceAreNoticed) {
       byte ^= 1;
     }
   }
+}
+
+TEST(Page, ATearIsNoticedThoughTheStaleBytesCarryTheirOwnCrc) {
+  constexpr Format kFormat{"TIDETEST", 1};
+  constexpr std::size_t kSectorBytes = 512;
+  const auto version = [&](Lsn position, ByteView value) {
+    Bytes page(kPageBytes, 0);
+    patch_body(page.data(), 3000, kFormat.seal(value));
+    store(page.data(), position);
+    seal_page(PageId{3}, page.data());
+    return page;
+  };
+  const Bytes older = version(Lsn(7), "tree 457");
+  const Bytes newer = version(Lsn(9), "tree 458");
+  ASSERT_EQ(compute_body_crc(older.data()), compute_body_crc(newer.data()));
+  const Bytes torn = newer.substr(0, kSectorBytes) + older.substr(kSectorBytes);
+  EXPECT_TRUE(page_is_intact(PageId{3}, newer.data()));
+  EXPECT_FALSE(page_is_intact(PageId{3}, torn.data()));
 }
 
 TEST(Edit, RandomBytesNeverEscapeThePage) {
