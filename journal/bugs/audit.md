@@ -52,3 +52,19 @@ update since its snapshot. When those are not cached, the scan slows, which give
 By reasoning, the same awaits any cache once a scan runs long enough at peak. A fix would read the versions
 that a batch of rows needs in parallel. The manual names the limit. The audit's workload and patience are
 unchanged, so it can fail this way again on a busy disk.
+
+## The last runs
+
+On the engine of commit 92b80d2, with four standbys. No record broke a promise about data or answers.
+Rewinds are those that polling `status` saw, so they are a lower bound. The load was far below the design's
+peak: caches were 16 or 32 MiB on purpose, and the one machine was busy with other work.
+
+| Where | Seed | Transactions | Faults | Changes of primary | Rewinds (copying pages) | Restores | Result |
+|---|--:|--:|--:|--:|--:|--:|---|
+| One machine | 20417 | 1,015,542 | 16 | 15 | 3 (2) | 23 | Failed: the stall above |
+| One machine | 52290 | 1,583,684 | 82 | 58 | 14 (4) | 59 | Passed |
+| Six machines | 31001 | 1,082,875 | 42 | 20 | 12 (0) | 55 | Passed |
+| Six machines | 31002 | 535,750 | 25 | 18 | 7 (4) | 49 | Passed |
+
+The six were virtual machines, with TLS and an encrypted repository in MinIO. Their faults were power losses
+that drop unsynced writes, partitions, frozen primaries, emptied disks, switchovers and a slow, lossy network.
