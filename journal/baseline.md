@@ -1,0 +1,48 @@
+# The baseline against the final version
+
+The tag `baseline` (`cb67008`) is the version from which the work on speed began. All runs are of the outside drill, with
+five nodes on an idle 32-core virtual machine. Such machines differ up to twofold, so compare only within a table.
+
+## Alternated
+
+`ledger --rate 40000 --seconds 6 --clients 256 --threads 8` on the disk, in this order, on one machine. Final is
+`2139860`. These are all the runs made, and each passed its checks.
+
+| | Baseline | Final | Baseline | Final | Baseline | Final |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 84,760 | 101,640 | 68,538 | 74,050 | 96,938 | 105,982 |
+| p99, ms | 4.78 | 4.37 | 5.45 | 6.06 | 5.00 | 3.13 |
+| p99 in the backup, ms | 7.82 | 5.64 | 6.55 | 11.07 | 9.32 | 6.10 |
+| Write outage, s | 0.18 | 0.17 | 0.27 | 0.18 | 0.20 | 0.18 |
+| Rejoin, s | 2.4 | 1.4 | 2.1 | 1.4 | 1.8 | 1.5 |
+| Rate in the rejoin | 15,900 | 39,775 | 27,449 | 39,998 | 37,209 | 39,989 |
+| p99 in the rejoin, ms | 1,543 | 12.2 | 921 | 13.7 | 513 | 14.8 |
+| Restore, s | 1.8 | 1.5 | 2.1 | 1.4 | 2.3 | 1.4 |
+| Most memory, GiB | 1.30 | 1.51 | 1.30 | 1.49 | 1.32 | 1.51 |
+
+The gains that exceed the spread are the rejoin, what it costs the primary's clients, and the restore. Memory rose by
+0.2 GiB. The top rate was higher in each pair, but the ranges overlap, as do those of the quiet and backup p99:
+no gain is shown there. The baseline's low top rate below came from having 32 clients.
+
+These runs are too short to meet the baseline's checkpoint stalls, and their data fits the cache.
+[Checkpoints](checkpoints.md) and [rejoin](rejoin.md) cover those cases.
+
+## The first measurements
+
+Single runs that set the order of the work. PostgreSQL 18 ran 20 minutes earlier on another machine of the same
+kind. Each cell is **baseline** / PostgreSQL. Every baseline run passed its checks and rejoined by rewind.
+
+| | `ledger`, 32 clients | `uniform`, 128 clients | `receipts`, 32 clients |
+|---|--:|--:|--:|
+| Top rate | **23,404** / 7,533 | **57,993** / 23,545 | **9,380** / 6,507 |
+| Fixed rate | 7,000 | 20,000 | 4,000 |
+| p99, ms | **213** / 231 | **134** / 61 | **265** / 2,939 |
+| p99 in the backup, ms | **4.4** / 660 | **5.6** / 813 | **67** / 9,075 |
+| Write outage, s | **0.17** / 0.63 | **0.2** / 0.69 | **0.18** / 0.77 |
+| Rejoin, s | **0.5** / 19.0 | **1.5** / 45.5 | **1.9** / 85.7 |
+| Restore, s | **1.7** / 10.4 | **2.0** / 17.6 | **5.5** / 29.7 |
+
+| With 128 clients | Baseline | A later version, one run on another machine |
+|---|---|---|
+| `ledger`, 20 million accounts, 1 GiB of cache | Top 5,704; rejoin 20.1 s; 1.32 GiB | Top 18,304; rejoin 1.0 s; 1.36 GiB |
+| `receipts` asked for 40,000 a second, on the disk | Held 7,606; rejoin 10.4 s | Still not held: [the disk](../docs/performance.md#the-disk) |
