@@ -44,6 +44,10 @@ the changed bytes. That bought a second thing: a standby checks every record aga
 A test that tears every sector and crashes again in mid-mend found a false report of damage: a torn
 page was evicted, its mending edit was then deferred, and it stayed on the list of torn pages.
 
+We also trusted the linear checksum too far. Values that end in their own CRC32C, as catalog rows do,
+all add the same to a page's CRC32C, so a page torn across such a value passed as whole. The torture run
+hit that once in almost four hours. Stored pages now carry a CRC-64 as well.
+
 ## One address space
 
 The first design had a file for each tree, with logged creation and removal. All pages now share one
