@@ -45,3 +45,18 @@ On separate machines the clocks were 78 to 194 ms apart, so a time target is now
 with `clock_timestamp()`. It is still taken while the writers rest, inside the same recorded window, so
 the restore must still hold exactly the commits before it. One thing is no longer caught: an error in
 the engine's clock that commit times and `clock_timestamp()` share.
+
+## Runs
+
+Several rounds ran side by side on an overloaded 32-core machine, so seconds are summed over rounds.
+
+| Code | Rounds | Seconds | Acknowledged | Faults | Changes of primary | Rewinds (copied pages) | Restores | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 0dde2d9 to acb2a66 | 18 | 4,768 | 1,046,498 | 5,063 | 1,231 | 631 (484) | 943 | One round: the torn page of seed 3307 |
+| e777115, with that fixed | 6 | 1,079 | 237,844 | 1,170 | 295 | 150 (114) | 215 | None |
+| ASan and UBSan, up to acb2a66 | 3 | 707 | 146,081 | 511 | 130 | 62 (45) | 122 | None |
+| TSan, up to acb2a66 | 3 | 914 | 169,030 | 285 | 69 | 33 (17) | 74 | None, with `tsan.supp` |
+
+An hour without a violation on one commit is still owed: the last fix came too late for it. Five of the 76
+named fault points were never crashed at: `backup.after_manifest`, `pages.grow`, `tree.destroy.after_root`,
+and the two in a new shard's first start.
