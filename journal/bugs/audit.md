@@ -55,7 +55,8 @@ unchanged, so it can fail this way again on a busy disk.
 
 ## The last runs
 
-On the engine of commit 92b80d2, with four standbys. No record broke a promise about data or answers.
+Seed 77413 ran on commit 36a1e41, and the others on the engine of 92b80d2, all with four standbys.
+No record broke a promise about data or answers.
 Rewinds are those that polling `status` saw, so they are a lower bound. The load was far below the design's
 peak: caches were 16 or 32 MiB on purpose, and the one machine was busy with other work.
 
@@ -63,6 +64,7 @@ peak: caches were 16 or 32 MiB on purpose, and the one machine was busy with oth
 |---|--:|--:|--:|--:|--:|--:|---|
 | One machine | 20417 | 1,015,542 | 16 | 15 | 3 (2) | 23 | Failed: the stall above |
 | One machine | 52290 | 1,583,684 | 82 | 58 | 14 (4) | 59 | Passed |
+| One machine | 77413 | 432,074 | 34 | 25 | 6 (4) | 27 | Passed |
 | Six machines | 31001 | 1,082,875 | 42 | 20 | 12 (0) | 55 | Passed |
 | Six machines | 31002 | 535,750 | 25 | 18 | 7 (4) | 49 | Passed |
 
