@@ -42,6 +42,9 @@ kind. Each cell is **baseline** / PostgreSQL. Every baseline run passed its chec
 | Rejoin, s | **0.5** / 19.0 | **1.5** / 45.5 | **1.9** / 85.7 |
 | Restore, s | **1.7** / 10.4 | **2.0** / 17.6 | **5.5** / 29.7 |
 
+One figure has got much worse. The p99 of `receipts` in a backup was 67 ms here, and 1,553 and 2,665 ms in the two later
+runs on the disk. They were on other machines, so this may be the disk or a regression; it was not settled.
+
 | With 128 clients | Baseline | A later version, one run on another machine |
 |---|---|---|
 | `ledger`, 20 million accounts, 1 GiB of cache | Top 5,704; rejoin 20.1 s; 1.32 GiB | Top 18,304; rejoin 1.0 s; 1.36 GiB |
