@@ -49,3 +49,19 @@ runs on the disk. They were on other machines, so this may be the disk or a regr
 |---|---|---|
 | `ledger`, 20 million accounts, 1 GiB of cache | Top 5,704; rejoin 20.1 s; 1.32 GiB | Top 18,304; rejoin 1.0 s; 1.36 GiB |
 | `receipts` asked for 40,000 a second, on the disk | Held 7,606; rejoin 10.4 s | Still not held: [the disk](../docs/performance.md#the-disk) |
+
+## A regression in the tail on `receipts`
+
+To take the disk's slowdown out of the question, `receipts` ran at 4,000 a second for 14 s on a fresh shard, with
+a backup and no top-rate phase. The two versions alternated on one machine; final is `aa8d867`.
+
+| | Baseline | Final | Baseline | Final |
+|---|--:|--:|--:|--:|
+| p99, ms | 9.2 | 225 | 10.6 | 4.6 |
+| Worst, ms | 21 | 311 | 41 | 113 |
+| Disk writes, MB/s | 575 | 695 | 567 | 701 |
+| Backup, s | 0.58 | 0.89 | 0.62 | 0.67 |
+
+The final version has stalls that the baseline lacks, and writes a fifth more. The cause is not known. The suspects
+are the sweep, which starts sooner and syncs eight times a round, and new log segments, which now wait in the
+disk's queue behind bulk work.
