@@ -54,10 +54,11 @@ struct Row {
 
   ByteView key;
   ByteView value;
-  // Only insert()'s `existing` can be either of these. Under REPEATABLE READ, ON CONFLICT must
+  // Only insert()'s `existing` can be any of these. Under REPEATABLE READ, ON CONFLICT must
   // fail on the first; ON CONFLICT DO UPDATE must always fail on the second.
   bool committed_since_snapshot = false;
   bool written_since_snapshot = false;  // By this transaction.
+  bool may_be_locked = false;           // By lock(), which insert() does not wait for.
 
   // To write a row later, such as after a sort, keep its key and `header`, and set them here.
   RowHeader header;

@@ -31,6 +31,13 @@ enum class Outcome : std::uint8_t {
   kChanged,   // Nothing was written. The row now holds a newer version, perhaps under a new key.
   kGone,      // Erased by another transaction.
   kOwnWrite,  // Nothing was written: this transaction has changed the row since the snapshot.
+  kHeld,      // Only from try_lock(): another transaction holds the row.
+};
+
+enum class Insertion : std::uint8_t {
+  kDone,
+  kTaken,  // The key has a row.
+  kHeld,   // Another open transaction has written the key, so its outcome decides.
 };
 
 // PostgreSQL's ACCESS SHARE, ROW EXCLUSIVE, SHARE and ACCESS EXCLUSIVE. The first two are cheap.
@@ -195,10 +202,16 @@ class Transaction {
   // kConflict if the key is free but the snapshot still sees a row there.
   [[nodiscard]] Result<bool> insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
                                     Row* existing = nullptr);
+  // The same without the wait.
+  [[nodiscard]] Result<Insertion> try_insert(const Snapshot& snapshot, TreeId tree, ByteView key,
+                                             ByteView value, Row* existing = nullptr);
+  // Waits and gives `row` as insert() gives `existing`, but writes nothing. False if the key is free.
+  [[nodiscard]] Result<bool> get_newest(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row);
   // These wait for any writer of the row, and act if `row` is still its newest version. They go
   // straight to the leaf that the row was read from. After lock() the row can be passed on to the others.
   [[nodiscard]] Result<Outcome> update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value);
   [[nodiscard]] Result<Outcome> lock(const Snapshot& snapshot, TreeId tree, Row& row);
+  [[nodiscard]] Result<Outcome> try_lock(const Snapshot& snapshot, TreeId tree, Row& row);  // Never waits.
   // To change a key, erase with `moved_to` and then insert there: waiting writers follow the row.
   [[nodiscard]] Result<Outcome> erase(const Snapshot& snapshot, TreeId tree, Row& row,
                                       std::optional<ByteView> moved_to = {});

@@ -22,6 +22,7 @@ struct Newest {
   std::optional<std::size_t> index;
   RowHeader header;
   ByteView stored;
+  bool held = false;  // The exception: another open transaction's, for a caller that does not wait.
 
   [[nodiscard]] bool exists() const { return index && !header.has(RowHeader::kErased); }
 };
@@ -38,6 +39,10 @@ struct Aftermath {
   };
   std::optional<Move> move;
 };
+
+// A row that is only locked exists whatever becomes of its holder, which an insertion need not await.
+enum class Locks : bool { kAwait, kIgnore };
+enum class Holder : bool { kAwait, kReport };
 
 // One write to one tree.
 class RowWriter {
@@ -75,23 +80,26 @@ class RowWriter {
     return result;
   }
 
-  Result<bool> insert(ByteView key, const NewVersion& version, Row* existing);
+  Result<Insertion> insert(ByteView key, const NewVersion& version, Row* existing, Holder holder);
+  Result<bool> get_newest(ByteView key, Row& row);
   Result<bool> erase_key(ByteView key, const NewVersion& version);
-  Result<Outcome> replace(Row& row, const NewVersion& version);
+  Result<Outcome> replace(Row& row, const NewVersion& version, Holder if_held);
 
  private:
   Result<> store_if_large(NewVersion& version);
   Result<> give_up_replaced_pages();
-  // A row that is only locked exists whatever becomes of its holder, which an insertion need not await.
-  enum class Locks : bool { kAwait, kIgnore };
-  Result<Newest> latch_newest(ByteView key, PageNumber hint, Locks locks = Locks::kAwait);
+  Result<Newest> latch_newest(ByteView key, PageNumber hint, Locks locks = Locks::kAwait,
+                              Holder if_held = Holder::kAwait);
+  // Releases the latch.
+  Result<> report_existing(Newest& newest, ByteView key, Row* existing);
   Result<> look_past_locks(RowHeader header, Row* existing);
+  Result<bool> changed_beneath_holder(RowHeader held, const RowHeader& seen);
   Result<> refuse_if_snapshot_sees_row(RowHeader header);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
   Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
   Result<std::optional<RowHeader>> find_arrival(RowHeader newest, const Aftermath::Move& move);
-  Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after);
+  Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held);
   // Releases the latch.
   Result<> hand_back(Newest& newest, Row& row);
 
@@ -133,7 +141,7 @@ Result<> RowWriter::give_up_replaced_pages() {
   return {};
 }
 
-Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks locks) {
+Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks locks, Holder if_held) {
   while (true) {
     Newest newest{.leaf = TRY(tree_.find<true>({key}, hint))};
     hint = newest.leaf.number();
@@ -147,6 +155,8 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks lock
 
     const RowHolder holder(primary_->lanes->of(writer), writer);
     if (holder.lane->active.load() == writer) {
+      newest.held = if_held == Holder::kReport;
+      if (newest.held) return newest;
       newest.leaf.latch.release();
       TRY(state_.database.waits.wait_for_row(state_.waiter, tree_.id(), key, holder));
       continue;
@@ -199,10 +209,11 @@ Result<> RowWriter::hand_back(Newest& newest, Row& row) {
   return reader_.fill(view_, row.stored, row);
 }
 
-Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing) {
+Result<Insertion> RowWriter::insert(ByteView key, const NewVersion& version, Row* existing, Holder holder) {
   std::optional<RowHeader> checked_erasure;
   for (PageNumber hint = state_.hints.of(tree_.id());;) {
-    Newest newest = TRY(latch_newest(key, hint, Locks::kIgnore));
+    Newest newest = TRY(latch_newest(key, hint, Locks::kIgnore, holder));
+    if (newest.held) return Insertion::kHeld;
     hint = newest.leaf.number();
     if (!newest.exists()) {
       if (state_.isolation == Isolation::kRepeatableRead && newest.index &&
@@ -214,17 +225,30 @@ Result<bool> RowWriter::insert(ByteView key, const NewVersion& version, Row* exi
       }
       if (!TRY(put(newest, key, version))) continue;
       state_.hints.note(tree_.id(), hint);
-      return true;
+      return Insertion::kDone;
     }
-    if (existing != nullptr) {
-      existing->key = existing->key_storage.assign(key);
-      existing->keys_only = false;
-      TRY(hand_back(newest, *existing));
-    }
-    newest.leaf.latch.release();
-    TRY(look_past_locks(newest.header, existing));
-    return false;
+    TRY(report_existing(newest, key, existing));
+    return Insertion::kTaken;
   }
+}
+
+Result<bool> RowWriter::get_newest(ByteView key, Row& row) {
+  Newest newest = TRY(latch_newest(key, 0, Locks::kIgnore));
+  if (!newest.exists()) return false;
+  TRY(report_existing(newest, key, &row));
+  return true;
+}
+
+Result<> RowWriter::report_existing(Newest& newest, ByteView key, Row* existing) {
+  if (existing != nullptr) {
+    existing->key = existing->key_storage.assign(key);
+    existing->keys_only = false;
+    existing->may_be_locked = newest.header.has(RowHeader::kLockOnly) &&
+                              primary_->lanes->of(newest.header.writer).active.load() == newest.header.writer;
+    TRY(hand_back(newest, *existing));
+  }
+  newest.leaf.latch.release();
+  return look_past_locks(newest.header, existing);
 }
 
 // A key shows one row. Ours would hide the erased one from the snapshot in this tree, but not in
@@ -254,6 +278,17 @@ Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
   existing->written_since_snapshot =
       own && TRY(reader_.record_of(view_, header)).write_number > view_.own_writes;
   return {};
+}
+
+// Whether a commit had changed the version that was seen, before the row's present holder came.
+Result<bool> RowWriter::changed_beneath_holder(RowHeader held, const RowHeader& seen) {
+  for (RowHeader header = held; header != seen && header.writer >= view_.settled;) {
+    if (header.writer != held.writer && !header.has(RowHeader::kLockOnly)) return true;
+    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous;
+    if (!previous) break;
+    header = *previous;
+  }
+  return false;
 }
 
 Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
@@ -304,11 +339,12 @@ Result<std::optional<RowHeader>> RowWriter::find_arrival(RowHeader newest, const
 }
 
 // Brings the row up to its newest version, under whatever key that is.
-Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after) {
+Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held) {
   while (after.move && !after.changed_by_us) {
     state_.database.waits.leave_queue(state_.waiter);
     row.key = row.key_storage = after.move->to;
-    Newest newest = TRY(latch_newest(row.key, 0));
+    Newest newest = TRY(latch_newest(row.key, 0, Locks::kAwait, if_held));
+    if (newest.held) return Outcome::kHeld;
     stored = newest.stored;
     newest.leaf.latch.release();
     const auto arrival = TRY(find_arrival(newest.header, *after.move));
@@ -322,14 +358,23 @@ Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after) {
   return Outcome::kChanged;
 }
 
-Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
+Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version, Holder if_held) {
   const auto unless_repeatable = [&]() -> Result<> {
     if (state_.isolation == Isolation::kReadCommitted) return {};
     return fail(ErrorCode::kConflict, "could not serialize access due to concurrent update");
   };
+  // REPEATABLE READ does not wait for a row that it could not write afterwards.
+  Holder holder = state_.isolation == Isolation::kReadCommitted ? if_held : Holder::kReport;
   for (RowHeader expected = row.header;;) {
-    Newest newest = TRY(latch_newest(row.key, row.leaf));
+    Newest newest = TRY(latch_newest(row.key, row.leaf, Locks::kAwait, holder));
     row.leaf = newest.leaf.number();
+    if (newest.held) {
+      newest.leaf.latch.release();
+      if (TRY(changed_beneath_holder(newest.header, expected))) TRY(unless_repeatable());
+      if (if_held == Holder::kReport) return Outcome::kHeld;
+      holder = Holder::kAwait;
+      continue;
+    }
     if (!newest.index) {
       TRY(unless_repeatable());
       return Outcome::kGone;
@@ -354,7 +399,7 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
         continue;
       }
       if (!after.changed_by_us) TRY(unless_repeatable());
-      return catch_up(row, std::move(stored), after);
+      return catch_up(row, std::move(stored), after, if_held);
     }
     TRY(unless_repeatable());
     TRY(hand_back(newest, row));
@@ -363,9 +408,9 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version) {
 }
 
 Result<Outcome> replace_once(TransactionState& state, const Snapshot& snapshot, TreeId tree, Row& row,
-                             NewVersion version) {
+                             NewVersion version, Holder if_held = Holder::kAwait) {
   RowWriter writer(state, snapshot, tree);
-  return writer.run(version, Outcome::kDone, [&] { return writer.replace(row, version); });
+  return writer.run(version, Outcome::kDone, [&] { return writer.replace(row, version, if_held); });
 }
 
 constexpr NewVersion kLock{.flags = RowHeader::kLockOnly};
@@ -379,14 +424,30 @@ Result<Outcome> replace_row(TransactionState& state, const Snapshot& snapshot, T
   return outcome == Outcome::kDone ? Outcome::kChanged : outcome;
 }
 
+Result<Insertion> insert_row(TransactionState& state, const Snapshot& snapshot, TreeId tree, ByteView key,
+                             ByteView value, Row* existing, Holder holder) {
+  TRY(check_key(key));
+  NewVersion version{.operation = Operation::kInsert, .value = value};
+  RowWriter writer(state, snapshot, tree);
+  return writer.run(version, Insertion::kDone, [&] { return writer.insert(key, version, existing, holder); });
+}
+
 }  // namespace
 
 Result<bool> Transaction::insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
                                  Row* existing) {
-  TRY(check_key(key));
-  NewVersion version{.operation = Operation::kInsert, .value = value};
+  return TRY(insert_row(*state_, snapshot, tree, key, value, existing, Holder::kAwait)) == Insertion::kDone;
+}
+
+Result<Insertion> Transaction::try_insert(const Snapshot& snapshot, TreeId tree, ByteView key, ByteView value,
+                                          Row* existing) {
+  return insert_row(*state_, snapshot, tree, key, value, existing, Holder::kReport);
+}
+
+Result<bool> Transaction::get_newest(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row) {
+  NewVersion none;
   RowWriter writer(*state_, snapshot, tree);
-  return writer.run(version, true, [&] { return writer.insert(key, version, existing); });
+  return writer.run(none, true, [&] { return writer.get_newest(key, row); });
 }
 
 Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& row, ByteView value) {
@@ -396,6 +457,10 @@ Result<Outcome> Transaction::update(const Snapshot& snapshot, TreeId tree, Row& 
 
 Result<Outcome> Transaction::lock(const Snapshot& snapshot, TreeId tree, Row& row) {
   return replace_row(*state_, snapshot, tree, row, kLock);
+}
+
+Result<Outcome> Transaction::try_lock(const Snapshot& snapshot, TreeId tree, Row& row) {
+  return replace_once(*state_, snapshot, tree, row, kLock, Holder::kReport);
 }
 
 Result<Outcome> Transaction::erase(const Snapshot& snapshot, TreeId tree, Row& row,
