@@ -7,10 +7,11 @@ the same answers.
 from collections import Counter
 
 from harness import eventually
-from peers import Answer, Peer, Statement, Tally
+from peers import Peer, Statement, Tally
 
 KEYS = 4
 STEPS = 30
+SHOWS_A_KEY_TWICE = "SELECT count(*) > least(count(DISTINCT id), count(DISTINCT tag)) FROM accounts"
 
 
 def step(rng, in_transaction):
@@ -32,6 +33,8 @@ def step(rng, in_transaction):
             f"SELECT sum(balance) FROM accounts WHERE tag >= {tag}",
             f"SELECT * FROM accounts WHERE id = {key} FOR UPDATE",
             "SELECT * FROM accounts WHERE balance > 3 ORDER BY id FOR UPDATE",
+            "SELECT * FROM accounts WHERE balance > 3 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED",
+            f"SELECT * FROM accounts WHERE tag = {tag} FOR UPDATE NOWAIT",
             f"UPDATE accounts SET balance = balance + 1 WHERE id = {key} RETURNING *",
             f"UPDATE accounts SET balance = balance - 4 WHERE id = {key} AND balance >= 4 RETURNING *",
             f"UPDATE accounts SET balance = balance + 2 WHERE tag = {tag} RETURNING *",
@@ -41,6 +44,8 @@ def step(rng, in_transaction):
             insert,
             f"{insert} ON CONFLICT DO NOTHING RETURNING *",
             f"{insert} ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance RETURNING *",
+            f"{insert} ON CONFLICT (id) DO UPDATE SET balance = a.balance - 6 RETURNING *",
+            f"{insert} ON CONFLICT (tag) DO NOTHING RETURNING *",
             f"{insert} ON CONFLICT (tag) DO UPDATE SET balance = 0 WHERE a.balance > 2 RETURNING *",
         ]
     )
@@ -60,20 +65,11 @@ def unwind(peers):
     return [answers[peer] for peer in peers]
 
 
-def met_duplicate(text, answer):
-    """PostgreSQL first waits for any writer of the other row; Tideline only if it changed the key."""
-    return answer.state == "23505" or ("DO NOTHING" in text and answer.tag == b"INSERT 0 0")
-
-
 class Schedules:
     def __init__(self, tideline, postgres, waits_in_tideline):
         self.ours, self.theirs = [Peer(tideline), Peer(tideline)], [Peer(postgres), Peer(postgres)]
         self.watcher, self.waits_in_tideline, self.tally = Peer(postgres), waits_in_tideline, Tally()
         self.history, self.running, self.events = [], ["", ""], Counter()
-        self.rechecked = [
-            False,
-            False,
-        ]  # Whether the transaction has waited for a row, and so tested it again.
 
     def waits_in_postgres(self, pid):
         return self.watcher.run(f"SELECT pg_blocking_pids({pid}) <> '{{}}'").rows == [[b"t"]]
@@ -93,28 +89,16 @@ class Schedules:
         if theirs and theirs.state == "40P01":
             # Which of the two is the victim depends on timing, on both servers.
             answers = unwind(self.ours)
-            victims = [answer.state for answer in answers].count("40P01")
-            assert victims == 1 or met_duplicate(self.running[who], answers[who]), (
-                f"{self.story()}\n{answers}"
-            )
-            raise Parted("deadlocks" if victims else "duplicates seen without waiting")
+            assert [answer.state for answer in answers].count("40P01") == 1, f"{self.story()}\n{answers}"
+            raise Parted("deadlocks")
         ours = self.outcome(self.ours[who], self.waits_in_tideline, may_wait)
         if ours and ours != theirs and "removal of the same key" in ours.message:
+            # PostgreSQL goes on, with two rows under one unique key. It may then meet another key.
+            if theirs and theirs.state == "00000" and theirs.tag != b"INSERT 0 0":
+                assert self.theirs[who].run(SHOWS_A_KEY_TWICE).rows == [[b"t"]], self.story()
             raise Parted("keys reused while the snapshot still sees their row")
-        if ours and ours.state == "40P01":
-            upsert_locks_tag_first = any("ON CONFLICT (tag)" in text for text in self.running)
-            if (theirs and theirs.state == "40001") or upsert_locks_tag_first:
-                raise Parted("deadlocks from another order of locking")
         if theirs and ours:
             return self.tally.record(f"{self.story()}\nSession {who}:", ours, theirs), False
-        if ours and met_duplicate(self.running[who], ours):
-            raise Parted("duplicates seen without waiting")
-        if ours and self.rechecked[1 - who]:
-            raise Parted("rows that PostgreSQL keeps locked although they no longer matched")
-        if (theirs or ours or Answer()).state == "40001":
-            # The row has changed since the snapshot and is also locked: either may be noticed first.
-            assert unwind(self.ours if theirs else self.theirs)[who].state == "40001", self.story()
-            raise Parted("serialization failures on either side of a wait")
         if theirs or ours:
             self.tally.differences.append(
                 f"{self.story()}\nSession {who}:\n  Tideline:   {ours or 'waits'}"
@@ -140,11 +124,11 @@ class Schedules:
         unwind(self.ours)
 
     def interleave(self, rng):
-        self.history, self.rechecked = [], [False, False]
+        self.history = []
         self.send(
             0,
             "DROP TABLE IF EXISTS accounts;"
-            " CREATE TABLE accounts (id int PRIMARY KEY, balance int, tag int UNIQUE);"
+            " CREATE TABLE accounts (id int PRIMARY KEY, balance int CHECK (balance >= 0), tag int UNIQUE);"
             f" INSERT INTO accounts SELECT n, 5, n FROM generate_series(0, {KEYS - 2}) n",
         )
         waiter = None
@@ -156,8 +140,6 @@ class Schedules:
                 who, text or step(rng, in_transaction), other_waits=waiter is not None
             )
             self.events["waits"] += waiting
-            self.rechecked[who] &= in_transaction
-            self.rechecked[who] |= waiting and not self.running[who].startswith("INSERT")
             if agreed and waiter is not None:
                 who = waiter
                 agreed, waiting = self.settle(waiter, may_wait=True)

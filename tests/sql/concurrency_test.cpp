@@ -69,5 +69,51 @@ TEST_F(EngineTest, IndexesMatchTheirTableInEverySnapshotOfEveryNode) {
   } while (running > 0);
 }
 
+class TwoSessions : public EngineTest {
+ protected:
+  TwoSessions() : other(node) {
+    given("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, n int CHECK (n >= 0))");
+    given("INSERT INTO t VALUES (1, 1, 0)");
+  }
+
+  TestSession other;
+};
+
+TEST_F(TwoSessions, ADuplicateWaitsForWhoeverHasUpdatedItsRow) {
+  given("BEGIN; UPDATE t SET n = 1");
+  auto insert = blocked(other, "INSERT INTO t VALUES (2, 1, 0)");
+  given("DELETE FROM t; COMMIT");
+  EXPECT_EQ(insert.get(), "INSERT 0 1");
+}
+
+TEST_F(TwoSessions, AnUpsertIsComputedOnWhatTheHolderOfItsRowLeaves) {
+  given("BEGIN; SELECT * FROM t FOR UPDATE");
+  auto debit = blocked(other, "INSERT INTO t VALUES (1, 1, 0) ON CONFLICT (id) DO UPDATE SET n = t.n - 5");
+  given("UPDATE t SET n = 5; COMMIT");
+  EXPECT_EQ(debit.get(), "INSERT 0 1");
+}
+
+TEST_F(TwoSessions, AnUpsertHoldsNoArbiterWhileItWaitsForThePrimaryKey) {
+  given("BEGIN; INSERT INTO t VALUES (2, 2, 0)");
+  auto upsert = blocked(other, "INSERT INTO t VALUES (2, 3, 0) ON CONFLICT (code) DO NOTHING");
+  given("UPDATE t SET code = 3 WHERE id = 2; ROLLBACK");
+  EXPECT_EQ(upsert.get(), "INSERT 0 1");
+}
+
+TEST_F(TwoSessions, ARowThatNoLongerMatchesAfterAWaitStaysLocked) {
+  given("BEGIN; UPDATE t SET n = 1");
+  auto update = blocked(other, "BEGIN; UPDATE t SET n = 2 WHERE n = 0");
+  given("COMMIT");
+  EXPECT_EQ(update.get(), "UPDATE 0");
+  expect({{"SELECT * FROM t FOR UPDATE NOWAIT", "55P03"}});
+}
+
+TEST_F(TwoSessions, RepeatableReadDoesNotWaitForARowThatItCannotWrite) {
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  EXPECT_EQ(other("UPDATE t SET n = 1"), "UPDATE 1");
+  EXPECT_EQ(other("BEGIN; UPDATE t SET n = 2"), "UPDATE 1");
+  expect({{"UPDATE t SET n = 3", "40001"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

@@ -53,6 +53,8 @@ class RowDecoder {
 struct IndexEntry {
   // `context.row` is the row. Afterwards `present` is false if a partial index leaves it out.
   void build(const Index& index, EvalContext& context, ByteView row_key);
+  // False also in a unique index, if a NULL makes the key distinct from all others.
+  [[nodiscard]] bool is_unique() const { return !value.empty(); }
   [[nodiscard]] bool same_as(const IndexEntry& other) const {
     return present == other.present && (!present || (key == other.key && value == other.value));
   }

@@ -146,33 +146,33 @@ class Insert final : public Operator {
   // Starts again whenever the conflicting row changes under it.
   bool upsert(const ConflictAction& action, const Value* row) {
     for (;; tick()) {
-      const Index* taken = writer_.insert_unless_taken(row, action.arbiters, existing_);
-      if (taken == nullptr) {
+      if (writer_.insert_unless_taken(row, action.arbiters, existing_)) {
         if (action.updates) std::copy_n(row, plan_.values.size(), slots().from(plan_.first));
         return true;
       }
-      if (!action.updates && !runtime().mode.repeatable()) return false;
-      if (!taken->primary && !writer_.follow_entry(*taken, existing_)) continue;
-      if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
-        throw SqlError(sqlstate::kSerializationFailure,
-                       "could not serialize access due to concurrent update");
-      }
-      if (!decoder_ || !updater_) return false;
-      if (existing_.written_since_snapshot) {
+      if (action.updates && existing_.written_since_snapshot) {
         throw SqlError(sqlstate::kCardinalityViolation,
                        "ON CONFLICT DO UPDATE command cannot affect row a second time")
             .with_hint(
                 "Ensure that no rows proposed for insertion within the same command have duplicate "
                 "constrained values.");
       }
+      // The update must be judged and computed on what the row's holder leaves.
+      if (action.updates && existing_.may_be_locked && !lock_existing()) continue;
+      if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
+        throw SqlError(sqlstate::kSerializationFailure,
+                       "could not serialize access due to concurrent update");
+      }
+      if (!decoder_ || !updater_) return false;
       decoder_->decode(existing_, slots().from(plan_.first), arena_);
-      if (!taken->primary && !writer_.collide(*taken, row, slots().from(plan_.first))) continue;
       const bool wanted = slots().passes(action.condition);
-      const RowOutcome outcome =
-          wanted ? updater_->update(existing_)
-                 : must(execution().transaction().lock(execution().snapshot, plan_.table->tree, existing_));
-      if (outcome == RowOutcome::kDone) return wanted;
+      if (wanted ? updater_->update(existing_) == RowOutcome::kDone : lock_existing()) return wanted;
     }
+  }
+
+  bool lock_existing() {
+    return must(execution().transaction().lock(execution().snapshot, plan_.table->tree, existing_)) ==
+           RowOutcome::kDone;
   }
 
   InsertPlan plan_;
@@ -213,6 +213,9 @@ class TargetOperator : public Operator {
 
  protected:
   virtual RowOutcome act(txn::Row& row) = 0;
+  virtual RowOutcome lock(txn::Row& row) {
+    return must(execution().transaction().lock(execution().snapshot, table().tree, row));
+  }
 
   [[nodiscard]] const Table& table() const { return *target_.source.table; }
   [[nodiscard]] Slot first_slot() const { return target_.source.first; }
@@ -229,7 +232,13 @@ class TargetOperator : public Operator {
  private:
   bool act_on_newest(txn::Row& row) {
     RowOutcome outcome = act(row);
-    while (outcome == RowOutcome::kChanged && still_qualifies(row)) outcome = act(row);
+    while (outcome == RowOutcome::kChanged) {
+      if (still_qualifies(row)) {
+        outcome = act(row);
+      } else if (outcome = lock(row); outcome == RowOutcome::kDone) {
+        outcome = RowOutcome::kGone;  // As in PostgreSQL, the reason for passing over it must last.
+      }
+    }
     if (outcome != RowOutcome::kDone) execution().skipped_rows = true;
     return outcome == RowOutcome::kDone;
   }
@@ -343,22 +352,17 @@ class RowLocks final : public TargetOperator {
       : TargetOperator(slots, std::move(input), std::move(target)), wait_(wait) {}
 
  private:
-  RowOutcome act(txn::Row& row) override {
-    txn::Transaction& transaction = execution().transaction();
-    if (wait_ == LockWait::kWait) return must(transaction.lock(execution().snapshot, table().tree, row));
+  RowOutcome act(txn::Row& row) override { return lock(row); }
 
-    runtime().check_interrupts();
-    const txn::Savepoint before = transaction.savepoint();
-    transaction.set_limits({.lock_timeout = 1ns, .deadline = runtime().limits.deadline});
-    Result<RowOutcome> outcome = transaction.lock(execution().snapshot, table().tree, row);
-    transaction.set_limits(runtime().limits);
-    if (outcome || outcome.error().code != ErrorCode::kLockTimeout) return must(std::move(outcome));
-    if (wait_ == LockWait::kFail) {
+  RowOutcome lock(txn::Row& row) override {
+    if (wait_ == LockWait::kWait) return TargetOperator::lock(row);
+    const RowOutcome outcome =
+        must(execution().transaction().try_lock(execution().snapshot, table().tree, row));
+    if (outcome == RowOutcome::kHeld && wait_ == LockWait::kFail) {
       throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
                      table().name);
     }
-    must(transaction.rollback_to(before));
-    return RowOutcome::kGone;
+    return outcome;
   }
 
   LockWait wait_;

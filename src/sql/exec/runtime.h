@@ -87,7 +87,6 @@ class Runtime final : public Environment {
   const std::string database_name;
   Oid role_oid = 0;
   txn::Transaction transaction;
-  txn::WaitLimits limits;
   TransactionMode mode;
   Settings settings;
   Execution* execution = nullptr;  // The statement that is running.

@@ -5,6 +5,13 @@
 #include "sql/types/text.h"
 
 namespace tideline::sql {
+namespace {
+
+bool is_among(const Index& index, TableWriter::Arbiters arbiters) {
+  return std::ranges::find(arbiters, &index) != arbiters.end();
+}
+
+}  // namespace
 
 void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
   for (const KeyPart& part : index.parts) columns[part.column] = true;
@@ -73,54 +80,102 @@ void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value
   entry.build(index, context, row_key);
 }
 
-// A null index is the tree of a table without a primary key.
-bool TableWriter::try_insert(const Index* index, const Value* row, txn::Row* existing) {
-  if (index == nullptr || index->primary) {
-    return must(transaction_.insert(execution_.snapshot, table_.tree, key_, value_, existing));
+// False if a partial index has no entry for the row.
+bool TableWriter::prepare_entry(const Index& index, const Value* row) {
+  if (!index.primary) build_entry(entry_, index, row, key_);
+  return index.primary || entry_.present;
+}
+
+TableWriter::Pending TableWriter::pending(const Index& index) const {
+  if (index.primary) return {table_.tree, key_, value_};
+  return {index.tree, entry_.key, entry_.value};
+}
+
+txn::Insertion TableWriter::try_insert(const Index& index, txn::Row* existing) {
+  const auto [tree, key, value] = pending(index);
+  return must(transaction_.try_insert(execution_.snapshot, tree, key, value, existing));
+}
+
+void TableWriter::insert_or_fail(const Index& index) {
+  const auto [tree, key, value] = pending(index);
+  while (!must(transaction_.insert(execution_.snapshot, tree, key, value))) {
+    txn::Row owner;
+    if (index.primary || find_owner(index, owner)) fail_duplicate(index, key);
   }
-  build_entry(entry_, *index, row, key_);
-  return !entry_.present ||
-         must(transaction_.insert(execution_.snapshot, index->tree, entry_.key, entry_.value, existing));
+}
+
+// An entry has no lock of its own while its row is merely updated, but that transaction may yet remove it.
+bool TableWriter::find_owner(const Index& index, txn::Row& owner) {
+  const Pending wanted = pending(index);
+  const auto newest = [&](TreeId tree, ByteView key, txn::Row& row) {
+    return must(transaction_.get_newest(execution_.snapshot, tree, key, row));
+  };
+  if (index.primary) return newest(wanted.tree, wanted.key, owner);
+  bool found = false;
+  for (std::optional<txn::RowHeader> followed; newest(wanted.tree, wanted.key, found_entry_);) {
+    if (followed == found_entry_.header) return found ? true : throw damaged_index(index);
+    found = newest(table_.tree, row_key_of(index, found_entry_), owner);
+    if (found && !owner.committed_since_snapshot) return true;
+    followed = found_entry_.header;
+    execution_.tick();
+  }
+  return false;
+}
+
+void TableWriter::insert_keyless_row() {
+  if (table_.primary_key() != nullptr) return;
+  CHECK(must(transaction_.insert(execution_.snapshot, table_.tree, key_, value_)));
 }
 
 void TableWriter::insert(const Value* row) {
   prepare(row, true);
-  if (!try_insert(nullptr, row, nullptr)) fail_duplicate(table_.indexes.at(0), key_);
-  for (const Index& index : table_.secondary_indexes()) {
-    if (!try_insert(&index, row, nullptr)) fail_duplicate(index, entry_.key);
+  insert_keyless_row();
+  for (const Index& index : table_.indexes) {
+    if (prepare_entry(index, row)) insert_or_fail(index);
   }
 }
 
-const Index* TableWriter::insert_unless_taken(const Value* row, std::span<const Index* const> arbiters,
-                                              txn::Row& existing) {
+// The arbiters come first, so that of two racing insertions of one row, the later is never taken for a
+// duplicate in another index.
+bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing) {
   prepare(row, true);
   const txn::Savepoint before = transaction_.savepoint();
-  for (const Index* arbiter : arbiters) {
-    if (try_insert(arbiter, row, &existing)) continue;
-    if (arbiter != arbiters.front()) must(transaction_.rollback_to(before));
-    return arbiter;
+  for (;; execution_.tick()) {
+    txn::Insertion outcome = txn::Insertion::kDone;
+    const auto blocks = [&](const Index* index) {
+      if (prepare_entry(*index, row)) outcome = try_insert(*index, &existing);
+      return outcome != txn::Insertion::kDone;
+    };
+    const auto blocks_too = [&](const Index& index) { return !is_among(index, arbiters) && blocks(&index); };
+    if (const auto arbiter = std::ranges::find_if(arbiters, blocks); arbiter == arbiters.end()) {
+      insert_keyless_row();
+      if (std::ranges::none_of(table_.indexes, blocks_too)) return true;
+    } else if ((*arbiter)->primary || entry_.is_unique()) {
+      must(transaction_.rollback_to(before));  // Nothing is held while waiting for an arbiter.
+      if ((*arbiter)->primary && outcome == txn::Insertion::kTaken) return false;
+      if (find_owner(**arbiter, existing)) return false;
+      continue;
+    }
+    must(transaction_.rollback_to(before));
+    if (insert_in_order(row, arbiters)) return true;
+    must(transaction_.rollback_to(before));
   }
-  if (table_.primary_key() == nullptr) CHECK(try_insert(nullptr, row, nullptr));
+}
+
+// Waits for other keys in the order of a plain insertion, so that the two cannot deadlock. False if
+// an arbiter has become taken meanwhile.
+bool TableWriter::insert_in_order(const Value* row, Arbiters arbiters) {
+  insert_keyless_row();
+  bool inserted = true;
   for (const Index& index : table_.indexes) {
-    if (std::ranges::find(arbiters, &index) != arbiters.end() || try_insert(&index, row, nullptr)) continue;
-    fail_duplicate(index, index.primary ? key_ : entry_.key);
+    if (!prepare_entry(index, row)) continue;
+    if (!is_among(index, arbiters)) {
+      insert_or_fail(index);
+    } else if (try_insert(index, nullptr) != txn::Insertion::kDone) {
+      inserted = false;
+    }
   }
-  return nullptr;
-}
-
-bool TableWriter::follow_entry(const Index& index, txn::Row& existing) {
-  old_key_ = row_key_of(index, existing);
-  // Only an insertion waits for the row's writer and then gives its newest version.
-  const txn::Savepoint before = transaction_.savepoint();
-  if (!must(transaction_.insert(execution_.snapshot, table_.tree, old_key_, {}, &existing))) return true;
-  must(transaction_.rollback_to(before));
-  return false;
-}
-
-bool TableWriter::collide(const Index& index, const Value* left, const Value* right) {
-  build_entry(entry_, index, left, {});
-  build_entry(old_entry_, index, right, {});
-  return entry_.same_as(old_entry_);
+  return inserted;
 }
 
 txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Value* after) {
@@ -131,7 +186,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
       must(moves ? transaction_.erase(execution_.snapshot, table_.tree, stored, key_)
                  : transaction_.update(execution_.snapshot, table_.tree, stored, value_));
   if (outcome != txn::Outcome::kDone) return outcome;
-  if (moves && !try_insert(nullptr, after, nullptr)) fail_duplicate(table_.indexes[0], key_);
+  if (moves) insert_or_fail(table_.indexes[0]);
   for (const Index* index : updated_indexes_) {
     build_entry(old_entry_, *index, before, old_key_);
     build_entry(entry_, *index, after, moves ? key_ : old_key_);
@@ -156,10 +211,7 @@ void TableWriter::replace_entry(const Index& index) {
   if (old_entry_.present && !must(transaction_.erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
     throw damaged_index(index);
   }
-  if (entry_.present &&
-      !must(transaction_.insert(execution_.snapshot, index.tree, entry_.key, entry_.value))) {
-    fail_duplicate(index, entry_.key);
-  }
+  if (entry_.present) insert_or_fail(index);
 }
 
 bool TableWriter::can_defer_inserts() const {

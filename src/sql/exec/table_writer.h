@@ -11,21 +11,17 @@ namespace tideline::sql {
 // so the row is written first. Any error leaves partial writes for the session to roll back.
 class TableWriter {
  public:
+  using Arbiters = std::span<const Index* const>;
+
   TableWriter(Execution& execution, const Table& table);
 
   // Tells update() that no other columns change.
   void limit_updates_to(const std::vector<bool>& assigned);
 
   void insert(const Value* row);
-  // Inserts unless one of the unique `arbiters` has the key. Then nothing is written, and it gives that
-  // index, with its newest entry in `existing`.
-  const Index* insert_unless_taken(const Value* row, std::span<const Index* const> arbiters,
-                                   txn::Row& existing);
-  // Replaces such an entry by the newest version of its row. False if that row is gone.
-  bool follow_entry(const Index& index, txn::Row& existing);
-  // Whether two rows have the same key in a secondary index.
-  bool collide(const Index& index, const Value* left, const Value* right);
-
+  // Inserts unless one of the unique `arbiters` has the key. Then nothing is written, and `existing`
+  // is the newest version of the row that has it.
+  bool insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing);
   txn::Outcome update(txn::Row& stored, const Value* before, const Value* after);
   txn::Outcome erase(txn::Row& stored, const Value* before);
 
@@ -47,6 +43,11 @@ class TableWriter {
   void release_buffers() noexcept;
 
  private:
+  struct Pending {
+    TreeId tree;
+    ByteView key;
+    ByteView value;
+  };
   struct Deferred {
     WriteBuffer rows;
     DeferredEntries entries;
@@ -56,7 +57,16 @@ class TableWriter {
   void prepare(const Value* row, bool with_key);
   void validate(const Value* row);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
-  bool try_insert(const Index* index, const Value* row, txn::Row* existing);
+  void insert_keyless_row();
+  bool insert_in_order(const Value* row, Arbiters arbiters);
+  bool prepare_entry(const Index& index, const Value* row);
+
+  // These act on what is prepared for the index: the row itself for the primary key, or else `entry_`.
+  [[nodiscard]] Pending pending(const Index& index) const;
+  txn::Insertion try_insert(const Index& index, txn::Row* existing);
+  void insert_or_fail(const Index& index);
+  // Waits for all who could free the key, and gives the row that then has it.
+  bool find_owner(const Index& index, txn::Row& owner);
   void replace_entry(const Index& index);
   [[noreturn]] void fail_duplicate(const Index& index, ByteView key) const;
   [[noreturn]] void fail_row(SqlError error, const Value* row) const;
@@ -73,6 +83,7 @@ class TableWriter {
   Bytes value_;
   IndexEntry entry_;
   IndexEntry old_entry_;
+  txn::Row found_entry_;
   Arena arena_;
   std::unique_ptr<Deferred> deferred_;
 };

@@ -148,10 +148,9 @@ void Connection::begin_statement(const Node* statement) {
       std::chrono::duration_cast<std::chrono::microseconds>(statement_started_ - block_.started_at()).count();
   if (!runtime_.mode.has_queried) first_query_at_ = statement_started_;
   const Settings::Effects& effects = runtime_.settings.effects();
-  runtime_.limits = {
-      effects.lock_timeout,
-      std::min(deadline_after(statement_started_, effects.statement_timeout), transaction_deadline())};
-  runtime_.transaction.set_limits(runtime_.limits);
+  runtime_.transaction.set_limits(
+      {effects.lock_timeout,
+       std::min(deadline_after(statement_started_, effects.statement_timeout), transaction_deadline())});
   // After set_limits(), which forgets the cancel that came with a kill.
   if (killed_.stop_requested()) throw terminated();
 }

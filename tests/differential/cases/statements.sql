@@ -186,3 +186,8 @@ DECLARE c CURSOR FOR SELECT 1
 BEGIN; VACUUM t
 ROLLBACK
 DROP TABLE t
+
+-- A NULL conflicts with nothing, not even in a row with the same primary key.
+CREATE TABLE nullable_arbiter (id int PRIMARY KEY, tag int UNIQUE, n int); INSERT INTO nullable_arbiter VALUES (1, NULL, 0)
+INSERT INTO nullable_arbiter VALUES (1, NULL, 1) ON CONFLICT (tag) DO NOTHING
+INSERT INTO nullable_arbiter VALUES (1, NULL, 1) ON CONFLICT (tag) DO UPDATE SET n = 2 RETURNING *
