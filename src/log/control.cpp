@@ -73,9 +73,7 @@ Result<Newest> read_newest(const File& file) {
     }
   }
   if (!slots[0] && !slots[1]) {
-    return fail(ErrorCode::kCorrupt,
-                "{} is {}; move the data folder away and start the node, which clones itself",
-                file.path().string(), slots[0].error().message);
+    return fail(ErrorCode::kCorrupt, "{} is {}", file.path().string(), slots[0].error().message);
   }
   const std::size_t best = !slots[0] || (slots[1] && slots[1]->sequence > slots[0]->sequence) ? 1 : 0;
   return Newest{*std::move(slots[best]), 1 - best};
@@ -92,18 +90,29 @@ Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
   return file.sync();
 }
 
-Result<> create(const Path& data_dir) {
-  for (const char* folder : {"pages", "log"}) {
-    if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
-      return fail(ErrorCode::kCorrupt,
-                  "{} has {} but no control file; move it away and start the node, which clones itself",
-                  data_dir.string(), folder);
-    }
-  }
+// The rename is durable once the folder is synced.
+Result<> create(const Path& data_dir, const ControlState& state) {
   const File file = TRY(File::open(data_dir / "control.new", {.create = true, .direct = true}));
   TRY(file.allocate(0, 2 * kSlotBytes));
-  for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode({})));
+  for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode({.state = state})));
   return rename_file(file.path(), data_dir / "control");
+}
+
+Result<> create_in_empty_folder(const Path& data_dir) {
+  for (const char* folder : {"pages", "log"}) {
+    if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
+      return fail(ErrorCode::kCorrupt, "{} has {} but no control file", data_dir.string(), folder);
+    }
+  }
+  return create(data_dir, {});
+}
+
+// No log reaches as far as this state says, so the log is not opened, and stays as it is until a resync.
+Result<> replace_with_unusable(const Path& data_dir, const Error& damage) {
+  if (path_exists(data_dir / "control")) TRY(rename_file(data_dir / "control", data_dir / "control.damaged"));
+  return create(
+      data_dir,
+      {.condition = Condition::kUnusable, .unusable_because = damage.message, .log_reached = Lsn::max()});
 }
 
 class ControlFile final : public Control {
@@ -152,13 +161,9 @@ class ControlFile final : public Control {
   Slot slot_;                       // Changed under both mutexes.
 };
 
-}  // namespace
-
-Result<std::unique_ptr<Control>> Control::open(const Path& data_dir) {
-  TRY(make_directories(data_dir));
-  File lock = TRY(File::open(data_dir / "lock", {.create = true}));
-  TRY(lock.lock());
-  if (!path_exists(data_dir / "control")) TRY(create(data_dir));
+// Takes `lock` only if it succeeds.
+Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, File& lock) {
+  if (!path_exists(data_dir / "control")) TRY(create_in_empty_folder(data_dir));
   File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
   TRY(file.lock());  // Somebody may have taken the lock file for stale, and deleted it.
   // A process that crashed may have left these unsynced.
@@ -167,6 +172,19 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir) {
   Newest newest = TRY(read_newest(file));
   TRY(write_slot(file, newest.other_index, encode(newest.slot)));
   return std::make_unique<ControlFile>(data_dir, std::move(lock), std::move(file), std::move(newest.slot));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged if_damaged) {
+  TRY(make_directories(data_dir));
+  File lock = TRY(File::open(data_dir / "lock", {.create = true}));
+  TRY(lock.lock());
+  auto control = open_locked(data_dir, lock);
+  if (control || control.error().code != ErrorCode::kCorrupt || if_damaged == IfDamaged::kFail)
+    return control;
+  TRY(replace_with_unusable(data_dir, control.error()));
+  return open_locked(data_dir, lock);
 }
 
 Result<ControlState> Control::peek(const Path& data_dir) {

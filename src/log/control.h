@@ -33,9 +33,14 @@ struct ControlState {
 // A data folder: its lock, and its control file. Thread-safe.
 class Control {
  public:
-  // Creates the folder and an empty state where there is none. kConflict if another process has the
-  // folder, kCorrupt if the state is damaged, or missing beside pages or log.
-  static Result<std::unique_ptr<Control>> open(const Path& data_dir);
+  // What to do with a state that is damaged, or missing beside pages or log.
+  enum class IfDamaged : bool {
+    kFail,         // With kCorrupt.
+    kAwaitResync,  // Start anew as unusable. To its shard, such a node is one with an empty disk.
+  };
+
+  // Creates the folder and an empty state where there is none. kConflict if another process has the folder.
+  static Result<std::unique_ptr<Control>> open(const Path& data_dir, IfDamaged if_damaged = IfDamaged::kFail);
   // Looks without the lock.
   static Result<ControlState> peek(const Path& data_dir);
   virtual ~Control() = default;

@@ -236,7 +236,7 @@ class RunningNode final : public Node {
 Result<std::unique_ptr<Node>> Node::start(const Config& config) {
   const PeerIdentity identity = TRY(peer_identity(config, ""));
   if (!config.repo.empty()) TRY(repo::Repository::open(repository_options(config)));
-  auto control = TRY(Control::open(config.data_dir));
+  auto control = TRY(Control::open(config.data_dir, Control::IfDamaged::kAwaitResync));
   auto clients = TRY(pgwire::Server::start({.listen = config.client_listen,
                                             .tls = identity.tls,
                                             .max_connections = config.max_connections,

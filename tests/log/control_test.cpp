@@ -43,6 +43,8 @@ TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   store_state(dir);
   overwrite(dir, 0, Format{"TIDECTRL", 2}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
+  EXPECT_TRUE(
+      fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
   overwrite(dir, 20, "damage");
   overwrite(dir, kSecondSlot + 20, "damage");
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
@@ -78,6 +80,25 @@ TEST(Control, AFolderWithLogButNoControlFileIsDamaged) {
   node.close();
   must(remove_file(node.dir.path() / "control"));
   EXPECT_TRUE(fails_with(Control::open(node.dir.path()), ErrorCode::kCorrupt));
+}
+
+TEST(Control, OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched) {
+  for (const bool removed : {false, true}) {
+    LogNode node;
+    must(node.log->start_timeline({1, 11}));
+    node.close();
+    const Path control_file = node.dir.path() / "control";
+    must(removed ? remove_file(control_file) : replace_file(control_file, "garbage"));
+    const auto segments = must(list_directory(node.dir.path() / "log"));
+
+    for (int start = 0; start < 2; ++start) {
+      const auto control = must(Control::open(node.dir.path(), Control::IfDamaged::kAwaitResync));
+      EXPECT_EQ(control->state().condition, Condition::kUnusable);
+      EXPECT_TRUE(fails_with(Log::open(*control, {}), ErrorCode::kCorrupt));
+    }
+    EXPECT_EQ(must(list_directory(node.dir.path() / "log")), segments);
+    EXPECT_EQ(read_file(node.dir.path() / "control.damaged").value_or(""), removed ? "" : "garbage");
+  }
 }
 
 // The checksum is mended, so that the fields themselves are tried.
