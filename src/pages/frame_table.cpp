@@ -7,6 +7,13 @@
 
 namespace tideline {
 
+std::size_t FrameTable::capacity_within(std::uint64_t bytes) {
+  constexpr std::size_t kBucketBytes = 4 * sizeof(std::uint32_t);
+  // The sweep and a requested checkpoint each list a dirty page in 16 bytes, in a vector that doubles.
+  constexpr std::size_t kCheckpointBytes = 64;
+  return bytes / (kPageBytes + sizeof(Frame) + kBucketBytes + kCheckpointBytes);
+}
+
 FrameTable::FrameTable(std::size_t capacity)
     : capacity_(capacity),
       mask_(std::bit_ceil(2 * capacity) - 1),

@@ -15,6 +15,9 @@ namespace tideline {
 // only as frames come into use, so opening costs the same for any size.
 class FrameTable {
  public:
+  // How many frames fit in this memory, with all that grows with their number.
+  [[nodiscard]] static std::size_t capacity_within(std::uint64_t bytes);
+
   explicit FrameTable(std::size_t capacity);
   FrameTable(const FrameTable&) = delete;
   FrameTable& operator=(const FrameTable&) = delete;

@@ -13,7 +13,7 @@ struct PageCache::Parts {
       : log(the_log),
         files(std::move(the_files)),
         position(log, control.state()),
-        table(options.cache_bytes / kPageBytes),
+        table(FrameTable::capacity_within(options.cache_bytes)),
         prefaulter(table),
         loader(table, *files, changes, position),
         writer(control, log, *files, loader, changes, position),

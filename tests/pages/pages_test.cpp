@@ -206,6 +206,13 @@ TEST(PageCache, UnsavedPagesStayOffTheDiskAndOnTheNode) {
   EXPECT_LE(node.control->state().ceiling, node.log->saved().get());
 }
 
+TEST(PageCache, ItsFramesAndTheirIndexFitInItsSize) {
+  constexpr std::uint64_t kSize = 64 * kMiB;
+  const TestStorage node({.cache_bytes = kSize});
+  EXPECT_LE(node.cache->capacity_pages() * (kPageBytes + sizeof(Frame) + 16), kSize);
+  EXPECT_GT(node.cache->capacity_pages() * kPageBytes, kSize / 100 * 97);
+}
+
 TEST(PageCache, AFullDiskRefusesNewPagesAndRecovers) {
   TestStorage node;
   node.lead();
