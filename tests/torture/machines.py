@@ -16,7 +16,7 @@ from typing import Any
 
 from .disk import Disk
 from .links import Address, Links
-from .shard import ROOT, Shard, Stuck
+from .shard import ROOT, Shard, Stuck, private_copy
 
 SHIM = Path(os.environ.get("TIDELINE_SHIM", ROOT / "build/bin/torture_shim.so"))
 ETCD = "etcd"
@@ -69,7 +69,7 @@ class Machines:
             to_etcd = self.links.route(name, ETCD, address_in(etcd))
             self._routes[name] = [f"etcd_endpoints=https://{to_etcd}"]
             self._routes[name] += [f"peer_routes={','.join(routes)}"] if routes else []
-            self.disks[name] = Disk(Path(node["data_dir"]), status["repo"], SHIM)
+            self.disks[name] = Disk(Path(node["data_dir"]), status["repo"], private_copy(SHIM))
         for name in [ETCD, *self.names]:
             self.start(name)
 

@@ -1,10 +1,14 @@
 """A shard as its operator sees it: through the documented commands alone."""
 
+import atexit
+import functools
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -21,6 +25,14 @@ SERVING = ("primary", "standby")
 NODE_FACTS = (
     "name state reason pid timeline flushed_lsn replayed_lsn last_rejoin refusing_writes sync".split()
 )
+
+
+@functools.cache
+def private_copy(built: Path) -> Path:
+    """Made once, so that a build during the run changes nothing."""
+    folder = tempfile.mkdtemp(prefix="tideline-torture-")
+    atexit.register(shutil.rmtree, folder, ignore_errors=True)
+    return Path(shutil.copy(built, folder))
 
 
 class Stuck(Exception):
@@ -43,6 +55,7 @@ class Outcome:
 class Shard:
     def __init__(self, flags: list[str], recorder: Recorder, patience: float) -> None:
         self.flags, self.recorder, self.patience = flags, recorder, patience
+        self.program = private_copy(PROGRAM)
 
     def run(
         self,
@@ -55,9 +68,8 @@ class Shard:
         command, began = [*map(str, words), *self.flags], time.monotonic()
         after, number = interrupt or (self.patience, signal.SIGKILL)
         pipes: Any = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
-        with subprocess.Popen(
-            [PROGRAM, *command], text=True, env=SANITIZER_OPTIONS | dict(os.environ) | (env or {}), **pipes
-        ) as process:
+        env = SANITIZER_OPTIONS | dict(os.environ) | (env or {})
+        with subprocess.Popen([self.program, *command], text=True, env=env, **pipes) as process:
             try:
                 output, errors = process.communicate(timeout=after)
                 interrupted = False
@@ -128,6 +140,7 @@ def is_whole(sample: Event) -> bool:
     return bool(sample["primary"]) and states.count("primary") == 1 and set(states) <= set(SERVING)
 
 
+@functools.cache
 def fault_points(prefix: str = "") -> list[str]:
     sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
     return sorted(set(re.findall(rf'fault_point\("({prefix}[a-z_.]+)"\)', sources)))
