@@ -23,11 +23,15 @@ Path segment_path(const Path& folder, std::uint64_t index) {
 
 }  // namespace
 
-PageFiles::PageFiles(Path folder) : folder_(std::move(folder)), segments_(kMaxPageCount / kSegmentPages) {}
+PageFiles::PageFiles(Path folder, File positions)
+    : folder_(std::move(folder)),
+      positions_(std::move(positions)),
+      segments_(kMaxPageCount / kSegmentPages) {}
 
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count) {
-  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages"));
-  TRY(make_directories(files->folder_));
+  TRY(make_directories(data_dir / "pages"));
+  File positions = TRY(PositionFile::open(data_dir));
+  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions)));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
        index < files->segments_.size() && files->page_count_ == index * kSegmentPages; ++index) {
@@ -42,19 +46,45 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
                 files->folder_.string(), files->page_count(), synced_page_count);
   }
+  TRY(files->positions_.shrink(files->page_count()));
+  (void)files->positions_.grow(files->page_count());  // On a full disk, writes take the space later.
   return files;
 }
 
-Result<> PageFiles::read(std::span<const PageBuffer> pages) { return transfer(pages, false); }
+// A position is noted after its page is written, and looked up before the page is read.
+Result<std::vector<Lsn>> PageFiles::read_against_positions(std::span<const PageBuffer> pages) {
+  std::vector<Lsn> noted = TRY(positions_.read(pages));
+  TRY(transfer(pages, false));
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (page_position(pages[i].page) < noted[i]) break_seal(pages[i].page);
+  }
+  return noted;
+}
+
+Result<> PageFiles::read(std::span<const PageBuffer> pages) {
+  TRY(read_against_positions(pages));
+  return {};
+}
+
+Result<> PageFiles::read_alone(std::span<const PageBuffer> pages) {
+  const std::vector<Lsn> noted = TRY(read_against_positions(pages));
+  std::vector<PageBuffer> ahead;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    const auto [id, page] = pages[i];
+    if (page_position(page) > noted[i] && page_is_intact(id, page)) ahead.push_back(pages[i]);
+  }
+  (void)positions_.write(ahead);  // A full disk must not fail a read.
+  return {};
+}
 
 Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   if (pages.empty()) return {};
   TRY(grow(number_of(std::ranges::max(pages, {}, &PageBuffer::id).id) + 1));
   TRY(fault_point("pages.write"));
-  auto written = transfer(pages, true);
+  const Result<> written = transfer(pages, true);
   // After the write, so that a sync that clears the flag has this write behind it.
   for (const PageBuffer& page : pages) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
-  return written;
+  return written ? positions_.write(pages) : written;
 }
 
 Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
@@ -91,6 +121,7 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
     const std::uint64_t index = page_count_ / kSegmentPages;
     const std::uint64_t goal = std::min(with_slack(page_count), (index + 1) * kSegmentPages);
     TRY(fault_point("pages.grow"));
+    TRY(positions_.grow(goal));
     if (!segments_[index]) {
       File file = TRY(File::open(segment_path(folder_, index), {.create = true, .direct = true}));
       TRY(file.truncate(0));  // Whatever has this name is left over.
@@ -109,6 +140,7 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
 Result<> PageFiles::shrink(std::uint64_t page_count) {
   if (page_count >= page_count_) return {};
   page_count_ = page_count;
+  TRY(positions_.shrink(page_count));
   for (std::uint64_t index = segments_.size(); index-- > page_count / kSegmentPages;) {
     if (!segments_[index]) continue;
     TRY(segments_[index]->file.truncate((page_count - std::min(page_count, index * kSegmentPages)) *
@@ -124,6 +156,7 @@ Result<std::uint64_t> PageFiles::sync() {
   for (std::uint64_t index = 0; index * kSegmentPages < count; ++index) {
     if (segments_[index]->unsynced.exchange(false)) TRY(segments_[index]->file.sync());
   }
+  TRY(positions_.sync());
   if (folder_unsynced_.exchange(false)) TRY(sync_directory(folder_));
   return count;
 }

@@ -6,15 +6,9 @@
 #include <span>
 #include <vector>
 
-#include "base/file.h"
-#include "pages/page.h"
+#include "pages/position_file.h"
 
 namespace tideline {
-
-struct PageBuffer {
-  PageId id;
-  char* page;  // Direct-I/O aligned.
-};
 
 // The page address space, as numbered files under `pages/`. Only those names are ever opened.
 // Thread-safe. Restore and rewind use it directly, while no cache is open.
@@ -24,8 +18,11 @@ class PageFiles {
   static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count);
 
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
-  // were never written read as zeros. Neither call checks or seals pages.
+  // were never written read as zeros. Callers check and seal pages. A page that comes back older than
+  // it was written fails that check, like a torn one.
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
+  // For pages that nobody writes meanwhile. It also notes positions that a crash or an upgrade left out.
+  [[nodiscard]] Result<> read_alone(std::span<const PageBuffer> pages);
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
   // Takes disk space for all pages below `page_count`.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
@@ -43,10 +40,13 @@ class PageFiles {
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
   };
 
-  explicit PageFiles(Path folder);
+  PageFiles(Path folder, File positions);
+  // Gives the positions that the pages should have reached.
+  Result<std::vector<Lsn>> read_against_positions(std::span<const PageBuffer> pages);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
 
   Path folder_;
+  PositionFile positions_;
   std::mutex grow_mutex_;
   std::mutex sync_mutex_;
   std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.

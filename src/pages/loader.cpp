@@ -38,7 +38,7 @@ Result<> Loader::load(std::span<const PagePin> pins) {
       reads.push_back({pin.id(), pin.frame().page});
       claimed.push_back(&pin.frame());
     }
-    auto read = files_.read(reads);
+    auto read = files_.read_alone(reads);
     for (Frame* frame : claimed) read ? finish_loading(*frame) : abandon_loading(*frame);
     if (!read) return read;
     last_cache_miss = now();

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kPageVersion = 2;
 constexpr std::uint32_t kVersionWithoutDigest = 1;
+constexpr std::uint32_t kNoVersion = ~0U;
 
 std::uint32_t linear_crc(ByteView bytes) { return ~crc32c(bytes, ~0U); }
 
@@ -86,6 +87,8 @@ void seal_page(PageId id, char* page) {
   store(page + offsetof(PageHeader, number), static_cast<std::uint32_t>(number_of(id)));
   store(page + offsetof(PageHeader, header_crc), compute_header_crc(page));
 }
+
+void break_seal(char* page) { store(page + offsetof(PageHeader, version), kNoVersion); }
 
 bool page_is_intact(PageId id, const char* page) {
   const auto header = load<PageHeader>(page);

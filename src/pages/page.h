@@ -23,6 +23,11 @@ static_assert(sizeof(PageHeader) == 24);
 // Users of pages see only the body, which is 8-byte aligned; their offsets count from its start.
 inline constexpr std::size_t kPageBodyBytes = kPageBytes - sizeof(PageHeader);
 
+struct PageBuffer {
+  PageId id;
+  char* page;  // Direct-I/O aligned.
+};
+
 inline Lsn page_position(const char* page) { return load<Lsn>(page); }
 
 inline char* page_body(char* page) { return page + sizeof(PageHeader); }
@@ -42,5 +47,7 @@ void clear_page(char* page);
 void seal_page(PageId id, char* page);
 // Whether a stored or received page is whole, and is the page `id`.
 [[nodiscard]] bool page_is_intact(PageId id, const char* page);
+// Makes page_is_intact() fail, and leaves the body for replay to mend.
+void break_seal(char* page);
 
 }  // namespace tideline

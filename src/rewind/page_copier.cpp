@@ -78,7 +78,7 @@ Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpa
     own.push_back({range.first + i, &buffer[i * kPageBytes]});
   }
   // What cannot be read is copied; writing it may even heal the disk.
-  if (number_of(range.first) >= own_page_count_ || !files_.read(own)) return pages;
+  if (number_of(range.first) >= own_page_count_ || !files_.read_alone(own)) return pages;
   const auto theirs = TRY(from_source(source_.digest(range)));
   if (theirs.size() != own.size()) return fail(ErrorCode::kUnavailable, "the source sent too few checksums");
   pages.clear();

@@ -173,6 +173,34 @@ TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, ResyncRepairsALostControlFileAndWrongPositionsWithoutCopyingTheRest) {
+  diverge();
+  must(rewind_from(next_));
+  expect_it_rejoins(next_);
+  must(old_.cache->checkpoint());
+  old_.close();
+  must(replace_file(old_.dir.path() / "control", "garbage"));
+  must(replace_file(old_.dir.path() / "positions.1", Bytes(3 * sizeof(Lsn), 'x')));
+
+  old_.control = must(Control::open(old_.dir.path(), Control::IfDamaged::kAwaitResync));
+  CopyProgress repair;
+  must(resync(*old_.control, next_.cache->source(), Lsn::max(), repair, {}));
+  EXPECT_EQ(repair.bytes_copied, 3 * kPageBytes);
+  expect_it_rejoins(next_);
+}
+
+// Its growth was lost with the power, and its positions were not.
+TEST_F(Rewind, ForgetsThePositionsOfDivergedPagesPastTheEndOfTheFiles) {
+  diverge({PageId{5000}, 1500});
+  const std::uint64_t kept = 4096;
+  must(old_.control->update(
+      [&](ControlState& state) { state.page_count = std::min(state.page_count, kept); }));
+  must(must(File::open(first_page_file(old_), {.write = true})).truncate(kept * kPageBytes));
+  must(rewind_from(next_));
+  expect_it_rejoins(next_);
+  EXPECT_EQ(contents_of(*old_.cache, 6500), contents_of(*next_.cache, 6500));
+}
+
 TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
   diverge();
   old_.log.reset();

@@ -1,5 +1,6 @@
 """Stories of failure. Each starts on a whole shard, and loses at most one disk."""
 
+import os
 import shutil
 import signal
 import time
@@ -332,6 +333,46 @@ def damaged_disk(driver: Driver) -> None:
     insist(driver, "resync", name)
 
 
+def forgetful_disk(driver: Driver) -> None:
+    """Whole pages come back as they were earlier, or as zeros. Their checksums are right."""
+    rng, machines = driver.rng, driver.machines
+    name = rng.choice([driver.primary(), driver.victim()])
+    path = machines.disks[name].data / "pages/000000.pages"
+    earlier = path.read_bytes()
+    for _ in range(rng.randint(1, 2)):
+        driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
+    if rng.random() < 0.5:
+        driver.shard.run("backup", "create", "--from", name, "--checkpoint-spread", "100ms")
+    if rng.random() < 0.4:
+        driver.crash(*rng.choice([[name], driver.names]))
+    share, zeros = rng.choice([0.02, 0.3, 1]), rng.random() < 0.25
+    machines.note("zeroed pages" if zeros else "older pages", name, damage=True)
+    with path.open("r+b", buffering=0) as file:
+        for at in range(0, min(len(earlier), path.stat().st_size) - PAGE + 1, PAGE):
+            if rng.random() < share:
+                os.pwrite(file.fileno(), bytes(PAGE) if zeros else earlier[at : at + PAGE], at)
+    driver.revive()
+    driver.write(driver.prepare_write(driver.primary()), bulk=True).result()  # It empties the cache.
+    driver.sleep(1, 3)
+    insist(driver, "resync", name)
+
+
+def lost_control_file(driver: Driver) -> None:
+    rng, machines = driver.rng, driver.machines
+    name = diverge(driver) if rng.random() < 0.3 else driver.victim()
+    driver.crash(name)
+    disk = machines.disks[name]
+    disk.settle()
+    machines.note("lost control file", name, damage=True)
+    if size := rng.choice([0, 100, 2**20]):
+        (disk.data / "control").write_bytes(rng.randbytes(size))
+    else:
+        (disk.data / "control").unlink()
+    bring_back(driver, name)
+    driver.sleep(0, 1.5)
+    insist(driver, "resync", name)
+
+
 def insist(driver: Driver, *command: str, until: Callable[[], bool] = bool) -> None:
     """Repeats a repair until it is done. Its node must not be the primary."""
     deadline = time.monotonic() + driver.shard.patience
@@ -428,6 +469,8 @@ WEIGHTS: dict[Episode, int] = {
     disturbed_catching_up: 2,
     lost_disk: 2,
     damaged_disk: 1,
+    forgetful_disk: 2,
+    lost_control_file: 1,
     replaced_node: 1,
     crash_at_a_fault_point: 6,
 }

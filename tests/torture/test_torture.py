@@ -12,6 +12,7 @@ STORIES = {
         episodes.crash_at_a_fault_point,
     ],
     "disks": [episodes.whole_shard_crash, episodes.full_disks, episodes.lost_disk, episodes.damaged_disk],
+    "damage": [episodes.forgetful_disk, episodes.lost_control_file, episodes.forgetful_disk],
     "storms": [episodes.storm, episodes.switchovers, episodes.long_absence],
 }
 
