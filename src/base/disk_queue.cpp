@@ -3,17 +3,21 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <atomic>
 #include <map>
 
 namespace tideline {
 namespace {
 constexpr std::uint64_t kPiecesInFlight = 2;
 thread_local bool has_turn = false;  // The rest of a short transfer belongs to the same turn.
+std::atomic<bool> lifted = false;
 }  // namespace
+
+void DiskQueue::lift_for_this_process() { lifted = true; }
 
 DiskQueue* DiskQueue::of_file(int descriptor) {
   struct stat facts{};
-  if (fstat(descriptor, &facts) != 0 || major(facts.st_dev) == 0) return nullptr;
+  if (lifted || fstat(descriptor, &facts) != 0 || major(facts.st_dev) == 0) return nullptr;
   static std::mutex mutex;
   static auto* const queues = new std::map<dev_t, DiskQueue>;
   const std::lock_guard lock(mutex);

@@ -19,6 +19,9 @@ class DiskQueue {
   // Null for what is not a block device, such as a memory or network file system.
   static DiskQueue* of_file(int descriptor);
 
+  // For a command that is in a hurry and has no commits to protect: files opened from now on have no queue.
+  static void lift_for_this_process();
+
   // Permission for one piece.
   class Turn {
    public:

@@ -1,6 +1,7 @@
 // `tideline restore` and `tideline restore-point`.
 #include "cli/restore.h"
 
+#include "base/disk_queue.h"
 #include "base/thread.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -75,6 +76,7 @@ Json json_of(const repo::RestorePlan& plan) {
 Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
                    const Config& config, const Path& data_dir) {
   const Instant began = now();
+  DiskQueue::lift_for_this_process();
   const auto restored = with_progress("Restoring", [&](repo::Progress& progress) {
     return repo::restore(repository, plan, data_dir, restore_options(config), progress, interruption());
   });

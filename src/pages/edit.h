@@ -25,7 +25,19 @@ struct Edit {
   void encode(Bytes& out) const;
   // Empty, and `in` is spent, when the bytes are malformed.
   static std::optional<Edit> decode(Decoder& in);
+
+  static constexpr std::uint16_t kClears = 1U << 15;
 };
+
+// Inline, since sorting a log does little else.
+inline std::optional<Edit> Edit::decode(Decoder& in) {
+  const std::uint64_t page = in.get_varint();
+  const auto body_crc = in.get<std::uint32_t>();
+  const auto length = in.get<std::uint16_t>();
+  const ByteView runs = in.get_raw(length & (kClears - 1U));
+  if (!in.ok() || page >= kMaxPageCount) return std::nullopt;
+  return Edit{PageId{page}, body_crc, (length & kClears) != 0, runs};
+}
 
 // Calls `visit` with each edit of a record.
 template <class Visit>
@@ -41,5 +53,7 @@ template <class Visit>
 // Applies the edit of the record that ends at `position`, unless the page has it already. A `torn`
 // page takes every edit. Gives whether the page now is exactly a version of itself.
 [[nodiscard]] bool apply_edit(char* page, bool torn, const Edit& edit, Lsn position);
+// Only the edit's bytes, for a page that a later edit will check as a torn one. False if it is malformed.
+[[nodiscard]] bool overwrite_body(char* page, const Edit& edit);
 
 }  // namespace tideline

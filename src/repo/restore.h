@@ -44,7 +44,8 @@ struct RestorePlan {
 
 struct RestoreOptions {
   std::uint64_t cache_bytes = kGiB;
-  std::size_t threads = 0;  // 0 suits the machine.
+  std::size_t threads = 0;   // 0 suits the machine.
+  Duration patience = 2min;  // For a repository that stops answering.
 };
 
 // In bytes, of pages and log together.

@@ -1,0 +1,82 @@
+// A file is a run of blocks: the length of a list (8 bytes), the list, and padding for direct I/O.
+#include "redo/spill.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/fault.h"
+
+namespace tideline {
+namespace {
+
+using ListLength = std::uint64_t;
+
+std::size_t block_bytes(ListLength length) {
+  return (sizeof length + length + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+}
+
+}  // namespace
+
+Result<> Spill::prepare(std::uint64_t zone_count, std::uint64_t max_bytes) {
+  zones_.resize(zone_count);
+  TRY(make_directories(folder_));
+  max_bytes_ = std::min(max_bytes, (TRY(disk_space(folder_)).free_bytes + file_bytes_) / 2);
+  return {};
+}
+
+Result<> Spill::release() {
+  CHECK(std::ranges::all_of(zones_, [](const Zone& zone) { return zone.bytes == 0; }));
+  zones_.clear();
+  file_bytes_ = 0;
+  TRY(remove_tree(folder_));
+  return sync_directory(folder_.parent_path());  // Some file systems reuse the space only after this.
+}
+
+Result<bool> Spill::append(std::uint64_t zone, std::span<const ByteView> lists, ByteSpan buffer) {
+  Zone& waiting = zones_[zone];
+  ListLength length = 0;
+  for (const ByteView list : lists) length += list.size();
+  const std::size_t end = waiting.bytes + block_bytes(length);
+  if (end > buffer.size()) return false;
+  if (end > waiting.file_bytes) {
+    const std::size_t growth = end - waiting.file_bytes;
+    if (file_bytes_.fetch_add(growth) + growth > max_bytes_) {
+      file_bytes_ -= growth;
+      return false;
+    }
+    waiting.file_bytes = end;
+  }
+
+  store(buffer.data(), length);
+  char* next = buffer.data() + sizeof length;
+  for (const ByteView list : lists) next += list.copy(next, list.size());
+  const ByteView block(buffer.data(), block_bytes(length));
+  const auto written = [&]() -> Result<> {
+    TRY(fault_point("replay.spill"));
+    return TRY(File::open(path_of(zone), {.create = true, .direct = true})).write_at(waiting.bytes, block);
+  }();
+  if (!written && written.error().code == ErrorCode::kDiskFull) return false;
+  TRY(written);
+  waiting.bytes = end;
+  waiting.crc = crc32c(block, waiting.crc);
+  return true;
+}
+
+Result<std::vector<ByteView>> Spill::take(std::uint64_t zone, ByteSpan buffer) {
+  std::vector<ByteView> lists;
+  Zone& waiting = zones_[zone];
+  if (waiting.bytes == 0) return lists;
+  const ByteSpan blocks = buffer.first(std::exchange(waiting.bytes, 0));
+  const File file = TRY(File::open(path_of(zone), {.direct = true}));
+  if (TRY(file.read_at(0, blocks)) != blocks.size() ||
+      crc32c(view_of(blocks)) != std::exchange(waiting.crc, 0)) {
+    return fail(ErrorCode::kIo, "{} does not hold what was written to it; check the disk",
+                file.path().string());
+  }
+  for (std::size_t at = 0; at < blocks.size(); at += block_bytes(lists.back().size())) {
+    lists.emplace_back(&blocks[at] + sizeof(ListLength), load<ListLength>(&blocks[at]));
+  }
+  return lists;
+}
+
+}  // namespace tideline
