@@ -130,13 +130,18 @@ Result<BackupPlan> BackupJob::make_plan() {
       .start = Mark::on(start.history, start.replay_start),
       .page_count = start.page_count,
       .slice_pages = std::clamp<std::uint64_t>(options_.piece_bytes / kPageBytes, 1, kMaxSlicePages)};
-  if (request_.incremental && newest != nullptr && newest->restorable_on(start.history)) {
-    const BackupPlan parent = TRY(BackupFolder(*repository_, newest->id, stop_).manifest()).plan;
-    plan.parent = newest->id;
-    plan.since = parent.start.position;
-    plan.page_count = std::max(plan.page_count, parent.page_count);
-    plan.slice_pages = parent.slice_pages;
+  if (!request_.incremental || newest == nullptr || !newest->restorable_on(start.history)) return plan;
+  const auto chain = whole_chain(*repository_, newest->id, stop_);
+  if (!chain && is_about_contents(chain.error())) {
+    report_warning("backup.parent_damaged", "backup {} will be a full one, since {}", request_.id,
+                   chain.error().message);
+    return plan;
   }
+  const BackupPlan parent = TRY(chain).back().plan;
+  plan.parent = newest->id;
+  plan.since = parent.start.position;
+  plan.page_count = std::max(plan.page_count, parent.page_count);
+  plan.slice_pages = parent.slice_pages;
   return plan;
 }
 
@@ -182,7 +187,7 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   TRY(fault_point("backup.after_pieces"));
   TRY(await_archive(history, plan.start.position, end));
   TRY(folder_.require_stored(pieces));
-  if (!plan.parent.empty()) TRY(BackupFolder(*repository_, plan.parent, stop_).manifest());
+  TRY(whole_chain(*repository_, plan.parent, stop_));
   TRY(repository_->put(folder_.pieces_key(manifest.pieces_nonce), encode_pieces(pieces), stop_));
   manifest.ended_at = wall_now();
   return manifest;

@@ -174,11 +174,35 @@ Result<> BackupFolder::require_stored(const std::vector<Piece>& pieces) const {
   const std::vector<Piece> stored = TRY(stored_pieces());
   for (const Piece& piece : pieces) {
     const auto same_slice = std::ranges::equal_range(stored, piece.slice, {}, &Piece::slice);
-    if (std::ranges::none_of(same_slice, [&](const Piece& found) { return found.name() == piece.name(); })) {
+    const auto found = std::ranges::find(same_slice, piece.name(), &Piece::name);
+    if (found == same_slice.end()) {
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(piece));
+    }
+    if (found->stored_bytes != piece.stored_bytes) {
+      return fail(ErrorCode::kCorrupt, "{} is damaged: it has {} bytes, not {}", key(piece),
+                  found->stored_bytes, piece.stored_bytes);
     }
   }
   return {};
+}
+
+Result<Outcome> BackupFolder::whole_manifest() const {
+  Outcome found = TRY(manifest());
+  TRY(require_stored(TRY(listed_pieces(found))));
+  return found;
+}
+
+Result<std::vector<BackupLink>> whole_chain(Repository& repository, std::string id,
+                                            const std::stop_token& stop) {
+  std::vector<BackupLink> chain;
+  while (!id.empty()) {
+    if (std::ranges::find(chain, id, &BackupLink::id) != chain.end()) {
+      return fail(ErrorCode::kCorrupt, "backup {} does not lead back to a full one", id);
+    }
+    chain.insert(chain.begin(), {id, TRY(BackupFolder(repository, id, stop).whole_manifest()).plan});
+    id = chain.front().plan.parent;
+  }
+  return chain;
 }
 
 Result<> BackupFolder::remove_leases() const {

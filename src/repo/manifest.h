@@ -127,8 +127,10 @@ class BackupFolder {
   // Sorted by slice.
   [[nodiscard]] Result<std::vector<Piece>> stored_pieces() const;
   [[nodiscard]] Result<std::vector<Piece>> listed_pieces(const Outcome& manifest) const;
-  // kCorrupt, naming the first of them that is missing.
+  // kCorrupt, naming the first of them that is missing or has another size.
   [[nodiscard]] Result<> require_stored(const std::vector<Piece>& pieces) const;
+  // The manifest, once all the pieces that it lists have been seen.
+  [[nodiscard]] Result<Outcome> whole_manifest() const;
   [[nodiscard]] Result<> remove_leases() const;
 
  private:
@@ -141,6 +143,14 @@ class BackupFolder {
   std::string path_;
   std::stop_token stop_;
 };
+
+struct BackupLink {
+  std::string id;
+  BackupPlan plan;
+};
+// The backups that a restore from `id` reads, the full one first. It fails if one of them has lost an object.
+[[nodiscard]] Result<std::vector<BackupLink>> whole_chain(Repository& repository, std::string id,
+                                                          const std::stop_token& stop);
 
 [[nodiscard]] Result<> check_backup_id(std::string_view id);
 

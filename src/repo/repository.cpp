@@ -86,8 +86,9 @@ Result<> Repository::check_that_objects_stay(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const Blob identity(identity_);
   lock.unlock();
-  if (const auto stored = store_->put(kIdentityKey, identity, stop); !stored) {
-    objects_stay_ = stored.error().code == ErrorCode::kExists;
+  if (auto stored = store_->put(kIdentityKey, identity, stop); !stored) {
+    if (stored.error().code != ErrorCode::kExists) return stored;
+    objects_stay_ = true;
     return {};
   }
   return fail(

@@ -16,6 +16,12 @@ namespace tideline::repo {
 
 class Codec;
 
+// Whether the error is about what the repository holds, and not about reaching it.
+[[nodiscard]] inline bool is_about_contents(const Error& error) {
+  return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound ||
+         error.code == ErrorCode::kUnsupported;
+}
+
 // Thread-safe. Every call returns kStopped promptly once `stop` is requested, however the store hangs.
 // Absent (kNotFound), unreachable (kUnavailable, kIo) and damaged (kCorrupt) are never confused.
 class Repository {

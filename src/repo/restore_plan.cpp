@@ -103,12 +103,24 @@ class Planner {
     return boundary;
   }
 
+  // Goes back from `position` to the end of a chunk whose times are all by `time`, or as far as the log does.
+  Result<Lsn> back_to(WallTime time, Lsn position) {
+    while (position > Lsn()) {
+      const auto chunk = TRY(archive_.covering(Lsn(position.offset() - 1)));
+      if (!chunk || (chunk->latest != WallTime() && chunk->latest <= time)) break;
+      position = chunk->start;
+    }
+    return position;
+  }
+
   // Just before the first record that was logged after `time`.
   Result<Lsn> resolve_time(WallTime time) {
-    Lsn position;
+    // A backup's end only hints at where to look: it was timed by the clock of whichever node took it.
+    Lsn hint;
     for (const BackupInfo& backup : backups_) {
-      if (usable(backup) && backup.ended_at <= time) position = std::max(position, backup.end);
+      if (usable(backup) && backup.ended_at <= time) hint = std::max(hint, backup.end);
     }
+    Lsn position = TRY(back_to(time, hint));
     // Whether it is certain that no log which this walk has missed is later than `time`.
     bool certain = true;
     while (const auto chunk = TRY(chunk_from(position))) {
@@ -207,24 +219,18 @@ class Planner {
     const BackupInfo* backup = target_.backup.empty() ? TRY(best_backup()) : TRY(named_backup());
     if (backup == nullptr) return {};
     plan_.replay_start = backup->start.value_or(Lsn());
-    for (std::string id = backup->id; !id.empty();) {
-      const BackupFolder folder(repository_, id, stop_);
-      const auto checked = [&]() -> Result<Outcome> {
-        Outcome manifest = TRY(folder.manifest());
-        TRY(folder.require_stored(TRY(folder.listed_pieces(manifest))));
-        return manifest;
-      }();
-      if (!checked) {
-        return fail(checked.error().code, "{}; put it back, or choose another backup with --backup",
-                    checked.error().message);
-      }
+    const auto chain = whole_chain(repository_, backup->id, stop_);
+    if (!chain) {
+      return fail(chain.error().code, "{}; put it back, or choose another backup with --backup",
+                  chain.error().message);
+    }
+    for (const auto& [id, plan] : *chain) {
       const auto link = std::ranges::find(backups_, id, &BackupInfo::id);
-      if (link == backups_.end() || plan_.backups.size() == backups_.size()) {
+      if (link == backups_.end()) {
         return fail(ErrorCode::kCorrupt, "backup {} does not lead back to a full one", backup->id);
       }
-      plan_.backups.insert(plan_.backups.begin(), *link);
-      plan_.page_bytes = std::max(plan_.page_bytes, checked->plan.page_count * kPageBytes);
-      id = checked->plan.parent;
+      plan_.backups.push_back(*link);
+      plan_.page_bytes = std::max(plan_.page_bytes, plan.page_count * kPageBytes);
     }
     return {};
   }

@@ -76,7 +76,7 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   if (status / 100 == 2 && !error) return {};
   const std::string_view name = error.child_value("Code");
   const std::string said = fmt::format("HTTP {} {} {}", status, name, error.child_value("Message"));
-  if (status == 412) return fail(ErrorCode::kExists, "{}", said);
+  if (status == 412 || name == "PreconditionFailed") return fail(ErrorCode::kExists, "{}", said);
   if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
   if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken") {

@@ -50,8 +50,8 @@ class S3Store final : public Store {
       for (const pugi::xml_node inner : page.children("CommonPrefixes")) {
         listing.folders.push_back(name_in(inner.child_value("Prefix")));
       }
-      more = page.child("IsTruncated").text().as_bool();
       const std::string token = page.child_value("NextContinuationToken");
+      more = page.child("IsTruncated").text().as_bool(!token.empty());
       if (std::exchange(request.query["continuation-token"], token) == token && more) {
         return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
       }
@@ -75,8 +75,11 @@ class S3Store final : public Store {
     // Listing uploads is a right of its own, and a bucket's lifecycle rule may do this job instead.
     if (!uploads && uploads.error().code == ErrorCode::kDenied) return {};
     for (const pugi::xml_node upload : TRY(uploads).children("Upload")) {
-      if (upload.child_value("Initiated") >= format_time(before)) continue;
-      (void)call({"DELETE", upload.child_value("Key"), {{"uploadId", upload.child_value("UploadId")}}}, stop);
+      const std::string key = upload.child_value("Key");
+      // Other programs may upload under the same prefix, above all when it is the bucket's top.
+      const bool ours = key.starts_with(prefix_ + "log/") || key.starts_with(prefix_ + "backups/");
+      if (!ours || upload.child_value("Initiated") >= format_time(before)) continue;
+      (void)call({"DELETE", key, {{"uploadId", upload.child_value("UploadId")}}}, stop);
     }
     return {};
   }

@@ -26,11 +26,6 @@ bool report_is_intact(std::string_view report) {
   return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
 }
 
-bool is_about_contents(const Error& error) {
-  return error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kNotFound ||
-         error.code == ErrorCode::kUnsupported;
-}
-
 class Verifier {
  public:
   Verifier(std::shared_ptr<Repository> repository, const VerifyRequest& request, Progress& progress,
@@ -136,7 +131,7 @@ class Verifier {
   Result<> check_backup(const BackupInfo& backup) {
     const BackupFolder folder(*repository_, backup.id, stop_);
     const auto checked = [&]() -> Result<> {
-      TRY(folder.require_stored(TRY(folder.listed_pieces(TRY(folder.manifest())))));
+      TRY(folder.whole_manifest());
       if (!backup.parent.empty()) TRY(BackupFolder(*repository_, backup.parent, stop_).manifest());
       return {};
     }();

@@ -66,6 +66,31 @@ TEST(Backup, AnIncrementalAfterACrashHasThePagesThatWereAlreadyOnDisk) {
   EXPECT_TRUE(shard.restores({}, end));
 }
 
+TEST(Backup, BuildsOnNoChainThatHasLostAPiece) {
+  for (const bool cut_short : {false, true}) {
+    Shard shard;
+    shard.commit_many(1000);
+    const BackupInfo full = shard.back_up();
+    shard.commit_many(5, 4);
+    shard.back_up({.incremental = true});
+    const Path piece = shard.root() / keys_in(shard.root(), full.id + "/pages/").back();
+    must(cut_short ? replace_file(piece, "short") : remove_file(piece));
+    const Lsn end = shard.commit_many(5, 4);
+    EXPECT_EQ(shard.back_up({.incremental = true}).parent, "");
+    EXPECT_TRUE(shard.restores({}, end));
+  }
+}
+
+TEST(Backup, IsNotCompleteIfItsParentLostAPieceMeanwhile) {
+  Shard shard;
+  shard.commit_many(100);
+  const BackupInfo full = shard.back_up();
+  const ArmedFault lose_one("backup.after_pieces", [&] {
+    return remove_file(shard.root() / keys_in(shard.root(), full.id + "/pages/").at(0));
+  });
+  EXPECT_EQ(shard.run_backup({.id = "b", .incremental = true}).phase, Phase::kFailed);
+}
+
 TEST(Backup, IsNotCompleteUntilItsLogIsArchived) {
   Shard shard;
   shard.archiver.reset();

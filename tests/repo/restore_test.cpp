@@ -39,6 +39,41 @@ TEST(Restore, ToATimeInclusive) {
   EXPECT_THAT(refusal(shard.plan({.time = noon - 24h})), HasSubstr("before the shard began"));
 }
 
+TEST(Restore, ToATimeGoesByTheLogWhateverTheClockOfABackupsNodeSaid) {
+  Shard shard;
+  const WallTime noon = wall_now() + 1h;  // The primary's clock is an hour ahead.
+  const Lsn at = shard.commit(kPages, noon);
+  for (int i = 0; i < 3; ++i) {
+    shard.commit(kPages, noon + 1s);
+    shard.archive_all();
+  }
+  shard.back_up();
+  shard.commit(kPages, noon + 2s);
+  shard.archive_all();
+  EXPECT_TRUE(shard.restores({.time = noon}, at));
+}
+
+TEST(Restore, WaitsOutARepositoryThatIsBrieflyAway) {
+  Shard shard;
+  shard.commit_many(200);
+  shard.back_up();
+  const Lsn end = shard.commit_many(200);
+  shard.archive_all();
+  shard.archiver.reset();
+  std::atomic<int> failures_left = 0;
+  std::atomic<int> outages = 0;
+  const ArmedFault store("repo.store", [&]() -> Result<> {
+    return failures_left.fetch_sub(1) > 0 ? fail(ErrorCode::kUnavailable, "away") : Result<>();
+  });
+  const auto begin_outage = [&]() -> Result<> {
+    if (++outages < 8) failures_left = 2;
+    return {};
+  };
+  const ArmedFault in_log("replay.batch", begin_outage);
+  const ArmedFault in_pages("restore.piece", begin_outage);
+  EXPECT_TRUE(shard.restores({}, end));
+}
+
 TEST(Restore, RefusesATimeInExpiredLog) {
   Shard shard;
   shard.commit_many(10);

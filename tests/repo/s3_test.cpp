@@ -74,6 +74,30 @@ TEST(S3, NeverTakesAFailureForAbsence) {
   EXPECT_TRUE(fails_with(store->list("", {}), ErrorCode::kUnavailable));
 }
 
+TEST(S3, FollowsAListingThroughEmptyPages) {
+  const auto page = [](std::string_view inside) {
+    return reply(200, fmt::format("<ListBucketResult>{}</ListBucketResult>", inside));
+  };
+  const ScriptedServer server(
+      {page("<IsTruncated>true</IsTruncated><NextContinuationToken>1</NextContinuationToken>"),
+       page("<NextContinuationToken>2</NextContinuationToken>"),
+       page("<IsTruncated>false</IsTruncated><Contents><Key>last</Key><Size>1</Size></Contents>")});
+  EXPECT_EQ(must(server.store(1)->list("", {})).objects.size(), 1);
+}
+
+TEST(S3, SweepsOnlyItsOwnUploads) {
+  std::string uploads;
+  for (const char* key : {"videos/holiday", "backups/b/pages/0"}) {
+    uploads +=
+        fmt::format("<Upload><Key>{}</Key><UploadId>1</UploadId><Initiated>2001</Initiated></Upload>", key);
+  }
+  const ScriptedServer server(
+      {reply(200, "<ListMultipartUploadsResult>" + uploads + "</ListMultipartUploadsResult>"), reply(204, ""),
+       reply(204, "")});
+  must(server.store(1)->sweep(wall_now(), {}));
+  EXPECT_EQ(server.requests, 2);
+}
+
 TEST(S3, StopsWhileTheServerHangs) {
   const ScriptedServer server({""});
   const auto store = server.store(1, 24h);
@@ -116,8 +140,9 @@ TEST(S3, TellsLapsedCredentialsFromABodyDamagedOnItsWay) {
 TEST(S3, RefusesToWriteToAServerThatOverwrites) {
   const Shard shard;
   const std::string identity = reply(200, must(read_file(shard.root() / "repository")));
-  const ScriptedServer server({identity, reply(200, ""), identity, reply(412, "")});
+  const ScriptedServer server({identity, reply(503, ""), identity, reply(200, ""), identity, reply(412, "")});
   const auto repository = must(Repository::open(server.place(1)));
+  EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnavailable));
   EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnsupported));
   EXPECT_TRUE(repository->connect_to_write({}));
 }
