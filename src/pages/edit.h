@@ -53,7 +53,9 @@ template <class Visit>
 // Applies the edit of the record that ends at `position`, unless the page has it already. A `torn`
 // page takes every edit. Gives whether the page now is exactly a version of itself.
 [[nodiscard]] bool apply_edit(char* page, bool torn, const Edit& edit, Lsn position);
-// Only the edit's bytes, for a page that a later edit will check as a torn one. False if it is malformed.
+// Its two halves, for a caller that applies many edits and then checks the page once. False if it is
+// malformed.
 [[nodiscard]] bool overwrite_body(char* page, const Edit& edit);
+void stamp_page(char* page, const Edit& edit, Lsn position);
 
 }  // namespace tideline

@@ -13,6 +13,10 @@ constexpr std::size_t kMaxBatchBytes = 4 * kMiB;
 // The shortest edit has seven bytes, and may gain a position and a share of its own.
 constexpr std::size_t kMaxGrowth = 4;
 
+std::size_t batch_bytes(std::uint64_t memory_bytes, std::size_t threads) {
+  return std::clamp<std::size_t>(memory_bytes / threads / 4, kMaxRecordBytes, kMaxBatchBytes);
+}
+
 // Calls `visit` with each edit's page, its bytes and the end of its record.
 template <class Visit>
 Result<> for_each_logged(ByteView records, Lsn start, Visit visit) {
@@ -28,21 +32,22 @@ Result<> for_each_logged(ByteView records, Lsn start, Visit visit) {
 
 }  // namespace
 
+// Each thread may begin one more batch just before the memory is full.
 SortedLog::SortedLog(std::uint64_t memory_bytes, std::uint64_t zone_pages, std::size_t threads)
-    : memory_bytes_(memory_bytes),
-      zone_pages_(zone_pages),
+    : zone_pages_(zone_pages),
       threads_(threads),
-      batch_bytes_(std::clamp<std::size_t>(memory_bytes / threads / 4, kMaxRecordBytes, kMaxBatchBytes)),
-      // Each thread may begin one more batch just before the memory is full.
-      memory_(memory_bytes + threads * batch_bytes_ * kMaxGrowth) {}
+      memory_(memory_bytes + threads * batch_bytes(memory_bytes, threads) * kMaxGrowth),
+      records_(threads * batch_bytes(memory_bytes, threads)) {}
 
-Result<> SortedLog::fill(LogSource& source, Lsn from, Lsn to, const std::stop_token& stop) {
+Result<> SortedLog::fill(LogSource& source, Lsn from, Lsn to, std::uint64_t bytes,
+                         const std::stop_token& stop) {
   batches_.clear();
   used_ = 0;
   page_count_ = 0;
   end_ = from;
-  TRY(parallel_for("replay-sort", threads_, threads_, [&](std::size_t) {
-    auto sorted = sort_batches(source, to, stop);
+  TRY(parallel_for("replay-sort", threads_, threads_, [&](std::size_t thread) {
+    const std::size_t size = batch_bytes(bytes, threads_);
+    auto sorted = sort_batches(source, to, bytes, records_.span().subspan(thread * size, size), stop);
     if (!sorted) failed_ = true;
     return sorted;
   }));
@@ -50,16 +55,16 @@ Result<> SortedLog::fill(LogSource& source, Lsn from, Lsn to, const std::stop_to
   return {};
 }
 
-Result<> SortedLog::sort_batches(LogSource& source, Lsn to, const std::stop_token& stop) {
-  const AlignedBuffer records(batch_bytes_);
+Result<> SortedLog::sort_batches(LogSource& source, Lsn to, std::uint64_t bytes, ByteSpan records,
+                                 const std::stop_token& stop) {
   std::vector<std::uint32_t> places;
   while (true) {
     std::unique_lock turn(read_mutex_);
-    if (failed_ || end_ >= to || used_ >= memory_bytes_) return {};
+    if (failed_ || end_ >= to || used_ >= bytes) return {};
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
     TRY(fault_point("replay.batch"));
     const Lsn start = end_;
-    const std::size_t size = TRY(source.read(start, to, records.span()));
+    const std::size_t size = TRY(source.read(start, to, records));
     if (size == 0) return fail(ErrorCode::kCorrupt, "the log ends at {}, short of the target {}", start, to);
     end_ = start + size;
     turn.unlock();

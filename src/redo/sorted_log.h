@@ -28,8 +28,9 @@ class SortedLog {
  public:
   SortedLog(std::uint64_t memory_bytes, std::uint64_t zone_pages, std::size_t threads);
 
-  // Replaces the contents with the log from `from` on, until `to` or until the memory is full.
-  [[nodiscard]] Result<> fill(LogSource& source, Lsn from, Lsn to, const std::stop_token& stop);
+  // Replaces the contents with the log from `from` on, until `to` or until `bytes` of the memory are used.
+  [[nodiscard]] Result<> fill(LogSource& source, Lsn from, Lsn to, std::uint64_t bytes,
+                              const std::stop_token& stop);
 
   [[nodiscard]] Lsn end() const { return end_; }
   // One more than the highest page that is edited.
@@ -49,14 +50,14 @@ class SortedLog {
     const char* lists;
   };
 
-  Result<> sort_batches(LogSource& source, Lsn to, const std::stop_token& stop);
+  Result<> sort_batches(LogSource& source, Lsn to, std::uint64_t bytes, ByteSpan records,
+                        const std::stop_token& stop);
   Result<Batch> sort(ByteView records, Lsn start, std::vector<std::uint32_t>& places);
 
-  const std::uint64_t memory_bytes_;
   const std::uint64_t zone_pages_;
   const std::size_t threads_;
-  const std::size_t batch_bytes_;
   const AlignedBuffer memory_;
+  const AlignedBuffer records_;  // A batch for each thread.
   std::atomic<std::size_t> used_ = 0;
   std::atomic<std::uint64_t> page_count_ = 0;
   std::atomic<bool> failed_ = false;

@@ -21,40 +21,35 @@ Result<> ZoneBuilder::advance(Zone& zone, std::span<const ByteView> lists) {
       if (edit.clears) work = {.first = position, .last = position, .cleared = true};
     });
   }
-  TRY(zone.in_files ? load_edited(zone) : load_base(zone));
+  if (zone.pages.empty()) {
+    zone.pages.resize(zone.range.count);
+    TRY(zone.in_files ? load_edited(zone) : load_base(zone));
+  }
   for (std::size_t index = 0; index < work_.size(); ++index) {
-    Work& work = work_[index];
-    if (work.last == Lsn() || work.cleared) continue;
-    if (!work.in_memory) clear_page(page_at(index));
-    work.first = page_position(page_at(index)) + 1;
+    if (!work_[index].needs_contents()) continue;
+    if (zone.pages[index] == Zone::Page::kAbsent) clear_page(page_at(zone, index));
+    work_[index].first = page_position(page_at(zone, index)) + 1;
   }
   apply(zone, lists);
-
-  std::vector<PageBuffer> writes;
-  for (std::size_t index = 0; index < work_.size(); ++index) {
-    if (work_[index].to_write) writes.push_back({zone.range.first + index, page_at(index)});
-  }
-  zone.in_files = true;
-  return files_.write(writes);
+  return {};
 }
 
-Result<> ZoneBuilder::load_base(const Zone& zone) {
+Result<> ZoneBuilder::load_base(Zone& zone) {
   return base_(zone.range, [&](const PageBuffer& base) {
     const std::size_t index = index_in(zone, base.id);
     CHECK(index < work_.size());
-    Work& work = work_[index];
-    if (work.cleared) return;
-    std::memcpy(page_at(index), base.page, kPageBytes);
-    work.in_memory = work.to_write = true;
+    if (work_[index].cleared) return;
+    std::memcpy(page_at(zone, index), base.page, kPageBytes);
+    zone.pages[index] = Zone::Page::kLoaded;
   });
 }
 
-Result<> ZoneBuilder::load_edited(const Zone& zone) {
+Result<> ZoneBuilder::load_edited(Zone& zone) {
   std::vector<PageBuffer> reads;
   for (std::size_t index = 0; index < work_.size(); ++index) {
-    Work& work = work_[index];
-    work.in_memory = work.last != Lsn() && !work.cleared;
-    if (work.in_memory) reads.push_back({zone.range.first + index, page_at(index)});
+    if (!work_[index].needs_contents()) continue;
+    reads.push_back({zone.range.first + index, page_at(zone, index)});
+    zone.pages[index] = Zone::Page::kLoaded;
   }
   TRY(files_.read(reads));
   for (const auto [id, page] : reads) {
@@ -64,24 +59,35 @@ Result<> ZoneBuilder::load_edited(const Zone& zone) {
   return {};
 }
 
-// Only a page's last edit is checked: the checksum that it carries covers all that came before.
 void ZoneBuilder::apply(Zone& zone, std::span<const ByteView> lists) {
   for (const ByteView list : lists) {
     for_each_listed(list, [&](const Edit& edit, Lsn position) {
       const std::size_t index = index_in(zone, edit.page);
-      Work& work = work_[index];
-      if (position < work.first) return;
-      if (position < work.last) {
-        (void)overwrite_body(page_at(index), edit);
-        return;
-      }
-      const bool whole = apply_edit(page_at(index), true, edit, position);
-      if (!whole) zone.torn.resize(work_.size());
-      if (!zone.torn.empty()) zone.torn[index] = !whole;
-      seal_page(edit.page, page_at(index));
-      work.to_write = true;
+      if (position < work_[index].first) return;
+      (void)overwrite_body(page_at(zone, index), edit);  // A malformed one shows in the checksum.
+      if (position < work_[index].last) return;
+      stamp_page(page_at(zone, index), edit, position);
+      zone.pages[index] = Zone::Page::kEdited;
     });
   }
+}
+
+Result<> ZoneBuilder::write(Zone& zone) {
+  std::vector<PageBuffer> writes;
+  for (std::size_t index = 0; index < zone.pages.size(); ++index) {
+    if (zone.pages[index] == Zone::Page::kAbsent) continue;
+    const auto [id, page] = writes.emplace_back(zone.range.first + index, page_at(zone, index));
+    if (zone.pages[index] == Zone::Page::kLoaded) continue;
+    // The last edit's checksum covers all that came before it.
+    const bool torn = compute_body_crc(page) != stated_body_crc(page);
+    if (torn) zone.torn.resize(zone.pages.size());
+    if (!zone.torn.empty()) zone.torn[index] = torn;
+    seal_page(id, page);
+  }
+  zone.pages = std::vector<Zone::Page>();  // Gives the memory back.
+  zone.home = nullptr;
+  zone.in_files = true;
+  return files_.write(writes);
 }
 
 }  // namespace tideline

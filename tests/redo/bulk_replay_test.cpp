@@ -89,7 +89,8 @@ class BulkReplayTest : public testing::Test {
 
 TEST_F(BulkReplayTest, EqualsSerialReplayWhateverItsMemoryThreadsAndScratchSpace) {
   const Bytes expected = serial_result();
-  for (const std::uint64_t memory_bytes : {kLittleMemory, 8 * kMiB, kGiB}) {
+  // No zone has a home; some have until the pages outgrow them; some have throughout; all have.
+  for (const std::uint64_t memory_bytes : {kLittleMemory, 3 * kMiB, 6 * kMiB, kGiB}) {
     for (const std::size_t threads : {1, 3, 8}) {
       for (const std::uint64_t scratch_bytes : {std::uint64_t{0}, 300 * kKiB, kGiB}) {
         EXPECT_TRUE(must(bulk_result(memory_bytes, threads, scratch_bytes)) == expected)
