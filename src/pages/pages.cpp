@@ -61,14 +61,24 @@ void PageCache::prefetch(std::span<const PageId> pages) {
   parts_->table.warm(pages);
   std::vector<PagePin> absent;
   for (const PageId id : pages) {
+    if (absent.size() >= prefetch_limit() || !check_page_number(id)) break;
+    if (const PagePin present = parts_->table.search(id); present && present.frame().loaded()) {
+      present.frame().touch();
+      continue;
+    }
     // Many sessions may be here at once, and must not pin the whole cache between them.
-    if (absent.size() >= parts_->table.capacity() / 64 || parts_->table.starving() || !check_page_number(id))
+    const bool allowed = ++parts_->prefetch_pins <= capacity_pages() / 8;
+    auto pinned = allowed ? parts_->table.find_or_add(id) : PagePin();
+    if (!pinned || !*pinned) {
+      --parts_->prefetch_pins;
       break;
-    auto pinned = parts_->table.find_or_add(id);
-    if (pinned && !pinned->frame().loaded()) absent.push_back(*std::move(pinned));
+    }
+    absent.push_back(*std::move(pinned));
   }
+  if (absent.empty()) return;
   std::ranges::sort(absent, {}, &PagePin::id);
   (void)parts_->loader.load(absent);  // pin() reports what went wrong.
+  parts_->prefetch_pins -= absent.size();
 }
 
 Lsn PageCache::applied() const { return parts_->position.applied(); }

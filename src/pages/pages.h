@@ -43,8 +43,11 @@ class PageCache {
   [[nodiscard]] Result<PagePin> pin_new(PageId id);
   // Empty unless the page is in memory. Never waits, so it is allowed under a latch. Primary only.
   [[nodiscard]] PagePin try_pin(PageId id);
-  // Reads the absent ones of these pages in one go.
+  // Whether the page is in memory. Only a hint.
+  [[nodiscard]] bool holds(PageId id) { return static_cast<bool>(try_pin(id)); }
+  // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.
   void prefetch(std::span<const PageId> pages);
+  [[nodiscard]] std::size_t prefetch_limit() const { return capacity_pages() / 32; }
 
   // Every record up to here shows in the pages: the log's end on a primary, the replayed prefix
   // elsewhere. This is what a snapshot is.

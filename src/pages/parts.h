@@ -25,6 +25,7 @@ struct PageCache::Parts {
   std::unique_ptr<PageFiles> files;
   std::stop_source interruption;
   CachePosition position;
+  std::atomic<std::size_t> prefetch_pins = 0;
   ChangeMap changes;
   FrameTable table;
   Prefaulter prefaulter;

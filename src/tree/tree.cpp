@@ -61,7 +61,7 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
         const std::size_t index = node.child_index(target);
         page = node.child(index);
         // Going on from a leaf to the next one is what a pass in key order does.
-        if (hint != 0 && index > 0 && node.child(index - 1) == hint && !cache_.try_pin(page_id(page))) {
+        if (hint != 0 && index > 0 && node.child(index - 1) == hint && !cache_.holds(page_id(page))) {
           read_children_ahead(cache_, std::move(latch), index);
         }
         continue;
