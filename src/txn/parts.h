@@ -31,7 +31,7 @@ struct Database::Parts {
   };
 
   Parts(PageCache& its_cache, DatabaseOptions its_options)
-      : cache(its_cache), options(std::move(its_options)) {}
+      : cache(its_cache), options(std::move(its_options)), waits(options.table_lock_patience) {}
 
   [[nodiscard]] Result<> admit(bool frees_space) const {
     return options.admit_write ? options.admit_write(frees_space) : Result<>();

@@ -66,7 +66,7 @@ Result<> Waits::sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, 
       return fail(ErrorCode::kDeadlock, "deadlock detected");
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
-    waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline}));
+    waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.bars_until}));
     overdue = now() >= next_check;
     if (overdue) {
       interval = std::min(2 * interval, kLongestSleep);
@@ -147,15 +147,21 @@ Result<> Waits::lock_table(Waiter& waiter, TableLock lock) {
 
 Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock) {
   std::unique_lock guard(mutex_);
-  if (is_strong(lock.mode)) ++strong_locks(lock.table);
   waiter.wanted = lock;
+  if (is_strong(lock.mode)) bar_newcomers(waiter, first_patience_);
   table_queue_.push_back(&waiter);
   // Letting earlier waiters go first keeps a strong lock from starving, but must not deadlock.
   auto granted = sleep_until(guard, waiter, [&](bool overdue) {
+    if (!waiter.stands_aside_for.empty()) return false;
     if (blockers(waiter, Courtesy::kToEarlier).empty()) return true;
-    return overdue && blockers(waiter, Courtesy::kNone).empty() &&
-           waits_for_itself(waiter, Courtesy::kToEarlier);
+    if (overdue && blockers(waiter, Courtesy::kNone).empty() &&
+        waits_for_itself(waiter, Courtesy::kToEarlier))
+      return true;
+    if (now() >= waiter.bars_until) stand_aside(waiter);
+    return false;
   });
+  while (!waiter.stands_aside_for.empty()) stop_standing_aside_for(waiter, *waiter.stands_aside_for.back());
+  waiter.bars_until = kNever;
   waiter.wanted.reset();
   std::erase(table_queue_, &waiter);
   if (granted) {
@@ -167,6 +173,40 @@ Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock) {
   return granted;
 }
 
+void Waits::bar_newcomers(Waiter& waiter, Duration patience) {
+  ++strong_locks(waiter.wanted->table);
+  waiter.patience = patience;
+  waiter.bars_until = now() + patience;
+}
+
+// Behind an audit that runs for an hour, a queued DROP INDEX would stop all payments for that hour. So it
+// lets them pass until the holders that outlasted its patience have gone. It then has twice the
+// patience, so that holders who overlap cannot starve it.
+void Waits::stand_aside(Waiter& waiter) {
+  for (Waiter* other : sessions_) {
+    // Before the look, so that a holder that is leaving either is not seen or sees this.
+    ++other->stood_aside_for;
+    if (other != &waiter && holds_against(*other, *waiter.wanted)) {
+      waiter.stands_aside_for.push_back(other);
+    } else {
+      --other->stood_aside_for;
+    }
+  }
+  if (waiter.stands_aside_for.empty()) {
+    waiter.bars_until = now() + waiter.patience;  // Only earlier waiters are in the way.
+    return;
+  }
+  waiter.bars_until = kNever;
+  --strong_locks(waiter.wanted->table);
+  wake_table_waiters(*waiter.wanted);
+}
+
+void Waits::stop_standing_aside_for(Waiter& waiter, Waiter& holder) {
+  if (std::erase(waiter.stands_aside_for, &holder) == 0) return;
+  --holder.stood_aside_for;
+  if (waiter.stands_aside_for.empty()) bar_newcomers(waiter, 2 * waiter.patience);
+}
+
 void Waits::release_tables(Waiter& waiter, std::size_t keep) {
   while (waiter.table_locks.size() > keep) {
     const TableLock lock = waiter.table_locks.back();
@@ -174,9 +214,13 @@ void Waits::release_tables(Waiter& waiter, std::size_t keep) {
       const std::lock_guard guard(waiter.table_latch);
       waiter.table_locks.pop_back();
     }
-    if (strong_locks(lock.table).load() == 0) continue;
+    if (strong_locks(lock.table).load() == 0 && waiter.stood_aside_for.load() == 0) continue;
     const std::lock_guard guard(mutex_);
     if (is_strong(lock.mode)) --strong_locks(lock.table);
+    for (Waiter* queued : table_queue_) {
+      if (conflict(*queued->wanted, lock) && !holds_against(waiter, *queued->wanted))
+        stop_standing_aside_for(*queued, waiter);
+    }
     wake_table_waiters(lock);
   }
 }
@@ -195,13 +239,15 @@ std::vector<const Waiter*> Waits::blockers(const Waiter& waiter, Courtesy courte
     // The first in line stays in the queue for a moment after it has taken the row.
     if (holder.may_still_hold() && owner != &waiter) found.push_back(owner);
   }
-  if (!waiter.wanted || strong_locks(waiter.wanted->table).load() == 0) return found;
+  if (!waiter.wanted) return found;
+  if (!is_strong(waiter.wanted->mode) && strong_locks(waiter.wanted->table).load() == 0) return found;
   for (const Waiter* other : sessions_) {
     if (other != &waiter && holds_against(*other, *waiter.wanted)) found.push_back(other);
   }
   for (const Waiter* earlier : table_queue_) {
     if (earlier == &waiter || courtesy == Courtesy::kNone) break;
-    if (conflict(*earlier->wanted, *waiter.wanted) && !holds_against(waiter, *earlier->wanted)) {
+    if (earlier->stands_aside_for.empty() && conflict(*earlier->wanted, *waiter.wanted) &&
+        !holds_against(waiter, *earlier->wanted)) {
       found.push_back(earlier);
     }
   }

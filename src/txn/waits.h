@@ -65,10 +65,19 @@ struct Waiter {
   std::optional<std::list<RowQueue>::iterator> queue;
   std::optional<TableLock> wanted;
   std::condition_variable wake;
+
+  // While it wants a strong table lock, it either bars newcomers for a time, or stands aside until some
+  // holders have gone. Under the mutex of Waits.
+  Duration patience{};
+  Instant bars_until = kNever;
+  std::vector<Waiter*> stands_aside_for;
+  std::atomic<std::uint32_t> stood_aside_for = 0;  // In how many such lists this session is.
 };
 
 class Waits {
  public:
+  explicit Waits(Duration table_lock_patience) : first_patience_(table_lock_patience) {}
+
   void add(Waiter& waiter);
   void remove(Waiter& waiter);
 
@@ -102,13 +111,17 @@ class Waits {
   template <class Ready>
   Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, Ready ready);
   Result<> wait_for_table(Waiter& waiter, TableLock lock);
+  void bar_newcomers(Waiter& waiter, Duration patience);
+  void stand_aside(Waiter& waiter);
+  void stop_standing_aside_for(Waiter& waiter, Waiter& holder);
   void wake_table_waiters(TableLock released);
   [[nodiscard]] std::vector<const Waiter*> blockers(const Waiter& waiter, Courtesy courtesy) const;
   [[nodiscard]] bool waits_for_itself(const Waiter& waiter, Courtesy courtesy) const;
   std::atomic<std::uint32_t>& strong_locks(std::uint64_t table) const;
 
+  const Duration first_patience_;
   std::atomic<bool> stopped_ = false;
-  mutable std::array<std::atomic<std::uint32_t>, 1024> strong_locks_{};  // Held or wanted, by hash.
+  mutable std::array<std::atomic<std::uint32_t>, 1024> strong_locks_{};  // Held or barring, by hash.
 
   alignas(64) mutable std::mutex mutex_;
   std::vector<Waiter*> sessions_;

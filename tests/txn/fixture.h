@@ -115,7 +115,9 @@ class Client {
 // A primary with one table, of the rows a=1 and b=2.
 class TransactionTest : public testing::Test {
  protected:
-  TransactionTest() {
+  // So patient that a slow machine does not change the order in which table locks are granted.
+  explicit TransactionTest(Duration table_lock_patience = 24h)
+      : node({.table_lock_patience = table_lock_patience, .background_clean_up = false}) {
     node.lead();
     Client setup(node);
     table = setup.create();

@@ -47,6 +47,69 @@ TEST_F(LocksTest, AWaitingExclusiveLockHoldsBackNewcomersButNotHolders) {
   must(reading.get());
 }
 
+class ImpatientLocksTest : public TransactionTest {
+ protected:
+  ImpatientLocksTest() : TransactionTest(1ms) {}
+};
+
+TEST_F(ImpatientLocksTest, ALockQueuedBehindALongReaderLetsOthersPass) {
+  Client audit(node);
+  Client dropper(node);
+  Client indexer(node);
+  Client payer(node);
+  must(lock(audit, 7, LockMode::kRead));
+  auto dropping = blocked([&] { return lock(dropper, 7, LockMode::kExclusive); });
+  must(lock(indexer, 7, LockMode::kBlockWrites));
+  indexer.commit();
+  must(lock(payer, 7, LockMode::kWrite));
+  audit.commit();
+  EXPECT_EQ(waiting_sessions(), 1);
+  payer.commit();
+  must(dropping.get());
+  payer.txn.set_limits({.lock_timeout = 5ms});
+  EXPECT_TRUE(fails_with(lock(payer, 7, LockMode::kRead), ErrorCode::kLockTimeout));
+}
+
+TEST_F(ImpatientLocksTest, ALockThatStandsAsideCanGiveUpAndIsSeenInACycle) {
+  Client audit(node);
+  Client dropper(node);
+  Client payer(node);
+  must(lock(audit, 7, LockMode::kRead));
+  dropper.txn.set_limits({.lock_timeout = 20ms});
+  EXPECT_TRUE(fails_with(lock(dropper, 7, LockMode::kExclusive), ErrorCode::kLockTimeout));
+
+  dropper.txn.set_limits({});
+  must(dropper.set(table, "a", "dropper"));
+  auto dropping = blocked([&] { return lost(dropper, lock(dropper, 7, LockMode::kExclusive)); });
+  must(lock(payer, 7, LockMode::kWrite));
+  payer.commit();
+  const bool audit_lost = lost(audit, audit.set(table, "a", "audit"));
+  EXPECT_NE(audit_lost, dropping.get());
+}
+
+TEST_F(ImpatientLocksTest, OverlappingHoldersNeitherStarveALockNorShareIt) {
+  std::atomic<int> readers_inside = 0;
+  std::vector<std::jthread> readers;
+  for (int count = 0; count < 4; ++count) {
+    readers.emplace_back([&](const std::stop_token& stop) {
+      for (Client reader(node); !stop.stop_requested(); reader.commit()) {
+        must(lock(reader, 7, LockMode::kRead));
+        ++readers_inside;
+        sleep_for(5ms);
+        --readers_inside;
+      }
+    });
+  }
+  Client dropper(node);
+  for (int round = 0; round < 10; ++round) {
+    while (readers_inside == 0) std::this_thread::yield();
+    must(lock(dropper, 7, LockMode::kExclusive));
+    sleep_for(2ms);
+    EXPECT_EQ(readers_inside, 0);
+    dropper.commit();
+  }
+}
+
 TEST_F(LocksTest, ACycleThroughARowAndATableCostsOneVictim) {
   Client first(node);
   Client second(node);
