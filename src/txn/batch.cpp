@@ -81,7 +81,7 @@ class BatchWriter {
 
   // Whether the version is this transaction's, or is known without a wait or a read to be committed.
   bool is_free(const RowHeader& header) {
-    if (header.writer < view_.settled || header.writer == state_.reader.own.id) return true;
+    if (header.writer < view_.decided || header.writer == state_.reader.own.id) return true;
     const std::optional<Lsn> fate = state_.reader.known_fate(header.writer);
     if (!fate || *fate == RecentCommits::kAborted) return false;
     state_.reader.depend_on(*fate);
@@ -95,7 +95,7 @@ class BatchWriter {
     if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
       return false;
     const bool snapshot_may_see_row = state_.isolation == Isolation::kRepeatableRead &&
-                                      present->writer >= view_.settled &&
+                                      present->writer >= view_.decided &&
                                       present->writer != state_.reader.own.id;
     if (inserts && snapshot_may_see_row) return false;
     return present->has(RowHeader::kErased) == inserts && write.replaces.value_or(*present) == *present;
@@ -112,7 +112,8 @@ class BatchWriter {
     NewVersion version{.operation = static_cast<Operation>(write.action), .value = write.value};
     if (write.action == BatchWrite::kErase) version = {Operation::kErase, RowHeader::kErased};
     VersionDraft& draft = state_.draft;
-    draft.compose(state_.lane,
+    Landmarks& landmarks = state_.database.primary.load()->landmarks;
+    draft.compose(state_.lane, landmarks,
                   {tree_.id(), write.key, present, state_.reader.own.writes + 1, records_.size()}, version);
     if (!state_.lane.has_room(records_.size() + draft.record.size())) return Obstacle::kLaneIsFull;
     if (index) {
@@ -122,6 +123,7 @@ class BatchWriter {
       return Obstacle::kLeafIsFull;
     }
     records_ += draft.record;
+    draft.note_written(landmarks, tree_.cache());
     ++state_.reader.own.writes;
     state_.summary.add(tree_.id(), *version.operation, write.key);
     return Obstacle::kNone;

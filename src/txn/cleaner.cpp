@@ -24,6 +24,7 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
       recorded_horizon_(meta.horizon),
       announcements_{{database.cache.applied(), meta.settled}},
       logged_settled_(meta.settled),
+      logged_decided_(meta.first_undecided()),
       remover_(*primary.space),
       reader_(database.cache) {
   reader_.recent = &primary.lanes->recent();
@@ -54,28 +55,36 @@ void Cleaner::run_in_background(const std::stop_token& stop) {
 Result<bool> Cleaner::run_round() {
   const std::lock_guard lock(mutex_);
   progressed_ = has_backlog_ = TRY(primary_.space->survey());
+  saved_ = database_.cache.log().saved().get();
   horizon_ = choose_horizon();
 
   Lanes& lanes = *primary_.lanes;
   TransactionId first_unsettled = lanes.next_id();
+  TransactionId first_undecided = first_unsettled;
   std::optional<Error> failure;
   lanes_.resize(lanes.count());
-  spent_.resize(lanes_.size());
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     // In this order: a transaction that is no longer active has moved the end.
     const TransactionId active = lanes[index].active.load();
     const VersionRef end = lanes[index].finished();
-    if (active != TransactionId{}) first_unsettled = std::min(first_unsettled, active);
-    if (end.page == 0) continue;
+    LaneState& lane = lanes_[index];
+    if (end.page != 0 && lane.settling.at.page == 0)
+      lane.settling.at = {lanes[index].first_page.load(), kFirstRecordOffset};
     // One lane's trouble, such as an undo that needs a page of a full disk, must not stop the others
     // from freeing space.
-    const auto stopped_at = clean_lane(index, end);
-    if (!stopped_at) failure = stopped_at.error();
-    first_unsettled =
-        std::min(first_unsettled, stopped_at.value_or(lanes_[index].newest).value_or(first_unsettled));
+    const auto follow = [&](Pass pass, const Progress& progress, TransactionId& first_left) {
+      if (active != TransactionId{}) first_left = std::min(first_left, active);
+      if (end.page == 0) return;
+      const auto stopped_at = follow_lane(lane, pass, end);
+      if (!stopped_at) failure = stopped_at.error();
+      first_left = std::min(first_left, stopped_at.value_or(progress.newest).value_or(first_left));
+    };
+    follow(Pass::kSettle, lane.settling, first_unsettled);
+    if (lane.deciding.newest <= lane.settling.newest) lane.deciding = lane.settling;
+    follow(Pass::kDecide, lane.deciding, first_undecided);
   }
   TRY(remover_.finish());
-  TRY(settle(first_unsettled));
+  TRY(announce(first_unsettled, first_undecided));
   TRY(free_spent_pages());
   if (failure) return fail(*failure);
   return progressed_;
@@ -96,7 +105,7 @@ Lsn Cleaner::choose_horizon() {
       std::max({database_.standby_horizon.load(), expired(0) ? log_ends_.front().second : Lsn(),
                 Lsn(end.bytes_since(Lsn(options.standby_hold_bytes)))});
 
-  const Lsn local = database_.waits.oldest_snapshot(database_.cache.log().saved().get());
+  const Lsn local = database_.waits.oldest_snapshot(saved_);
   return std::max(recorded_horizon_.load(), std::min(local, standbys));
 }
 
@@ -108,9 +117,9 @@ Result<> Cleaner::record_horizon() {
   return fault_point("txn.clean.after_horizon");
 }
 
-Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, VersionRef end) {
-  Progress& progress = lanes_[lane];
-  if (progress.at.page == 0) progress.at = {(*primary_.lanes)[lane].first_page.load(), kFirstRecordOffset};
+Result<std::optional<TransactionId>> Cleaner::follow_lane(LaneState& lane, Pass pass, VersionRef end) {
+  const bool settles = pass == Pass::kSettle;
+  Progress& progress = settles ? lane.settling : lane.deciding;
   for (std::size_t pages = 0; progress.at != end; ++pages) {
     if (pages == kPagesPerTurn) {
       has_backlog_ = true;
@@ -125,12 +134,13 @@ Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, Versi
     std::optional<TransactionId> too_new;
     while (const auto entry = batch_.next()) {
       if (type_of(entry->record) != RecordType::kStatus) {
-        TRY(clean_record(reached, *entry));
+        if (reached.transaction == TransactionId{}) continue;
+        TRY(settles ? clean_record(reached, *entry) : undo_if_aborted(reached, *entry));
         continue;
       }
       const auto status = Decoder(entry->record).get<StatusRecord>();
       const TransactionId transaction = status.transaction;
-      if (Lsn(status.commit) > horizon_) {
+      if (Lsn(status.commit) > (settles ? horizon_ : saved_)) {
         too_new = transaction;
         reached.at = entry->at;
         break;
@@ -141,8 +151,8 @@ Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, Versi
     }
     TRY(free_listed_pages(progress.at.page));
 
-    if (reached.at.page != progress.at.page)
-      spent_[lane].push_back({progress.at.page, reached.at.page, reached.newest});
+    if (settles && reached.at.page != progress.at.page)
+      lane.spent.push_back({progress.at.page, reached.at.page, reached.newest});
     progressed_ = progressed_ || reached.at != progress.at;
     progress = reached;
     if (too_new) return too_new;
@@ -150,8 +160,14 @@ Result<std::optional<TransactionId>> Cleaner::clean_lane(std::size_t lane, Versi
   return std::nullopt;
 }
 
+Result<> Cleaner::undo_if_aborted(const Progress& progress, const RecordBatch::Entry& entry) {
+  if (progress.committed || !is_row_record(entry.record)) return {};
+  const RowRecord row = TRY(RowRecord::decode(entry.record));
+  TRY(remover_.undo(row.tree, row.key, progress.transaction, 0, &row, entry.at));
+  return {};
+}
+
 Result<> Cleaner::clean_record(const Progress& progress, const RecordBatch::Entry& entry) {
-  if (progress.transaction == TransactionId{}) return {};
   const RecordType type = type_of(entry.record);
   if (type == RecordType::kRow) return progress.committed ? Result<>() : clean_row(progress, entry);
   if (type == RecordType::kRowWithTombstone) return clean_row(progress, entry);
@@ -207,18 +223,25 @@ Result<> Cleaner::free_listed_pages(PageNumber version_page) {
   return {};
 }
 
-Result<> Cleaner::settle(TransactionId first_unsettled) {
-  if (first_unsettled <= logged_settled_) return {};
+Result<> Cleaner::announce(TransactionId first_unsettled, TransactionId first_undecided) {
+  const bool settles = first_unsettled > logged_settled_;
+  if (!settles && first_undecided <= logged_decided_) return {};
   TRY(fault_point("txn.clean.before_settling"));
+  const TransactionId decided = std::max({first_unsettled, first_undecided, primary_.decided.load()});
   // In memory first, so that every snapshot at or past the record knows.
-  primary_.settled.store(first_unsettled);
+  primary_.decided.store(decided);
   const Lsn position = TRY(update_meta(database_.cache, [&](Meta& meta) {
+    meta.decided = decided;
+    if (!settles) return;
     meta.settled = first_unsettled;
     meta.horizon = horizon_;
   }));
-  recorded_horizon_.store(horizon_);
-  logged_settled_ = first_unsettled;
-  announcements_.emplace_back(position, first_unsettled);
+  logged_decided_ = decided;
+  if (settles) {
+    recorded_horizon_.store(horizon_);
+    logged_settled_ = first_unsettled;
+    announcements_.emplace_back(position, first_unsettled);
+  }
   progressed_ = true;
   return {};
 }
@@ -228,7 +251,7 @@ Result<> Cleaner::free_spent_pages() {
     settled_for_all_ = announcements_.front().second;
   }
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
-    for (auto& spent = spent_[lane]; !spent.empty() && spent.front().last_writer < settled_for_all_;
+    for (auto& spent = lanes_[lane].spent; !spent.empty() && spent.front().last_writer < settled_for_all_;
          spent.pop_front()) {
       TRY(record_horizon());
       TRY(primary_.lanes->free_first(lane, spent.front().page, spent.front().next));

@@ -37,6 +37,13 @@ class Cleaner {
     TransactionId newest{};       // The last whose status was passed.
     bool committed = false;
   };
+  // A lane is followed twice. Deciding only undoes aborted writes, and waits for no snapshot.
+  enum class Pass : bool { kSettle, kDecide };
+  struct LaneState {
+    Progress settling;
+    Progress deciding;
+    std::deque<SpentPage> spent;
+  };
   struct PageToFree {
     std::uint16_t record_offset;
     Owner owner;
@@ -47,11 +54,12 @@ class Cleaner {
   Lsn choose_horizon();
   Result<> record_horizon();
   // Gives the first transaction that is not done with, if it stopped before the lane's end.
-  Result<std::optional<TransactionId>> clean_lane(std::size_t lane, VersionRef end);
+  Result<std::optional<TransactionId>> follow_lane(LaneState& lane, Pass pass, VersionRef end);
+  Result<> undo_if_aborted(const Progress& progress, const RecordBatch::Entry& entry);
   Result<> clean_record(const Progress& progress, const RecordBatch::Entry& entry);
   Result<> clean_row(const Progress& progress, const RecordBatch::Entry& entry);
   Result<> free_listed_pages(PageNumber version_page);
-  Result<> settle(TransactionId first_unsettled);
+  Result<> announce(TransactionId first_unsettled, TransactionId first_undecided);
   Result<> free_spent_pages();
 
   Database::Parts& database_;
@@ -59,14 +67,15 @@ class Cleaner {
   std::atomic<Lsn> recorded_horizon_;
 
   std::mutex mutex_;  // Guards the rest, for a whole round.
+  Lsn saved_;
   Lsn horizon_;
   bool progressed_ = false;
   bool has_backlog_ = false;
-  std::vector<Progress> lanes_;
-  std::vector<std::deque<SpentPage>> spent_;  // By lane.
+  std::vector<LaneState> lanes_;
   // Each raising of `settled`, until every snapshot is new enough to know of it.
   std::deque<std::pair<Lsn, TransactionId>> announcements_;
   TransactionId logged_settled_;
+  TransactionId logged_decided_;
   TransactionId settled_for_all_{};
   std::deque<std::pair<Instant, Lsn>> log_ends_;  // Sampled, to bound the standbys' hold in time.
   std::vector<PageToFree> to_free_;

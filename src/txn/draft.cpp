@@ -2,7 +2,8 @@
 
 namespace tideline::txn {
 
-void VersionDraft::compose(const LaneWriter& lane, const Place& place, const NewVersion& version) {
+void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place,
+                           const NewVersion& version) {
   const bool replaces = !place.present.empty();
   const RowHeader old_header = replaces ? header_of(place.present) : RowHeader();
   const ByteView old_value = replaces ? value_of(place.present) : ByteView();
@@ -11,6 +12,7 @@ void VersionDraft::compose(const LaneWriter& lane, const Place& place, const New
 
   RowHeader header{lane.id(), lane.next(), version.flags, old_header.life};
   header.undo.offset = static_cast<std::uint16_t>(header.undo.offset + place.records_before);
+  if (!replaces) header.flags |= RowHeader::kFirst;
   if (revives) ++header.life;
   if (!version.value) header.flags |= old_header.flags & RowHeader::kLarge;
   stored.assign(bytes_of(header)).append(new_value);
@@ -19,9 +21,14 @@ void VersionDraft::compose(const LaneWriter& lane, const Place& place, const New
 
   RowRecord row{
       .status = lane.status(), .write_number = place.write_number, .tree = place.tree, .key = place.key};
-  if (replaces) row.set_previous(old_header, old_value, new_value);
+  if (replaces) row.previous = EarlierVersion::between(place.present, new_value);
   row.encode(revives || header.has(RowHeader::kErased) ? RecordType::kRowWithTombstone : RecordType::kRow,
              record);
+
+  tree_ = place.tree;
+  key_ = place.key;
+  rank_ = replaces ? Landmarks::rank_of(header.writer, place.write_number, old_header.writer) : 0;
+  if (rank_ > 0) landmarks.append_shortcut(tree_, key_, rank_, new_value, record);
 }
 
 }  // namespace tideline::txn

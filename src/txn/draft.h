@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "txn/landmarks.h"
 #include "txn/lanes.h"
 #include "txn/summary.h"
 
@@ -18,7 +19,8 @@ struct NewVersion {
 };
 
 // The bytes of a row's next version, for its leaf and for its lane.
-struct VersionDraft {
+class VersionDraft {
+ public:
   struct Place {
     TreeId tree;
     ByteView key;
@@ -28,11 +30,20 @@ struct VersionDraft {
   };
 
   // Holds until the lane's next make_room().
-  void compose(const LaneWriter& lane, const Place& place, const NewVersion& version);
+  void compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place, const NewVersion& version);
+  // Call once the version is in its leaf, and before that is logged.
+  void note_written(Landmarks& landmarks, const PageCache& cache) const {
+    if (rank_ > 0) landmarks.add(tree_, key_, rank_, stored, cache.applied());
+  }
 
   Bytes stored;
-  Bytes record;
+  Bytes record;               // With its shortcut, if it has one.
   std::size_t leaf_room = 0;  // What the leaf must have to spare.
+
+ private:
+  TreeId tree_{};
+  ByteView key_;
+  unsigned rank_ = 0;
 };
 
 }  // namespace tideline::txn

@@ -6,7 +6,8 @@
 namespace tideline::txn {
 namespace {
 
-constexpr std::uint64_t kNumbersPerRange = 1 << 20;
+// A snapshot knows without asking that it sees no transaction of a later range.
+constexpr std::uint64_t kNumbersPerRange = 1 << 12;
 // An open writer keeps up to two pages pinned. Were they all pinned, nobody could finish.
 constexpr std::size_t kCachePagesPerWriter = 8;
 
@@ -110,9 +111,13 @@ Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
 }
 
 Result<> Lanes::log_numbers_through(std::uint64_t number) {
-  if (number < logged_numbers_.load()) return {};
-  const std::lock_guard lock(logging_numbers_);
-  if (number < logged_numbers_.load()) return {};
+  // The range is extended halfway through, so that others seldom wait for that.
+  const auto has_margin = [&] { return number + kNumbersPerRange / 2 < logged_numbers_.load(); };
+  if (has_margin()) return {};
+  std::unique_lock lock(logging_numbers_, std::try_to_lock);
+  if (!lock && number < logged_numbers_.load()) return {};
+  if (!lock) lock.lock();
+  if (has_margin()) return {};
   const std::uint64_t count = number + kNumbersPerRange;
   TRY(update_meta(space_.cache(), [&](Meta& meta) { meta.transaction_count = count; }));
   logged_numbers_.store(count);

@@ -18,6 +18,7 @@ struct Waiter;
 constexpr TransactionId make_transaction_id(std::uint64_t number, std::size_t lane) {
   return TransactionId{number * kMaxWriters + lane};
 }
+constexpr std::uint64_t number_of(TransactionId id) { return static_cast<std::uint64_t>(id) / kMaxWriters; }
 constexpr std::size_t lane_of(TransactionId id) { return static_cast<std::uint64_t>(id) % kMaxWriters; }
 
 struct alignas(64) Lane {
@@ -48,9 +49,7 @@ class RecentCommits {
     std::atomic<Lsn> commit;
   };
   // Neighbouring numbers finish at about the same time, so they go to different cache lines.
-  static std::size_t index_of(TransactionId id) {
-    return static_cast<std::uint64_t>(id) / kMaxWriters * 9 % kEntries;
-  }
+  static std::size_t index_of(TransactionId id) { return number_of(id) * 9 % kEntries; }
   std::array<Entry, kEntries> entries_;
 };
 
@@ -74,6 +73,8 @@ class Lanes {
   [[nodiscard]] Lane& of(TransactionId id) { return lanes_[lane_of(id)]; }
   // Any transaction with an id below next_id() is in one of the first count() lanes, asked in that order.
   [[nodiscard]] TransactionId next_id() const { return make_transaction_id(next_number_.load(), 0); }
+  // No transaction with this id or a later one has logged anything. Cheaper to ask than next_id().
+  [[nodiscard]] TransactionId unstarted() const { return make_transaction_id(logged_numbers_.load(), 0); }
   [[nodiscard]] std::size_t count() const { return count_.load(); }
   [[nodiscard]] RecentCommits& recent() { return recent_; }
 

@@ -23,8 +23,13 @@ struct Meta {
   std::uint64_t transaction_count = 1;  // No transaction's number has reached this.
   TransactionId settled{1};             // Earlier ones committed behind the horizon, or left no row behind.
   Lsn horizon;                          // Raised before anything that an older snapshot needs is removed.
+  // Earlier ones committed and are saved, or left no row behind. No snapshot holds it back. It is below
+  // `settled` only in older data, which lacks it.
+  TransactionId decided{};
+
+  [[nodiscard]] TransactionId first_undecided() const { return std::max(settled, decided); }
 };
-static_assert(sizeof(Meta) == 40);
+static_assert(sizeof(Meta) == 48);
 
 struct MetaReading {
   Meta meta;

@@ -6,6 +6,7 @@
 
 #include "txn/cleaner.h"
 #include "txn/database.h"
+#include "txn/landmarks.h"
 #include "txn/lanes.h"
 #include "txn/sequences.h"
 #include "txn/waits.h"
@@ -17,7 +18,8 @@ struct Primary {
   std::unique_ptr<Space> space;
   std::unique_ptr<Lanes> lanes;
   Sequences sequences;
-  std::atomic<TransactionId> settled{};
+  Landmarks landmarks;
+  std::atomic<TransactionId> decided{};
   // Twice the catalog version, plus one while a commit that changes it is being logged.
   std::atomic<std::uint64_t> catalog_state = 0;
   std::atomic<Lsn> catalog_commit;
@@ -41,6 +43,8 @@ struct Database::Parts {
   const DatabaseOptions options;
   std::atomic<Primary*> primary = nullptr;  // Set once.
   std::atomic<Lsn> standby_horizon = Lsn::max();
+  // The memory that Rewinders may yet take, beyond a little each.
+  std::atomic<std::int64_t> rewind_budget = 256 * kMiB;
   Waits waits;
   std::array<Counters, 64> counters;
 

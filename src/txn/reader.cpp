@@ -48,24 +48,50 @@ Result<Lsn> VersionReader::commit_of(const View& view, const RowHeader& version)
   return Lsn(status.commit);
 }
 
-Result<bool> VersionReader::sees(const View& view, const RowHeader& version) {
-  if (version.writer < view.settled) return true;
-  if (version.writer == own.id) {
-    return own.writes == view.own_writes || TRY(record_of(view, version)).write_number <= view.own_writes;
-  }
-  const Lsn commit = TRY(commit_of(view, version));
+bool VersionReader::sees_commit(const View& view, Lsn commit) {
   if (commit > view.position) return false;
   depend_on(commit);
   return true;
 }
 
-Result<bool> VersionReader::rewind(const View& view, Bytes& stored) {
-  while (!TRY(sees(view, header_of(stored)))) {
-    const RowRecord record = TRY(record_of(view, header_of(stored)));
-    if (!record.previous) return false;
-    TRY(record.undo(stored));
+std::optional<bool> VersionReader::known_to_see(const View& view, TransactionId writer) {
+  if (writer < view.decided) return true;
+  if (writer == own.id) return own.writes == view.own_writes ? std::optional(true) : std::nullopt;
+  if (writer >= view.unstarted) return false;
+  return known_fate(writer).transform([&](Lsn commit) { return sees_commit(view, commit); });
+}
+
+Result<bool> VersionReader::sees(const View& view, const RowHeader& version) {
+  if (version.writer == own.id) return TRY(record_of(view, version)).write_number <= view.own_writes;
+  return sees_commit(view, TRY(commit_of(view, version)));
+}
+
+// False if there is no earlier version.
+Result<bool> VersionReader::step_back(const View& view, Bytes& stored) {
+  const RowHeader version = header_of(stored);
+  const RowRecord record = TRY(record_of(view, version));
+  if (!record.previous) return false;
+  // The leaf held a shortcut's version after the snapshot was taken, so this reader might as well have
+  // begun there. But it sees its own later writes, and does not know which of them it has rolled back.
+  const std::optional<Shortcut> shortcut = Shortcut::after(record_);
+  const bool skips = shortcut && shortcut->position >= view.position && version.writer != own.id &&
+                     shortcut->version.header.writer != own.id;
+  TRY((skips ? shortcut->version : *record.previous).restore(stored));
+  return true;
+}
+
+Result<Rewound> VersionReader::rewind(const View& view, Bytes& stored, Reads reads) {
+  for (;; reads = reads == Reads::kAll ? reads : Reads::kNone) {
+    const RowHeader version = header_of(stored);
+    std::optional<bool> seen = known_to_see(view, version.writer);
+    const bool first = version.has(RowHeader::kFirst);
+    const bool needs_record = !seen.has_value() || (!*seen && !first);
+    if (needs_record && reads == Reads::kNone && !cache_.holds(page_id(version.undo.page)))
+      return Rewound::kNeedsDisk;
+    if (!seen.has_value()) seen = TRY(sees(view, version));
+    if (*seen) return version.has(RowHeader::kErased) ? Rewound::kAbsent : Rewound::kVisible;
+    if (first || !TRY(step_back(view, stored))) return Rewound::kAbsent;
   }
-  return !header_of(stored).has(RowHeader::kErased);
 }
 
 Result<> VersionReader::fill(const View& view, ByteView stored, Row& row) {

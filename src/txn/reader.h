@@ -6,6 +6,12 @@
 
 namespace tideline::txn {
 
+enum class Rewound : std::uint8_t {
+  kVisible,
+  kAbsent,     // Or erased.
+  kNeedsDisk,  // Not done: the record of the version that it has reached is not in memory.
+};
+
 // One thread's. Call it without latches, except where noted.
 class VersionReader {
  public:
@@ -24,13 +30,15 @@ class VersionReader {
 
   void depend_on(Lsn position) { dependency = std::max(dependency, position); }
 
-  // Rewinds a stored row to the version that the view sees. False if that is none, or erased.
-  [[nodiscard]] Result<bool> rewind(const View& view, Bytes& stored);
+  // For which of its steps a rewind may wait for the disk.
+  enum class Reads : std::uint8_t { kNone, kOneStep, kAll };
+  // Takes a stored row back to the version that the view sees.
+  [[nodiscard]] Result<Rewound> rewind(const View& view, Bytes& stored, Reads reads = Reads::kAll);
   // Sets the row's header and value from `stored`, which must last as long as they are used.
   [[nodiscard]] Result<> fill(const View& view, ByteView stored, Row& row);
 
   // The commit's position, or RecentCommits::kAborted if there is none so far. The writer must not
-  // be settled for the view.
+  // be decided for the view.
   [[nodiscard]] Result<Lsn> commit_of(const View& view, const RowHeader& version);
   // From memory alone, so a latch may be held.
   [[nodiscard]] std::optional<Lsn> known_fate(TransactionId writer) const;
@@ -50,7 +58,11 @@ class VersionReader {
  private:
   Result<> check_horizon(const View& view);
   Result<> read_record(const View& view, VersionRef at, Bytes& record);
+  // Empty if that takes a look at a version page.
+  std::optional<bool> known_to_see(const View& view, TransactionId writer);
   Result<bool> sees(const View& view, const RowHeader& version);
+  bool sees_commit(const View& view, Lsn commit);
+  Result<bool> step_back(const View& view, Bytes& stored);
 
   PageCache& cache_;
   std::pair<TransactionId, Lsn> remembered_;

@@ -24,6 +24,7 @@ struct RowHeader {
   static constexpr std::uint8_t kMoved = 2;     // Erased, and the value is the row's new key.
   static constexpr std::uint8_t kLarge = 4;     // The value lists the pages that hold the real one.
   static constexpr std::uint8_t kLockOnly = 8;  // The same as the version before.
+  static constexpr std::uint8_t kFirst = 16;    // There is none before. Older data may lack this flag.
 
   TransactionId writer{};
   VersionRef undo;  // How to get the version before.

@@ -11,10 +11,17 @@ namespace {
 Snapshot::View view_on_primary(PageCache& cache, const Primary& primary) {
   for (;; std::this_thread::yield()) {
     const std::uint64_t catalog_state = primary.catalog_state.load();
+    const TransactionId decided = primary.decided.load();
     const Lsn position = cache.applied();
-    if (catalog_state % 2 == 0 && primary.catalog_state.load() == catalog_state) {
-      return {.position = position, .settled = primary.settled.load(), .catalog_version = catalog_state / 2};
+    // Both must be those of the position's moment.
+    if (catalog_state % 2 != 0 || primary.catalog_state.load() != catalog_state ||
+        primary.decided.load() != decided) {
+      continue;
     }
+    return {.position = position,
+            .decided = decided,
+            .unstarted = primary.lanes->unstarted(),
+            .catalog_version = catalog_state / 2};
   }
 }
 
@@ -25,7 +32,8 @@ Result<Snapshot::View> view_on_standby(PageCache& cache) {
   const auto [meta, position] = TRY(read_meta(cache));
   if (position > applied) TRY(cache.pin(kMetaPage));
   return Snapshot::View{.position = std::max(applied, position),
-                        .settled = meta.settled,
+                        .decided = meta.first_undecided(),
+                        .unstarted = make_transaction_id(meta.transaction_count, 0),
                         .catalog_version = meta.catalog_version,
                         .may_be_overtaken = true};
 }

@@ -40,6 +40,10 @@ class TransactionState {
   void let_go(Lsn position);
   void publish_oldest_snapshot();
 
+  // Sets the row's key, leaf and stored bytes to the newest version. False if the leaf has none.
+  [[nodiscard]] Result<bool> copy_newest(const Snapshot::View& view, TreeId tree, ByteView key,
+                                         PageNumber hint, Row& row);
+
   // Writing.
   [[nodiscard]] Result<Primary*> primary() const;
   // Admits a write to the tree, and takes a lane for the first.

@@ -70,7 +70,7 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
     TRY(batch.read(database.cache, at, end));
     while (const auto entry = batch.next()) {
       const RecordType type = type_of(entry->record);
-      if (type == RecordType::kRow || type == RecordType::kRowWithTombstone) {
+      if (is_row_record(entry->record)) {
         const RowRecord row = TRY(RowRecord::decode(entry->record));
         TRY(remover.undo(row.tree, row.key, lane.id(), since.writes, &row, entry->at));
       } else if (type == RecordType::kFreeIfAborted) {

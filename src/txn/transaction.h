@@ -101,7 +101,8 @@ class Snapshot {
  public:
   struct View {
     Lsn position;
-    TransactionId settled{};  // Rows of earlier transactions are visible without asking.
+    TransactionId decided{};    // Rows of earlier transactions are visible without asking,
+    TransactionId unstarted{};  // and those of this one or later ones are not.
     std::uint64_t own_writes = 0;
     std::uint64_t catalog_version = 0;
     bool may_be_overtaken = false;  // Taken on a standby, whose clean-up is another node's.
@@ -135,6 +136,12 @@ class Cursor {
 
   // Null at the end. The row is valid until the next call, and may be passed to update() and its kin.
   [[nodiscard]] Result<Row*> next();
+
+  // Old versions that have left the cache cost less for each row, the more rows are read in one go.
+  // So a cursor that will not be abandoned may read far ahead at once, and whoever splits a scan
+  // should make the parts long once they meet such versions.
+  void expect_to_read_all();
+  [[nodiscard]] bool met_versions_on_disk() const;
 
  private:
   std::unique_ptr<State> state_;
@@ -184,9 +191,11 @@ class Transaction {
 
   // False when absent. `key` may be the row's own.
   [[nodiscard]] Result<bool> get(const Snapshot& snapshot, TreeId tree, ByteView key, Row& row,
-                                 Fetch fetch = Fetch::kValues, PageNumber leaf_hint = 0);
-  // Reads the leaves of these keys all at once, and gives a hint for each. It may give none.
-  void read_ahead(TreeId tree, std::span<const ByteView> keys, std::vector<PageId>& leaves);
+                                 Fetch fetch = Fetch::kValues);
+  // Gives the rows of these keys that exist, in that order, and waits for the disk less than get() would.
+  // It holds them all in memory, except for large values.
+  [[nodiscard]] Result<Cursor> get_many(const Snapshot& snapshot, TreeId tree, std::span<const ByteView> keys,
+                                        Fetch fetch = Fetch::kValues);
   // Only brings the key's leaf into memory. It needs no snapshot, and the tree may have been dropped.
   void prefetch(TreeId tree, ByteView key);
   // Whether this thread has waited for the disk lately.

@@ -57,7 +57,7 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
     }
 
     stored_ = present;
-    TRY(record.undo(stored_));
+    TRY(record.previous->restore(stored_));
     if (stored_.size() > present.size() && !leaf.node().has_room(stored_.size() - present.size())) {
       const std::size_t growth = stored_.size() - present.size();
       leaf.latch.release();
@@ -67,7 +67,7 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
     Change change(space_.cache());
     NodeEditor(change, leaf.latch).replace(*index, stored_);
     change.commit();
-    if (record.previous->writer != writer) return record.previous;
+    if (record.previous->header.writer != writer) return record.previous->header;
   }
 }
 

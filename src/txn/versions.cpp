@@ -11,23 +11,38 @@ std::unexpected<Error> malformed_version() {
               "a row's earlier version is damaged; repair this node with `tideline resync`");
 }
 
-void RowRecord::set_previous(const RowHeader& header, ByteView old_value, ByteView new_value) {
+EarlierVersion EarlierVersion::between(ByteView earlier_stored, ByteView later_value) {
   constexpr std::size_t kWord = sizeof(std::uint64_t);
-  previous = header;
-  same_prefix = std::ranges::mismatch(old_value, new_value).in1 - old_value.begin();
-  old_value.remove_prefix(same_prefix);
-  new_value.remove_prefix(same_prefix);
+  ByteView value = value_of(earlier_stored);
+  const std::size_t same_prefix = std::ranges::mismatch(value, later_value).in1 - value.begin();
+  value.remove_prefix(same_prefix);
+  later_value.remove_prefix(same_prefix);
 
-  const std::size_t most = std::min(old_value.size(), new_value.size());
-  const char* old_end = old_value.data() + old_value.size();
-  const char* new_end = new_value.data() + new_value.size();
+  const std::size_t most = std::min(value.size(), later_value.size());
+  const char* end = value.data() + value.size();
+  const char* later_end = later_value.data() + later_value.size();
   std::size_t same = 0;
-  while (same + kWord <= most && std::memcmp(old_end - same - kWord, new_end - same - kWord, kWord) == 0) {
+  while (same + kWord <= most && std::memcmp(end - same - kWord, later_end - same - kWord, kWord) == 0) {
     same += kWord;
   }
-  while (same < most && *(old_end - same - 1) == *(new_end - same - 1)) ++same;
-  same_suffix = same;
-  previous_middle = old_value.substr(0, old_value.size() - same);
+  while (same < most && *(end - same - 1) == *(later_end - same - 1)) ++same;
+  return {header_of(earlier_stored), same_prefix, same, value.substr(0, value.size() - same)};
+}
+
+void EarlierVersion::encode(Encoder& out) const {
+  out.put(header).put_varint(same_prefix).put_varint(same_suffix).put_raw(middle);
+}
+
+EarlierVersion EarlierVersion::decode(Decoder& in) {
+  return {in.get<RowHeader>(), in.get_varint(), in.get_varint(), in.rest()};
+}
+
+Result<> EarlierVersion::restore(Bytes& stored) const {
+  const std::size_t size = value_of(stored).size();
+  if (same_prefix > size || same_suffix > size - same_prefix) return malformed_version();
+  stored.replace(sizeof(RowHeader) + same_prefix, size - same_prefix - same_suffix, middle);
+  store(stored.data(), header);
+  return {};
 }
 
 void RowRecord::encode(RecordType type, Bytes& out) const {
@@ -35,35 +50,36 @@ void RowRecord::encode(RecordType type, Bytes& out) const {
   Encoder fields(out);
   fields.put(RecordHead{}).put(status).put_varint(write_number);
   fields.put_varint(serial_of(tree)).put_varint(root_of(tree)).put_sized(key);
-  if (previous)
-    fields.put(*previous).put_varint(same_prefix).put_varint(same_suffix).put_raw(previous_middle);
+  if (previous) previous->encode(fields);
   store(out.data(), RecordHead{static_cast<std::uint16_t>(out.size()), type});
 }
 
-Result<RowRecord> RowRecord::decode(ByteView record) {
-  Decoder in(record);
+Result<RowRecord> RowRecord::decode(ByteView records) {
+  Decoder in(records.substr(0, Decoder(records).get<RecordHead>().size));
   const RecordType type = in.get<RecordHead>().type;
   RowRecord row{.status = in.get<VersionRef>(), .write_number = in.get_varint()};
   const auto serial = static_cast<std::uint32_t>(in.get_varint());
   row.tree = make_tree_id(serial, static_cast<PageNumber>(in.get_varint()));
   row.key = in.get_sized();
-  if (!in.rest().empty()) {
-    row.previous = in.get<RowHeader>();
-    row.same_prefix = in.get_varint();
-    row.same_suffix = in.get_varint();
-    row.previous_middle = in.rest();
-  }
+  if (!in.rest().empty()) row.previous = EarlierVersion::decode(in);
   if (!in.ok() || (type != RecordType::kRow && type != RecordType::kRowWithTombstone))
     return malformed_version();
   return row;
 }
 
-Result<> RowRecord::undo(Bytes& stored) const {
-  const std::size_t size = value_of(stored).size();
-  if (!previous || same_prefix > size || same_suffix > size - same_prefix) return malformed_version();
-  stored.replace(sizeof(RowHeader) + same_prefix, size - same_prefix - same_suffix, previous_middle);
-  store(stored.data(), *previous);
-  return {};
+void Shortcut::append_to(Bytes& records) const {
+  const std::size_t start = records.size();
+  Encoder fields(records);
+  version.encode(fields.put(RecordHead{}).put(position));
+  store(records.data() + start,
+        RecordHead{static_cast<std::uint16_t>(records.size() - start), RecordType::kShortcut});
+}
+
+std::optional<Shortcut> Shortcut::after(ByteView records) {
+  Decoder in(records.substr(load<RecordHead>(records.data()).size));
+  if (in.get<RecordHead>().type != RecordType::kShortcut) return std::nullopt;
+  const Shortcut shortcut{in.get<Lsn>(), EarlierVersion::decode(in)};
+  return in.ok() ? std::optional(shortcut) : std::nullopt;
 }
 
 ByteView record_at(const char* body, std::size_t offset) {
@@ -77,12 +93,14 @@ Result<Lsn> copy_record(PageCache& cache, VersionRef at, Bytes& record) {
   const PagePin pin = TRY(cache.pin(page_id(at.page)));
   const ReadLatch page(pin);
   record = kind_of(page.body()) == PageKind::kVersions ? record_at(page.body(), at.offset) : ByteView();
+  const ByteView next = record.empty() ? ByteView() : record_at(page.body(), at.offset + record.size());
+  if (!next.empty() && type_of(next) == RecordType::kShortcut) record += next;
   return page.position();
 }
 
 Result<> RecordBatch::read(PageCache& cache, VersionRef from, VersionRef end) {
   image_.resize(kPageBodyBytes);
-  if (from.page != end.page && !cache.try_pin(page_id(from.page))) {
+  if (from.page != end.page && !cache.holds(page_id(from.page))) {
     // Only a large transaction's pages leave the cache unread, and they mostly lie in a row.
     std::vector<PageId> ahead = {page_id(from.page)};
     for (PageNumber page = from.page + 1; page % Space::kExtentPages != 0; ++page)

@@ -25,6 +25,7 @@ enum class RecordType : std::uint8_t {
   kFreeIfCommitted,
   kFreeAlways,
   kFreeNothing,
+  kShortcut,  // Belongs to the row record just before it.
 };
 
 struct [[gnu::packed]] RecordHead {
@@ -49,32 +50,59 @@ struct [[gnu::packed]] SpaceRecord {
   }
 };
 
+// A version of a row, told by how it differs from a later one. Its view points into what it was made from.
+struct EarlierVersion {
+  RowHeader header;
+  std::size_t same_prefix = 0;  // The values differ only between these two.
+  std::size_t same_suffix = 0;
+  ByteView middle;
+
+  static EarlierVersion between(ByteView earlier_stored, ByteView later_value);
+  // It is always the last field of its record.
+  void encode(Encoder& out) const;
+  static EarlierVersion decode(Decoder& in);
+  // Turns the later version's header and value into these.
+  [[nodiscard]] Result<> restore(Bytes& stored) const;
+};
+
 // How to get from a version of a row to the one before. Its views point into what was decoded.
 struct RowRecord {
   VersionRef status;
   std::uint64_t write_number = 0;  // Within its transaction, from 1.
   TreeId tree{};
   ByteView key;
-  std::optional<RowHeader> previous;  // Empty if the key was absent.
-  std::size_t same_prefix = 0;        // The values differ only between these two.
-  std::size_t same_suffix = 0;
-  ByteView previous_middle;
+  std::optional<EarlierVersion> previous;  // Empty if the key was absent.
 
-  void set_previous(const RowHeader& header, ByteView old_value, ByteView new_value);
+  [[nodiscard]] std::optional<RowHeader> previous_header() const {
+    return previous ? std::optional(previous->header) : std::nullopt;
+  }
   void encode(RecordType type, Bytes& out) const;
-  static Result<RowRecord> decode(ByteView record);
-  // Turns the stored header and value that point to this record into those before. Needs `previous`.
-  [[nodiscard]] Result<> undo(Bytes& stored) const;
+  // Ignores whatever follows the record.
+  static Result<RowRecord> decode(ByteView records);
+};
+
+// How to get to a much earlier version, which was the newest at some moment after `position`.
+struct Shortcut {
+  Lsn position;
+  EarlierVersion version;
+
+  void append_to(Bytes& records) const;
+  // The one that follows the first of these records, if any.
+  static std::optional<Shortcut> after(ByteView records);
 };
 
 inline RowHeader header_of(ByteView stored) { return load<RowHeader>(stored.data()); }
 inline ByteView value_of(ByteView stored) { return stored.substr(sizeof(RowHeader)); }
 inline RecordType type_of(ByteView record) { return load<RecordHead>(record.data()).type; }
+inline bool is_row_record(ByteView record) {
+  return type_of(record) == RecordType::kRow || type_of(record) == RecordType::kRowWithTombstone;
+}
 
 // The record at `offset` of a page that might be anything; empty where there is none.
 ByteView record_at(const char* body, std::size_t offset);
 
-// Copies one record, and gives its page's position. The copy is empty if there is no such record.
+// Copies one record with its shortcut, and gives its page's position. The copy is empty if there is no such
+// record.
 [[nodiscard]] Result<Lsn> copy_record(PageCache& cache, VersionRef at, Bytes& record);
 
 [[nodiscard]] std::unexpected<Error> malformed_version();

@@ -97,6 +97,11 @@ class RowWriter {
   Result<> refuse_if_snapshot_sees_row(RowHeader header);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
+  // Whether another transaction updated the row, and nothing else can have happened to it since `seen`.
+  [[nodiscard]] bool plainly_updated(const RowHeader& version, const RowHeader& seen) const {
+    return version.writer != reader_.own.id && version.life == seen.life &&
+           !version.has(RowHeader::kErased | RowHeader::kLockOnly);
+  }
   Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
   Result<std::optional<RowHeader>> find_arrival(RowHeader newest, const Aftermath::Move& move);
   Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held);
@@ -150,7 +155,7 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks lock
     newest.stored = newest.leaf.node().value(*newest.index);
     newest.header = header_of(newest.stored);
     const TransactionId writer = newest.header.writer;
-    if (writer < view_.settled || writer == reader_.own.id) return newest;
+    if (writer < view_.decided || writer == reader_.own.id) return newest;
     if (locks == Locks::kIgnore && newest.header.has(RowHeader::kLockOnly)) return newest;
 
     const RowHolder holder(primary_->lanes->of(writer), writer);
@@ -179,7 +184,7 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks lock
 Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, const NewVersion& version) {
   LaneWriter& lane = state_.lane;
   VersionDraft& draft = state_.draft;
-  draft.compose(lane, {tree_.id(), key, newest.stored, reader_.own.writes + 1}, version);
+  draft.compose(lane, primary_->landmarks, {tree_.id(), key, newest.stored, reader_.own.writes + 1}, version);
   const bool leaf_is_full = draft.leaf_room > 0 && !newest.leaf.node().has_room(draft.leaf_room);
   if (leaf_is_full || !lane.has_room(draft.record.size())) {
     newest.leaf.latch.release();
@@ -195,6 +200,7 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
   NodeEditor leaf(change, newest.leaf.latch);
   newest.index ? leaf.replace(*newest.index, draft.stored) : leaf.append(key, draft.stored);
   lane.append(change, versions, draft.record);
+  draft.note_written(primary_->landmarks, tree_.cache());
   change.commit();
   newest.leaf.latch.release();
   ++reader_.own.writes;
@@ -254,9 +260,9 @@ Result<> RowWriter::report_existing(Newest& newest, ByteView key, Row* existing)
 // A key shows one row. Ours would hide the erased one from the snapshot in this tree, but not in
 // the table's other trees, so an index and a scan would disagree.
 Result<> RowWriter::refuse_if_snapshot_sees_row(RowHeader header) {
-  while (header.writer >= view_.settled && header.writer != reader_.own.id &&
+  while (header.writer >= view_.decided && header.writer != reader_.own.id &&
          (header.has(RowHeader::kLockOnly) || TRY(reader_.commit_of(view_, header)) > view_.position)) {
-    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous;
+    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous_header();
     if (!previous) return {};
     header = *previous;
   }
@@ -266,11 +272,11 @@ Result<> RowWriter::refuse_if_snapshot_sees_row(RowHeader header) {
 
 // A duplicate is the last real change, which is committed or our own.
 Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
-  while (header.writer >= view_.settled && header.has(RowHeader::kLockOnly)) {
-    header = TRY(reader_.record_of(view_, header)).previous.value_or(RowHeader());
+  while (header.writer >= view_.decided && header.has(RowHeader::kLockOnly)) {
+    header = TRY(reader_.record_of(view_, header)).previous_header().value_or(RowHeader());
   }
   const bool own = header.writer == reader_.own.id;
-  const Lsn commit = own || header.writer < view_.settled ? Lsn() : TRY(reader_.commit_of(view_, header));
+  const Lsn commit = own || header.writer < view_.decided ? Lsn() : TRY(reader_.commit_of(view_, header));
   reader_.depend_on(commit);
   if (existing == nullptr) return {};
   existing->rename_version(header);
@@ -282,9 +288,9 @@ Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
 
 // Whether a commit had changed the version that was seen, before the row's present holder came.
 Result<bool> RowWriter::changed_beneath_holder(RowHeader held, const RowHeader& seen) {
-  for (RowHeader header = held; header != seen && header.writer >= view_.settled;) {
+  for (RowHeader header = held; header != seen && header.writer >= view_.decided;) {
     if (header.writer != held.writer && !header.has(RowHeader::kLockOnly)) return true;
-    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous;
+    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous_header();
     if (!previous) break;
     header = *previous;
   }
@@ -304,12 +310,16 @@ Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
 Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
   Aftermath after;
   for (RowHeader header = header_of(stored); header != seen; header = header_of(stored)) {
+    if (plainly_updated(header, seen)) {
+      after.changed = true;
+      break;
+    }
     if (!header.has(RowHeader::kLockOnly)) {
       after.changed = true;
       after.changed_by_us = after.changed_by_us || header.writer == reader_.own.id;
     }
-    const bool settled = header.writer < view_.settled;
-    const RowRecord record = settled ? RowRecord() : TRY(reader_.record_of(view_, header));
+    const bool decided = header.writer < view_.decided;
+    const RowRecord record = decided ? RowRecord() : TRY(reader_.record_of(view_, header));
     // The earliest erasure is the one that ended the row that was seen.
     if (header.has(RowHeader::kErased)) {
       after.erased = true;
@@ -318,7 +328,7 @@ Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
         after.move = {Bytes(value_of(stored)), header.writer, record.write_number};
     }
     if (!record.previous) break;
-    TRY(record.undo(stored));
+    TRY(record.previous->restore(stored));
   }
   return after;
 }
@@ -326,14 +336,14 @@ Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
 // The version with which a moved row began under its new key. Other rows may have had the key since.
 Result<std::optional<RowHeader>> RowWriter::find_arrival(RowHeader newest, const Aftermath::Move& move) {
   std::optional<RowHeader> arrival;
-  for (RowHeader header = newest; header.writer >= view_.settled;) {
+  for (RowHeader header = newest; header.writer >= view_.decided;) {
     const RowRecord record = TRY(reader_.record_of(view_, header));
     if (header.writer == move.writer && record.write_number > move.write_number) {
       arrival = header;
     } else if (arrival) {
       break;
     }
-    header = record.previous.value_or(RowHeader());
+    header = record.previous_header().value_or(RowHeader());
   }
   return arrival;
 }
@@ -388,9 +398,7 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version, Holder i
       return Outcome::kDone;
     }
 
-    const bool plainly_updated = !own && newest.header.life == expected.life &&
-                                 !newest.header.has(RowHeader::kErased | RowHeader::kLockOnly);
-    if (!plainly_updated) {
+    if (!plainly_updated(newest.header, expected)) {
       Bytes stored(newest.stored);
       newest.leaf.latch.release();
       const Aftermath after = TRY(trace_back(stored, expected));

@@ -96,7 +96,8 @@ TEST_F(DamageTest, AStoreWhoseFirstPagesReadAsZerosIsNotFormattedAnew) {
 
 TEST(Fuzz, ARowRecordThatDecodesStaysWithinItsBytes) {
   RowRecord sound{.write_number = 3, .key = "key"};
-  sound.set_previous({}, "the old value", "the new value");
+  const Bytes old = Bytes(bytes_of(RowHeader())) + "the old value";
+  sound.previous = EarlierVersion::between(old, "the new value");
   Bytes encoded;
   sound.encode(RecordType::kRow, encoded);
   std::mt19937_64 random(2);
@@ -105,7 +106,7 @@ TEST(Fuzz, ARowRecordThatDecodesStaysWithinItsBytes) {
     const Bytes bytes = mutate(encoded, random);
     const auto record = RowRecord::decode(bytes);
     Bytes stored = Bytes(bytes_of(RowHeader())) + "the new value";
-    if (!record || !record->previous || !record->undo(stored)) continue;
+    if (!record || !record->previous || !record->previous->restore(stored)) continue;
     ASSERT_LE(stored.size(), sizeof(RowHeader) + 13 + bytes.size());
     ++undone;
   }

@@ -10,7 +10,9 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::size_t kMaxHelpers = 6;
-constexpr std::size_t kLeavesPerStretch = 64;
+// Short stretches keep all helpers busy. Long ones share the reads of old row versions.
+constexpr std::size_t kFewestLeaves = 64;
+constexpr std::size_t kMostLeaves = 4096;
 constexpr std::size_t kStretchesPerHelper = 2;  // That have been started but not yet read.
 constexpr std::size_t kChunksPerStretch = 4;    // Likewise.
 constexpr std::size_t kChunkRows = 4096;
@@ -75,6 +77,7 @@ class Team {
 
   // False if the operators cannot be copied, at least not yet.
   bool start(Slots& slots, const Operator& root, const TableScan& driver) {
+    adapt_stretches_to(driver);
     while (helpers_.size() < tokens_.count()) {
       Helper& helper = *helpers_.emplace_back(std::make_unique<Helper>(slots));
       Copying copying{helper.slots, &driver};
@@ -110,6 +113,11 @@ class Team {
   }
 
  private:
+  void adapt_stretches_to(const TableScan& scan) {
+    leaves_per_stretch_ =
+        scan.met_versions_on_disk() ? kMostLeaves : std::max(leaves_per_stretch_ / 2, kFewestLeaves);
+  }
+
   void work(Helper& helper) {
     while (Stretch* stretch = take_stretch(helper)) {
       Chunk chunk;
@@ -121,6 +129,7 @@ class Team {
       }
       deliver(helper, *stretch, chunk);
       const std::scoped_lock lock(mutex_);
+      adapt_stretches_to(*helper.driver);
       stretch->failure = failure;
       stretch->finished = true;
       rows_.notify_one();
@@ -132,7 +141,7 @@ class Team {
     room_.wait(lock, [&] { return stopped_ || stretches_.size() < kStretchesPerHelper * tokens_.count(); });
     if (stopped_ || from_ >= until_) return nullptr;
     // If this fails, so will reading the rest, which reports it.
-    const auto end = helper.transaction.key_after(tree_, from_, kLeavesPerStretch).value_or(std::nullopt);
+    const auto end = helper.transaction.key_after(tree_, from_, leaves_per_stretch_).value_or(std::nullopt);
     Stretch& stretch = stretches_.emplace_back();
     stretch.until = std::min(end.value_or(until_), until_);
     stretch.from = std::exchange(from_, stretch.until);
@@ -166,9 +175,10 @@ class Team {
   const SlotList& kept_;
   TreeId tree_;
 
-  std::mutex mutex_;  // Guards the next five.
+  std::mutex mutex_;  // Guards the next six.
   Bytes from_;        // What is left to hand out.
   Bytes until_;
+  std::size_t leaves_per_stretch_ = kFewestLeaves;
   std::deque<Stretch> stretches_;
   bool stopped_ = false;
   std::condition_variable rows_;

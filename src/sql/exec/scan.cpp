@@ -67,7 +67,11 @@ bool TableScan::hands_over(ByteView next_key) {
 void TableScan::open() {
   keys_ahead_.clear();
   next_ahead_ = 0;
-  if (confined_) return open_cursor(*confined_);
+  met_versions_on_disk_ = false;
+  if (confined_) {
+    open_cursor(*confined_);
+    return cursor_->expect_to_read_all();
+  }
   cursor_.reset();
   key_.clear();
   key_pending_ = listing_ = false;
@@ -164,6 +168,7 @@ txn::Row* TableScan::next_entry() {
       txn::Row* entry = must(cursor_->next());
       if (entry != nullptr && (++entries_read_ % kEntriesPerOffer != 0 || !hands_over(entry->key)))
         return entry;
+      met_versions_on_disk_ = cursor_->met_versions_on_disk();
       cursor_.reset();
     } else if (std::exchange(key_pending_, false)) {
       tick();
@@ -178,24 +183,28 @@ txn::Row* TableScan::next_entry() {
 void TableScan::read_entries_ahead() {
   const std::size_t window = std::clamp(4 * keys_ahead_.size(), kFirstWindow, kLargestWindow);
   keys_ahead_.clear();
-  leaves_ahead_.clear();
+  rows_ahead_.reset();
   ahead_arena_.reset();
   next_ahead_ = 0;
   for (const txn::Row* entry = nullptr; keys_ahead_.size() < window && (entry = next_entry()) != nullptr;) {
     keys_ahead_.push_back(ahead_arena_.copy(row_key_of(*path_.index, *entry)));
   }
-  if (keys_ahead_.size() > 1) execution().transaction().read_ahead(table_.tree, keys_ahead_, leaves_ahead_);
+  if (keys_ahead_.size() > 1)
+    rows_ahead_ =
+        must(execution().transaction().get_many(execution().snapshot, table_.tree, keys_ahead_, row_fetch_));
 }
 
 bool TableScan::read_row_of_entry() {
   if (next_ahead_ == keys_ahead_.size()) read_entries_ahead();
   if (keys_ahead_.empty()) return false;
-  const auto leaf =
-      static_cast<PageNumber>(next_ahead_ < leaves_ahead_.size() ? leaves_ahead_[next_ahead_] : PageId{});
-  row_ = &fetched_;
-  if (must(execution().transaction().get(execution().snapshot, table_.tree, keys_ahead_[next_ahead_++],
-                                         fetched_, row_fetch_, leaf))) {
-    return true;
+  const ByteView key = keys_ahead_[next_ahead_++];
+  if (rows_ahead_) {
+    row_ = must(rows_ahead_->next());
+    if (row_ != nullptr && row_->key == key) return true;
+  } else {
+    row_ = &fetched_;
+    if (must(execution().transaction().get(execution().snapshot, table_.tree, key, fetched_, row_fetch_)))
+      return true;
   }
   throw damaged_index(*path_.index);
 }
@@ -225,6 +234,7 @@ bool TableScan::next() {
 
 void TableScan::close() noexcept {
   cursor_.reset();
+  rows_ahead_.reset();
   if (listed_keys_) listed_keys_->reset();
   release_large_buffers(entry_);
   release_large_buffers(fetched_);

@@ -50,6 +50,10 @@ class TableScan final : public Operator {
   void offer_rest_to(Taker taker) { taker_ = std::move(taker); }
   // From the next open() on, reads this part of its path. The keys must outlive that call.
   void confine(txn::KeyRange range) { confined_ = range; }
+  // Since the last open(). See txn::Cursor.
+  [[nodiscard]] bool met_versions_on_disk() const {
+    return cursor_ ? cursor_->met_versions_on_disk() : met_versions_on_disk_;
+  }
 
   [[nodiscard]] bool gives_one_row_at_most() const { return path_.whole_keys && !path_.any_of; }
   // The stored row behind the slots, unless the path is index-only.
@@ -82,6 +86,7 @@ class TableScan final : public Operator {
   Taker taker_;
   std::optional<txn::KeyRange> confined_;
   std::uint32_t entries_read_ = 0;
+  bool met_versions_on_disk_ = false;  // By the cursor that has ended.
 
   Bytes key_;
   Bytes until_;
@@ -91,9 +96,9 @@ class TableScan final : public Operator {
   std::unique_ptr<Sorter> listed_keys_;
   std::optional<txn::Cursor> cursor_;
   txn::Row entry_;
-  // The rows that the next entries of a secondary index point to, and their leaves.
+  // The rows that the next entries of a secondary index point to.
   std::vector<ByteView> keys_ahead_;
-  std::vector<PageId> leaves_ahead_;
+  std::optional<txn::Cursor> rows_ahead_;  // Only for several.
   std::size_t next_ahead_ = 0;
   Arena ahead_arena_;
   txn::Row fetched_;

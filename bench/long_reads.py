@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""Times whole-table reads from an old snapshot while payments go on, on the primary and on a standby."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import shards
+import tools
+from load import Load
+
+# Each gives true, as no payment changes the total or posts without a transfer.
+READS = {
+    "sum of accounts": "SELECT sum(balance) = 0 FROM accounts",
+    "count of transfers": "SELECT count(*) >= 0 FROM transfers",
+    "join of both": "SELECT count(*) = count(a.id) FROM transfers t LEFT JOIN accounts a ON a.id = t.payee",
+}
+
+
+def time_read(conninfo: str, statement: str, age_s: int, limit_s: int) -> str:
+    script = (
+        f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_sleep({age_s});"
+        f"SET statement_timeout = '{limit_s}s';\n\\timing on\n{statement};"
+    )
+    done = subprocess.run(["psql", "-XAtq", conninfo], input=script, capture_output=True, text=True)
+    if "statement timeout" in done.stderr:
+        return f"over {limit_s} s"
+    answer = re.search(r"^t\nTime: ([0-9.]+) ms", done.stdout, re.MULTILINE)
+    if not answer:
+        raise AssertionError(f"{statement}: {done.stdout} {done.stderr}")
+    return f"{float(answer[1]) / 1000:.2f} s"
+
+
+def measure(shard: shards.Tideline, args: argparse.Namespace) -> None:
+    for node, role in (("n1", "primary"), ("n2", "standby")):
+        for name, statement in READS.items():
+            load = Load(args, shard.conninfo(), 2 * (args.age + args.limit), args.rate)
+            time.sleep(2)
+            began = time.time()
+            took = time_read(shard.conninfo(node), statement, args.age, args.limit)
+            load.stop()
+            payments = load.window(began)
+            print(
+                f"{role:9}{name:20}{took:>12}{payments['tps']:>9,} payments/s, p99 {payments['p99_ms']} ms",
+                flush=True,
+            )
+            shutil.rmtree(load.logs)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", default="ledger", choices=["ledger", "uniform"])
+    parser.add_argument("--accounts", type=int, default=1_000_000)
+    parser.add_argument("--cache-mb", type=int, default=64)
+    parser.add_argument("--clients", type=int, default=64)
+    parser.add_argument("--rate", type=int, default=0, help="payments a second; flat out by default")
+    parser.add_argument("--age", type=int, default=20, help="seconds from the snapshot to the read")
+    parser.add_argument("--limit", type=int, default=60, help="seconds after which a read is given up")
+    parser.add_argument("--port", type=int, help="the first of 100")
+    args = parser.parse_args()
+    tools.prepare_path()
+    args.dir = Path(tempfile.mkdtemp(prefix="tideline-reads-", dir=tools.SCRATCH))
+    args.port, args.standbys, args.set, args.threads = args.port or tools.free_ports(), 1, [], 4
+    args.workload, args.var = tools.ROOT / "bench/workloads" / args.workload, [f"accounts={args.accounts}"]
+    setup = ["psql", "-Xq", "-vON_ERROR_STOP=1", f"-v{args.var[0]}", f"-f{args.workload}/setup.sql"]
+    shard = shards.Tideline(args)
+    try:
+        shard.up(lambda conninfo: None)
+        subprocess.run([*setup, shard.conninfo()], check=True)
+        measure(shard, args)
+    finally:
+        shard.down()
+        shutil.rmtree(args.dir)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,63 @@
+#include "txn/landmarks.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+
+#include "txn/lanes.h"
+
+namespace tideline::txn {
+namespace {
+
+constexpr unsigned kBitsPerRank = 4;
+constexpr unsigned kMaxCredit = 8;
+// A row that was left alone for so many transactions is not busy.
+constexpr std::uint64_t kQuietTransactions = 1 << 15;
+
+// SplitMix64's finisher. Without it, a row that every other transaction writes could miss all landmarks.
+std::uint64_t scrambled(std::uint64_t bits) {
+  bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9;
+  bits = (bits ^ bits >> 27) * 0x94D049BB133111EB;
+  return bits ^ bits >> 31;
+}
+
+}  // namespace
+
+unsigned Landmarks::rank_of(TransactionId writer, std::uint64_t write_number, TransactionId previous_writer) {
+  if (number_of(previous_writer) + kQuietTransactions < number_of(writer)) return 0;
+  const std::uint64_t chance = scrambled((number_of(writer) << 24) + write_number);
+  return std::min(std::countl_zero(chance) / kBitsPerRank, kRanks);
+}
+
+Landmarks::BusyRow& Landmarks::place_of(TreeId tree, ByteView key) {
+  return rows_[(std::hash<ByteView>()(key) + serial_of(tree)) % kRows];
+}
+
+void Landmarks::append_shortcut(TreeId tree, ByteView key, unsigned rank, ByteView value, Bytes& records) {
+  BusyRow& row = place_of(tree, key);
+  const std::lock_guard lock(row.latch);
+  const Landmark& last = row.last[rank - 1];
+  if (row.tree != tree || row.key != key || last.stored.empty()) return;
+  Shortcut{last.position, EarlierVersion::between(last.stored, value)}.append_to(records);
+}
+
+void Landmarks::add(TreeId tree, ByteView key, unsigned rank, ByteView stored, Lsn position) {
+  BusyRow& row = place_of(tree, key);
+  const std::lock_guard lock(row.latch);
+  if (row.tree == tree && row.key == key) {
+    row.credit = std::min(row.credit + 1, kMaxCredit);
+  } else if (row.credit > 0) {
+    --row.credit;
+    return;
+  } else {
+    row.tree = tree;
+    row.key = key;
+    for (Landmark& landmark : row.last) landmark.stored.clear();
+  }
+  for (Landmark& landmark : std::span(row.last).first(rank)) {
+    landmark.position = position;
+    landmark.stored = stored;
+  }
+}
+
+}  // namespace tideline::txn
