@@ -15,11 +15,10 @@ import time
 
 import drill
 import tools
-from load import lag_s
+from load import Prober, lag_s
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from screen import Screen
 from shards import Tideline
-from switchover import Prober
 
 LOSSES = {"crash": signal.SIGKILL, "silence": signal.SIGSTOP}
 

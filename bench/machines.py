@@ -67,6 +67,12 @@ def fill(args: argparse.Namespace) -> dict[str, Any]:
     return {"fill_s": round(time.time() - began, 1)}
 
 
+def start_node(args: argparse.Namespace) -> None:
+    with args.pid_file.with_suffix(".log").open("a") as log:
+        serve = ["tideline", "serve", "--config", args.config]
+        args.pid_file.write_text(str(subprocess.Popen(serve, stdout=log, stderr=log).pid))
+
+
 def node(args: argparse.Namespace) -> dict[str, Any]:
     me, pid = status(args, args.name), int(args.pid_file.read_text())
     sleep_until(freeze_at(args))
@@ -82,9 +88,7 @@ def node(args: argparse.Namespace) -> dict[str, Any]:
         os.kill(pid, signal.SIGKILL)
     time.sleep(args.down_s)
     began = time.time()
-    with args.pid_file.with_suffix(".log").open("a") as log:
-        serve = ["tideline", "serve", "--config", args.config]
-        args.pid_file.write_text(str(subprocess.Popen(serve, stdout=log, stderr=log).pid))
+    start_node(args)
     rejoin_s = seconds_until(lambda: lag_s(me["conninfo"]) < 1, began)
     return {"rejoin_s": rejoin_s, "rejoin_detail": status(args, args.name)["last_rejoin"]}
 
@@ -119,8 +123,8 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     sleep_until(freeze_at(args) - 0.5)
     heartbeat.stop()
     killed_at = freeze_at(args) + args.diverge_s
-    sleep_until(killed_at + 0.05)
-    result["write_outage_s"] = seconds_until(lambda: beat(anywhere), killed_at)
+    sleep_until(killed_at + 0.2)
+    seconds_until(lambda: beat(anywhere), killed_at)  # crashes.py measures the outage.
 
     heartbeat, after = Heartbeat(anywhere), Load(args, anywhere, 600, args.rate)
     sleep_until(killed_at + args.down_s)
@@ -145,12 +149,12 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     return result
 
 
-def main() -> int:
+def make_parser(description: str, parts: list[str]) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("part", choices=["fill", "client", "node"])
+    add("part", choices=parts)
     add("--config", required=True, help="the shard's settings; for `node`, that node's")
     add("--name", help="for `node`: its name")
     add("--pid-file", type=Path, help="for `node`: holds the process id of its `tideline serve`")
@@ -159,14 +163,25 @@ def main() -> int:
     add("--var", action="append", help="NAME=VALUE for the workload, such as accounts=4000000")
     add("--clients", type=int, default=256, help="connections of pgbench")
     add("--threads", type=int, default=4, help="threads of pgbench")
-    add("--seconds", type=int, default=10, help="length of the top-rate and quiet phases")
+    add("--seconds", type=int, default=10, help="length of each phase")
     add("--rate", type=int, default=10_000, help="the fixed rate")
+    return parser
+
+
+def parse(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    args = parser.parse_args()
+    args.var = args.var or ["accounts=4000000"]
+    return args
+
+
+def main() -> int:
+    parser = make_parser(__doc__, ["fill", "client", "node"])
+    add = parser.add_argument
     add("--backup-s", type=float, default=15, help="time set aside for the backup; 0 takes none")
     add("--diverge-rows", type=int, default=500_000, help="rows of the doomed batch job")
     add("--diverge-s", type=float, default=1.5, help="how long the primary runs ahead")
     add("--down-s", type=float, default=10, help="how long the old primary stays down")
-    args = parser.parse_args()
-    args.var = args.var or ["accounts=4000000"]
+    args = parse(parser)
     with tempfile.TemporaryDirectory() as args.dir:
         result = {"fill": fill, "client": client, "node": node}[args.part](args)
     print(json.dumps(result))

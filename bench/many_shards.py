@@ -20,8 +20,8 @@ from typing import Any
 
 import psycopg
 import tools
+from load import Prober
 from screen import Screen
-from switchover import Prober
 
 NODES = ("n1", "n2", "n3", "n4", "n5")
 PORTS_A_NODE = 5

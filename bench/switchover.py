@@ -8,36 +8,13 @@ more client, which reconnects at once through the list of all nodes.
 import json
 import statistics
 import sys
-import threading
 import time
-from contextlib import suppress
-from itertools import pairwise
 
 import drill
-import psycopg
 import tools
+from load import Prober
 from screen import Screen
 from shards import Tideline
-
-
-class Prober(threading.Thread):
-    def __init__(self, conninfo: str, gap_s: float = 0.002) -> None:
-        super().__init__(daemon=True)
-        self.conninfo, self.gap_s, self.stopped = conninfo, gap_s, threading.Event()
-        self.commits: list[float] = []
-        self.start()
-
-    def run(self) -> None:
-        while not self.stopped.wait(max(0.005, self.gap_s)):
-            with suppress(psycopg.Error), psycopg.connect(self.conninfo, autocommit=True) as connection:
-                while not self.stopped.wait(self.gap_s):
-                    connection.execute("INSERT INTO drill_batch VALUES (%s, '')", [time.time_ns()])
-                    self.commits.append(time.time())
-
-    def longest_gap_s(self, since: float) -> float:
-        self.stopped.set()
-        self.join()
-        return max(later - earlier for earlier, later in pairwise(self.commits) if later > since)
 
 
 def switch_once(rig: drill.Drill, shard: Tideline) -> dict[str, float]:
