@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no primary, so nothing can be written."
 
+      # Nodes that are down export nothing, so no other rule sees this. Each shard is a job.
+      - alert: TidelineNoNodeAnswers
+        expr: max by (job) (up{job=~"tideline.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.job }} answers Prometheus."
+
       - alert: TidelineNoSyncStandby
         expr: tideline_sync_standbys_connected == 0 and tideline_members > 1
         for: 30s
@@ -69,6 +77,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.node }} of {{ $labels.shard }} cannot reach etcd, which a failover needs."
+
+      - alert: TidelineEtcdDegraded
+        expr: max by (shard) (tideline_etcd_degraded == 1 and tideline_etcd_reachable == 1)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The etcd of {{ $labels.shard }} lacks a member or has an alarm, and may fail a failover."
 
       - alert: TidelineFailoverPaused
         expr: max by (shard) (tideline_failover_paused) == 1

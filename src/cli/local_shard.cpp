@@ -7,6 +7,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/own_etcd.h"
 #include "cli/provision.h"
 
 namespace tideline::cli {
@@ -79,7 +80,7 @@ Result<> LocalShard::create(std::uint64_t nodes, std::uint16_t first_port, const
   shard.set_path("repo", "repo");
   TRY(make_credentials(dir_, shard));
   TRY(make_etcd_credentials(dir_, shard));
-  TRY(shard.set({"etcd_endpoints=" + etcd_endpoint(etcd_peer), "etcd_peers=etcd=" + etcd_peer.to_string()}));
+  TRY(shard.set(etcd_settings({{"etcd", etcd_peer}})));
   TRY(shard.set(settings_for("", settings)));
 
   for (const std::string& stale : node_names()) TRY(remove_file(node_file(stale)));

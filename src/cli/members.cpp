@@ -1,6 +1,7 @@
 // `tideline node ...`. In a local shard these also start and stop the process.
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/own_etcd.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
@@ -32,7 +33,14 @@ class Membership {
 
   Result<> remove() {
     const Survey survey = link_.survey();
-    return release(TRY(survey.require_member(flags_.old_name))->member.name);
+    TRY(release(TRY(survey.require_member(flags_.old_name))->member.name));
+    const auto& peers = link_.config().etcd_peers;
+    if (peers.contains(flags_.old_name)) {
+      fmt::print("Leave tideline-etcd running there if you can: it is {}.\n",
+                 peers.size() < kEtcdMembers ? "what keeps the shard's record"
+                                             : "a member of etcd until `node add` gives its place away");
+    }
+    return {};
   }
 
   // A working node stays until its successor serves. Any other only pins the log, so it goes at once.
@@ -97,8 +105,8 @@ class Membership {
     const Survey survey = link_.survey();
     const Member primary = TRY(survey.require_primary())->member;
     // Naming a member again at its own address carries on an interrupted command.
-    if (const auto present = survey.require_member(place.name);
-        present && !place.client.host.empty() && (*present)->member.client != place.client) {
+    const auto present = survey.require_member(place.name);
+    if (present && !place.client.host.empty() && (*present)->member.client != place.client) {
       return fail(ErrorCode::kExists, "{} is a member at another address; use `tideline node replace`",
                   place.name);
     }
@@ -110,12 +118,46 @@ class Membership {
     } else if (place.client.host.empty()) {
       fmt::print("{} is registered. Start it; it copies the data by itself.\n", member.name);
     } else {
+      const bool changed_etcd = TRY(fill_place_in_etcd(place, survey));
+      const bool runs_etcd = changed_etcd || link_.config().etcd_peers.contains(place.name);
       fmt::print(
-          "{} is registered. Install {}/ as /etc/tideline on {} and start it; it copies the data by "
-          "itself.\n",
-          member.name, kit_.node_folder(member.name).string(), member.client.host);
+          "{} is registered, and will copy the data by itself. On {}, install "
+          "{}/ as /etc/tideline and run: systemctl enable --now {}tideline\n",
+          member.name, member.client.host, kit_.node_folder(member.name).string(),
+          runs_etcd ? "tideline-etcd " : "");
+      if (changed_etcd) {
+        fmt::print(
+            "It also has a place in etcd, which can lose no other member until this one runs. Then copy {} "
+            "to /etc/tideline on the other nodes, and restart them in turn.\n",
+            kit_.shard_file().string());
+      }
     }
     return member.name;
+  }
+
+  // A new node inherits the place in the shard's own etcd of one that has left, or is leaving.
+  Result<bool> fill_place_in_etcd(const NodePlace& place, const Survey& before) {
+    std::map<std::string, Address> peers = link_.config().etcd_peers;
+    const auto vacant = [&](const auto& peer) {
+      return peer.first == flags_.old_name || !before.require_member(peer.first);
+    };
+    const auto own = peers.find(place.name);
+    const auto heir_of = own != peers.end() ? own : std::ranges::find_if(peers, vacant);
+    if (peers.size() < kEtcdMembers || heir_of == peers.end()) return false;
+    if (!vacant(*heir_of) && heir_of->second == place.etcd_peer()) return false;
+
+    if (const auto moved = move_etcd_member(link_.config(), heir_of->second, place.etcd_peer()); !moved) {
+      return fail(
+          moved.error().code, "{} is registered, but has no place in etcd yet: {}; mend etcd, and {}",
+          place.name, moved.error().message,
+          before.require_member(flags_.old_name) ? "run this again" : "run `tideline node add` for it");
+    }
+    peers.erase(heir_of);
+    peers[place.name] = place.etcd_peer();
+    Settings settings = etcd_settings(peers);
+    settings.push_back("etcd_newcomer=" + place.name);
+    TRY(kit_.change_settings(settings));
+    return true;
   }
 
   Result<> await(const std::string& name) {

@@ -110,52 +110,11 @@ Result<Identity> read_identity(const Path& stem) {
   return identity;
 }
 
-std::string etcd_endpoint(Address peer) {
-  --peer.port;
-  return "https://" + peer.to_string();
-}
-
 Address listen_address(const Address& advertised) {
   if (advertised.host.contains(':'))
     return advertised.is_loopback() ? advertised : Address{"::", advertised.port};
   if (advertised.host == "localhost") return {"127.0.0.1", advertised.port};
   return advertised.is_loopback() ? advertised : Address{"0.0.0.0", advertised.port};
-}
-
-Result<std::vector<std::string>> etcd_command(const Config& config, const std::string& name,
-                                              const Path& data_dir) {
-  const auto self = config.etcd_peers.find(name);
-  if (self == config.etcd_peers.end()) {
-    return fail(ErrorCode::kInvalid, "{} is not in etcd_peers, so it runs no etcd", name);
-  }
-  std::vector<std::string> members;
-  for (const auto& [member, peer] : config.etcd_peers) {
-    members.push_back(fmt::format("{}=https://{}", member, peer.to_string()));
-  }
-  const Address bound = listen_address(self->second);
-  std::vector<std::string> command = {"etcd",
-                                      "--name=" + name,
-                                      "--data-dir=" + data_dir.string(),
-                                      "--listen-client-urls=" + etcd_endpoint(bound),
-                                      "--advertise-client-urls=" + etcd_endpoint(self->second),
-                                      "--listen-peer-urls=https://" + bound.to_string(),
-                                      "--initial-advertise-peer-urls=https://" + self->second.to_string(),
-                                      fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-                                      "--auto-compaction-retention=1h",
-                                      "--logger=zap",
-                                      "--log-level=error"};
-  for (const std::string side : {"--", "--peer-"}) {
-    command.insert(command.end(),
-                   {side + "client-cert-auth", side + "trusted-ca-file=" + config.etcd_tls.authority.string(),
-                    side + "cert-file=" + config.etcd_tls.certificate.string(),
-                    side + "key-file=" + config.etcd_tls.key.string()});
-  }
-  // A machine that is lost may take etcd's leader and the primary at once, and writes then wait for both
-  // elections. A member that is alone still waits out one election timeout at each start.
-  command.insert(command.end(),
-                 {"--pre-vote", members.size() == 1 ? "--heartbeat-interval=20" : "--heartbeat-interval=40",
-                  members.size() == 1 ? "--election-timeout=100" : "--election-timeout=400"});
-  return command;
 }
 
 }  // namespace tideline::cli

@@ -47,12 +47,6 @@ class SettingsFile {
 [[nodiscard]] Result<> write_identity(const Path& stem, const Identity& identity);
 [[nodiscard]] Result<Identity> read_identity(const Path& stem);
 
-// Runs the member `name` of `config.etcd_peers`. It lets in only holders of a certificate, from its first
-// moment and on both its ports.
-[[nodiscard]] Result<std::vector<std::string>> etcd_command(const Config& config, const std::string& name,
-                                                            const Path& data_dir);
-// Where a member with this peer address serves clients.
-[[nodiscard]] std::string etcd_endpoint(Address peer);
 // What to bind for an address that others dial.
 [[nodiscard]] Address listen_address(const Address& advertised);
 

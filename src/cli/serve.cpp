@@ -5,7 +5,7 @@
 
 #include "base/logging.h"
 #include "cli/commands.h"
-#include "cli/provision.h"
+#include "cli/own_etcd.h"
 #include "node/admin/routes.h"
 
 namespace tideline::cli {
@@ -44,10 +44,10 @@ Result<> serve(const Config& config) {
   return {};
 }
 
-Result<> serve_etcd(const Config& config, bool joining) {
+Result<> serve_etcd(Config config, bool joining) {
+  if (joining) config.etcd_newcomer = config.name;
   std::vector<std::string> command =
       TRY(etcd_command(config, config.name, config.data_dir.string() + ".etcd"));
-  if (joining) command.emplace_back("--initial-cluster-state=existing");
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/command.h"
+#include "cli/own_etcd.h"
 #include "cli/shard_link.h"
 
 namespace tideline::cli {
@@ -14,7 +15,6 @@ constexpr std::uint16_t kDefaultPort = 5432;
 constexpr std::uint16_t kPeerOffset = 1;
 constexpr std::uint16_t kAdminOffset = 2;
 constexpr std::uint16_t kEtcdPeerOffset = 4;
-constexpr std::size_t kEtcdMembers = 3;
 constexpr std::size_t kRepoKeyBytes = 32;
 constexpr std::string_view kNodeFile = "node.toml";
 constexpr std::string_view kFoundersFile = "unregistered";
@@ -28,15 +28,12 @@ void name_certificates(SettingsFile& file, const std::string& prefix) {
 }
 
 Result<> plan_etcd(SettingsFile& shard, std::span<const NodePlace> nodes) {
-  std::vector<std::string> peers;
-  std::vector<std::string> endpoints;
+  std::map<std::string, Address> peers;
   for (const NodePlace& node : nodes.first(nodes.size() >= kEtcdMembers ? kEtcdMembers : 1)) {
-    peers.push_back(node.name + "=" + node.address_after(kEtcdPeerOffset).to_string());
-    endpoints.push_back(etcd_endpoint(node.address_after(kEtcdPeerOffset)));
+    peers[node.name] = node.etcd_peer();
   }
   name_certificates(shard, "etcd");
-  return shard.set({fmt::format("etcd_peers={}", fmt::join(peers, ",")),
-                    fmt::format("etcd_endpoints={}", fmt::join(endpoints, ","))});
+  return shard.set(etcd_settings(peers));
 }
 
 // Files that the settings name are copied in, so that a node's folder is all that it needs.
@@ -91,6 +88,8 @@ Result<NodePlace> NodePlace::parse(std::string_view text) {
 Address NodePlace::address_after(std::uint16_t ports) const {
   return {client.host, static_cast<std::uint16_t>(client.port + ports)};
 }
+
+Address NodePlace::etcd_peer() const { return address_after(kEtcdPeerOffset); }
 
 Path ShardKit::shard_file() const { return dir_ / kShardFile; }
 
@@ -171,9 +170,22 @@ Result<> ShardKit::forget_founders() const {
 }
 
 Result<> ShardKit::remember_members(const std::vector<Member>& members) const {
-  SettingsFile shard(TRY(read_file(shard_file())));
-  TRY(shard.set({seeds_setting(members)}));
-  return shard.write(shard_file());
+  return change_settings({seeds_setting(members)});
+}
+
+// The operator's own file comes last, since it says whether the change is still to be made.
+Result<> ShardKit::change_settings(const Settings& settings) const {
+  std::vector<Path> files;
+  for (const std::string& name : list_directory(node_folder("")).value_or(Names{})) {
+    if (path_exists(node_folder(name) / kShardFile)) files.push_back(node_folder(name) / kShardFile);
+  }
+  files.push_back(shard_file());
+  for (const Path& path : files) {
+    SettingsFile file(TRY(read_file(path)));
+    TRY(file.set(settings));
+    TRY(file.write(path));
+  }
+  return {};
 }
 
 }  // namespace tideline::cli

@@ -20,6 +20,7 @@ struct NodePlace {
 
   static Result<NodePlace> parse(std::string_view text);  // NAME[=HOST[:PORT]][@ZONE]
   [[nodiscard]] Address address_after(std::uint16_t ports) const;
+  [[nodiscard]] Address etcd_peer() const;
 };
 
 class ShardKit {
@@ -38,6 +39,8 @@ class ShardKit {
   [[nodiscard]] Result<> forget_founders() const;
   // Keeps `admin_seeds` in step with the members.
   [[nodiscard]] Result<> remember_members(const std::vector<Member>& members) const;
+  // In every copy of shard.toml in this folder.
+  [[nodiscard]] Result<> change_settings(const Settings& settings) const;
 
   [[nodiscard]] Path shard_file() const;
   [[nodiscard]] Path node_folder(const std::string& name) const { return dir_ / "nodes" / name; }

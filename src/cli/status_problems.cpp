@@ -71,6 +71,20 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
   }
 }
 
+void add_etcd_problems(std::vector<std::string>& problems, const Survey& survey) {
+  std::map<std::string, Names> witnesses;
+  for (const NodeView& node : survey.nodes) {
+    if (!node.answers()) continue;
+    for (const std::string& trouble : node.status.value("etcd_troubles", Names{}))
+      witnesses[trouble].push_back(node.member.name);
+  }
+  for (const auto& [trouble, names] : witnesses) {
+    problems.push_back(fmt::format(
+        "etcd may fail the next failover: {} (seen by {}). See TidelineEtcdDegraded in the runbooks.",
+        trouble, fmt::join(names, ", ")));
+  }
+}
+
 void add_primary_problems(std::vector<std::string>& problems, const NodeView& primary,
                           const ShardRecord& record) {
   const auto saves_writes = [&](const Json& standby) {
@@ -111,6 +125,7 @@ std::vector<std::string> problems_of(const Survey& survey) {
     problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");
   }
   for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
+  if (!survey.etcd_error) add_etcd_problems(problems, survey);
   add_space_problem(problems, survey);
   return problems;
 }

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kRecordGap = 1s;
 constexpr int kRoundsBetweenStandbyReads = 3;
 constexpr int kRoundsBetweenGreetings = 5;
+constexpr Duration kEtcdGap = 10s;
+constexpr Duration kTroubledEtcdGap = 2s;
 constexpr Duration kSpaceGap = 500ms;
 constexpr Duration kGrowthWindow = 60s;  // Longer than a checkpoint cycle, which frees log in bursts.
 constexpr double kLongestForecastSeconds = 365.0 * 24 * 3600;
@@ -37,6 +39,7 @@ std::optional<Duration> forecast(const SpaceSample& first, const SpaceSample& la
 
 Housekeeping::Housekeeping(Context& node)
     : node_(node),
+      etcd_thread_(start_thread("etcd-watch", [this](const std::stop_token& stop) { watch_etcd(stop); })),
       record_thread_(
           start_thread("record-watch", [this](const std::stop_token& stop) { watch_record(stop); })),
       space_thread_(start_thread("space-watch", [this](const std::stop_token& stop) { watch_space(stop); })) {
@@ -45,6 +48,22 @@ Housekeeping::Housekeeping(Context& node)
 std::optional<Duration> Housekeeping::time_until_full() const {
   const std::scoped_lock lock(mutex_);
   return time_until_full_;
+}
+
+std::vector<std::string> Housekeeping::etcd_troubles() const {
+  const std::scoped_lock lock(mutex_);
+  return etcd_troubles_;
+}
+
+void Housekeeping::watch_etcd(const std::stop_token& stop) {
+  for (std::vector<std::string> found; sleep_for(found.empty() ? kEtcdGap : kTroubledEtcdGap, stop);) {
+    found = node_.records.etcd_troubles(stop);
+    if (stop.stop_requested() || found == etcd_troubles()) continue;
+    if (found.empty()) report_info("etcd.sound", "etcd is whole again");
+    for (const std::string& trouble : found) report_warning("etcd.degraded", "{}", trouble);
+    const std::scoped_lock lock(mutex_);
+    etcd_troubles_ = found;
+  }
 }
 
 void Housekeeping::watch_record(const std::stop_token& stop) {

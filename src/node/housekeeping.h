@@ -7,7 +7,7 @@
 
 namespace tideline {
 
-// What a node does about once a second in every role: it reads the shard record, and watches its
+// What a node does about once a second in every role: it reads the shard record, and watches etcd and its
 // disk. Nothing on the path of a failover or a rejoin waits for it.
 class Housekeeping {
  public:
@@ -15,8 +15,10 @@ class Housekeeping {
 
   // Until writes are refused, at the rate at which room has lately been shrinking.
   [[nodiscard]] std::optional<Duration> time_until_full() const;
+  [[nodiscard]] std::vector<std::string> etcd_troubles() const;
 
  private:
+  void watch_etcd(const std::stop_token& stop);
   void watch_record(const std::stop_token& stop);
   void watch_space(const std::stop_token& stop);
   void free_log(const std::stop_token& stop);
@@ -24,6 +26,8 @@ class Housekeeping {
   Context& node_;
   mutable std::mutex mutex_;
   std::optional<Duration> time_until_full_;  // Guarded by mutex_.
+  std::vector<std::string> etcd_troubles_;   // Guarded by mutex_.
+  std::jthread etcd_thread_;
   std::jthread record_thread_;
   std::jthread space_thread_;
 };

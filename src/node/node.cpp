@@ -42,6 +42,7 @@ class RunningNode final : public Node {
                       .reason = view.reason,
                       .record = node_.records.known(),
                       .etcd_error = node_.records.error(),
+                      .etcd_troubles = housekeeping_.etcd_troubles(),
                       .following = report.hears_primary ? view.leader : "",
                       .trusted = report.trusted,
                       .role_changes = view.role_changes,

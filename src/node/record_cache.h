@@ -28,6 +28,10 @@ class RecordCache {
                                            const std::stop_token& stop);
   // Without the checks.
   [[nodiscard]] Result<ShardRecord> read_unchecked() { return store_.read(shard_); }
+  // Through the connections that an election will use, which keeps them open. See Etcd::troubles().
+  [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop) {
+    return store_.etcd().troubles(stop);
+  }
 
   // The newest that this node has seen, before its last restart if need be.
   [[nodiscard]] std::optional<ShardRecord> known() const;

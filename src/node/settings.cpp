@@ -5,7 +5,11 @@
 namespace tideline {
 
 EtcdOptions etcd_options(const Config& config) {
-  return {.endpoints = config.etcd_endpoints,
+  // A member on this machine is never lost together with the primary's, so it is asked first.
+  std::vector<std::string> endpoints = config.etcd_endpoints;
+  const std::string own_host = fmt::format("//{}:", config.peer_address.host);
+  std::ranges::stable_partition(endpoints, [&](const std::string& url) { return url.contains(own_host); });
+  return {.endpoints = std::move(endpoints),
           .prefix = config.etcd_prefix,
           .tls = config.etcd_tls,
           .user = config.etcd_user,

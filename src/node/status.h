@@ -40,11 +40,12 @@ struct WorkProgress {
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kCatchingUp;
-  std::string reason;                 // Why it is in that state, or what it waits for.
-  std::optional<ShardRecord> record;  // As last read.
-  std::string etcd_error;             // Empty while etcd answers.
-  std::string following;              // The node that it streams from.
-  bool trusted = false;               // I10, step 3.
+  std::string reason;                      // Why it is in that state, or what it waits for.
+  std::optional<ShardRecord> record;       // As last read.
+  std::string etcd_error;                  // Empty while etcd answers.
+  std::vector<std::string> etcd_troubles;  // See Etcd::troubles().
+  std::string following;                   // The node that it streams from.
+  bool trusted = false;                    // I10, step 3.
   std::uint64_t role_changes = 0;
 
   History history;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/crypto.h"
 #include "base/curl.h"
@@ -147,6 +148,43 @@ class Gateway final : public Etcd {
       return fail(ErrorCode::kConflict, "{} changed in etcd meanwhile", key);
     }
     return present.front().revision;
+  }
+
+  std::vector<std::string> troubles(const std::stop_token& stop) override {
+    std::set<std::string> found;
+    for (std::size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
+      const auto status =
+          call_logged_in("maintenance/status", Json::object(), {endpoint, options_.timeout, stop});
+      // A refusal is an answer: some versions show their status to root alone.
+      if (!status && status.error().code != ErrorCode::kDenied) {
+        found.insert(fmt::format("its member at {} does not answer", options_.endpoints[endpoint]));
+      }
+      for (const Json& error : status ? status->value("errors", Json::array()) : Json::array()) {
+        if (error.is_string()) found.insert(fmt::format("it reports {:?}", error.get<std::string>()));
+      }
+    }
+    return {found.begin(), found.end()};
+  }
+
+  Result<std::vector<EtcdMember>> members() override {
+    const Json answer = TRY(call("cluster/member/list", Json::object(), {}));
+    return read_fields([&] {
+      std::vector<EtcdMember> members;
+      for (const Json& member : answer.at("members")) {
+        members.push_back({member.at("ID"), member.at("peerURLs").at(0), member.contains("name")});
+      }
+      return members;
+    });
+  }
+
+  Result<> add_member(const std::string& peer_url) override {
+    TRY(call("cluster/member/add", {{"peerURLs", Json::array({peer_url})}}, {}));
+    return {};
+  }
+
+  Result<> remove_member(const EtcdMember& member) override {
+    TRY(call("cluster/member/remove", {{"ID", member.id}}, {}));
+    return {};
   }
 
  private:

@@ -28,6 +28,12 @@ struct EtcdEntry {
   std::int64_t revision = 0;  // Of the key's last change.
 };
 
+struct EtcdMember {
+  std::string id;
+  std::string peer_url;
+  bool started = false;
+};
+
 // Thread-safe. Reads are linearizable. A stop request ends a call at once, with kStopped.
 class Etcd {
  public:
@@ -43,6 +49,15 @@ class Etcd {
   // write cannot happen later. After any other error it may have happened, or happen later.
   [[nodiscard]] virtual Result<std::int64_t> swap(const std::string& key, std::int64_t expected,
                                                   ByteView value, const std::stop_token& stop = {}) = 0;
+
+  // What reads do not show, but would stop a failover: endpoints that do not answer, and alarms, such
+  // as that of a full quota, under which etcd takes no write. It asks every endpoint.
+  [[nodiscard]] virtual std::vector<std::string> troubles(const std::stop_token& stop = {}) = 0;
+
+  [[nodiscard]] virtual Result<std::vector<EtcdMember>> members() = 0;
+  // After an error the change may still have happened.
+  [[nodiscard]] virtual Result<> add_member(const std::string& peer_url) = 0;
+  [[nodiscard]] virtual Result<> remove_member(const EtcdMember& member) = 0;
 };
 
 }  // namespace tideline

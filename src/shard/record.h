@@ -83,6 +83,8 @@ class ShardStore {
                                            const std::function<Result<>(ShardRecord&)>& change,
                                            const std::stop_token& stop = {});
 
+  [[nodiscard]] Etcd& etcd() const { return *etcd_; }
+
  private:
   [[nodiscard]] std::string key_of(std::string_view name) const;
 

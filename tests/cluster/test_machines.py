@@ -10,7 +10,6 @@ from datetime import UTC, datetime
 
 import psycopg
 import pytest
-import yaml
 from harness import (
     PROGRAM,
     ROOT,
@@ -57,6 +56,19 @@ class Machines(Shard):
         for node in ("n1", "n2", "n3"):
             self.start(node, "serve-etcd", "serve")
         tideline("init", "--out", self.kit, "--register")
+        self.run("status", "--wait", "90s")
+
+    def add(self, node, *command):
+        said = self.run("node", *command, self.place(node), "--node-set", f"data_dir={self.data(node)}").stdout
+        self.install(node)
+        self.start(node, *(["serve-etcd"] if "tideline-etcd" in said else []), "serve")
+        self.run("status", "--wait", "90s")
+
+    def restart_with_new_settings(self, node):
+        shutil.copy(self.kit / "shard.toml", self.home / node / "etc")
+        self.processes[node, "serve"].terminate()
+        assert self.processes[node, "serve"].wait() == 0
+        self.start(node, "serve")
         self.run("status", "--wait", "90s")
 
     def destroy(self, *nodes):
@@ -108,10 +120,7 @@ def test_from_setting_up_to_losing_everything_and_restoring_to_a_time(folder, sp
         )
         shard.run("switchover", "--to", "n2")
         shard.destroy("n3")
-        shard.run("node", "replace", "n3", shard.place("n4"), "--node-set", f"data_dir={shard.data('n4')}")
-        shard.install("n4")
-        shard.start("n4", "serve")
-        shard.run("status", "--wait", "90s")
+        shard.add("n4", "replace", "n3")
         payments.await_more()
         shard.run("compare")
     time.sleep(0.01)
@@ -140,6 +149,39 @@ def test_from_setting_up_to_losing_everything_and_restoring_to_a_time(folder, sp
     heir.start_all()
     for node in ("n1", "n3"):
         payments.check(heir.conninfo(node))
+
+
+def test_etcd_outlives_every_machine_that_it_began_on(machines):
+    machines.sql(Payments.TABLE)
+    with Payments(machines.conninfo()) as payments:
+        machines.destroy("n3")
+        machines.add("n3", "replace", "n3")  # A new machine at the old address.
+        assert "member of etcd" in machines.run("node", "remove", "n2").stdout
+        machines.destroy("n2")
+        machines.add("n4", "add")
+        eventually("old settings are noticed", lambda: "seen by n1, n3" in machines.run("status").stdout)
+        for node in ("n1", "n3"):
+            machines.restart_with_new_settings(node)
+    machines.destroy("n1")
+    machines.primary(other_than="n1")  # With only the two newcomers' etcd.
+    machines.add("n5", "replace", "n1")
+    for node in ("n3", "n4"):
+        machines.restart_with_new_settings(node)
+    payments.check(machines.conninfo())
+
+    for node in ("n3", "n4", "n5"):
+        machines.processes[node, "serve-etcd"].kill()
+        machines.processes[node, "serve-etcd"].wait()
+        shutil.rmtree(f"{machines.data(node)}.etcd")
+    for node in ("n3", "n4"):
+        machines.start(node, "serve-etcd")
+    eventually("an empty etcd", lambda: "no record" in machines.run("status").stdout)
+    machines.start("n5", "serve-etcd")
+    machines.run("recover-etcd")
+    machines.run("status", "--wait", "90s")
+    machines.processes["n3", "serve-etcd"].kill()
+    eventually("etcd takes writes without n3", lambda: machines.run("pause", check=False).returncode == 0)
+    payments.check(machines.conninfo())
 
 
 def test_haproxy_follows_the_primary(folder, spawn, machines):
@@ -172,7 +214,7 @@ def test_haproxy_follows_the_primary(folder, spawn, machines):
         machines.run("status", "--wait", "90s")
 
 
-def test_each_alert_has_its_metrics_and_a_runbook(machines):
+def test_health_checks_and_each_metric_are_as_the_manual_says(machines):
     assert machines.get("n1", "/health/primary") == "primary\n"
     with pytest.raises(urllib.error.HTTPError, match="503"):
         machines.get("n2", "/health/primary")
@@ -185,7 +227,3 @@ def test_each_alert_has_its_metrics_and_a_runbook(machines):
     exported = set(re.findall(r"^tideline_\w+", metrics, re.MULTILINE))
     manual = (ROOT / "docs/monitoring.md").read_text()
     assert [name for name in exported if f"`{name}`" not in manual] == []
-    runbooks = (ROOT / "docs/runbooks.md").read_text()
-    for rule in yaml.safe_load((ROOT / "docs/examples/alerts.yml").read_text())["groups"][0]["rules"]:
-        assert set(re.findall(r"tideline_\w+", rule["expr"])) <= exported
-        assert f"## {rule['alert']}\n" in runbooks

@@ -2,6 +2,7 @@
 #include "shard/record.h"
 
 #include <fcntl.h>
+#include <gmock/gmock.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -63,6 +64,7 @@ class InEtcd : public testing::Test {
     options_.endpoints = {url_of(*any_port())};
     std::vector<std::string> words = {"etcd",
                                       "--data-dir=" + (folder_.path() / "etcd").string(),
+                                      "--quota-backend-bytes=4000000",
                                       "--listen-client-urls=" + options_.endpoints[0],
                                       "--advertise-client-urls=" + options_.endpoints[0],
                                       "--listen-peer-urls=" + peers,
@@ -156,6 +158,15 @@ TEST_F(InEtcd, TriesTheNextEndpoint) {
   });
   options_.endpoints.insert(options_.endpoints.begin(), url_of(*rude));
   must(ShardStore(options_).create(two_nodes()));
+}
+
+TEST_F(InEtcd, AFullQuotaIsATroubleAlthoughReadsWork) {
+  const auto etcd = Etcd::connect(options_);
+  EXPECT_THAT(etcd->troubles(), testing::IsEmpty());
+  int stored = 0;
+  while (stored < 100 && etcd->swap(fmt::format("key{}", stored), 0, Bytes(kMiB, 'x'))) ++stored;
+  must(etcd->get("key0"));
+  EXPECT_THAT(etcd->troubles(), testing::ElementsAre(testing::HasSubstr("NOSPACE")));
 }
 
 TEST_F(InEtcd, LogsInOnceCredentialsAreRequired) {

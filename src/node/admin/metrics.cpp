@@ -45,6 +45,8 @@ void add_role(Metrics& metrics, const NodeStatus& status) {
   metrics.add("timeline", "The newest timeline in the node's log.", status.history.newest().number);
   metrics.add("role_changes_total", "Changes of state since the process began.", status.role_changes);
   metrics.add("etcd_reachable", "1 while etcd answers.", status.etcd_error.empty());
+  metrics.add("etcd_degraded", "1 while a member of etcd is away, or etcd has an alarm.",
+              !status.etcd_troubles.empty());
   metrics.add("sessions", "Open SQL sessions.", status.sessions);
   if (status.record)
     metrics.add("failover_paused", "1 while automatic failover is off.", status.record->paused);

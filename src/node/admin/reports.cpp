@@ -85,6 +85,7 @@ Json json_of(const NodeStatus& status) {
       {"archive_delay_seconds", seconds_of(status.archive_delay)},
       {"archive_error", text_or_null(status.archive_error)},
       {"etcd_error", text_or_null(status.etcd_error)},
+      {"etcd_troubles", status.etcd_troubles},
       {"refusing_writes", text_or_null(status.refusing_writes)},
       {"disk_free_bytes", status.disk_free_bytes},
       {"seconds_until_full", status.time_until_full ? Json(seconds_of(*status.time_until_full)) : Json()},
