@@ -88,21 +88,27 @@ Result<> failover(const Flags& flags) {
   // A script has said all that it can by its flags.
   if (!flags.yes && can_ask()) TRY(confirm(may_lose ? "Accept the loss?" : "Fail over?"));
   const Instant began = now();
-  TRY(link.call_with_progress(successor, "failover", {{"accept_data_loss", may_lose}}));
+  TRY(link.call_with_progress(successor, "failover", {{"accept_data_loss", flags.accept_data_loss}}));
   return report_new_primary(flags, link, survey, successor.name, began);
 }
 
-// Through every node, so that each has heard of it when this returns.
+// Through every node, so that each has heard of it when this returns. A node also notices an etcd that
+// has gone back in time, which a write from here could make look current.
 Result<> set_paused(const Flags& flags, bool paused) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
-    record.paused = paused;
-    return {};
-  }));
-  for (const NodeView& node : link.survey().nodes) {
-    if (!node.answers()) continue;
+  std::vector<NodeView> nodes = link.survey().nodes;
+  std::erase_if(nodes, [](const NodeView& node) { return !node.answers(); });
+  std::ranges::stable_sort(nodes, std::greater(), &NodeView::remembered_generation);
+  for (const NodeView& node : nodes) {
     const auto told = link.call(node.member, paused ? "pause" : "resume");
+    if (!told && &node == &nodes.front()) return fail(told.error().context(node.member.name));
     if (!told) note(fmt::format("{} will learn it from etcd: {}", node.member.name, told.error().message));
+  }
+  if (nodes.empty()) {
+    TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
+      record.paused = paused;
+      return {};
+    }));
   }
   if (flags.json) {
     print_json({{"paused", paused}});
@@ -116,9 +122,7 @@ Result<> recover_etcd(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
   // The members are taken from the node that is asked, so it must have the newest copy.
-  const auto node = std::ranges::max_element(survey.nodes, {}, [](const NodeView& each) {
-    return each.remembered_record().value_or(ShardRecord{}).generation;
-  });
+  const auto node = std::ranges::max_element(survey.nodes, {}, &NodeView::remembered_generation);
   if (node == survey.nodes.end() || !node->answers()) {
     return fail(ErrorCode::kUnavailable,
                 "no node answers; start the nodes, since the record is rebuilt from them");

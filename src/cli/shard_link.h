@@ -27,6 +27,9 @@ struct NodeView {
   // Zero for a silent node.
   [[nodiscard]] Lsn position(const char* field) const;
   [[nodiscard]] std::optional<ShardRecord> remembered_record() const;
+  [[nodiscard]] std::uint64_t remembered_generation() const {
+    return remembered_record().value_or(ShardRecord{}).generation;
+  }
   // The state with its cause, such as "n2 is down: connection refused".
   [[nodiscard]] std::string describe() const;
 };

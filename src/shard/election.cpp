@@ -164,7 +164,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (mandate != Mandate::kAcceptDataLoss && !could_lead(record, *own, reports)) {
     return wait_because(
-        "waiting for another node to lead, or to save writes with; in another zone, if there is one");
+        "waiting for another node to lead, or to save writes with; in another zone, if there is one. If all "
+        "such are lost for good, run `tideline failover --accept-data-loss` and remove them");
   }
   const bool unrivalled = mandate != Mandate::kNone || record.paused;
   return {.verdict = Candidacy::Verdict::kClaim, .rank = unrivalled ? 0 : rank_of(record, *own, reports)};

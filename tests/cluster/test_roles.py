@@ -1,3 +1,4 @@
+import shutil
 import signal
 import threading
 import time
@@ -85,3 +86,31 @@ def test_a_forced_failover_replaces_a_frozen_primary_without_loss(shard):
     shard.signal("n1", signal.SIGCONT)
     shard.await_state("n1", "standby")
     assert shard.sql("SELECT * FROM payments") == [(1, 5)]
+
+
+def test_the_survivor_of_two_nodes_can_be_made_to_go_on_alone(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.sql(Payments.TABLE)
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.kill("n1")
+    assert "--accept-data-loss" in shard.refusal("failover")
+    shard.run("failover", "--accept-data-loss")
+    shard.run("node", "remove", "n1")
+    assert shard.primary() == "n2"
+    assert shard.sql("SELECT * FROM payments") == [(1, 5)]
+
+
+def test_pause_does_not_make_an_old_copy_of_etcd_look_current(shard):
+    def restart_etcd(change):
+        shard.run("cluster", "stop", "etcd")
+        change(shard.dir / "etcd", shard.dir / "etcd-copy")
+        shard.run("cluster", "start", "etcd")
+        eventually("etcd answers", lambda: not shard.status()["etcd_error"])
+
+    eventually("two sync standbys", lambda: len(shard.status()["sync_set"]) == 2)
+    restart_etcd(shutil.copytree)
+    shard.kill("n3")
+    eventually("the record changes", lambda: shard.status()["sync_set"] == ["n2"])
+    restart_etcd(lambda data, copy: (shutil.rmtree(data), copy.rename(data)))
+    assert "recover-etcd" in shard.refusal("pause")
+    assert not shard.status()["paused"]
