@@ -1,5 +1,7 @@
 """A node that was away for long."""
 
+import time
+
 import psycopg
 
 
@@ -10,6 +12,7 @@ def test_a_long_absence_is_made_up_by_copying_changed_pages(new_shard):
     shard.sql("INSERT INTO receipts SELECT n, '' FROM generate_series(1, 100) AS n")
     shard.await_replay()
     shard.kill("n3")
+    time.sleep(2)  # For a second, the lost standby's last report keeps old versions from being reused.
     with psycopg.connect(shard.conninfo(), autocommit=True) as connection:
         for _ in range(1000):
             connection.execute("UPDATE receipts SET body = gen_random_bytes(1024)")

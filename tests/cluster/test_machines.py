@@ -59,7 +59,9 @@ class Machines(Shard):
         self.run("status", "--wait", "90s")
 
     def add(self, node, *command):
-        said = self.run("node", *command, self.place(node), "--node-set", f"data_dir={self.data(node)}").stdout
+        said = self.run(
+            "node", *command, self.place(node), "--node-set", f"data_dir={self.data(node)}"
+        ).stdout
         self.install(node)
         self.start(node, *(["serve-etcd"] if "tideline-etcd" in said else []), "serve")
         self.run("status", "--wait", "90s")
