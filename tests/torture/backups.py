@@ -159,7 +159,10 @@ class Backups:
         """Commits carry the primary's time, and on another machine that is not ours."""
         try:
             anywhere = self.shard.require("status", "--json").json()["conninfo"]
-            with contextlib.closing(connect(anywhere)) as connection:
+            with (
+                contextlib.closing(connect(anywhere)) as connection,
+                self.restorer.watchdog.limit(connection, self.shard.patience),
+            ):
                 [(now,)] = connection.execute("SELECT clock_timestamp()")
         except (Stuck, psycopg.Error):
             return None
