@@ -23,7 +23,7 @@ written before the removal was run. All 56 are caught now.
 | I4 | Keeping a page dirty that changed during its write | `Replay.ParallelEqualsSerialEqualsThePrimary` |
 | I4 | Flagging a written file for the next sync | *new* `Checkpoint.SyncsThePagesBeforeItMovesTheRedoPointer` |
 | I4 | Aiming at saved, not at flushed | `PageCache.UnsavedPagesStayOffTheDiskAndOnTheNode` |
-| I4 | Dating a dirty frame before its record (it was dated 1 MiB late) | `PageCache.InterruptEndsACheckpointThatQueuesBehindTheSweep` |
+| I4 | Dating a dirty frame before its record (it was dated 1 MiB late) | `PageCache.AStopOrAnInterruptEndsACheckpointThatQueuesBehindTheSweep` |
 | I5 | Unlatching a page before waiting for a standby | *new* `Checkpoint.HoldsNoLatchWhileItWaitsForAStandby` |
 | I5 | Evicting unsaved pages when no frame is left | `PageCache.NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved` hangs |
 | I6 | Hiding commits past the snapshot | `IsolationTest.OnlyReadCommittedSeesLaterCommits` |
@@ -66,6 +66,16 @@ written before the removal was run. All 56 are caught now.
 | I14 | Raising the consistency point after a rewind | `Rewind.CopiesOnlyDivergedPagesAndEndsEqual` |
 | I14 | Marking the node as resyncing | `Rewind.AnInterruptedResyncIsNeverTakenForARewind` |
 | I14 | Raising the consistency point before each batch of a catch-up | `Rewind.AnInterruptedCatchUpByPagesIsFinishedByReplay` |
+
+Five defences against [lost writes](lost-writes.md) and a lost control file came later, with their tests:
+
+| Removed | Caught by |
+|---|---|
+| Comparing a page with its noted position | `LostWrite.IsNeitherReadNorBuiltOn` |
+| Syncing the positions | `LostWrite.PositionsAreSyncedWithThePages` |
+| Noting a loaded page's position | `LostWrite.PositionsThatAreMissingAreLearntFromThePages` |
+| Dropping positions past the end of the files | `Rewind.ForgetsThePositionsOfDivergedPagesPastTheEndOfTheFiles` |
+| Leaving the log closed beside a new control file | `Control.OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched` |
 
 Most misses were of two kinds. Some steps matter only when power is cut or a crash falls between two
 checkpoints. Others are wiring in `node`, where the simulation checks the decision but not its use.

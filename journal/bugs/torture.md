@@ -4,7 +4,7 @@
 
 | What | How it was found | Fix |
 |---|---|---|
-| A deposed primary hung for ever in `catching_up`. The background checkpointer held some pages' write turns while it waited for a standby. A backup's spread checkpoint queued for the same turns, and the role thread waited for that backup before it would stop the checkpointer | `stuck`, seed 3002: a primary was cut off 0.2 s into `backup create --checkpoint-spread`. The saved stacks showed the cycle | Interrupting the cache stops the checkpointer too; `InterruptEndsACheckpointThatQueuesBehindTheSweep` |
+| A deposed primary hung for ever in `catching_up`. The background checkpointer held some pages' write turns while it waited for a standby. A backup's spread checkpoint queued for the same turns, and the role thread waited for that backup before it would stop the checkpointer | `stuck`, seed 3002: a primary was cut off 0.2 s into `backup create --checkpoint-spread`. The saved stacks showed the cycle | Interrupting the cache stops the checkpointer too; `AStopOrAnInterruptEndsACheckpointThatQueuesBehindTheSweep` |
 | A stopped checkpoint that queued for those same turns did not end until the log was saved or the cache closed | `NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved` hung under the address sanitizer on a busy machine | The wait for a turn hears the stop |
 | A node became `unusable` after a power loss. A spare log segment was renamed into the bin and then shortened, with no sync of the folder between. The rename was undone and the truncation kept, so a short segment was back in the chain | `crash`, `needless resync`, seed 3004, eight minutes after the bin was added. The file's header named 2 MiB and it held 12 KiB | The bin syncs the folder before it shortens a file. Only the torture run covers this |
 | A torn page passed as whole, so replay skipped it and a node served a stale catalog row, even as primary. Catalog rows end in their own CRC32C. All such values of one length add the same to a page's CRC32C, so a new header over an old sector still matched. Users' values with such a trailer would do the same | `pages differ`, `unexpected error`, then `needless resync`; seed 3307, once in almost four hours. Page 16 differed after a tearing power loss, yet the other nodes accepted the checksums of this node's edits to it, so the checksums collided. The torn sector itself was not recovered | A stored page's header also covers a CRC-64 of its body (page version 2); `ATearIsNoticedThoughTheStaleBytesCarryTheirOwnCrc` |

@@ -52,7 +52,7 @@ TEST(Checkpoint, SyncsThePagesBeforeItMovesTheRedoPointer) {
   const ArmedFault count("file.sync", []() -> Result<> { return ++syncs, Result<>(); });
   const ArmedFault reset("checkpoint.before_sync", []() -> Result<> { return syncs = 0, Result<>(); });
   const ArmedFault check("checkpoint.before_record", []() -> Result<> {
-    return syncs > 0 ? Result<>() : fail(ErrorCode::kIo, "no sync");
+    return syncs >= 2 ? Result<>() : fail(ErrorCode::kIo, "the pages or their positions were not synced");
   });
   TestStorage node(kOnRequest);
   node.lead();
