@@ -63,7 +63,7 @@ Result<ByteView> Format::open(ByteView sealed) const {
   const ByteView covered = sealed.substr(0, sealed.size() - in.rest().size());
   const auto checksum = in.get<std::uint32_t>();
   if (!in.ok() || checksum != crc32c(covered)) return fail(ErrorCode::kCorrupt, "damaged: wrong checksum");
-  if (found_version != version) {
+  if (found_version < oldest_version || found_version > version) {
     return fail(ErrorCode::kUnsupported,
                 "format version {} is unknown to this release, which reads version {}; upgrade Tideline",
                 found_version, version);

@@ -14,6 +14,7 @@ std::uint32_t crc32c(ByteView bytes, std::uint32_t previous = 0);
 struct Format {
   std::string_view magic;  // Exactly 8 characters.
   std::uint32_t version;
+  std::uint32_t oldest_version = version;  // That open() still takes.
 
   [[nodiscard]] Bytes seal(ByteView payload) const;
   // Gives a view into `sealed`, which may have padding after it. Fails with kCorrupt, or with

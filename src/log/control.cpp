@@ -14,7 +14,7 @@
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TIDECTRL", 1};
+constexpr Format kFormat{"TIDECTRL", 2, 1};     // Version 1 names no patches.
 constexpr std::size_t kSlotBytes = 512 * kKiB;  // Room for some 25,000 timelines.
 constexpr std::size_t kLongestReason = 4 * kKiB;
 
@@ -35,6 +35,7 @@ Bytes encode(const Slot& slot) {
       .put(state.consistency_point)
       .put(state.rewind_from)
       .put(state.page_count);
+  for (const PatchFile& file : state.patches) out.put(file);
   return kFormat.seal(payload);
 }
 
@@ -52,6 +53,7 @@ Result<Slot> decode(ByteView sealed) {
     *position = in.get<Lsn>();
   }
   state.page_count = in.get<std::uint64_t>();
+  while (!in.rest().empty()) state.patches.push_back(in.get<PatchFile>());
   if (!in.finished() || state.condition > Condition::kUnusable) {
     return fail(ErrorCode::kCorrupt, "damaged: wrong fields");
   }

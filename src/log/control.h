@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/file.h"
 #include "log/history.h"
@@ -10,6 +11,19 @@
 namespace tideline {
 
 enum class Condition : std::uint8_t { kSound, kRewinding, kResyncing, kUnusable };
+
+// A file of patches to the page files; see pages/patches.h.
+struct PatchFile {
+  Lsn goal;   // Its pages hold all changes up to here. It counts until the redo pointer has passed that.
+  Lsn reach;  // Neither the goal nor any patch is past this.
+  std::uint64_t bytes;
+  std::uint64_t cost;
+  std::uint32_t number;
+  std::uint32_t checksum;
+
+  bool operator==(const PatchFile&) const = default;
+};
+static_assert(sizeof(PatchFile) == 40);
 
 // All that a node must remember outside its pages and log.
 struct ControlState {
@@ -21,11 +35,12 @@ struct ControlState {
 
   Lsn log_start;          // A record boundary; the node holds no log before it.
   Lsn log_reached;        // The log was durable through here. Only the log sets it.
-  Lsn redo;               // Every change before it is synced in the page files (I4).
+  Lsn redo;               // Every change before it is synced in the page files or their patches (I4).
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.
   Lsn rewind_from;        // While rewinding: the earliest fork that pages were copied for.
-  std::uint64_t page_count = 0;  // The page files were synced at this length.
+  std::uint64_t page_count = 0;    // The page files were synced at this length.
+  std::vector<PatchFile> patches;  // Oldest first.
 
   bool operator==(const ControlState&) const = default;
 };

@@ -45,6 +45,7 @@ Result<> record_restart(Control& control, Lsn start, const History& history) {
   return control.update([&](ControlState& state) {
     state.history = history;
     state.log_start = state.log_reached = state.redo = state.ceiling = start;
+    state.patches.clear();
   });
 }
 

@@ -90,7 +90,7 @@ class Log : public LogSource {
   // Branches the history at end() and appends a timeline-start record. Gives that record's end.
   [[nodiscard]] virtual Result<Lsn> start_timeline(Timeline timeline) = 0;
   // Drops the whole log and continues at `start` under `history`, after pages were copied in. In the
-  // same control update, the redo pointer and the ceiling become `start`.
+  // same control update, the redo pointer and the ceiling become `start`, and all patches are dropped.
   [[nodiscard]] virtual Result<> restart_at(Lsn start, const History& history) = 0;
 
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().

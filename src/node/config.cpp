@@ -235,7 +235,7 @@ const std::vector<Setting>& settings() {
     {"Memory and disk", "standby_hold_time", duration(&C::standby_hold_time, 0ms), "How long a query on a standby may keep old row versions on the primary. An older one fails with \"snapshot too old\"."},
     {"Memory and disk", "standby_hold_log", size(&C::standby_hold_log, 0), "The same limit as an amount of log, which is about the disk space that such a query can cost each node."},
     {"Memory and disk", "redo_distance", size(&C::redo_distance, kMiB), "The most log to replay after a crash. Less gives a faster rejoin and more page writes."},
-    {"Memory and disk", "redo_time", duration(&C::redo_time, 100ms), "The longest that a change waits to be written to the page files."},
+    {"Memory and disk", "redo_time", duration(&C::redo_time, 100ms), "The same bound in time: how old the log that is replayed after a crash may be."},
     {"Memory and disk", "replay_threads", number(&C::replay_threads, 0, 256), "Threads that replay log. 0 suits the machine."},
   };
   // clang-format on

@@ -32,8 +32,12 @@ LogOptions log_options(const Config& config) {
 }
 
 PageOptions page_options(const Config& config) {
-  PageOptions options{
-      .cache_bytes = config.cache_size, .redo_bytes = config.redo_distance, .redo_time = config.redo_time};
+  // A restart reads all patches, and should find room to defer them.
+  constexpr std::uint64_t kMostPatchBytes = 256 * kMiB;
+  PageOptions options{.cache_bytes = config.cache_size,
+                      .redo_bytes = config.redo_distance,
+                      .redo_time = config.redo_time,
+                      .patch_bytes = std::min(kMostPatchBytes, config.cache_size / 4)};
   // Otherwise the checkpointer alone could hold the log at its limit.
   if (config.log_limit != 0) options.redo_bytes = std::min(options.redo_bytes, config.log_limit / 4);
   return options;

@@ -148,7 +148,10 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   for (Draft::Page& page : edits.touched()) {
     merge(page.runs);
     // Dirty before logged, so that a checkpoint that covers the record also finds the page (I4).
-    if (!page.frame->dirty()) parts.table.mark_dirty(*page.frame, parts.log.end());
+    ChangedBlocks& changed =
+        page.frame->dirty() ? page.frame->changed : parts.table.begin_edit(*page.frame, parts.log.end());
+    if (page.cleared) changed.add_all();
+    for (const Run run : page.runs) changed.add(run.begin, run.end);
   }
   edits.encode();
   const Reservation place = parts.log.reserve(note.size(), edits.edits.size());

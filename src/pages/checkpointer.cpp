@@ -10,6 +10,9 @@ namespace {
 // Small enough that a commit's flush never queues behind more than about half a millisecond of writes.
 constexpr std::size_t kBatchPages = 128;
 constexpr std::size_t kStepsPerRound = 8;
+constexpr std::size_t kWriters = 3;  // One prepares a batch while the others wait for the disk.
+// A page that has not changed for this many steps is written, or its patch would be stored for ever.
+constexpr std::size_t kIdleSteps = 4 * kStepsPerRound;
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(whole * share);
@@ -26,6 +29,7 @@ Checkpointer::Checkpointer(Control& control, FrameTable& table, PageFiles& files
       loader_(loader),
       position_(position),
       options_(options),
+      inherited_(control.state().patches),
       redo_(position.opened_at),
       thread_(start_thread("checkpointer", [this](const std::stop_token& stop) { run_continuously(stop); })) {
 }
@@ -34,20 +38,9 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   const Instant began = now();
   const Pace pace = [&](double share) { return sleep_for(began + share_of(spread, share) - now(), stop); };
   const Lsn goal = position_.settled().get();
-  TRY(write(owed_before(goal), goal, pace, stop));
-  return record(goal);
-}
-
-Result<> Checkpointer::checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop) {
-  // Together they must not pin the whole cache.
-  threads = std::min(threads, std::max<std::size_t>(4, table_.capacity() / (4 * kBatchPages)));
-  const Lsn goal = position_.settled().get();
   const std::vector<OwedPage> owed = owed_before(goal);
-  const auto boundary = [&](std::size_t share) { return owed.data() + owed.size() * share / threads; };
-  TRY(parallel_for("checkpoint", threads, threads, [&](std::size_t share) {
-    return write(
-        {boundary(share), boundary(share + 1)}, goal, [&](double) { return !stop.stop_requested(); }, stop);
-  }));
+  TRY(write(owed, goal, pace, stop));
+  if (!owed.empty() && !pace(1)) return fail(ErrorCode::kStopped, "the checkpoint was stopped");
   return record(goal);
 }
 
@@ -56,48 +49,80 @@ std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
   for (const Frame& frame : table_.frames()) {
     if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }
-  std::ranges::sort(owed, {}, &OwedPage::page);
+  std::ranges::sort(owed, {}, [](const OwedPage& one) { return std::pair(one.page, one.since); });
+  owed.erase(std::ranges::unique(owed, {}, &OwedPage::page).begin(), owed.end());
   return owed;
 }
 
 Result<> Checkpointer::write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace,
                              const std::stop_token& stop) {
   TRY(fault_point("checkpoint.planned"));
-  const std::size_t batch_pages = std::min(kBatchPages, table_.capacity() / 16);
-  const AlignedBuffer staging(owed.empty() ? 0
-                                           : std::max(batch_pages * kPageBytes, 2 * kMiB));  // One huge page.
-  for (std::size_t next = 0; next < owed.size();) {
-    std::vector<PagePin> batch;
-    for (; next < owed.size() && batch.size() < batch_pages; ++next) {
-      const PageId id = owed[next].page;
-      if (!batch.empty() && batch.back().id() == id) continue;
-      if (loader_.deferred().holds(id)) {
-        batch.push_back(TRY(table_.find_or_add(id)));
-        batch.back().frame().referenced = false;  // Nobody asked for it, so it should be the first to leave.
-      } else if (PagePin pin = table_.find(id); pin && pin.frame().dirty_since.load() < goal) {
-        batch.push_back(std::move(pin));
+  const std::size_t batch_pages = std::min(kBatchPages, table_.capacity() / 32);
+  const std::size_t writers = std::min(kWriters, (owed.size() + batch_pages - 1) / batch_pages);
+  std::atomic<std::size_t> next = 0;
+  return parallel_for("checkpointer", writers, writers, [&](std::size_t) -> Result<> {
+    const AlignedBuffer staging(std::max(batch_pages * kPageBytes, 2 * kMiB));  // One huge page.
+    for (std::size_t first = 0; (first = next.fetch_add(batch_pages)) < owed.size();) {
+      Result<> done = fail(ErrorCode::kStopped, "the checkpoint was stopped");
+      if (pace(static_cast<double>(first) / static_cast<double>(owed.size()))) {
+        done = write_batch(owed.subspan(first, std::min(batch_pages, owed.size() - first)), goal,
+                           staging.span(), stop);
       }
+      if (done) continue;
+      next = owed.size();
+      return done;
     }
-    TRY(writer_.write(batch, PageWriter::Unsaved::kWait, staging.span(), stop));
-    batch.clear();
-    if (!pace(static_cast<double>(next) / static_cast<double>(owed.size()))) {
-      return fail(ErrorCode::kStopped, "the checkpoint was stopped");
-    }
-  }
-  return {};
+    return {};
+  });
 }
 
-Result<> Checkpointer::record(Lsn redo) {
+Result<> Checkpointer::write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
+                                   const std::stop_token& stop) {
+  std::vector<PagePin> batch;
+  for (const auto [id, since] : owed) {
+    if (loader_.deferred().holds(id)) {
+      batch.push_back(TRY(table_.find_or_add(id)));
+      batch.back().frame().referenced = false;  // Nobody asked for it, so it should be the first to leave.
+    } else if (PagePin pin = table_.find(id); pin && pin.frame().dirty_since.load() < goal) {
+      batch.push_back(std::move(pin));
+    }
+  }
+  return writer_.write(batch, PageWriter::Unsaved::kWait, staging, stop);
+}
+
+// The redo pointer trails by one round and one step, and so many files are kept.
+std::uint64_t Checkpointer::room_for_patches() const {
+  if (!position_.consistent()) return 0;
+  std::uint64_t room = options_.patch_bytes;
+  for (const PatchFile& file : control_.state().patches) room -= std::min(room, file.cost);
+  return std::min(room, options_.patch_bytes / (kStepsPerRound + 1));
+}
+
+// A patch builds on the last write of its page, so it counts only once the page files are synced.
+Result<> Checkpointer::record(Lsn redo, const PatchBatch* patches) {
+  const auto stored = patches != nullptr ? std::optional(TRY(patches->store(control_))) : std::nullopt;
   TRY(fault_point("checkpoint.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
+  // Replay may have rebuilt and written a page that is older than its patch from before the restart. That
+  // patch is harmless only while the same log is replayed after it, so it goes with the first move.
+  if (!inherited_.empty() && redo < inherited_.back().goal) redo = position_.opened_at;
   auto recorded = control_.update([&](ControlState& state) {
     state.redo = std::max(state.redo, redo);
     state.page_count = std::max(state.page_count, *page_count);
+    if (stored) state.patches.push_back(*stored);
+    std::erase_if(state.patches, [&](const PatchFile& file) {
+      return file.goal < state.redo ||
+             (state.redo > position_.opened_at && std::ranges::count(inherited_, file) != 0);
+    });
   });
   if (!recorded) panic(recorded.error().message);
+  // No sooner, or a requested checkpoint might pass these pages over.
+  for (const PageId id : stored ? std::span(patches->pages()) : std::span<const PageId>()) {
+    if (const PagePin pin = table_.find(id)) raise_to(pin.frame().dirty_since, stored->goal);
+  }
   raise_to(redo_, redo);
   ++completed_;
   return fault_point("checkpoint.recorded");
@@ -112,13 +137,22 @@ Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const
   const auto first = std::ranges::lower_bound(owed, from, {}, &OwedPage::page);
   const auto steps = static_cast<std::ptrdiff_t>(steps_left);
   const auto last = first + (owed.end() - first + steps - 1) / steps;
-  TRY(write({first, last}, goal, pace, stop));
+  PatchBatch patches(goal);
+  goals_.push_back(goal);
+  if (goals_.size() > kIdleSteps) goals_.pop_front();
+  const Lsn idle_before = goals_.size() == kIdleSteps ? goals_.front() : Lsn();
+  TRY(write(patches.add_cheapest(table_, {first, last}, room_for_patches(), idle_before), goal, pace, stop));
 
   Lsn redo = goal;
   for (auto page = owed.begin(); page != owed.end(); ++page) {
     if (page < first || page >= last) redo = std::min(redo, page->since);
   }
-  if (redo > redo_) TRY(record(redo));
+  if (!patches.pages().empty()) {
+    TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
+    TRY(record(redo, &patches));
+  } else if (redo > redo_) {
+    TRY(record(redo));
+  }
   return first == last ? from : std::prev(last)->page + 1;
 }
 

@@ -1,23 +1,25 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <thread>
 
 #include "pages/pages.h"
+#include "pages/patches.h"
 #include "pages/writer.h"
 
 namespace tideline {
 
-// Moves the redo pointer (I4). In the background it sweeps round the address space, writing dirty
-// pages in file order, and several times a round it syncs and records the oldest change still owed.
-// Writers only set a frame's `dirty_since`: nothing is queued for the checkpointer and nobody waits
-// for it (I5). A requested checkpoint runs beside the sweep.
+// Moves the redo pointer (I4). In the background it sweeps round the address space in file order. It
+// stores patches for the dirty pages that have changed least and writes the others, and several times a
+// round it syncs and records the oldest change still owed. Writers only mark their frame: nothing is
+// queued for the checkpointer and nobody waits for it (I5). A requested checkpoint runs beside the sweep,
+// and writes whole pages.
 class Checkpointer {
  public:
   Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
                const Loader& loader, const CachePosition& position, const PageOptions& options);
 
-  [[nodiscard]] Result<> checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
   // Ends the sweep. It may be waiting for a standby.
   void interrupt() { thread_.request_stop(); }
@@ -31,7 +33,10 @@ class Checkpointer {
   // Sorted by page.
   [[nodiscard]] std::vector<OwedPage> owed_before(Lsn goal) const;
   Result<> write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
-  Result<> record(Lsn redo);
+  Result<> write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
+                       const std::stop_token& stop);
+  [[nodiscard]] std::uint64_t room_for_patches() const;
+  Result<> record(Lsn redo, const PatchBatch* patches = nullptr);
   Result<PageId> sweep_on(PageId from, std::size_t steps_left, const Pace& pace, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
@@ -42,6 +47,8 @@ class Checkpointer {
   const Loader& loader_;
   const CachePosition& position_;
   const PageOptions options_;
+  const std::vector<PatchFile> inherited_;
+  std::deque<Lsn> goals_;  // Of the sweep's latest steps.
   std::atomic<Lsn> redo_;
   std::atomic<std::uint64_t> completed_ = 0;
   std::jthread thread_;

@@ -5,7 +5,7 @@
 
 #include "base/clock.h"
 #include "base/latch.h"
-#include "pages/page.h"
+#include "pages/changed_blocks.h"
 
 namespace tideline {
 
@@ -31,9 +31,10 @@ struct alignas(64) Frame {
   Latch latch;  // Guards the page once it is loaded.
   std::atomic<PageId> id{};
   char* page = nullptr;
-  // At or before the start of the first record that the page files lack; Lsn::max() when clean.
+  // At or before the start of the first record that the page files and patches lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
-  Latch write_latch;  // Held from copying the page until that copy is written.
+  ChangedBlocks changed;  // While it is dirty. Guarded like the page.
+  Latch write_latch;      // Held from copying the page until that copy is written.
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;
   std::atomic<bool> referenced = false;

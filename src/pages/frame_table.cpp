@@ -84,8 +84,16 @@ Result<PagePin> FrameTable::find_or_add(PageId id) {
 }
 
 void FrameTable::mark_dirty(Frame& frame, Lsn since) {
+  frame.changed.add_all();
   frame.dirty_since.store(since);
   note_changed(frame.id);
+}
+
+ChangedBlocks& FrameTable::begin_edit(Frame& frame, Lsn since) {
+  if (frame.dirty()) return frame.changed;
+  mark_dirty(frame, since);
+  if (frame.ready()) frame.changed.clear();
+  return frame.changed;
 }
 
 void FrameTable::note_changed(PageId id) { raise_to(dirtied_page_count_, number_of(id) + 1); }

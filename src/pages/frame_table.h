@@ -35,6 +35,8 @@ class FrameTable {
   [[nodiscard]] static PagePin pin(Frame& frame);
 
   void mark_dirty(Frame& frame, Lsn since);
+  // The same for a frame that may be dirty already, and a caller that says which blocks it changes.
+  [[nodiscard]] ChangedBlocks& begin_edit(Frame& frame, Lsn since);
   // For a page that changes without a frame.
   void note_changed(PageId id);
   // One more than the highest page that was ever changed here.

@@ -129,7 +129,7 @@ Result<> Loader::replay(const Edit& edit, Lsn record_start, Lsn record_end) {
   if (!frame.loaded()) clear(frame);
   const bool torn = !frame.ready();
   if (!torn && latch.position() >= record_end) return {};
-  if (!frame.dirty()) table_.mark_dirty(frame, record_start);
+  table_.begin_edit(frame, record_start).add(edit);
   const bool whole = apply_edit(frame.page, torn, edit, record_end);
   if (whole == torn) set_torn(frame, !whole);
   return {};

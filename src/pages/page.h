@@ -1,8 +1,10 @@
 // The layout of a page. An all-zero page is valid: it is one that was never written.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -27,6 +29,11 @@ struct PageBuffer {
   PageId id;
   char* page;  // Direct-I/O aligned.
 };
+
+inline void sort_and_deduplicate(std::vector<PageId>& pages) {
+  std::ranges::sort(pages);
+  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
+}
 
 inline Lsn page_position(const char* page) { return load<Lsn>(page); }
 

@@ -18,8 +18,13 @@ Result<std::unique_ptr<PageCache>> PageCache::open(Control& control, Log& log, c
   if (options.cache_bytes < kMinCacheBytes)
     return fail(ErrorCode::kInvalid, "the page cache needs 1MiB or more");
   auto files = TRY(PageFiles::open(control.data_dir(), control.state().page_count));
-  return std::unique_ptr<PageCache>(
+  std::unique_ptr<PageCache> cache(
       new PageCache(std::make_unique<Parts>(control, log, std::move(files), options)));
+  Parts& parts = cache->parts();
+  TRY(for_each_patch(control, [&](const Edit& edit, Lsn position) {
+    return parts.loader.replay(edit, std::min(parts.position.opened_at, position), position);
+  }));
+  return cache;
 }
 
 PageCache::PageCache(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -107,19 +112,6 @@ Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
   const std::stop_callback on_stop(stop, forward);
   const std::stop_callback on_interruption(parts_->interruption.get_token(), forward);
   return parts_->checkpointer.checkpoint(spread, either.get_token());
-}
-
-Result<> PageCache::install(PageId id, const char* page) {
-  const PagePin pin = TRY(parts_->table.find_or_add(id));
-  const WriteLatch latch(pin);
-  parts_->loader.clear(pin.frame());
-  std::memcpy(pin.frame().page, page, kPageBytes);
-  parts_->table.mark_dirty(pin.frame(), Lsn());
-  return {};
-}
-
-Result<> PageCache::checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop) {
-  return parts_->checkpointer.checkpoint_in_parallel(threads, stop);
 }
 
 PageStatistics PageCache::statistics() const {

@@ -17,7 +17,9 @@ struct PageOptions {
   std::uint64_t cache_bytes = kGiB;
   // The checkpointer keeps the redo pointer within about this much log, and this much time.
   std::uint64_t redo_bytes = 2 * kGiB;
-  Duration redo_time = 30s;
+  Duration redo_time = 10s;
+  // It may keep this much in patches instead of writing pages.
+  std::uint64_t patch_bytes = 0;
 };
 
 struct PageStatistics {
@@ -63,10 +65,6 @@ class PageCache {
 
   // Moves the redo pointer to what is applied and saved now, taking `spread` over the writes.
   [[nodiscard]] Result<> checkpoint(Duration spread = {}, const std::stop_token& stop = {});
-  // For a restore, which has the disk to itself. install() takes a sealed page that holds every change up
-  // to the redo pointer, before replay starts, and leaves writing it to eviction or a checkpoint.
-  [[nodiscard]] Result<> install(PageId id, const char* page);
-  [[nodiscard]] Result<> checkpoint_in_parallel(std::size_t threads, const std::stop_token& stop);
 
   // This node's pages for backups, rewinds and comparisons. Use it only past the consistency point.
   [[nodiscard]] PageSource& source();

@@ -27,11 +27,12 @@ class PageWriter {
   [[nodiscard]] Result<> write(std::span<const PagePin> pins, Unsaved unsaved, ByteSpan staging,
                                const std::stop_token& stop);
 
+  // Returns once pages at this position may go to disk.
+  [[nodiscard]] Result<> cover(Lsn position, Unsaved unsaved, const std::stop_token& stop);
+
   [[nodiscard]] std::uint64_t pages_written() const { return pages_written_; }
 
  private:
-  Result<> cover(Lsn position, Unsaved unsaved, const std::stop_token& stop);
-
   Control& control_;
   Log& log_;
   PageFiles& files_;

@@ -3,6 +3,7 @@
 
 #include "base/fault.h"
 #include "base/logging.h"
+#include "pages/patches.h"
 #include "rewind/page_copier.h"
 
 namespace tideline {
@@ -15,6 +16,11 @@ bool copying_is_cheaper(std::uint64_t skipped_missed_bytes, std::uint64_t skippe
   return skipped_missed_bytes > 0 && 2 * changed_bytes < 2 * skipped_missed_bytes + skipped_own_bytes;
 }
 
+bool within(std::span<const PageRange> sorted, PageId page) {
+  const auto next = std::ranges::upper_bound(sorted, page, {}, &PageRange::first);
+  return next != sorted.begin() && page < std::prev(next)->first + std::prev(next)->count;
+}
+
 }  // namespace
 
 Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, Lsn log_from,
@@ -25,7 +31,9 @@ Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, L
   const Lsn restart = std::min(start.replay_start, log_from);
 
   const std::vector<PageRange> changed = TRY(from_source(source.changed_since(before.redo)));
-  std::uint64_t count = 0;
+  std::vector<PageId> pages;  // The patches go with the old log, so their pages are copied too.
+  TRY(add_patched_pages(control, pages));
+  std::uint64_t count = std::ranges::count_if(pages, [&](PageId page) { return !within(changed, page); });
   for (const PageRange& range : changed) count += range.count;
   const std::uint64_t missed = restart.bytes_since(log.end());
   const std::uint64_t own = log.end().bytes_since(before.redo);
@@ -33,10 +41,10 @@ Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, L
   report_info("catch_up.chosen", "by {}: {} MiB of missed log and {} MiB of its own, against {} MiB of pages",
               copying ? "pages" : "log", missed / kMiB, own / kMiB, count * kPageBytes / kMiB);
   if (!copying) return false;
-  std::vector<PageId> pages;
   for (const PageRange& range : changed) {
     for (std::uint64_t i = 0; i < range.count; ++i) pages.push_back(range.first + i);
   }
+  sort_and_deduplicate(pages);
 
   // The consistency point covers each page before it is written, so after a crash replay mends it.
   std::mutex mutex;

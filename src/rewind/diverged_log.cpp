@@ -15,11 +15,6 @@ constexpr std::string_view kSuffix = ".commits";
 
 Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
 
-void sort_and_deduplicate(std::vector<PageId>& pages) {
-  std::ranges::sort(pages);
-  pages.erase(std::unique(pages.begin(), pages.end()), pages.end());
-}
-
 }  // namespace
 
 Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {

@@ -1,13 +1,20 @@
 #include "rewind/rewind.h"
 
 #include "base/fault.h"
+#include "pages/patches.h"
 #include "rewind/diverged_log.h"
 #include "rewind/page_copier.h"
 
 namespace tideline {
 namespace {
 
-Result<DivergedLog> find_divergence(const ControlState& state, Log& log, const History& target) {
+// Patches hold only saved changes, so this takes an operator who accepted data loss.
+bool patches_diverged(const ControlState& state, Lsn fork) {
+  return std::ranges::any_of(state.patches, [&](const PatchFile& file) { return file.reach > fork; });
+}
+
+Result<DivergedLog> find_divergence(const Control& control, Log& log, const History& target) {
+  const ControlState state = control.state();
   if (state.condition == Condition::kResyncing || state.condition == Condition::kUnusable) {
     return fail(ErrorCode::kNotFound, "only a resync can repair this node");
   }
@@ -18,7 +25,9 @@ Result<DivergedLog> find_divergence(const ControlState& state, Log& log, const H
     return fail(ErrorCode::kNotFound, "this node has no log of the changes that it holds past the fork at {}",
                 fork);
   }
-  return DivergedLog::scan(log, fork, state.ceiling);
+  DivergedLog diverged = TRY(DivergedLog::scan(log, fork, state.ceiling));
+  if (patches_diverged(state, fork)) TRY(add_patched_pages(control, diverged.pages));
+  return diverged;
 }
 
 RewindPlan plan_of(const DivergedLog& diverged) {
@@ -33,7 +42,7 @@ bool needs_rewind(const ControlState& state, const History& target) {
 }
 
 Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target) {
-  return plan_of(TRY(find_divergence(control.state(), log, target)));
+  return plan_of(TRY(find_divergence(control, log, target)));
 }
 
 // The diverged log stays until the last step, so the plan needs no file: a second attempt makes it anew.
@@ -44,7 +53,7 @@ Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyPr
   if (target.newest() < before.history.timeline_until(before.ceiling)) {
     return fail(ErrorCode::kUnavailable, "the source is on an older timeline than this node's pages");
   }
-  const DivergedLog diverged = TRY(find_divergence(before, log, target));
+  const DivergedLog diverged = TRY(find_divergence(control, log, target));
   const Lsn fork = diverged.discarded.fork;
   TRY(from_source(source.begin(fork)));
   const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count));
@@ -67,6 +76,7 @@ Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyPr
   TRY(fault_point("rewind.before_cut"));
   TRY(log.adopt(copied.history, [&](ControlState& state) {
     state.condition = Condition::kSound;
+    if (patches_diverged(state, fork)) state.patches.clear();
     state.redo = std::min(state.redo, fork);
     state.ceiling = std::min(state.ceiling, fork);
     state.consistency_point = std::max(state.consistency_point, copied.consistency_point);

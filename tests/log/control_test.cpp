@@ -41,7 +41,7 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 2}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 3}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
@@ -103,7 +103,7 @@ TEST(Control, OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched) {
 
 // The checksum is mended, so that the fields themselves are tried.
 TEST(Control, AnyFieldsGiveAnErrorOrAPossibleState) {
-  constexpr Format kFormat{"TIDECTRL", 1};
+  constexpr Format kFormat{"TIDECTRL", 2};
   const ScratchDir dir;
   must(must(Control::open(dir.path()))->update([](ControlState& state) {
     state.shard_id = "shard";

@@ -158,6 +158,64 @@ TEST_F(Rewind, AnInterruptedCatchUpByPagesIsFinishedByReplay) {
   expect_it_rejoins(next_);
 }
 
+class RewindWithPatches : public testing::Test {
+ protected:
+  RewindWithPatches() {
+    old_.lead();
+    next_.follow(old_);
+    touch_pages(*old_.cache, random_, {PageId{0}, 1000}, 3000);
+    next_.catch_up_with(old_);
+    next_.stop_following();
+  }
+
+  void lose_the_old_primary() {
+    await_redo(old_, old_.log->end());
+    old_.close();
+    old_.open_log();
+    ASSERT_FALSE(old_.control->state().patches.empty());
+    next_.lead();
+  }
+
+  void expect_it_rejoins() {
+    EXPECT_TRUE(old_.control->state().patches.empty());
+    old_.crash();
+    old_.follow(next_);
+    old_.catch_up_with(next_);
+    EXPECT_EQ(contents_of(*old_.cache, kPages), contents_of(*next_.cache, kPages));
+    old_.stop_following();
+  }
+
+  std::mt19937_64 random_{2};
+  TestStorage next_;
+  TestStorage old_{patching(64 * kMiB)};
+  CopyProgress progress_;
+};
+
+TEST_F(RewindWithPatches, CatchingUpByPagesCopiesThosePatchedTooThoughTheyChangedNoMore) {
+  lose_the_old_primary();
+  while (next_.log->end() < old_.log->end() + 24 * kMiB)
+    change_pages(*next_.cache, random_, {PageId{1500}, 100}, 1000);
+  ASSERT_TRUE(next_.log->saved().wait(next_.log->end()));
+  must(old_.log->adopt(next_.log->history()));
+  EXPECT_TRUE(
+      must(catch_up_by_pages(*old_.control, *old_.log, next_.cache->source(), Lsn::max(), progress_, {})));
+  expect_it_rejoins();
+}
+
+TEST_F(RewindWithPatches, AnAcceptedLossOfSavedChangesTakesTheirPatchesAway) {
+  touch_pages(*old_.cache, random_, {PageId{500}, 1000}, 3000);
+  lose_the_old_primary();
+  must(rewind(*old_.control, *old_.log, next_.cache->source(), progress_, {}));
+  expect_it_rejoins();
+}
+
+TEST_F(RewindWithPatches, AResyncTakesThemAway) {
+  lose_the_old_primary();
+  old_.log.reset();
+  must(resync(*old_.control, next_.cache->source(), Lsn::max(), progress_, {}));
+  expect_it_rejoins();
+}
+
 TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {
   diverge();
   must(rewind_from(next_));

@@ -35,6 +35,26 @@ inline void change_pages(PageCache& cache, std::mt19937_64& random, PageRange ra
   }
 }
 
+// Changes a few bytes of one page in each record.
+inline void touch_pages(PageCache& cache, std::mt19937_64& random, PageRange range, int records) {
+  for (int i = 0; i < records; ++i) {
+    const PagePin pin = must(cache.pin(range.first + random() % range.count));
+    const WriteLatch page(pin);
+    Change change(cache);
+    change.set(page, random() % 8 * (kPageBodyBytes / 8) + random() % 40, random());
+    change.commit();
+  }
+}
+
+// For a cache whose sweep is quick, and stores patches.
+inline PageOptions patching(std::uint64_t cache_bytes) {
+  return {.cache_bytes = cache_bytes, .redo_time = 20ms, .patch_bytes = cache_bytes / 2};
+}
+
+inline void await_redo(const TestStorage& node, Lsn position) {
+  while (node.control->state().redo < position) sleep_for(1ms);
+}
+
 // Every page's position and body, through the cache.
 inline std::vector<PageSource::Digest> contents_of(PageCache& cache, std::uint64_t page_count) {
   std::vector<PageSource::Digest> digests;

@@ -1,0 +1,178 @@
+// Checkpoints that store patches, through crashes, torn pages and damage.
+#include "base/fault.h"
+#include "support/page_load.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kPages = 600;
+constexpr PageRange kAll{PageId{0}, kPages};
+
+Path patch_file(const TestStorage& node, const PatchFile& file) {
+  return node.dir.path() / "patches" / fmt::format("{:02}.patches", file.number);
+}
+
+TEST(Patches, SmallChangesMoveTheRedoPointerWithoutWritingPages) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(1);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  EXPECT_EQ(node.cache->statistics().pages_written, 0);
+
+  const auto expected = contents_of(*node.cache, kPages);
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
+TEST(Patches, APageThatNoLongerChangesIsWrittenAndItsPatchDropped) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(2);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  ASSERT_FALSE(node.control->state().patches.empty());
+  while (!node.control->state().patches.empty()) {
+    node.log->append(RecordKind::kCommit, {});
+    sleep_for(1ms);
+  }
+  EXPECT_EQ(node.cache->statistics().dirty_pages, 0);
+}
+
+TEST(Patches, StayWithinTheirRoom) {
+  PageOptions options = patching(64 * kMiB);
+  options.patch_bytes = 40 * kKiB;
+  TestStorage node(options);
+  node.lead();
+  std::mt19937_64 random(3);
+  for (int round = 0; round < 5; ++round) {
+    touch_pages(*node.cache, random, kAll, 3000);
+    await_redo(node, node.log->end());
+    std::uint64_t cost = 0;
+    for (const PatchFile& file : node.control->state().patches) cost += file.cost;
+    EXPECT_LE(cost, options.patch_bytes);
+  }
+  EXPECT_GT(node.cache->statistics().pages_written, 0);
+}
+
+// Evictions, requested checkpoints and the sweep race, and some crashes come in mid-replay.
+TEST(Patches, AnyCrashLosesNothingOnAPrimaryOrAStandby) {
+  for (const std::uint64_t cache_bytes : {4 * kMiB, 64 * kMiB}) {
+    TestStorage primary(patching(cache_bytes));
+    TestStorage standby(patching(cache_bytes));
+    std::mt19937_64 random(cache_bytes);
+    for (int life = 0; life < 12; ++life) {
+      primary.lead();
+      standby.follow(primary);
+      for (std::uint64_t bursts = random() % 6 + 1; bursts > 0; --bursts) {
+        touch_pages(*primary.cache, random, kAll, 500);
+        change_pages(*primary.cache, random, kAll, 100);
+        await_redo(primary, primary.control->state().redo + 1);
+        if (random() % 8 == 0) must(standby.cache->checkpoint());
+      }
+      touch_pages(*primary.cache, random, kAll, 500);
+      const auto expected = contents_of(*primary.cache, kPages);
+      standby.catch_up_with(primary);
+      ASSERT_EQ(contents_of(*standby.cache, kPages), expected) << life;
+
+      standby.crash();
+      primary.crash();
+      const Lsn redo = primary.control->state().redo;
+      primary.log->saved().raise(redo + primary.log->end().bytes_since(redo) / 2);
+      sleep_for(std::chrono::milliseconds(random() % 20));
+      must(primary.cache->checkpoint());
+      primary.crash();
+      primary.log->saved().raise(primary.log->end());
+      ASSERT_TRUE(primary.replayer->replayed().wait(primary.log->end()));
+      ASSERT_EQ(contents_of(*primary.cache, kPages), expected) << life;
+    }
+  }
+}
+
+// Pages are written after their patches, and a power cut leaves each sector old or new.
+TEST(Patches, AndTheLogMendTornPages) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(4);
+  change_pages(*node.cache, random, kAll, 3000);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  ASSERT_FALSE(node.control->state().patches.empty());
+
+  Bytes torn = must(read_file(first_page_file(node)));
+  std::vector<PageSource::Digest> expected;
+  {
+    const ArmedFault cut("checkpoint.before_sync", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    touch_pages(*node.cache, random, kAll, 3000);
+    ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+    ASSERT_FALSE(node.cache->checkpoint());
+    expected = contents_of(*node.cache, kPages);
+    node.close();
+  }
+  const Bytes newer = must(read_file(first_page_file(node)));
+  ASSERT_NE(torn, newer);
+  for (std::size_t at = 0; at < torn.size(); at += 512) {
+    if (random() % 2 == 0) torn.replace(at, 512, newer, at, 512);
+  }
+  must(replace_file(first_page_file(node), torn));
+  node.open();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
+TEST(Patches, FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(5);
+  const auto spread = [&] {
+    const ControlState state = node.control->state();
+    return !state.patches.empty() && state.patches.back().goal > state.redo + 16 * kKiB;
+  };
+  do {
+    node.crash();
+    node.lead();
+    while (!spread()) touch_pages(*node.cache, random, kAll, 10);
+    node.close();
+    node.open();
+  } while (!spread());
+
+  const ControlState before = node.control->state();
+  node.log->saved().raise(before.redo + 8 * kKiB);
+  ASSERT_TRUE(node.replayer->replayed().wait(before.redo + 1));
+  must(node.cache->checkpoint());
+  EXPECT_EQ(node.control->state().redo, before.redo);
+  node.lead();
+  must(node.cache->checkpoint());
+  EXPECT_GT(node.control->state().redo, before.patches.back().goal);
+}
+
+TEST(Patches, AFileThatIsMissingDamagedOrAnotherIsNoticed) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(6);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  node.close();
+  node.open_log();
+  const std::vector<PatchFile> files = node.control->state().patches;
+  ASSERT_GE(files.size(), 2);
+  const Path path = patch_file(node, files[0]);
+  const Bytes whole = must(read_file(path));
+  Bytes flipped = whole;
+  flipped[100] ^= 1;
+  const auto refused = [&] {
+    return fails_with(PageCache::open(*node.control, *node.log, patching(64 * kMiB)), ErrorCode::kCorrupt);
+  };
+  for (const Bytes& wrong : {flipped, whole.substr(0, 100), must(read_file(patch_file(node, files[1])))}) {
+    must(replace_file(path, wrong));
+    EXPECT_TRUE(refused());
+  }
+  must(remove_file(path));
+  EXPECT_TRUE(refused());
+}
+
+}  // namespace
+}  // namespace tideline
