@@ -111,6 +111,7 @@ class TcpStream final : public Stream {
       if (got == 0) return fail(ErrorCode::kUnavailable, "the connection was closed");
       if (errno == EINTR) continue;
       if (errno != EAGAIN) return socket_error(errno, "receiving");
+      if (deadline == Instant()) return fail(ErrorCode::kTimeout, "nothing came");  // A mere poll.
       TRY(socket_.wait(POLLIN, deadline));
     }
   }

@@ -49,6 +49,7 @@ class CheckingClient final : public sql::Client {
   Result<> empty_query() override { return fail(ErrorCode::kInvalid, "the file holds no statement"); }
   void notice(const sql::Diagnostic& /*notice*/) override {}
   void parameter_status(std::string_view /*name*/, std::string_view /*value*/) override {}
+  [[nodiscard]] std::uint64_t arrivals() const override { return 0; }  // It asks no standby.
   void disconnect() override {}
 
   Result<> copy_in_start(sql::WireFormat /*format*/, std::size_t /*columns*/) override { return no_copy(); }

@@ -47,10 +47,12 @@ Result<> Runtime::admit_write(bool frees_space) const {
 Result<> Runtime::open_sql() {
   if (sql_) return {};
   sql::EngineOptions options{.temporary_dir = config_.data_dir / "temporary"};
-  options.confirm_leadership = [this](Instant deadline, const std::stop_token& stop) -> Result<> {
-    LogSender* sender = sender_.load();
-    return sender == nullptr ? Result<>() : sender->confirm_leadership(deadline, stop);
-  };
+  // The database is writable only once there is a sender.
+  options.leadership = {.ask = [this] { return sender_.load()->ask_leadership(); },
+                        .confirm =
+                            [this](std::uint64_t ticket, Instant deadline, const std::stop_token& stop) {
+                              return sender_.load()->confirm_leadership(ticket, deadline, stop);
+                            }};
   sql_ = TRY(sql::Engine::open(database_, std::move(options)));
   return {};
 }

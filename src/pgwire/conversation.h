@@ -31,6 +31,7 @@ class Conversation final : public sql::Client {
   Result<> copy_out_start(sql::WireFormat format, std::size_t columns) override;
   Result<> copy_out_data(ByteView data) override;
   Result<> copy_out_done() override;
+  [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
   void disconnect() override { link_.cut_off(); }
 
  private:

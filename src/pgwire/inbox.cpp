@@ -74,7 +74,8 @@ Result<> Inbox::fill(std::size_t size, Instant deadline) {
   char* bytes = buffer_->bytes.get();
   std::memmove(bytes, bytes + begin_, end_ - begin_);
   end_ -= std::exchange(begin_, 0);
-  while (end_ < size) end_ += TRY(stream_.read_some({bytes + end_, buffer_->capacity - end_}, deadline));
+  for (; end_ < size; ++arrivals_)
+    end_ += TRY(stream_.read_some({bytes + end_, buffer_->capacity - end_}, deadline));
   return {};
 }
 

@@ -36,6 +36,8 @@ class Inbox {
   [[nodiscard]] Result<Message> read(Instant deadline);
 
   [[nodiscard]] bool empty() const { return begin_ == end_; }
+  // How often bytes have come in.
+  [[nodiscard]] std::uint64_t arrivals() const { return arrivals_; }
   // Whether read() would return without asking the stream.
   [[nodiscard]] bool has_message() const;
   // The whole message, if one has arrived, that starts `offset` bytes into what is unread. Moves `offset`
@@ -75,6 +77,7 @@ class Inbox {
   OwnedBuffer kept_;
   std::size_t begin_ = 0;  // What is unread in buffer_.
   std::size_t end_ = 0;
+  std::uint64_t arrivals_ = 0;
 };
 
 }  // namespace tideline::pgwire

@@ -22,7 +22,7 @@ struct PeerIdentity {
 };
 
 // What a connection is for. It picks the handler, which defines the message types.
-enum class Purpose : std::uint8_t { kStream = 1, kStreamLane = 2, kPages = 3, kNode = 4 };
+enum class Purpose : std::uint8_t { kStream = 1, kStreamLane = 2, kPages = 3, kNode = 4, kStreamEcho = 5 };
 
 // Types 0 and 255 are reserved.
 using MessageType = std::uint8_t;

@@ -69,6 +69,24 @@ void Quorum::record(Standby& standby, const stream::Ack& ack) {
   confirmed_.raise(Lsn(ack.probe));
 }
 
+bool Quorum::is_counted(const std::string& name, std::uint64_t stream_id) const {
+  const auto found = standbys_.find(name);
+  return !confirmed_.closed() && contains(counted_, name) && found != standbys_.end() &&
+         found->second.stream_id == stream_id && found->second.progress.connected;
+}
+
+bool Quorum::counts(const std::string& name, std::uint64_t stream_id) const {
+  const std::lock_guard lock(mutex_);
+  return is_counted(name, stream_id);
+}
+
+bool Quorum::hear_echo(const std::string& name, std::uint64_t stream_id, std::uint64_t probe) {
+  const std::lock_guard lock(mutex_);
+  if (!is_counted(name, stream_id)) return false;
+  confirmed_.raise(Lsn(probe));
+  return true;
+}
+
 void Quorum::on_local_flush() {
   const std::lock_guard lock(mutex_);
   raise_saved();

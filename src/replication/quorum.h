@@ -34,6 +34,13 @@ class Quorum {
   // Leadership is confirmed for a ticket once a counted member answers a probe of at least its number.
   [[nodiscard]] std::uint64_t take_ticket() { return ++newest_ticket_; }
   [[nodiscard]] std::uint64_t newest_ticket() const { return newest_ticket_.load(); }
+  // Whether this stream's word confirms leadership.
+  [[nodiscard]] bool counts(const std::string& name, std::uint64_t stream_id) const;
+  // Takes an answer that came apart from any acknowledgement. False if it does not count.
+  [[nodiscard]] bool hear_echo(const std::string& name, std::uint64_t stream_id, std::uint64_t probe);
+  [[nodiscard]] bool confirmed(std::uint64_t ticket) const {
+    return only_self_ || confirmed_.get() >= Lsn(ticket);
+  }
   [[nodiscard]] Result<> await_confirmation(std::uint64_t ticket, Instant deadline,
                                             const std::stop_token& stop);
 
@@ -45,6 +52,7 @@ class Quorum {
 
   void record(Standby& standby, const stream::Ack& ack);
   [[nodiscard]] Lsn best_flush(const std::vector<std::string>& members) const;
+  [[nodiscard]] bool is_counted(const std::string& name, std::uint64_t stream_id) const;
   void raise_saved();
 
   Log& log_;

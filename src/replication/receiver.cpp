@@ -7,6 +7,7 @@
 #include "base/fault.h"
 #include "base/memory.h"
 #include "base/thread.h"
+#include "replication/echo.h"
 #include "replication/stream_messages.h"
 
 namespace tideline {
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kReportGap = 10ms;
 constexpr Duration kFullDiskRetry = 50ms;
+constexpr Duration kEchoRetry = 5s;
 
 // Puts the lanes' chunks back in order, and hands whole records to the log. Thread-safe.
 class Assembler {
@@ -108,6 +110,12 @@ class Receiver final : public LogReceiver, LogObserver {
     log.observe(this);
     report();
     spawn("stream-control", [this] { return listen(); });
+    // The stream does without it, and an older primary does not offer it.
+    threads_.push_back(start_thread("stream-echo", [this](const std::stop_token&) {
+      do {
+        (void)run_echo();
+      } while (sleep_for(kEchoRetry, closing_.get_token()));
+    }));
     for (std::size_t lane = 0; lane < options_.lanes; ++lane) {
       spawn("stream-lane", [this, lane] { return run_lane(lane); });
     }
@@ -202,6 +210,14 @@ class Receiver final : public LogReceiver, LogObserver {
       if (hooks_.on_progress) hooks_.on_progress(progress);
       report();
     }
+  }
+
+  Result<> run_echo() {
+    const auto connection =
+        TRY(PeerConnection::connect(self_, address_, Purpose::kStreamEcho, send_deadline()));
+    const std::stop_callback on_close(closing_.get_token(), [&] { connection->shutdown(); });
+    TRY(stream::send(*connection, stream::JoinLane{stream_id_}, send_deadline()));
+    return echo_probes(*connection, fenced_);
   }
 
   Result<> run_lane(std::size_t lane) {

@@ -6,6 +6,7 @@
 #include "base/latch.h"
 #include "base/logging.h"
 #include "base/thread.h"
+#include "replication/echo.h"
 #include "replication/feed.h"
 #include "replication/quorum.h"
 #include "replication/stream_messages.h"
@@ -42,6 +43,10 @@ class Sender final : public LogSender, LogObserver {
         server.serve(Purpose::kStreamLane, [this](PeerConnection& connection, const std::stop_token& stop) {
           return serve_lane(connection, stop);
         });
+    echo_lines_ = server.serve(
+        Purpose::kStreamEcho, [this](PeerConnection& connection, const std::stop_token& stop) -> Result<> {
+          return echoes_.serve(connection, TRY(receive_join(connection)).stream_id, stop);
+        });
     streams_ = server.serve(Purpose::kStream, [this](PeerConnection& connection, const std::stop_token&) {
       return serve_stream(connection);
     });
@@ -52,6 +57,7 @@ class Sender final : public LogSender, LogObserver {
   ~Sender() override {
     quorum_.close();
     streams_.reset();
+    echo_lines_.reset();
     lanes_.reset();
     log_.observe(nullptr);
   }
@@ -69,9 +75,14 @@ class Sender final : public LogSender, LogObserver {
     return quorum_.wait_for_flush(members, position, deadline, stop);
   }
 
-  Result<> confirm_leadership(Instant deadline, const std::stop_token& stop) override {
+  std::uint64_t ask_leadership() override {
     const std::uint64_t ticket = quorum_.take_ticket();
-    for (const auto& follower : followers()) probe(*follower);
+    if (!quorum_.confirmed(ticket) && !echoes_.probe()) probe_all();
+    return ticket;
+  }
+
+  Result<> confirm_leadership(std::uint64_t ticket, Instant deadline, const std::stop_token& stop) override {
+    if (!quorum_.confirmed(ticket) && !echoes_.await(ticket)) probe_all();
     return quorum_.await_confirmation(ticket, deadline, stop);
   }
 
@@ -119,6 +130,10 @@ class Sender final : public LogSender, LogObserver {
       follower.feed.set_prompt(follower.awaited);
     }
     probe(follower);
+  }
+
+  void probe_all() {
+    for (const auto& follower : followers()) probe(*follower);
   }
 
   // One probe is in flight at a time. Tickets taken meanwhile share the next, which its answer sets off.
@@ -217,9 +232,12 @@ class Sender final : public LogSender, LogObserver {
     }
   }
 
+  Result<stream::JoinLane> receive_join(PeerConnection& connection) const {
+    return stream::decode<stream::JoinLane>(TRY(connection.receive(now() + options_.silence_limit)));
+  }
+
   Result<> serve_lane(PeerConnection& connection, const std::stop_token& stop) {
-    const auto join =
-        TRY(stream::decode<stream::JoinLane>(TRY(connection.receive(now() + options_.silence_limit))));
+    const auto join = TRY(receive_join(connection));
     for (const auto& follower : followers()) {
       if (follower->id != join.stream_id || follower->name != connection.peer_name()) continue;
       const std::stop_callback on_stop(stop, [&] { follower->feed.close(); });
@@ -237,6 +255,7 @@ class Sender final : public LogSender, LogObserver {
   Log& log_;
   const SenderOptions options_;
   Quorum quorum_;
+  EchoLines echoes_{quorum_};
   std::atomic<Lsn> archived_{};
   std::atomic<Lsn> retention_floor_{};
 
@@ -249,6 +268,7 @@ class Sender final : public LogSender, LogObserver {
   std::set<std::string> got_damage_;
 
   std::unique_ptr<PeerService> lanes_;
+  std::unique_ptr<PeerService> echo_lines_;
   std::unique_ptr<PeerService> streams_;
 };
 

@@ -53,9 +53,13 @@ class LogSender {
   // False on the deadline, a stop request or close().
   [[nodiscard]] virtual bool wait_for_flush(const std::vector<std::string>& members, Lsn position,
                                             Instant deadline, const std::stop_token& stop = {}) = 0;
-  // Waits until a counted member confirms, after this call began, that it still follows this node
-  // (I11). Concurrent calls share round trips. kTimeout; kStopped after close(); kCancelled on `stop`.
-  [[nodiscard]] virtual Result<> confirm_leadership(Instant deadline, const std::stop_token& stop = {}) = 0;
+  // Asks the counted members whether they still follow this node (I11), and gives a ticket. It does not
+  // wait, and concurrent questions share round trips.
+  [[nodiscard]] virtual std::uint64_t ask_leadership() = 0;
+  // Waits until one of them has said so, after that question. kTimeout, after which the ticket is still
+  // good; kStopped after close(); kCancelled on `stop`.
+  [[nodiscard]] virtual Result<> confirm_leadership(std::uint64_t ticket, Instant deadline,
+                                                    const std::stop_token& stop = {}) = 0;
 
   // For the standbys' retention: the archive's end, and the oldest log that anyone in the shard needs.
   virtual void announce(Lsn archived, Lsn retention_floor) = 0;

@@ -5,6 +5,7 @@
 //
 //   control: Greeting ->, <- Start, then Heartbeat ->, Probe -> and <- Ack in any order
 //   lane:    <- JoinLane, then Chunk ->
+//   echo:    <- JoinLane, then Probe -> and the same Probe back; see echo.h
 #pragma once
 
 #include <type_traits>

@@ -70,6 +70,10 @@ class Client {
   [[nodiscard]] virtual Result<> copy_out_data(ByteView data) = 0;
   [[nodiscard]] virtual Result<> copy_out_done() = 0;
 
+  // Has risen whenever a request has come in since the last call. Requests that came together may share a
+  // confirmation of leadership.
+  [[nodiscard]] virtual std::uint64_t arrivals() const = 0;
+
   // From any thread: break the connection, so that the session's thread ends the session.
   virtual void disconnect() = 0;
 };

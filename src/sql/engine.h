@@ -23,16 +23,21 @@ class Database;
 
 namespace tideline::sql {
 
+// How a primary learns that no failover has happened (I11). Used only while the database is writable.
+struct Leadership {
+  // Puts the question to the sync standbys without waiting, and gives a ticket.
+  std::function<std::uint64_t()> ask;
+  // Returns once one of them has confirmed it, at some time after that question. kTimeout at the deadline.
+  std::function<Result<>(std::uint64_t ticket, Instant deadline, const std::stop_token& stop)> confirm;
+};
+
 struct EngineOptions {
   Path temporary_dir;                                  // For sorts, joins and groupings that spill.
   std::uint64_t work_memory_bytes = 64 * kMiB;         // One sort, join or grouping, before it spills.
   std::uint64_t total_work_memory_bytes = 512 * kMiB;  // All of them together.
   std::size_t helper_threads = cpu_count() / 2;        // For long scans, of all sessions together.
 
-  // I11, on a primary: returns once a sync standby has confirmed, at some time after the call, that
-  // this node is still primary. Called before output of a transaction that logged no commit leaves.
-  // kTimeout at the deadline. Empty: there is nobody to ask.
-  std::function<Result<>(Instant deadline, const std::stop_token& stop)> confirm_leadership;
+  Leadership leadership;  // Empty: there is nobody to ask.
 };
 
 struct Role {
@@ -55,7 +60,9 @@ struct SessionInfo {
   std::string user;
   std::string application;
   std::string client_address;
-  std::string state;      // "active", "idle", "idle in transaction" or "idle in transaction (aborted)".
+  // "active", "idle", "idle in transaction", "idle in transaction (aborted)", or, while an answer is held
+  // until it is saved or confirmed, "waiting for a standby".
+  std::string state;
   std::string statement;  // The start of the running or last statement.
   Duration connected_for{};
   std::optional<Duration> transaction_age;

@@ -21,6 +21,9 @@ struct Primary : LogNode {
   }
 
   [[nodiscard]] Lsn commit() const { return log->append(RecordKind::kCommit, "payment"); }
+  [[nodiscard]] Result<> confirm_leadership(Instant deadline) const {
+    return sender->confirm_leadership(sender->ask_leadership(), deadline);
+  }
 
   std::unique_ptr<PeerServer> server = start_server();
   std::unique_ptr<LogSender> sender;

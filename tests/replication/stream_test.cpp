@@ -62,10 +62,10 @@ TEST(Stream, AloneTheLocalFlushSaves) {
   Primary primary;
   primary.sender->count_only_self();
   EXPECT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
-  must(primary.sender->confirm_leadership(generously()));
+  must(primary.confirm_leadership(generously()));
   primary.sender->close();
   EXPECT_FALSE(saved_soon(*primary.log, primary.commit()));
-  EXPECT_TRUE(fails_with(primary.sender->confirm_leadership(generously()), ErrorCode::kStopped));
+  EXPECT_TRUE(fails_with(primary.confirm_leadership(generously()), ErrorCode::kStopped));
 }
 
 TEST(Stream, AFencedStandbyAcknowledgesAndConfirmsNothing) {
@@ -74,12 +74,12 @@ TEST(Stream, AFencedStandbyAcknowledgesAndConfirmsNothing) {
   primary.sender->count({"n2"});
   standby.follow(primary.server->address());
   ASSERT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
-  must(primary.sender->confirm_leadership(generously()));
+  must(primary.confirm_leadership(generously()));
 
   standby.receiver->fence();
   const Lsn end = standby.log->end();
   EXPECT_FALSE(saved_soon(*primary.log, primary.commit()));
-  EXPECT_TRUE(fails_with(primary.sender->confirm_leadership(now() + 50ms), ErrorCode::kTimeout));
+  EXPECT_TRUE(fails_with(primary.confirm_leadership(now() + 50ms), ErrorCode::kTimeout));
   EXPECT_EQ(standby.log->end(), end);
   EXPECT_FALSE(standby.receiver->failure());
 }
@@ -105,15 +105,57 @@ TEST(Stream, OnlyCountedMembersConfirmLeadership) {
   Primary primary;
   Standby standby("n2");
   standby.follow(primary.server->address());
-  EXPECT_TRUE(fails_with(primary.sender->confirm_leadership(now() + 50ms), ErrorCode::kTimeout));
+  EXPECT_TRUE(fails_with(primary.confirm_leadership(now() + 50ms), ErrorCode::kTimeout));
   primary.sender->count({"n2"});
   std::vector<std::jthread> readers;
   readers.reserve(8);
   for (int i = 0; i < 8; ++i) {
     readers.emplace_back([&] {
-      for (int round = 0; round < 200; ++round) EXPECT_TRUE(primary.sender->confirm_leadership(generously()));
+      for (int round = 0; round < 200; ++round) EXPECT_TRUE(primary.confirm_leadership(generously()));
     });
   }
+}
+
+TEST(Stream, EitherAnEchoOrAnAcknowledgementConfirmsLeadership) {
+  Primary primary;
+  Standby standby("n2");
+  primary.sender->count({"n2"});
+  standby.follow(primary.server->address());
+  must(primary.confirm_leadership(generously()));
+  const auto lose = [] { return fail(ErrorCode::kUnavailable, "lost"); };
+  {
+    const ArmedFault no_echoes("stream.before_echo", lose);
+    for (int round = 0; round < 20; ++round) must(primary.confirm_leadership(generously()));
+  }
+  standby.follow(primary.server->address());
+  must(primary.confirm_leadership(generously()));
+  const ArmedFault no_acks("stream.before_ack", lose);
+  const auto confirms = [&] { return primary.confirm_leadership(now() + 50ms).has_value(); };
+  EXPECT_TRUE(eventually(confirms));
+
+  primary.sender->count({"n3"});
+  EXPECT_FALSE(confirms());
+  primary.sender->count({"n2"});
+  EXPECT_TRUE(eventually(confirms));
+  standby.receiver->fence();
+  EXPECT_FALSE(confirms());
+}
+
+TEST(Stream, AnEchoConfirmsOnlyQuestionsThatCameBeforeItsProbe) {
+  Primary primary;
+  Standby standby("n2");
+  primary.sender->count({"n2"});
+  standby.follow(primary.server->address());
+  must(primary.confirm_leadership(generously()));
+  const ArmedFault no_acks("stream.before_ack", [] { return fail(ErrorCode::kUnavailable, "lost"); });
+  std::atomic<bool> echoing = false;
+  const ArmedFault watch("stream.before_echo", [&]() -> Result<> {
+    echoing = true;
+    return {};
+  });
+  ASSERT_TRUE(eventually([&] { return primary.sender->ask_leadership() > 0 && echoing; }));
+  standby.receiver->fence();
+  EXPECT_FALSE(primary.confirm_leadership(now() + 50ms));
 }
 
 TEST(Stream, TheInheritedTailIsSavedOnlyBehindTheNewTimelinesFirstRecord) {
@@ -314,7 +356,7 @@ TEST(Stream, AnAcknowledgementFromBeforeTheQuestionConfirmsNothing) {
     while (sleep_for(1ms, stop)) must(stream::send(*peer, stream::Ack{}, generously()));
   });
   ASSERT_TRUE(eventually([&] { return !primary.sender->standbys().empty(); }));
-  EXPECT_TRUE(fails_with(primary.sender->confirm_leadership(now() + 100ms), ErrorCode::kTimeout));
+  EXPECT_TRUE(fails_with(primary.confirm_leadership(now() + 100ms), ErrorCode::kTimeout));
 }
 
 }  // namespace

@@ -119,6 +119,7 @@ class TestSession final : public Client {
     return {};
   }
   Result<> copy_out_done() override { return {}; }
+  [[nodiscard]] std::uint64_t arrivals() const override { return pipelines ? arrivals_ : ++arrivals_; }
   void disconnect() override { disconnected = true; }
 
   std::string tag;
@@ -128,6 +129,7 @@ class TestSession final : public Client {
   std::map<std::string, std::string> reported;
   std::deque<Bytes> copy_input;
   Bytes copy_output;
+  bool pipelines = false;  // While set, requests count as having come with the one before.
   std::atomic<bool> disconnected = false;
   std::unique_ptr<Session> session;
 
@@ -135,6 +137,7 @@ class TestSession final : public Client {
   std::string rows_;
   bool has_rows_ = false;
   Bytes piece_;
+  mutable std::uint64_t arrivals_ = 1;
 };
 
 class EngineTest : public testing::Test {

@@ -224,13 +224,25 @@ TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
   EXPECT_TRUE(fails_with(node.engine->find_role("clerk"), ErrorCode::kUnavailable));
 }
 
+TEST_F(SessionTest, ShowsThatAnAnswerIsHeld) {
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (9, 0)");
+  const std::jthread releasing([&] { EXPECT_FALSE(session.release_output()); });
+  const Instant give_up = now() + 60s;
+  const auto state = [&] { return node.engine->sessions().at(0).state; };
+  while (state() == "idle" && now() < give_up) sleep_for(1ms);
+  EXPECT_EQ(state(), "waiting for a standby");
+  session.cancel();
+}
+
 TEST(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   int asked = 0;
   bool deposed = false;
-  TestNode node({.confirm_leadership = [&](Instant, const std::stop_token&) -> Result<> {
+  const auto confirm = [&](std::uint64_t, Instant, const std::stop_token&) -> Result<> {
     ++asked;
     return deposed ? fail(ErrorCode::kStopped, "deposed") : Result<>();
-  }});
+  };
+  TestNode node({.leadership = {.ask = [] { return 1; }, .confirm = confirm}});
   node.lead();
   TestSession sql(node);
   const auto confirmations = [&](std::string_view text) {
@@ -245,6 +257,10 @@ TEST(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   EXPECT_EQ(confirmations("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t"), 1);
   EXPECT_EQ(confirmations("SELECT * FROM t"), 0);
   EXPECT_EQ(confirmations("COMMIT; SELECT * FROM t; COMMIT; BEGIN; INSERT INTO t VALUES (2)"), 1);
+  EXPECT_EQ(confirmations("ROLLBACK; SELECT * FROM t"), 1);
+  sql.pipelines = true;
+  EXPECT_EQ(confirmations("SELECT * FROM t"), 0);
+  sql.pipelines = false;
   deposed = true;
   sql("ROLLBACK; SELECT * FROM t");
   EXPECT_FALSE(sql.session->release_output());

@@ -50,7 +50,7 @@ Connection::Connection(Services& services, const EngineOptions& options, std::ui
       on_close_(std::move(on_close)),
       runtime_(services, client, id, login.database.empty() ? login.user : login.database,
                killed_.get_token()),
-      gate_(services.database, runtime_.transaction, options, killed_.get_token()),
+      gate_(runtime_, options.leadership, killed_.get_token()),
       portals_(runtime_),
       block_(runtime_, portals_, gate_),
       commands_(runtime_, portals_, block_) {}
@@ -146,13 +146,18 @@ void Connection::begin_statement(const Node* statement) {
   runtime_.statement_time =
       runtime_.transaction_time +
       std::chrono::duration_cast<std::chrono::microseconds>(statement_started_ - block_.started_at()).count();
-  if (!runtime_.mode.has_queried) first_query_at_ = statement_started_;
+  note_arrival();
   const Settings::Effects& effects = runtime_.settings.effects();
   runtime_.transaction.set_limits(
       {effects.lock_timeout,
        std::min(deadline_after(statement_started_, effects.statement_timeout), transaction_deadline())});
   // After set_limits(), which forgets the cancel that came with a kill.
   if (killed_.stop_requested()) throw terminated();
+}
+
+void Connection::note_arrival() {
+  if (!runtime_.mode.has_queried || !runtime_.mode.repeatable())
+    snapshot_arrival_ = runtime_.client.arrivals();
 }
 
 void Connection::show_statement(const std::shared_ptr<const Script>& script) {
@@ -324,6 +329,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                      prepared->columns->size());
     }
     block_.admit(prepared->node);
+    note_arrival();
     Portal& portal = portals_.create(name, prepared);
     if (!prepared->plannable) commands_.describe_again(portal);
     portal.formats.assign(result_formats.begin(), result_formats.end());
@@ -404,7 +410,8 @@ bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protoco
   }
   const bool session_only = NODE_IS(*node, VARIABLE_SET_STMT) || NODE_IS(*node, VARIABLE_SHOW_STMT);
   const bool among_others = protocol == Protocol::kOneOfSeveral || protocol == Protocol::kLastOfSeveral;
-  if (!session_only) gate_.reads(runtime_.mode.repeatable() ? first_query_at_ : statement_started_);
+  if (!session_only) gate_.reads(snapshot_arrival_);
+  if (NODE_IS(*node, SELECT_STMT) && node->select_stmt->n_locking_clause == 0) gate_.ask_early();
   if (std::optional<std::string> tag = commands_.start(portal, among_others)) {
     tag_ = *std::move(tag);
     portal.finish();
@@ -497,7 +504,9 @@ SessionInfo Connection::info() const {
   if (shown_.status == TransactionStatus::kOpen) info.state = "idle in transaction";
   if (shown_.status == TransactionStatus::kFailed) info.state = "idle in transaction (aborted)";
   if (shown_.active) info.state = "active";
-  if (info.state != "idle") info.transaction_age = now() - shown_.transaction_started;
+  if (gate_.waiting()) info.state = "waiting for a standby";
+  if (info.state != "idle" && shown_.transaction_started)
+    info.transaction_age = now() - *shown_.transaction_started;
   if (shown_.script) info.statement = clip_to_bytes(shown_.script->text(), kShownStatementBytes);
   if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
     info.statement = info.statement.substr(0, at) + "PASSWORD ...";

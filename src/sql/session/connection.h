@@ -52,7 +52,7 @@ class Connection final : public Session {
     std::string application;
     bool active = false;
     TransactionStatus status = TransactionStatus::kIdle;
-    Instant transaction_started;
+    std::optional<Instant> transaction_started;
   };
 
   template <class Body>
@@ -60,6 +60,7 @@ class Connection final : public Session {
   Diagnostic handle_failure(const SqlError& error);
 
   void begin_statement(const Node* statement);
+  void note_arrival();
   void show_statement(const std::shared_ptr<const Script>& script);
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
@@ -92,7 +93,7 @@ class Connection final : public Session {
 
   std::string_view error_text_;  // What an error's location refers to.
   Instant statement_started_;
-  Instant first_query_at_;  // Of this transaction: when REPEATABLE READ took its snapshot.
+  std::uint64_t snapshot_arrival_ = 0;  // Of the request that takes, or took, the snapshot in use.
   bool was_in_recovery_ = false;
   std::string tag_;
   Bytes row_;

@@ -11,40 +11,57 @@ constexpr Duration kInterruptCheckInterval = 50ms;
 
 void OutputGate::transaction_ended(bool logged_commit) {
   if (logged_commit) {
-    unconfirmed_.reset();
+    unconfirmed_ = 0;
     held_ = holds_commit_ = true;
   }
-  holds_finished_read_ = unconfirmed_.has_value();
+  holds_finished_read_ = unconfirmed_ != 0;
 }
 
 Result<> OutputGate::wait_until_saved() const {
-  const Watermark& saved = database_.cache().log().saved();
-  const Lsn needed = transaction_.dependency();
+  const Watermark& saved = runtime_.services.database.cache().log().saved();
+  const Lsn needed = runtime_.transaction.dependency();
   while (saved.get() < needed && !saved.wait(needed, now() + kInterruptCheckInterval, killed_)) {
     if (saved.closed() || killed_.stop_requested()) return fail(ErrorCode::kStopped, "the session was ended");
-    TRY(transaction_.check_interrupt());
+    TRY(runtime_.transaction.check_interrupt());
   }
   return {};
 }
 
-Result<> OutputGate::wait_until_confirmed() const {
-  // Each try needs a whole round trip, so the tries lengthen until one fits.
-  for (Duration patience = kInterruptCheckInterval;; patience += kInterruptCheckInterval) {
-    Result<> confirmed = options_.confirm_leadership(now() + patience, killed_);
-    if (confirmed || confirmed.error().code != ErrorCode::kTimeout) return confirmed;
-    TRY(transaction_.check_interrupt());
+bool OutputGate::needs_confirmation() const {
+  return unconfirmed_ != 0 && (holds_finished_read_ || !runtime_.transaction.has_written()) &&
+         leadership_.ask && !runtime_.in_recovery();
+}
+
+void OutputGate::ask() {
+  const std::uint64_t arrival = runtime_.client.arrivals();
+  question_ = {leadership_.ask(), arrival};
+}
+
+void OutputGate::ask_early() {
+  // Not if the last question was in vain, as it is for a pipeline that goes on to write.
+  if (question_.arrival == confirmed_ && needs_confirmation()) ask();
+}
+
+Result<> OutputGate::wait_until_confirmed() {
+  if (question_.arrival < unconfirmed_) ask();
+  while (true) {
+    Result<> confirmed = leadership_.confirm(question_.ticket, now() + kInterruptCheckInterval, killed_);
+    if (confirmed) break;
+    if (confirmed.error().code != ErrorCode::kTimeout) return confirmed;
+    TRY(runtime_.transaction.check_interrupt());
   }
+  confirmed_ = question_.arrival;
+  unconfirmed_ = 0;
+  return {};
 }
 
 Outcome<> OutputGate::release() {
   if (!held_ && !running_) return {};
+  waiting_.store(true, std::memory_order_relaxed);
   // A standby replays only what is saved.
-  Result<> released = database_.writable() ? wait_until_saved() : Result<>();
-  if (released && unconfirmed_ && (holds_finished_read_ || !transaction_.has_written())) {
-    if (options_.confirm_leadership && database_.writable()) released = wait_until_confirmed();
-    confirmed_ = *unconfirmed_;
-    unconfirmed_.reset();
-  }
+  Result<> released = runtime_.in_recovery() ? Result<>() : wait_until_saved();
+  if (released && needs_confirmation()) released = wait_until_confirmed();
+  waiting_.store(false, std::memory_order_relaxed);
   if (released) {
     held_ = holds_commit_ = holds_finished_read_ = false;
     return {};

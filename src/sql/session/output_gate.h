@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "sql/engine.h"
+#include "sql/exec/runtime.h"
 #include "txn/transaction.h"
 
 namespace tideline::sql {
@@ -15,9 +16,8 @@ namespace tideline::sql {
 //     confirmed, after the request came, that it is still primary. A saved commit proves the same.
 class OutputGate {
  public:
-  OutputGate(txn::Database& database, const txn::Transaction& transaction, const EngineOptions& options,
-             std::stop_token killed)
-      : database_(database), transaction_(transaction), options_(options), killed_(std::move(killed)) {}
+  OutputGate(Runtime& runtime, const Leadership& leadership, std::stop_token killed)
+      : runtime_(runtime), leadership_(leadership), killed_(std::move(killed)) {}
 
   // Around a statement, which may stream output at any time.
   void statement_started() { running_ = true; }
@@ -25,28 +25,41 @@ class OutputGate {
     running_ = false;
     held_ = held_ || !output_may_go_early;
   }
-  // A statement reads with a snapshot that was taken after `since`.
-  void reads(Instant since) {
-    if (since > confirmed_) unconfirmed_ = since;
+  // A statement reads with a snapshot that is no older than this one of Client::arrivals().
+  void reads(std::uint64_t arrival) {
+    if (arrival > confirmed_) unconfirmed_ = arrival;
   }
+  // The statement that is starting will probably need a confirmation, which can travel while it runs.
+  void ask_early();
   void transaction_ended(bool logged_commit);
 
   [[nodiscard]] Outcome<> release();
+  // For any thread.
+  [[nodiscard]] bool waiting() const { return waiting_.load(std::memory_order_relaxed); }
 
  private:
-  [[nodiscard]] Result<> wait_until_saved() const;
-  [[nodiscard]] Result<> wait_until_confirmed() const;
+  struct Question {
+    std::uint64_t ticket = 0;
+    std::uint64_t arrival = 0;  // It was put after this.
+  };
 
-  txn::Database& database_;
-  const txn::Transaction& transaction_;
-  const EngineOptions& options_;
+  [[nodiscard]] bool needs_confirmation() const;
+  void ask();
+  [[nodiscard]] Result<> wait_until_saved() const;
+  [[nodiscard]] Result<> wait_until_confirmed();
+
+  Runtime& runtime_;
+  const Leadership& leadership_;
   std::stop_token killed_;
   bool running_ = false;
   bool held_ = false;
   bool holds_commit_ = false;
   bool holds_finished_read_ = false;
-  std::optional<Instant> unconfirmed_;
-  Instant confirmed_;
+  std::atomic<bool> waiting_ = false;
+  // These count arrivals.
+  std::uint64_t unconfirmed_ = 0;  // Zero for none.
+  std::uint64_t confirmed_ = 0;
+  Question question_;  // The last.
 };
 
 }  // namespace tideline::sql
