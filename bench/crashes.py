@@ -17,7 +17,8 @@ import time
 from typing import Any
 
 import machines
-from load import Load, Prober
+from load import Load
+from prober import Prober
 
 
 def crash_times(args: argparse.Namespace) -> list[float]:

@@ -15,7 +15,8 @@ import time
 
 import drill
 import tools
-from load import Prober, lag_s
+from load import lag_s
+from prober import Prober
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from screen import Screen
 from shards import Tideline

@@ -20,7 +20,7 @@ from typing import Any
 
 import psycopg
 import tools
-from load import Prober
+from prober import Prober
 from screen import Screen
 
 NODES = ("n1", "n2", "n3", "n4", "n5")

@@ -12,7 +12,7 @@ import time
 
 import drill
 import tools
-from load import Prober
+from prober import Prober
 from screen import Screen
 from shards import Tideline
 
