@@ -23,7 +23,7 @@ build/build.ninja:
 	cmake -G Ninja -B build
 
 test: build/build.ninja
-	@scripts/install.sh build run test
+	@scripts/install.sh build run test package
 	@scripts/tools.sh postgres minio
 	@scripts/node_pg.sh
 	ninja -C build -j $(JOBS)

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Makes tideline_VERSION_ARCHITECTURE.deb from build/bin/tideline. Called by `make package`.
+# An argument names another folder for it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
@@ -26,4 +27,4 @@ version=$(sed -n 's/^CMAKE_PROJECT_VERSION:STATIC=//p' build/CMakeCache.txt)
 architecture=$(dpkg --print-architecture)
 sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$architecture/" -e "s/@SIZE@/$(du -sk "$root" | cut -f1)/" \
   -e "s/@LIBRARIES@/${libraries#shlibs:Depends=}/" packaging/control >"$root/DEBIAN/control"
-dpkg-deb --root-owner-group --build "$root" "tideline_${version}_$architecture.deb"
+dpkg-deb --root-owner-group --build "$root" "${1:-.}/tideline_${version}_$architecture.deb"

@@ -1,17 +1,19 @@
 """The manual's way to a real shard, with each machine played by a folder and five ports."""
 
+import os
 import re
 import shutil
 import ssl
+import subprocess
 import time
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime
 
+import harness
 import psycopg
 import pytest
 from harness import (
-    PROGRAM,
     ROOT,
     SMALL,
     Payments,
@@ -50,7 +52,7 @@ class Machines(Shard):
     def start(self, node, *commands):
         for command in commands:
             name, config = f"{self.home.name}-{node}-{command}", self.home / node / "etc/node.toml"
-            self.processes[node, command] = self.spawn(name, PROGRAM, command, "--config", config)
+            self.processes[node, command] = self.spawn(name, harness.PROGRAM, command, "--config", config)
 
     def start_all(self):
         for node in ("n1", "n2", "n3"):
@@ -103,6 +105,18 @@ def machines(folder, spawn):
     return shard
 
 
+@pytest.fixture
+def packaged(folder, monkeypatch):
+    """Runs the program from the unpacked Debian package, away from the checkout."""
+    if "TIDELINE_PROGRAM" not in os.environ:
+        require_tool("dpkg-shlibdeps")
+        subprocess.run([ROOT / "scripts/package.sh", folder], check=True)
+        subprocess.run(["dpkg-deb", "-x", *folder.glob("*.deb"), folder / "root"], check=True)
+        monkeypatch.setattr(harness, "PROGRAM", folder / "root/usr/bin/tideline")
+    monkeypatch.chdir(folder)
+
+
+@pytest.mark.usefixtures("packaged")
 def test_from_setting_up_to_losing_everything_and_restoring_to_a_time(folder, spawn, s3):
     shard = Machines(folder, spawn, "ledger", [*s3, "backup_at=00:00", "backup_interval=3s", "backup_keep=0"])
     tideline(*shard.init, "--repo", "s3://backups/ledger", "--encrypt")
