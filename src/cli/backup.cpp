@@ -205,7 +205,8 @@ void add_backup_commands(Command program) {
       .add("create", "Take a backup under load. Exits with 0 only when it is complete",
            {"tideline backup create --dir /var/tmp/shard",
             "tideline backup create --from n3 --incremental --max-rate 200MB/s"})
-      .option("--from NODE", flags.from, "Read this node's pages, not the primary's")
+      .option("--from NODE", flags.from,
+              "Read this node. By default a standby, or the primary of a local shard")
       .flag("--incremental", flags.request.incremental,
             "Store only what changed since the last complete backup")
       .size("--max-rate RATE", flags.request.max_rate, "Read at most this much a second, such as 200MB/s")

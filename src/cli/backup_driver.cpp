@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/output.h"
+#include "node/standby_backup.h"
 
 namespace tideline::cli {
 namespace {
@@ -107,14 +108,26 @@ class BackupDriver {
   std::size_t turn_ = 0;
 };
 
+// The nodes of a local shard share one machine, and only the primary can hurry the archive along.
+Result<const NodeView*> default_source(const ShardLink& link, const Survey& survey) {
+  const NodeView* primary = TRY(survey.require_primary());
+  if (link.local() || !survey.record) return primary;
+  for (const Member& standby : standbys_for_backups(*survey.record)) {
+    const auto node = survey.require_answering(standby.name);
+    if (node && (*node)->serves()) return node;
+  }
+  return primary;
+}
+
 }  // namespace
 
-Result<> drive_backup(const ShardLink& link, const repo::BackupRequest& request, const std::string& from) {
+Result<> drive_backup(const ShardLink& link, repo::BackupRequest request, const std::string& from) {
   const Survey survey = link.survey();
-  const NodeView* node = TRY(from.empty() ? survey.require_primary() : survey.require_answering(from));
+  const NodeView* node = TRY(from.empty() ? default_source(link, survey) : survey.require_answering(from));
   if (!node->serves()) {
     return fail(ErrorCode::kUnavailable, "{}; back up from a primary or a standby", node->describe());
   }
+  if (from.empty()) request.at_least = survey.primary()->position("saved_lsn");
   return BackupDriver(link, request).run(node->member);
 }
 

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "node/repair.h"
 #include "node/repo_settings.h"
+#include "node/standby_backup.h"
 #include "node/standbys.h"
 #include "repo/archive_reader.h"
 
@@ -81,7 +82,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
   TRY(fault_point("promotion.writable"));
   node_.serve_copies();
   if (runtime.backups() != nullptr) {
-    scheduler_ = repo::Scheduler::start(node_.repository, *runtime.backups(), schedule_options(node_.config));
+    scheduler_ = repo::Scheduler::start(node_.repository, *runtime.backups(), schedule_options(node_.config),
+                                        std::bind_front(back_up_on_standby, std::ref(node_)));
   }
   node_.leader.offer(*this);
 

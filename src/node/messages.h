@@ -7,11 +7,13 @@
 namespace tideline {
 
 enum class Request : MessageType {
-  kProbe = 1,        // Gives a NodeReport.
-  kFence = 2,        // A Fence; gives a NodeReport, made after the promise.
-  kAwaitLeader = 3,  // Gives a NodeReport, once the node's campaign has reached streaming or ended.
-  kReadLog = 4,      // A LogRange; gives whole records.
-  kTakeOver = 5,     // Gives nothing, once the node is primary.
+  kProbe = 1,           // Gives a NodeReport.
+  kFence = 2,           // A Fence; gives a NodeReport, made after the promise.
+  kAwaitLeader = 3,     // Gives a NodeReport, once the node's campaign has reached streaming or ended.
+  kReadLog = 4,         // A LogRange; gives whole records.
+  kTakeOver = 5,        // Gives nothing, once the node is primary.
+  kStartBackup = 6,     // A repo::BackupRequest as JSON; gives nothing.
+  kBackupProgress = 7,  // A backup's id; gives a repo::BackupProgress as JSON.
 };
 
 struct Fence {

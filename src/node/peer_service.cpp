@@ -17,6 +17,18 @@ Result<Bytes> read_log(Context& node, ByteView payload) {
   return records;
 }
 
+Result<Bytes> answer_about_backup(Context& node, const Message& message) {
+  const auto runtime = node.serving.borrow();
+  if (!runtime || runtime->backups() == nullptr) {
+    return fail(ErrorCode::kUnavailable, "{} cannot take backups now", node.config.name);
+  }
+  if (static_cast<Request>(message.type) == Request::kBackupProgress) {
+    return TRY(runtime->backups()->progress(std::string(message.payload))).to_json();
+  }
+  TRY(runtime->backups()->start(TRY(repo::BackupRequest::from_json(message.payload))));
+  return Bytes();
+}
+
 Result<Bytes> answer(Context& node, const Message& message, const std::stop_token& stop) {
   switch (static_cast<Request>(message.type)) {
     case Request::kProbe:
@@ -37,6 +49,9 @@ Result<Bytes> answer(Context& node, const Message& message, const std::stop_toke
     case Request::kTakeOver:
       TRY(take_over(node, Mandate::kTakeOver));
       return Bytes();
+    case Request::kStartBackup:
+    case Request::kBackupProgress:
+      return answer_about_backup(node, message);
   }
   return fail(ErrorCode::kUnsupported, "{} does not know request {}; upgrade it", node.config.name,
               message.type);

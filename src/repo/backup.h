@@ -20,6 +20,7 @@ struct BackupRequest {
   bool incremental = false;      // Full all the same when there is no complete backup to build on.
   std::uint64_t max_rate = 0;    // Bytes of pages a second; 0 is unlimited.
   Duration checkpoint_spread{};  // Not zero: a checkpoint this slow runs beside it, and is waited for.
+  Lsn at_least;                  // A saved position that it must cover, however far its node lags.
 
   [[nodiscard]] std::string to_json() const;
   static Result<BackupRequest> from_json(std::string_view text);

@@ -117,7 +117,7 @@ Result<BackupPlan> BackupJob::make_plan() {
   const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
   const History archived = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop_)).history();
   const BackupInfo* newest = nullptr;
-  Lsn at_least;
+  Lsn at_least = request_.at_least;
   for (const BackupInfo& backup : backups) {
     if (!backup.restorable_on(archived)) continue;
     newest = &backup;

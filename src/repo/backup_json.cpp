@@ -32,7 +32,8 @@ std::string BackupRequest::to_json() const {
   return dump({{"id", id},
                {"incremental", incremental},
                {"max_rate", max_rate},
-               {"checkpoint_spread_ns", checkpoint_spread.count()}});
+               {"checkpoint_spread_ns", checkpoint_spread.count()},
+               {"at_least", at_least.offset()}});
 }
 
 Result<BackupRequest> BackupRequest::from_json(std::string_view text) {
@@ -42,6 +43,7 @@ Result<BackupRequest> BackupRequest::from_json(std::string_view text) {
     request.incremental = in.value("incremental", false);
     request.max_rate = in.value("max_rate", std::uint64_t{0});
     request.checkpoint_spread = Duration(in.value("checkpoint_spread_ns", std::int64_t{0}));
+    request.at_least = Lsn(in.value("at_least", std::uint64_t{0}));
     TRY(check_backup_id(request.id));
     if (request.checkpoint_spread < 0s || request.checkpoint_spread > kMaxSpread) {
       return fail(ErrorCode::kInvalid, "a checkpoint can be spread over {} hours at most",

@@ -20,9 +20,10 @@ constexpr int kAttemptsPerTurn = 3;
 class PrimaryScheduler final : public Scheduler {
  public:
   PrimaryScheduler(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                   const ScheduleOptions& options)
+                   const ScheduleOptions& options, Delegate delegate)
       : repository_(std::move(repository)),
         runner_(runner),
+        delegate_(std::move(delegate)),
         options_(options),
         every_(options.every > 0s ? std::chrono::ceil<std::chrono::seconds>(options.every) : 0s),
         thread_(start_thread("scheduler", [this](const std::stop_token& stop) { run(stop); })) {}
@@ -73,8 +74,8 @@ class PrimaryScheduler final : public Scheduler {
       const BackupRequest request{.id = attempt == 1 ? prefix : fmt::format("{}-{}", prefix, attempt),
                                   .incremental = chain_length(seen) < options_.full_every,
                                   .max_rate = options_.max_rate};
-      TRY(runner_.start(request));
-      const BackupProgress progress = TRY(runner_.wait(request.id, stop));
+      // What failed on another node may be that node's own trouble.
+      const BackupProgress progress = TRY(take(request, delegate_ && attempt == 1, stop));
       if (progress.phase == BackupProgress::Phase::kInterrupted) {
         return fail(ErrorCode::kUnavailable, "backup {} is interrupted: {}", request.id, progress.failure);
       }
@@ -88,6 +89,16 @@ class PrimaryScheduler final : public Scheduler {
     finished_turn_ = turn;
     TRY(look(stop));
     return {};
+  }
+
+  Result<BackupProgress> take(const BackupRequest& request, bool elsewhere, const std::stop_token& stop) {
+    if (elsewhere) {
+      auto ended = delegate_(request, stop);
+      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+      if (ended && ended->phase != BackupProgress::Phase::kInterrupted) return ended;
+    }
+    TRY(runner_.start(request));
+    return runner_.wait(request.id, stop);
   }
 
   // How many backups a restore from the newest would read.
@@ -104,6 +115,7 @@ class PrimaryScheduler final : public Scheduler {
 
   const std::shared_ptr<Repository> repository_;
   BackupRunner& runner_;
+  const Delegate delegate_;
   const ScheduleOptions options_;
   const std::chrono::seconds every_;
   WallTime finished_turn_;
@@ -115,8 +127,8 @@ class PrimaryScheduler final : public Scheduler {
 }  // namespace
 
 std::unique_ptr<Scheduler> Scheduler::start(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                                            const ScheduleOptions& options) {
-  return std::make_unique<PrimaryScheduler>(std::move(repository), runner, options);
+                                            const ScheduleOptions& options, Delegate delegate) {
+  return std::make_unique<PrimaryScheduler>(std::move(repository), runner, options, std::move(delegate));
 }
 
 }  // namespace tideline::repo

@@ -11,9 +11,13 @@ namespace tideline::repo {
 // primary finds it done or carries it on, and never takes a second. Destroy it before the runner.
 class Scheduler {
  public:
-  // Start it even without a schedule: it also keeps overview() fresh.
+  // Has another node run a backup, and gives how that run ended.
+  using Delegate = std::function<Result<BackupProgress>(const BackupRequest&, const std::stop_token&)>;
+
+  // Start it even without a schedule: it also keeps overview() fresh. `runner` does what `delegate` could
+  // not.
   static std::unique_ptr<Scheduler> start(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                                          const ScheduleOptions& options);
+                                          const ScheduleOptions& options, Delegate delegate = {});
   virtual ~Scheduler() = default;
 
   // For metrics, without I/O: as of the last look, which is at most a minute old while the repository

@@ -192,3 +192,30 @@ def test_only_an_encrypted_bucket_and_its_key_are_left(folder, new_shard, s3):
     assert "complete" in tideline(*listing, "--key-file", key).stdout
     copy = new_shard("copy").up("--from-repo", url, standbys=0, settings=[*s3, f"repo_key_file={key}"])
     assert copy.sql("SELECT body FROM filler WHERE id = 0") == [("a secret of Larkspur",)]
+
+
+def nodes_that_logged(shard, event):
+    return {log.stem for log in shard.dir.glob("n*.log") if f"event={event} " in log.read_text()}
+
+
+def test_a_scheduled_backup_runs_on_a_standby_outside_the_sync_set(new_shard):
+    shard = new_shard().up(standbys=3, settings=["backup_at=00:00", "backup_interval=2s", "backup_keep=0"])
+    eventually("a full sync set", lambda: len(shard.status()["sync_set"]) == 2)
+    (spare,) = set(shard.standbys()) - set(shard.status()["sync_set"])
+    eventually("its backup", lambda: spare in nodes_that_logged(shard, "backup.complete"))
+
+
+def test_the_primary_takes_a_scheduled_backup_that_the_standbys_fail_at(new_shard):
+    shard = new_shard().up(settings=["backup_at=00:00", "backup_interval=2s", "backup_keep=0"])
+    fill(shard, 1000)
+    for name in shard.standbys():
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name, env={"TIDELINE_FAULTS": "backup.before_piece=fail"})
+        shard.await_state(name, "standby")
+
+    def taken_again():
+        listed = {backup["id"]: backup["state"] for backup in shard.json("backup", "list")}
+        return any(listed[each] == "failed" and listed.get(f"{each}-2") == "complete" for each in listed)
+
+    with Payments(shard.conninfo()):
+        eventually("a second attempt", taken_again)

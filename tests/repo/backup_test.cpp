@@ -33,6 +33,21 @@ TEST(Backup, FromAStandby) {
   EXPECT_TRUE(shard.restores({.backup = backup.id}, end));
 }
 
+TEST(Backup, ALaggingStandbyFirstCatchesUpWithWhatItMustCover) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.commit_many(10);
+  shard.second.catch_up_with(shard.first);
+  shard.second.stop_following();
+  const Lsn saved = shard.commit_many(10);
+  const auto runner = shard.runner_on(shard.second);
+  must(runner->start(must(BackupRequest::from_json(BackupRequest{.id = "b", .at_least = saved}.to_json()))));
+  sleep_for(200ms);
+  shard.second.follow(shard.first);
+  EXPECT_EQ(must(runner->wait("b", {})).phase, Phase::kComplete);
+  EXPECT_GE(shard.listed("b").end, saved);
+}
+
 TEST(Backup, AnIncrementalReadsAndStoresLittle) {
   Shard shard;
   shard.commit_many(2000);

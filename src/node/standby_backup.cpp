@@ -1,0 +1,45 @@
+#include "node/standby_backup.h"
+
+#include <algorithm>
+
+#include "node/context.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+Result<repo::BackupProgress> follow(Peers& peers, const Member& standby, const std::string& id,
+                                    const std::stop_token& stop) {
+  for (Duration pause = 10ms; sleep_for(pause, stop); pause = std::min<Duration>(2 * pause, 1s)) {
+    const Bytes reply = TRY(peers.call(standby, Request::kBackupProgress, id, now() + kPatience, stop));
+    auto progress = repo::BackupProgress::from_json(reply);
+    if (!progress || progress->finished()) return progress;
+  }
+  return fail(ErrorCode::kStopped, "stopped");
+}
+
+}  // namespace
+
+std::vector<Member> standbys_for_backups(const ShardRecord& record) {
+  std::vector<Member> standbys = record.members;
+  std::erase_if(standbys, [&](const Member& member) {
+    return member.name == record.primary || (record.is_sync(member.name) && record.sync_set.size() == 1);
+  });
+  std::ranges::stable_partition(standbys, [&](const Member& member) { return !record.is_sync(member.name); });
+  return standbys;
+}
+
+Result<repo::BackupProgress> back_up_on_standby(Context& node, repo::BackupRequest request,
+                                                const std::stop_token& stop) {
+  if (const auto log = node.storage.borrow_log()) request.at_least = log->saved().get();
+  for (const Member& standby : standbys_for_backups(*node.records.known())) {
+    if (node.peers->call(standby, Request::kStartBackup, request.to_json(), now() + kPatience, stop)) {
+      return follow(*node.peers, standby, request.id, stop);
+    }
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  }
+  return fail(ErrorCode::kUnavailable, "no standby can take the backup");
+}
+
+}  // namespace tideline

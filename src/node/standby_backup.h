@@ -1,0 +1,19 @@
+// A backup takes processor time, disk and network from the node that it reads, so it is best left to a
+// standby that no commit waits for.
+#pragma once
+
+#include "repo/backup.h"
+#include "shard/record.h"
+
+namespace tideline {
+
+class Context;
+
+// Best first: those outside the sync set, then its members if another can save writes meanwhile.
+[[nodiscard]] std::vector<Member> standbys_for_backups(const ShardRecord& record);
+
+// Has the first of them that is willing back up all that is saved now, and waits until its run has ended.
+[[nodiscard]] Result<repo::BackupProgress> back_up_on_standby(Context& node, repo::BackupRequest request,
+                                                              const std::stop_token& stop);
+
+}  // namespace tideline
