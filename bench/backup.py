@@ -1,17 +1,22 @@
 #!/usr/bin/env python3
-"""Backup and restore speeds, to a folder and to S3, plain and encrypted, beside pg_basebackup."""
+"""Backup and restore speeds, to a folder and to S3, plain and encrypted, beside pg_basebackup.
+
+pg_basebackup neither encrypts nor writes to S3, so its plain run to a folder is the measure for all four.
+"""
 
 import argparse
 import json
 import os
 import secrets
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import tools
@@ -21,10 +26,20 @@ from shards import Postgres, Tideline, sql
 TABLE = "CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, holder text NOT NULL)"
 HOLDER = "md5(n::text) || md5((-n)::text) || md5((n || 'x')::text) || repeat('Larkspur Ledger ', 7)"
 CHECK = "SELECT count(*) = {rows} AND sum(balance) = {changed} FROM accounts"
-COLUMNS = ("system", "data MB", "stored MB", "backup s", "backup MB/s", "restore s", "restore MB/s")
+
+
+@dataclass
+class Figures:
+    system: str
+    data: int = 0
+    stored: int = 0
+    backup_s: list[float] = field(default_factory=list)
+    restore_s: list[float] = field(default_factory=list)
+    remark: str = ""
 
 
 def timed(work: Callable[[], object]) -> float:
+    os.sync()  # What earlier steps left unwritten is not this one's cost.
     began = time.monotonic()
     work()
     return time.monotonic() - began
@@ -35,15 +50,23 @@ def fill(conninfo: str, rows: int) -> None:
     sql(conninfo, f"INSERT INTO accounts SELECT n, 0, {HOLDER} FROM generate_series(1, {rows}) AS n")
 
 
-def show(*cells: object) -> None:
-    print(f"{cells[0]:<32}" + "".join(f"{cell:>14}" for cell in cells[1:]), flush=True)
+def show(first: str, *cells: object) -> None:
+    print(f"{first:<28}" + "".join(f"{cell:>13}" for cell in cells), flush=True)
 
 
-def show_speeds(system: str, data: int, stored: int, backup_s: float, restore_s: float) -> None:
-    times = [
-        cell for seconds in (backup_s, restore_s) for cell in (f"{seconds:.2f}", round(data / 1e6 / seconds))
-    ]
-    show(system, round(data / 1e6), round(stored / 1e6), *times)
+def show_figures(ours: Figures, theirs: Figures | None) -> None:
+    def cells(times: list[float], their_times: list[float]) -> list[object]:
+        median = statistics.median(times)
+        ratio = f"{statistics.median(their_times) / median:.1f}" if their_times else "-"
+        return [f"{median:.2f}", f"{max(times):.2f}", round(ours.data / 1e6 / median), ratio]
+
+    theirs = theirs or Figures("")
+    sizes = round(ours.data / 1e6), round(ours.stored / 1e6)
+    show(
+        ours.system, *sizes, *cells(ours.backup_s, theirs.backup_s), *cells(ours.restore_s, theirs.restore_s)
+    )
+    if ours.remark:
+        print(f"  {ours.remark}", flush=True)
 
 
 @contextmanager
@@ -82,15 +105,17 @@ def minio(folder: Path) -> Iterator[list[str]]:
         server.wait()
 
 
-def measure_tideline(args: argparse.Namespace, name: str) -> None:
-    shard = Tideline(args)
+def measure_tideline(args: argparse.Namespace, name: str) -> Figures:
+    shard, figures, restored = Tideline(args), Figures(name), args.dir / "restored"
     try:
         shard.up(lambda conninfo: fill(conninfo, args.rows))
         while not shard.archived():
             time.sleep(0.1)
-        backup_s = timed(shard.backup)
-        restore_s = timed(lambda: shard.run("restore", "--into", args.dir / "restored"))
-        shutil.rmtree(args.dir / "restored")
+        for _ in range(args.repeats):
+            figures.backup_s.append(timed(shard.backup))
+            figures.restore_s.append(timed(lambda: shard.run("restore", "--into", restored)))
+            shutil.rmtree(restored)
+            shard.run("backup", "expire", "--keep", 1)
 
         changed = args.rows // 500
         sql(shard.conninfo(), f"UPDATE accounts SET balance = 1 WHERE id <= {changed}")
@@ -101,34 +126,37 @@ def measure_tideline(args: argparse.Namespace, name: str) -> None:
         shard.run("backup", "verify", "--sql", checks, "--work-dir", args.dir)
     finally:
         shard.down()
-    show_speeds(name, full["bytes_read"], full["bytes"], backup_s, restore_s)
-    if name.endswith("folder"):
-        read, stored = (incremental[field] / full[field] for field in ("bytes_read", "bytes"))
-        print(
-            f"  incremental after 0.2% of the rows change: {read:.2%} of the reads, {stored:.2%} of the bytes"
-        )
+    figures.data, figures.stored = full["bytes_read"], full["bytes"]
+    read, stored = (incremental[each] / full[each] for each in ("bytes_read", "bytes"))
+    figures.remark = (
+        f"incremental after 0.2% of the rows change: {read:.2%} of the reads, {stored:.2%} of the bytes"
+    )
+    return figures
 
 
-def measure_postgres(args: argparse.Namespace) -> None:
-    server = Postgres(args)
+def measure_postgres(args: argparse.Namespace) -> Figures:
+    server, figures = Postgres(args), Figures("pg_basebackup, folder")
+    packed = ["-Ft", f"--compress=server-zstd:level=1,workers={min(8, tools.cores())}"]
+
+    def back_up() -> None:
+        server.run("pg_basebackup", "-d", server.conninfo(), "-c", "fast", *packed, "-D", "backup")
+
+    def unpack() -> None:
+        server.run("mkdir", "-m", "700", "restored")
+        server.run("tar", "--zstd", "-xf", "backup/base.tar.zst", "-C", "restored")
+        server.run("tar", "-xf", "backup/pg_wal.tar", "-C", "restored/pg_wal")
+        server.run("initdb", "--sync-only", "-D", "restored")
+
     try:
         server.up(lambda conninfo: fill(conninfo, args.rows))
-        data = int(sql(server.conninfo(), "SELECT sum(pg_database_size(oid)) FROM pg_database") or 0)
-        packed = ["-Ft", f"--compress=server-zstd:level=1,workers={min(8, tools.cores())}"]
-        backup_s = timed(
-            lambda: server.run(
-                "pg_basebackup", "-d", server.conninfo(), "-c", "fast", *packed, "-D", "backup"
-            )
-        )
+        while not server.archived():
+            time.sleep(0.1)
+        figures.data = int(sql(server.conninfo(), "SELECT sum(pg_database_size(oid)) FROM pg_database") or 0)
+        for _ in range(args.repeats):
+            server.run("rm", "-rf", "backup", "restored")
+            figures.backup_s.append(timed(back_up))
+            figures.restore_s.append(timed(unpack))
         server.down()
-
-        def unpack() -> None:
-            server.run("mkdir", "-m", "700", "restored")
-            server.run("tar", "--zstd", "-xf", "backup/base.tar.zst", "-C", "restored")
-            server.run("tar", "-xf", "backup/pg_wal.tar", "-C", "restored/pg_wal")
-            server.run("initdb", "--sync-only", "-D", "restored")
-
-        restore_s = timed(unpack)
         server.ports, server.leader = {"restored": args.port}, "restored"
         server.configure("restored", archive_mode="off", synchronous_standby_names="")
         server.run("pg_ctl", "start", "--wait", "-D", "restored", "-l", "restored.log")
@@ -136,11 +164,11 @@ def measure_postgres(args: argparse.Namespace) -> None:
             raise RuntimeError("PostgreSQL's restored copy is wrong")
     finally:
         server.down()
-    stored = (args.dir / "backup/base.tar.zst").stat().st_size
-    show_speeds("pg_basebackup, folder", data, stored, backup_s, restore_s)
+    figures.stored = (args.dir / "backup/base.tar.zst").stat().st_size
+    return figures
 
 
-def run_tideline(args: argparse.Namespace, store: str, encrypted: bool) -> None:
+def run_tideline(args: argparse.Namespace, store: str, encrypted: bool) -> Figures:
     with scratch(args, []) as one:
         name = f"Tideline, {store}"
         if encrypted:
@@ -164,22 +192,28 @@ def main() -> int:
         "--rows", type=int, default=min(8_000_000, 500_000 * tools.cores()), help="250 B each"
     )
     parser.add_argument("--cache-mb", type=int, default=min(1024, tools.memory_mb() // 8))
+    parser.add_argument("--repeats", type=int, default=3, help="of each backup and restore")
     parser.add_argument("--only", choices=("folder", "S3", "postgres"))
     args = parser.parse_args()
     tools.prepare_path()
-    show(*COLUMNS)
+    columns = [
+        cell for step in ("backup", "restore") for cell in (f"{step} s", "worst s", "MB/s", "times faster")
+    ]
+    show("", "data MB", "stored MB", *columns)
+    theirs = None
     try:
-        for part, program in (("folder", "tideline"), ("S3", "minio"), ("postgres", "initdb")):
+        for part, program in (("postgres", "initdb"), ("folder", "tideline"), ("S3", "minio")):
             if args.only not in (None, part):
                 continue
             if not shutil.which(program):
                 print(f"{part}: not measured, since {program} is missing; `make bench` installs it")
             elif part == "postgres":
                 with scratch(args, []) as one:
-                    measure_postgres(one)
+                    theirs = measure_postgres(one)
+                show_figures(theirs, None)
             else:
                 for encrypted in (False, True):
-                    run_tideline(args, part, encrypted)
+                    show_figures(run_tideline(args, part, encrypted), theirs)
     except subprocess.CalledProcessError as error:
         print(f"{error}\n{error.stderr}", file=sys.stderr)
         return 1
