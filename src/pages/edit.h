@@ -30,7 +30,7 @@ struct Edit {
 };
 
 // Inline, since sorting a log does little else.
-inline std::optional<Edit> Edit::decode(Decoder& in) {
+[[gnu::always_inline]] inline std::optional<Edit> Edit::decode(Decoder& in) {
   const std::uint64_t page = in.get_varint();
   const auto body_crc = in.get<std::uint32_t>();
   const auto length = in.get<std::uint16_t>();
