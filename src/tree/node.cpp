@@ -41,6 +41,24 @@ std::size_t total_size(std::initializer_list<ByteView> parts) {
   return size;
 }
 
+// Every insertion goes over all of a leaf's slots several times, under its latch. So eight go at once.
+using Eight = std::uint16_t __attribute__((vector_size(16)));
+constexpr std::size_t kGroupSlots = 8;
+
+// One field of eight slots, in no particular order. They fill three vectors, and as a slot has three
+// fields, each lane holds the field in just one of those.
+template <std::size_t kFieldOffset>
+Eight field_of_group(const char* slots) {
+  constexpr Eight kFieldInFirst = {0, 1, 2, 0, 1, 2, 0, 1};
+  constexpr std::uint16_t kField = kFieldOffset / sizeof(std::uint16_t);
+  static_assert(kGroupSlots * sizeof(Slot) == 3 * sizeof(Eight));
+  const auto part = [&](std::uint16_t number) {
+    const auto holds_field = (kFieldInFirst + static_cast<std::uint16_t>(8 * number)) % 3 == kField;
+    return load<Eight>(slots + number * sizeof(Eight)) & std::bit_cast<Eight>(holds_field);
+  };
+  return part(0) | part(1) | part(2);
+}
+
 // The offsets at which used and unused bytes meet. Marking both ends of each used stretch cancels
 // the marks between neighbours, so finding gaps needs neither a sort nor a stored free list.
 class Boundaries {
@@ -79,8 +97,13 @@ bool Node::covers(Target target) const {
 
 std::size_t Node::used_bytes() const {
   const std::size_t slots = kFenceSlots + count();
+  Eight sums{};
+  std::size_t number = 0;
+  for (; number + kGroupSlots <= slots; number += kGroupSlots)
+    sums += field_of_group<offsetof(Slot, size)>(body_ + slot_offset(number));
   std::size_t used = slot_offset(slots);
-  for (std::size_t number = 0; number < slots; ++number) used += slot(number).size;
+  for (std::size_t lane = 0; lane < kGroupSlots; ++lane) used += sums[lane];
+  for (; number < slots; ++number) used += slot(number).size;
   return used;
 }
 
@@ -109,8 +132,15 @@ std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, By
 
 std::optional<std::size_t> Node::find(ByteView wanted) const {
   const std::uint16_t hash = hash_of(wanted);
-  for (std::size_t index = 0, entries = count(); index < entries; ++index) {
-    if (slot(kFenceSlots + index).digest == hash && key(index) == wanted) return index;
+  for (std::size_t first = 0, entries = count(); first < entries; first += kGroupSlots) {
+    if (first + kGroupSlots <= entries) {
+      const auto matches = std::bit_cast<std::array<std::uint64_t, 2>>(
+          field_of_group<offsetof(Slot, digest)>(body_ + slot_offset(kFenceSlots + first)) == hash);
+      if ((matches[0] | matches[1]) == 0) continue;
+    }
+    for (std::size_t index = first; index < std::min(first + kGroupSlots, entries); ++index) {
+      if (slot(kFenceSlots + index).digest == hash && key(index) == wanted) return index;
+    }
   }
   return std::nullopt;
 }
@@ -180,11 +210,19 @@ void NodeEditor::insert(std::size_t index, ByteView key, ByteView value) {
 }
 
 std::size_t NodeEditor::lowest_cell() const {
+  const std::size_t slots = kFenceSlots + count();
   std::size_t lowest = kPageBodyBytes;
-  for (std::size_t number = 0, slots = kFenceSlots + count(); number < slots; ++number) {
-    const Slot used = slot(number);
-    lowest = std::min<std::size_t>(lowest, used.size == 0 ? kPageBodyBytes : used.offset);
+  for (std::size_t fence = 0; fence < kFenceSlots; ++fence) {
+    if (slot(fence).size != 0) lowest = std::min<std::size_t>(lowest, slot(fence).offset);
   }
+  Eight least = ~Eight{};
+  std::size_t number = kFenceSlots;
+  for (; number + kGroupSlots <= slots; number += kGroupSlots) {
+    const Eight offsets = field_of_group<offsetof(Slot, offset)>(body() + slot_offset(number));
+    least = offsets < least ? offsets : least;
+  }
+  for (std::size_t lane = 0; lane < kGroupSlots; ++lane) lowest = std::min<std::size_t>(lowest, least[lane]);
+  for (; number < slots; ++number) lowest = std::min<std::size_t>(lowest, slot(number).offset);
   return lowest;
 }
 

@@ -79,6 +79,11 @@ Result<std::size_t> Tree::split_child(Space& space, ReadNode parent, ByteView ke
   const PageNumber left_page = parent.node().child(parent.node().child_index({key}));
   parent.latch.release();
   const PagePin left_pin = TRY(cache_.pin(page_id(left_page)));
+  {
+    // All who append to a full leaf come here at once. Only the first should stop the parent's readers.
+    const ReadLatch left(left_pin);
+    if (const Node node(left.body()); !is_at(node, {key}, level) || node.has_room(bytes)) return 0;
+  }
   Space::Claim claim = TRY(space.reserve(serial_of(id_)));
 
   const WriteLatch above(parent.pin);
