@@ -4,7 +4,7 @@ namespace tideline::txn {
 
 // The listed writes, then the total if there were more. The log's format version covers it.
 void SummaryBuilder::add(TreeId tree, Operation operation, ByteView key) {
-  if (++writes_ > CommitSummary::kMaxWrites) return;
+  if (left_out_.contains(tree) || ++writes_ > CommitSummary::kMaxWrites) return;
   Encoder(bytes_)
       .put_varint(std::uint64_t{serial_of(tree)} << 3 | static_cast<std::uint8_t>(operation))
       .put_sized(key.substr(0, CommitSummary::kMaxKeyBytes));

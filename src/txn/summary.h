@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "base/bytes.h"
@@ -36,6 +37,8 @@ class SummaryBuilder {
     std::uint64_t writes = 0;
   };
 
+  // For all later transactions too.
+  void leave_out(TreeId tree) { left_out_.insert(tree); }
   void add(TreeId tree, Operation operation, ByteView key);
   [[nodiscard]] Mark mark() const { return {bytes_.size(), writes_}; }
   void rewind(Mark to);
@@ -43,6 +46,7 @@ class SummaryBuilder {
   [[nodiscard]] ByteView finish();
 
  private:
+  std::set<TreeId> left_out_;
   Bytes bytes_;
   std::uint64_t writes_ = 0;
 };

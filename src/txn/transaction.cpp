@@ -172,6 +172,8 @@ Result<> Transaction::rollback_to(const Savepoint& savepoint) {
   return {};
 }
 
+void Transaction::leave_out_of_summaries(TreeId tree) { state_->summary.leave_out(tree); }
+
 Result<TreeId> Transaction::create_tree() {
   TransactionState& state = *state_;
   TRY(state.prepare_write({}, false));

@@ -231,6 +231,10 @@ class Transaction {
   [[nodiscard]] Result<std::size_t> write_batch(const Snapshot& snapshot, TreeId tree,
                                                 std::span<const BatchWrite> writes);
 
+  // This session's commits will not list their writes to the tree, which follow from others, as an index's
+  // do.
+  void leave_out_of_summaries(TreeId tree);
+
   // Space comes back once the creation is rolled back or the drop committed, and no snapshot is
   // older. Keep other writers away from a dropped tree with lock_table().
   [[nodiscard]] Result<TreeId> create_tree();

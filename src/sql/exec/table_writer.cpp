@@ -27,6 +27,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table)
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
   }
+  for (const Index& index : table.secondary_indexes()) transaction_.leave_out_of_summaries(index.tree);
 }
 
 void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
