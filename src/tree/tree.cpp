@@ -81,6 +81,11 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
 template Result<ReadNode> Tree::find<false>(Target, PageNumber, unsigned) const;
 template Result<WriteNode> Tree::find<true>(Target, PageNumber, unsigned) const;
 
+PageNumber Tree::guess_leaf(ByteView key) const {
+  const auto parent = find<false>({key}, 0, 1);
+  return parent && parent->latch ? parent->node().child(parent->node().child_index({key})) : 0;
+}
+
 Result<> Tree::destroy(Space& space) const {
   {
     // The other pages stay as they are, but no descent reaches them any more.

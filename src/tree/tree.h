@@ -33,6 +33,9 @@ class Tree {
   [[nodiscard]] Result<LatchedNode<kExclusive>> find(Target target, PageNumber hint = 0,
                                                      unsigned level = 0) const;
 
+  // A hint for find(), without reading the leaf. Zero if the root is the leaf, or on any failure.
+  [[nodiscard]] PageNumber guess_leaf(ByteView key) const;
+
   // Splits the leaf of `key` unless it has `bytes` to spare. Look again afterwards: one split may
   // not be enough, and others may have used the room.
   [[nodiscard]] Result<> make_room(Space& space, ByteView key, std::size_t bytes) const;

@@ -25,9 +25,7 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
       announcements_{{database.cache.applied(), meta.settled}},
       logged_settled_(meta.settled),
       logged_decided_(meta.first_undecided()),
-      remover_(*primary.space),
-      reader_(database.cache) {
-  reader_.recent = &primary.lanes->recent();
+      sweeper_(*primary.space, primary.lanes->recent()) {
   if (!database.options.background_clean_up) return;
   thread_ = start_thread("cleaner", [this](const std::stop_token& stop) { run_in_background(stop); });
 }
@@ -83,7 +81,7 @@ Result<bool> Cleaner::run_round() {
     if (lane.deciding.newest <= lane.settling.newest) lane.deciding = lane.settling;
     follow(Pass::kDecide, lane.deciding, first_undecided);
   }
-  TRY(remover_.finish());
+  TRY(sweeper_.finish());
   TRY(announce(first_unsettled, first_undecided));
   TRY(free_spent_pages());
   if (failure) return fail(*failure);
@@ -128,14 +126,19 @@ Result<std::optional<TransactionId>> Cleaner::follow_lane(LaneState& lane, Pass 
     TRY(database_.waits.check_running());
     TRY(batch_.read(database_.cache, progress.at, end));
     to_free_.clear();
+    sweeper_.clear();
     // A failure leaves `progress` as it was, to go over the batch again.
     Progress reached = progress;
     reached.at = batch_.following();
     std::optional<TransactionId> too_new;
     while (const auto entry = batch_.next()) {
       if (type_of(entry->record) != RecordType::kStatus) {
-        if (reached.transaction == TransactionId{}) continue;
-        TRY(settles ? clean_record(reached, *entry) : undo_if_aborted(reached, *entry));
+        if (reached.transaction == TransactionId{} || (!settles && reached.committed)) continue;
+        if (is_row_record(entry->record)) {
+          TRY(sweeper_.add(reached.transaction, reached.committed, *entry));
+        } else if (settles) {
+          TRY(free_if_due(reached, *entry));
+        }
         continue;
       }
       const auto status = Decoder(entry->record).get<StatusRecord>();
@@ -149,6 +152,10 @@ Result<std::optional<TransactionId>> Cleaner::follow_lane(LaneState& lane, Pass 
       reached.transaction = transaction < logged_settled_ ? TransactionId{} : transaction;
       reached.committed = status.commit != 0;
     }
+    if (!sweeper_.empty()) {
+      TRY(record_horizon());
+      TRY(sweeper_.sweep(horizon_, logged_settled_));
+    }
     TRY(free_listed_pages(progress.at.page));
 
     if (settles && reached.at.page != progress.at.page)
@@ -160,17 +167,8 @@ Result<std::optional<TransactionId>> Cleaner::follow_lane(LaneState& lane, Pass 
   return std::nullopt;
 }
 
-Result<> Cleaner::undo_if_aborted(const Progress& progress, const RecordBatch::Entry& entry) {
-  if (progress.committed || !is_row_record(entry.record)) return {};
-  const RowRecord row = TRY(RowRecord::decode(entry.record));
-  TRY(remover_.undo(row.tree, row.key, progress.transaction, 0, &row, entry.at));
-  return {};
-}
-
-Result<> Cleaner::clean_record(const Progress& progress, const RecordBatch::Entry& entry) {
+Result<> Cleaner::free_if_due(const Progress& progress, const RecordBatch::Entry& entry) {
   const RecordType type = type_of(entry.record);
-  if (type == RecordType::kRow) return progress.committed ? Result<>() : clean_row(progress, entry);
-  if (type == RecordType::kRowWithTombstone) return clean_row(progress, entry);
   const RecordType due = progress.committed ? RecordType::kFreeIfCommitted : RecordType::kFreeIfAborted;
   if (type != due && type != RecordType::kFreeAlways) return {};
 
@@ -181,26 +179,9 @@ Result<> Cleaner::clean_record(const Progress& progress, const RecordBatch::Entr
     to_free_.push_back({entry.at.offset, serial_of(tree), record.page});
     return {};
   }
-  TRY(remover_.finish());
+  TRY(sweeper_.finish());
   primary_.sequences.forget(tree);
   return Tree(database_.cache, tree).destroy(*primary_.space);
-}
-
-Result<> Cleaner::clean_row(const Progress& progress, const RecordBatch::Entry& entry) {
-  TRY(record_horizon());
-  const RowRecord row = TRY(RowRecord::decode(entry.record));
-  const auto erased_by_it = [&](const RowHeader& header) {
-    return header.writer == progress.transaction && header.has(RowHeader::kErased);
-  };
-  const std::optional<RowHeader> left =
-      TRY(progress.committed ? remover_.remove_if(row.tree, row.key, erased_by_it)
-                             : remover_.undo(row.tree, row.key, progress.transaction, 0, &row, entry.at));
-
-  // An undone insertion brings back a tombstone, whose own turn may have come while it was covered.
-  if (!left || !left->has(RowHeader::kErased)) return {};
-  if (left->writer >= logged_settled_ && TRY(reader_.commit_of({}, *left)) > horizon_) return {};
-  TRY(remover_.remove_if(row.tree, row.key, [&](const RowHeader& header) { return header == *left; }));
-  return {};
 }
 
 // A page can be freed only once, so the same Change strikes its record out.

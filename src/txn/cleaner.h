@@ -8,8 +8,7 @@
 
 #include "txn/database.h"
 #include "txn/meta.h"
-#include "txn/reader.h"
-#include "txn/undo.h"
+#include "txn/sweeper.h"
 
 namespace tideline::txn {
 
@@ -55,9 +54,7 @@ class Cleaner {
   Result<> record_horizon();
   // Gives the first transaction that is not done with, if it stopped before the lane's end.
   Result<std::optional<TransactionId>> follow_lane(LaneState& lane, Pass pass, VersionRef end);
-  Result<> undo_if_aborted(const Progress& progress, const RecordBatch::Entry& entry);
-  Result<> clean_record(const Progress& progress, const RecordBatch::Entry& entry);
-  Result<> clean_row(const Progress& progress, const RecordBatch::Entry& entry);
+  Result<> free_if_due(const Progress& progress, const RecordBatch::Entry& entry);
   Result<> free_listed_pages(PageNumber version_page);
   Result<> announce(TransactionId first_unsettled, TransactionId first_undecided);
   Result<> free_spent_pages();
@@ -80,8 +77,7 @@ class Cleaner {
   std::deque<std::pair<Instant, Lsn>> log_ends_;  // Sampled, to bound the standbys' hold in time.
   std::vector<PageToFree> to_free_;
   RecordBatch batch_;
-  RowRemover remover_;
-  VersionReader reader_;
+  RowSweeper sweeper_;
 
   std::jthread thread_;
 };

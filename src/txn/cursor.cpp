@@ -116,13 +116,8 @@ Result<Cursor> Transaction::get_many(const Snapshot& snapshot, TreeId tree, std:
   TransactionState& state = *state_;
   std::vector<PageId> leaves;
   leaves.reserve(keys.size());
-  for (const ByteView key : keys) {
-    const auto parent = Tree(state.database.cache, tree).find<false>({key}, 0, 1);
-    if (!parent || !parent->latch) break;  // What is wrong will show below.
-    leaves.push_back(page_id(parent->node().child(parent->node().child_index({key}))));
-  }
-  state.database.cache.prefetch(leaves);
-  leaves.resize(keys.size());
+  for (const ByteView key : keys) leaves.push_back(page_id(Tree(state.database.cache, tree).guess_leaf(key)));
+  if (!keys.empty() && leaves.front() != PageId{}) state.database.cache.prefetch(leaves);
 
   auto cursor = std::make_unique<Cursor::State>(state, snapshot.view(), fetch);
   Row& newest = cursor->row;

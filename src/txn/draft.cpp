@@ -1,6 +1,12 @@
 #include "txn/draft.h"
 
 namespace tideline::txn {
+namespace {
+
+// Leaves whose rows lose this much are worth merging: the fewer there are, the fewer get dirty.
+constexpr std::size_t kShrinkageToTidy = 256;
+
+}  // namespace
 
 void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place,
                            const NewVersion& version) {
@@ -21,9 +27,13 @@ void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const P
 
   RowRecord row{
       .status = lane.status(), .write_number = place.write_number, .tree = place.tree, .key = place.key};
-  if (replaces) row.previous = EarlierVersion::between(place.present, new_value);
-  row.encode(revives || header.has(RowHeader::kErased) ? RecordType::kRowWithTombstone : RecordType::kRow,
-             record);
+  if (replaces) {
+    row.previous = version.value ? EarlierVersion::between(place.present, new_value)
+                                 : EarlierVersion{old_header, old_value.size()};
+  }
+  const bool untidy =
+      revives || header.has(RowHeader::kErased) || new_value.size() + kShrinkageToTidy <= old_value.size();
+  row.encode(untidy ? RecordType::kRowToTidy : RecordType::kRow, record);
 
   tree_ = place.tree;
   key_ = place.key;

@@ -14,6 +14,9 @@ constexpr unsigned kMaxCredit = 8;
 // A row that was left alone for so many transactions is not busy.
 constexpr std::uint64_t kQuietTransactions = 1 << 15;
 
+// Past so many writes a transaction is a bulk job, whose rows would only push the busy ones out.
+constexpr std::uint64_t kBulkWrites = 1024;
+
 // SplitMix64's finisher. Without it, a row that every other transaction writes could miss all landmarks.
 std::uint64_t scrambled(std::uint64_t bits) {
   bits = (bits ^ bits >> 30) * 0xBF58476D1CE4E5B9;
@@ -25,6 +28,7 @@ std::uint64_t scrambled(std::uint64_t bits) {
 
 unsigned Landmarks::rank_of(TransactionId writer, std::uint64_t write_number, TransactionId previous_writer) {
   if (number_of(previous_writer) + kQuietTransactions < number_of(writer)) return 0;
+  if (write_number > kBulkWrites && previous_writer != writer) return 0;
   const std::uint64_t chance = scrambled((number_of(writer) << 24) + write_number);
   return std::min(std::countl_zero(chance) / kBitsPerRank, kRanks);
 }

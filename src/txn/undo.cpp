@@ -23,14 +23,6 @@ Result<> RowRemover::finish() {
   return Tree(space_.cache(), tree_).shrink(space_, removed_key_);
 }
 
-void RowRemover::remove(const WriteNode& leaf, std::size_t index, ByteView key) {
-  Change change(space_.cache());
-  NodeEditor(change, leaf.latch).erase(index);
-  change.commit();
-  underfull_ = leaf.node().underfull();
-  if (underfull_) removed_key_ = key;
-}
-
 Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, TransactionId writer,
                                                   std::uint64_t keep, const RowRecord* known,
                                                   VersionRef known_at) {
@@ -52,7 +44,7 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
     }
     if (record.write_number <= keep) return header;
     if (!record.previous) {
-      remove(leaf, *index, key);
+      erase_from(leaf, key, [&](NodeEditor& editor) { editor.erase(*index); });
       return std::nullopt;
     }
 

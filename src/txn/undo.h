@@ -7,7 +7,7 @@
 
 namespace tideline::txn {
 
-// Removes rows, and merges each leaf that it leaves underfull once it has moved on from it.
+// Removes rows, and merges each leaf that it finds or leaves underfull once it has moved on from it.
 class RowRemover {
  public:
   explicit RowRemover(Space& space) : space_(space) {}
@@ -17,16 +17,13 @@ class RowRemover {
   [[nodiscard]] Result<std::optional<RowHeader>> undo(TreeId tree, ByteView key, TransactionId writer,
                                                       std::uint64_t keep, const RowRecord* known = nullptr,
                                                       VersionRef known_at = {});
-  // Removes the row if its header satisfies `wanted`; otherwise gives that header, if any.
-  template <class Wanted>
-  [[nodiscard]] Result<std::optional<RowHeader>> remove_if(TreeId tree, ByteView key, Wanted wanted) {
+  // Lets `edit(NodeEditor&)` erase entries of the key's leaf, in one log record. Does nothing if the tree
+  // is gone.
+  template <class Edit>
+  [[nodiscard]] Result<> edit_leaf(TreeId tree, ByteView key, Edit edit) {
     const WriteNode leaf = TRY(find(tree, key));
-    const auto index = leaf.latch ? leaf.node().find(key) : std::nullopt;
-    if (!index) return std::nullopt;
-    const RowHeader header = header_of(leaf.node().value(*index));
-    if (!wanted(header)) return header;
-    remove(leaf, *index, key);
-    return std::nullopt;
+    if (leaf.latch) erase_from(leaf, key, edit);
+    return {};
   }
   // Call at the end, and before a tree is destroyed.
   [[nodiscard]] Result<> finish();
@@ -34,7 +31,16 @@ class RowRemover {
  private:
   // Without a latch if the tree is gone.
   Result<WriteNode> find(TreeId tree, ByteView key);
-  void remove(const WriteNode& leaf, std::size_t index, ByteView key);
+  template <class Edit>
+  void erase_from(const WriteNode& leaf, ByteView key, Edit edit) {
+    const std::size_t entries = leaf.node().count();
+    Change change(space_.cache());
+    NodeEditor editor(change, leaf.latch);
+    edit(editor);
+    if (editor.count() != entries) change.commit();
+    underfull_ = editor.underfull();
+    if (underfull_) removed_key_ = key;
+  }
 
   Space& space_;
   TreeId tree_{};

@@ -62,8 +62,7 @@ Result<RowRecord> RowRecord::decode(ByteView records) {
   row.tree = make_tree_id(serial, static_cast<PageNumber>(in.get_varint()));
   row.key = in.get_sized();
   if (!in.rest().empty()) row.previous = EarlierVersion::decode(in);
-  if (!in.ok() || (type != RecordType::kRow && type != RecordType::kRowWithTombstone))
-    return malformed_version();
+  if (!in.ok() || (type != RecordType::kRow && type != RecordType::kRowToTidy)) return malformed_version();
   return row;
 }
 

@@ -19,7 +19,7 @@ inline constexpr std::uint16_t kFirstRecordOffset = 8;
 enum class RecordType : std::uint8_t {
   kStatus = 1,
   kRow,
-  kRowWithTombstone,  // The version written, or the one replaced, is erased.
+  kRowToTidy,  // The version written or the one replaced is erased, or the row has shrunk much.
   // A SpaceRecord's type changes in place when it is rolled back to a savepoint or carried out.
   kFreeIfAborted,
   kFreeIfCommitted,
@@ -95,7 +95,7 @@ inline RowHeader header_of(ByteView stored) { return load<RowHeader>(stored.data
 inline ByteView value_of(ByteView stored) { return stored.substr(sizeof(RowHeader)); }
 inline RecordType type_of(ByteView record) { return load<RecordHead>(record.data()).type; }
 inline bool is_row_record(ByteView record) {
-  return type_of(record) == RecordType::kRow || type_of(record) == RecordType::kRowWithTombstone;
+  return type_of(record) == RecordType::kRow || type_of(record) == RecordType::kRowToTidy;
 }
 
 // The record at `offset` of a page that might be anything; empty where there is none.

@@ -179,6 +179,31 @@ TEST_F(StoreTest, ALaneThatCannotBeCleanedDoesNotHoldTheOthersUp) {
   EXPECT_EQ(first.get(table, "a"), "1");
 }
 
+TEST_F(StoreTest, CleanUpLogsALeafsTombstonesTogether) {
+  constexpr std::size_t kRows = 10'000;
+  Client client(node);
+  for (std::size_t row = 0; row < kRows; ++row) must(client.insert(table, numbered_key(row), "value"));
+  for (std::size_t row = 0; row < kRows; row += 2) must(client.erase(table, numbered_key(row)));
+  client.commit();
+  const Lsn start = node.storage.log->end();
+  node.clean_up();
+  EXPECT_LT(node.storage.log->end().bytes_since(start), 20 * kRows / 2);
+  EXPECT_EQ(client.all(table).size(), kRows / 2 + 2);
+}
+
+TEST_F(StoreTest, LeavesAreMergedWhenTheirRowsShrink) {
+  Client client(node);
+  for (std::size_t row = 0; row < 700; ++row) must(client.insert(table, numbered_key(row), Bytes(1000, 'v')));
+  client.commit();
+  for (std::size_t row = 0; row < 700; ++row) {
+    must(client.set(table, numbered_key(row * 31 % 700), "done"));
+    client.commit();
+  }
+  node.clean_up();
+  EXPECT_LT(node.used_pages(), 20);
+  EXPECT_EQ(client.all(table).size(), 702);
+}
+
 TEST(AdmissionTest, AFullDiskRefusesWritesUnloggedButNotCommitsOrDrops) {
   bool full = false;
   TestNode node({.admit_write = [&](bool frees_space) -> Result<> {
@@ -250,6 +275,8 @@ TEST_F(StoreTest, OnlyACommitToACatalogTreeChangesTheCatalogVersion) {
 
 TEST_F(StoreTest, ACommitRecordListsItsFirstWrites) {
   Client client(node);
+  client.txn.leave_out_of_summaries(catalog_tree(1));
+  must(client.insert(catalog_tree(1), "unlisted", ""));
   must(client.set(table, "a", "x"));
   const Savepoint savepoint = client.txn.savepoint();
   must(client.insert(table, "undone", ""));
