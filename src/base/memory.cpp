@@ -17,9 +17,15 @@ AlignedBuffer::AlignedBuffer(std::size_t size, Pages pages) {
   bytes_ = {static_cast<char*>(memory), size};
 }
 
-void AlignedBuffer::populate(std::size_t offset, std::size_t length) const {
-  madvise(bytes_.data() + offset, length,
-          MADV_POPULATE_WRITE);  // Older kernels refuse; that costs only time.
+// MADV_POPULATE_WRITE would hold the address space's lock meanwhile, and stall every thread whose heap grows.
+void AlignedBuffer::populate([[maybe_unused]] std::size_t offset, [[maybe_unused]] std::size_t length) const {
+#if defined(__x86_64__)
+  constexpr std::size_t kSmallPageBytes = 4 * kKiB;
+  for (std::size_t at = offset; at < offset + length; at += kSmallPageBytes)
+    asm volatile("lock orb $0, %0" : "+m"(bytes_[at]) : : "cc");
+#else
+  madvise(bytes_.data() + offset, length, MADV_POPULATE_WRITE);
+#endif
 }
 
 AlignedBuffer::~AlignedBuffer() {

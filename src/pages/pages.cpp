@@ -21,9 +21,9 @@ Result<std::unique_ptr<PageCache>> PageCache::open(Control& control, Log& log, c
   std::unique_ptr<PageCache> cache(
       new PageCache(std::make_unique<Parts>(control, log, std::move(files), options)));
   Parts& parts = cache->parts();
-  TRY(for_each_patch(control, [&](const Edit& edit, Lsn position) {
-    return parts.loader.replay(edit, std::min(parts.position.opened_at, position), position);
-  }));
+  // A page may have last changed long before the redo pointer.
+  TRY(for_each_patch(
+      control, [&](const Edit& edit, Lsn position) { return parts.loader.replay(edit, Lsn(), position); }));
   return cache;
 }
 

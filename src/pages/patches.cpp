@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/fault.h"
 #include "base/memory.h"
+#include "base/thread.h"
 
 namespace tideline {
 namespace {
@@ -101,22 +102,23 @@ Result<PatchFile> PatchBatch::store(const Control& control) const {
 
 Result<> for_each_patch(const Control& control, const std::function<Result<>(const Edit&, Lsn)>& visit) {
   const std::vector<PatchFile> files = control.state().patches;
-  if (files.empty()) return {};
-  const AlignedBuffer buffer(std::ranges::max(files, {}, &PatchFile::bytes).bytes);
-  for (const PatchFile& file : files) {
-    const Path path = path_of(control, file.number);
-    for (Decoder in(TRY(read_patches(path, file, buffer.span().first(file.bytes)))); !in.finished();) {
+  return parallel_for("patch-reader", cpu_count(), files.size(), [&](std::size_t index) -> Result<> {
+    const Path path = path_of(control, files[index].number);
+    const AlignedBuffer buffer(files[index].bytes);
+    for (Decoder in(TRY(read_patches(path, files[index], buffer.span()))); !in.finished();) {
       const auto position = in.get<Lsn>();
       const std::optional<Edit> edit = Edit::decode(in);
       if (!edit) return fail(ErrorCode::kCorrupt, "{} holds a malformed patch", path.string());
       TRY(visit(*edit, position));
     }
-  }
-  return {};
+    return {};
+  });
 }
 
 Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages) {
+  std::mutex mutex;
   TRY(for_each_patch(control, [&](const Edit& edit, Lsn) -> Result<> {
+    const std::lock_guard lock(mutex);
     pages.push_back(edit.page);
     return {};
   }));

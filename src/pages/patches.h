@@ -44,7 +44,8 @@ class PatchBatch {
   Bytes runs_;
 };
 
-// Oldest first. kCorrupt if a file is missing, damaged, or not the one that the control state names.
+// From several threads, in no order: each patch builds on the page files, not on another.
+// kCorrupt if a file is missing, damaged, or not the one that the control state names.
 [[nodiscard]] Result<> for_each_patch(const Control& control,
                                       const std::function<Result<>(const Edit&, Lsn position)>& visit);
 

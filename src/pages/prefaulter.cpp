@@ -6,7 +6,7 @@
 namespace tideline {
 namespace {
 
-constexpr std::size_t kPieceBytes = 2 * kMiB;  // Mapping memory elsewhere waits for a piece.
+constexpr std::size_t kPieceBytes = 2 * kMiB;  // One huge page.
 constexpr std::size_t kMostAheadBytes = 192 * kMiB;
 constexpr std::size_t kThreads = 4;
 
