@@ -12,6 +12,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -35,7 +36,7 @@ def signal_all(pids: list[int], number: int) -> None:
 class Drill:
     def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
         self.args, self.screen = args, screen
-        self.shard: Shard = Tideline(args) if args.system == "tideline" else Postgres(args)
+        self.shard: Shard = Tideline(args, args.repo_dir) if args.system == "tideline" else Postgres(args)
         self.result: Result = {"system": args.system, "workload": args.workload.name}
         self.loads: list[Load] = []
         self.heartbeats: list[Heartbeat] = []
@@ -81,6 +82,28 @@ class Drill:
         self.spans[name] = (began, time.time())
         return round(time.time() - began, 2)
 
+    @contextmanager
+    def watching_lag(self, down: str = "") -> Iterator[None]:
+        """Keeps the worst delays of the standbys and the archive, looking once a second."""
+        nodes = [self.shard.conninfo(name) for name in self.shard.names() if name != down]
+        worst = self.result.setdefault("worst_lag_s", {})
+        stopped = threading.Event()
+
+        def watch() -> None:
+            while not stopped.wait(1):
+                delays = {"standbys": max(map(lag_s, nodes)), "archive": self.shard.archive_delay_s()}
+                for what, delay in delays.items():
+                    if delay is not None:
+                        worst[what] = max(worst.get(what, 0), round(delay, 2))
+
+        watcher = threading.Thread(target=watch, daemon=True)
+        watcher.start()
+        try:
+            yield
+        finally:
+            stopped.set()
+            watcher.join()
+
     def fill(self, conninfo: str) -> None:
         self.script(conninfo, "setup.sql")
         sql(conninfo, "CREATE TABLE drill_clock (id integer PRIMARY KEY, ms bigint NOT NULL)")
@@ -110,8 +133,9 @@ class Drill:
         self.screen.step(f"Holding {self.result['rate']:,} a second, then taking a full backup")
         self.start_load(self.args.limit, self.result["rate"])
         time.sleep(3)
-        self.timed("quiet", lambda: time.sleep(self.args.seconds))
-        self.screen.done(f"complete in {self.timed('backup', self.shard.backup)} s")
+        with self.watching_lag():
+            self.timed("quiet", lambda: time.sleep(self.args.seconds))
+            self.screen.done(f"complete in {self.timed('backup', self.shard.backup)} s")
         time.sleep(2)
 
     def lose_primary(self) -> str:
@@ -146,13 +170,14 @@ class Drill:
         self.screen.step(f"Paying on for {self.args.down_s:g} s, then starting {old} under that load")
         self.find_primary()
         load = self.start_load(self.args.limit + 60, self.result["rate"])
-        time.sleep(self.args.down_s)
 
         def restart() -> None:
             self.shard.restart(old)
             self.wait_until("the old primary caught up", lambda: lag_s(self.shard.conninfo(old)) < 1)
 
-        seconds = self.timed("rejoin", restart)
+        with self.watching_lag(down=old):
+            time.sleep(self.args.down_s)
+            seconds = self.timed("rejoin", restart)
         time.sleep(2)
         self.ended = time.time()
         self.result["rejoin_detail"] = self.shard.rejoin_detail(old)
@@ -230,10 +255,11 @@ def prepared(args: argparse.Namespace, screen: Screen, accounts: int) -> Iterato
     """A drill with ports and a folder of its own. Whatever it starts is stopped afterwards."""
     args.var = args.var or [f"accounts={accounts}"]
     args.port = args.port or tools.free_ports()
-    args.dir.mkdir(parents=True)
     with ExitStack() as afterwards:
-        if not args.keep:
-            afterwards.callback(shutil.rmtree, args.dir)
+        for folder in filter(None, (args.dir, args.repo_dir)):
+            folder.mkdir(parents=True)
+            if not args.keep:
+                afterwards.callback(shutil.rmtree, folder)
         rig = Drill(args, screen)
         afterwards.callback(rig.stop)
         yield rig
@@ -259,7 +285,8 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
         default=tools.SCRATCH / f"tideline-drill-{os.getpid()}",
         help="a new folder for all data",
     )
-    add("--keep", action="store_true", help="leave that folder behind")
+    add("--repo-dir", type=Path, help="a new folder for Tideline's repository, such as on another disk")
+    add("--keep", action="store_true", help="leave those folders behind")
     add(
         "--workload",
         type=lambda name: WORKLOADS / name,
