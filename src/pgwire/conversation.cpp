@@ -81,6 +81,8 @@ std::optional<Message> Conversation::next_request() {
     end_for_closing();
     return std::nullopt;
   }
+  // Writers do not poll: on a busy node that slows those who hold locks.
+  if (may_block && session_->last_answer_was_a_read()) inbox.poll_briefly();
   const auto request = inbox.read(may_block ? session_->idle_deadline() : kNever);
   if (may_block) link_.set_activity(Activity::kWorking);
 

@@ -1,5 +1,7 @@
 #include "pgwire/inbox.h"
 
+#include "base/thread.h"
+
 namespace tideline::pgwire {
 namespace {
 
@@ -63,6 +65,18 @@ std::optional<Message> Inbox::peek(std::size_t& offset) const {
   if (length < kLengthBytes || length >= rest.size()) return std::nullopt;
   offset += 1 + length;
   return Message{rest.front(), rest.substr(1 + kLengthBytes, length - kLengthBytes)};
+}
+
+void Inbox::poll_briefly() {
+  static const std::size_t most_polling = cpu_count() / 2;
+  static std::atomic<std::size_t> polling = 0;
+  if (!empty() || buffer_->budget != nullptr || polling >= most_polling) return;
+  ++polling;
+  for (Spinner::Wait wait(spinner_); wait.polls(); std::this_thread::yield()) {
+    // Any other failure comes again at the next read.
+    if (const auto filled = fill(1, Instant()); filled || filled.error().code != ErrorCode::kTimeout) break;
+  }
+  --polling;
 }
 
 void Inbox::keep_message() {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/net.h"
+#include "base/spinner.h"
 #include "sql/session.h"
 
 namespace tideline::pgwire {
@@ -44,6 +45,9 @@ class Inbox {
   // past it.
   [[nodiscard]] std::optional<Message> peek(std::size_t& offset) const;
 
+  // Spares the thread a sleep, if the next request comes within microseconds, as the last ones did.
+  void poll_briefly();
+
   // Keeps the last message valid through further reads, until release_message(). A COPY reads its
   // data while its statement is still in use.
   void keep_message();
@@ -78,6 +82,7 @@ class Inbox {
   std::size_t begin_ = 0;  // What is unread in buffer_.
   std::size_t end_ = 0;
   std::uint64_t arrivals_ = 0;
+  Spinner spinner_;
 };
 
 }  // namespace tideline::pgwire

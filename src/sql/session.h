@@ -72,6 +72,9 @@ class Session {
   // which is FATAL, drop the buffered output, send the diagnostic alone and close.
   [[nodiscard]] virtual Outcome<> release_output() = 0;
 
+  // A hint: what was last released came from a transaction that had read and not written.
+  [[nodiscard]] virtual bool last_answer_was_a_read() const { return false; }
+
   // How long to wait for the next message. Past it, send idle_timeout() and close.
   [[nodiscard]] virtual Instant idle_deadline() const = 0;
   [[nodiscard]] virtual Diagnostic idle_timeout() const = 0;

@@ -36,6 +36,7 @@ class Connection final : public Session {
   void abort_transaction() override;
   [[nodiscard]] TransactionStatus status() const override;
   Outcome<> release_output() override { return gate_.release(); }
+  [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
   [[nodiscard]] Instant idle_deadline() const override;
   [[nodiscard]] Diagnostic idle_timeout() const override;
   void cancel() override { runtime_.transaction.cancel(); }

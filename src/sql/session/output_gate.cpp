@@ -56,6 +56,7 @@ Result<> OutputGate::wait_until_confirmed() {
 }
 
 Outcome<> OutputGate::release() {
+  released_a_read_ = held_ && !holds_commit_ && !runtime_.transaction.has_written();
   if (!held_ && !running_) return {};
   waiting_.store(true, std::memory_order_relaxed);
   // A standby replays only what is saved.

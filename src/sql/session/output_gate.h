@@ -34,6 +34,7 @@ class OutputGate {
   void transaction_ended(bool logged_commit);
 
   [[nodiscard]] Outcome<> release();
+  [[nodiscard]] bool released_a_read() const { return released_a_read_; }
   // For any thread.
   [[nodiscard]] bool waiting() const { return waiting_.load(std::memory_order_relaxed); }
 
@@ -55,6 +56,7 @@ class OutputGate {
   bool held_ = false;
   bool holds_commit_ = false;
   bool holds_finished_read_ = false;
+  bool released_a_read_ = false;
   std::atomic<bool> waiting_ = false;
   // These count arrivals.
   std::uint64_t unconfirmed_ = 0;  // Zero for none.
