@@ -36,6 +36,7 @@ ARITHMETIC = [
 ]
 ROUNDING = ["round({same})", "trunc({same} + 0)", "floor({same})", "ceil({same})", "sign({same})"]
 SHIFTS = ["{same} + {interval}", "{interval} + {same}", "{same} - {interval}", "date_trunc({unit}, {same})"]
+JSON_PARTS = ["{same} -> {key}", "{same} -> {small}", "{same} #> {path}"]
 FORMS = {
     "smallint": [*ARITHMETIC, "{same} % {same}"],
     "integer": [
@@ -47,6 +48,7 @@ FORMS = {
         "{date} - {date}",
         "position({string} in {string})",
         "{boolean}::integer",
+        "jsonb_array_length({jsonb})",
     ],
     "bigint": [*ARITHMETIC, "mod({same}, {integer})"],
     "numeric": [
@@ -59,7 +61,7 @@ FORMS = {
         "extract({field} from {time})",
         "extract({field} from {interval})",
     ],
-    "float8": [*ARITHMETIC, *ROUNDING],
+    "float8": [*ARITHMETIC, *ROUNDING, "power({same}, {small})", "{same} ^ {same}"],
     "real": ARITHMETIC,
     "text": [
         "{string} || {string}",
@@ -84,6 +86,19 @@ FORMS = {
         "concat({any}, {any})",
         "concat_ws({string}, {any}, {any})",
         "encode({bytea}, 'hex')",
+        *[f"{{{kind}}} {part}" for kind in ("json", "jsonb") for part in ("->> {key}", "->> {small}", "#>> {path}")],
+        "jsonb_typeof({jsonb})",
+        "json_typeof({json})",
+    ],
+    "json": JSON_PARTS,
+    "jsonb": [
+        *JSON_PARTS,
+        "{same} || {same}",
+        "{same} - {key}",
+        "{same} - {small}",
+        "to_jsonb({any})",
+        "jsonb_build_array({any}, {any})",
+        "jsonb_build_object({key}, {any}, {any}, {any})",
     ],
     "bytea": ["{same} || {same}", "substr({same}, {small}, {small})", "sha256({same})", "{integer}::bytea"],
     "date": ["{same} + {integer}", "{same} - {small}", "date({kin})"],
@@ -112,6 +127,9 @@ FORMS = {
         "{string} NOT ILIKE {string}",
         "{string} LIKE {string} ESCAPE 'a'",
         "{bytea} LIKE {bytea}",
+        "{jsonb} ? {key}",
+        "{jsonb} @> {jsonb}",
+        "{jsonb} <@ {jsonb}",
     ],
 }
 COMPARISONS = [
@@ -154,6 +172,8 @@ class Operands:
             return f"({rng.randint(-2, 6)})"
         words = {
             "zone": [*ZONES, "PST", "+03"],
+            "key": ["a", "b", "aa", "1", "é"],
+            "path": ["{}", "{a}", "{1}", "{-1,a}", "{b,0}", "{a,b}", '{" +0"}', "{a,NULL}"],
             "unit": [
                 "second",
                 "minute",

@@ -176,6 +176,17 @@ def digits(rng, most):
     return "".join(rng.choices("0123456789", k=rng.randint(1, most)))
 
 
+def document(rng, depth):
+    """JSON from so few keys and scalars that two documents often overlap."""
+    draw, count = rng.random() if depth else 0, rng.randrange(4)
+    if draw < 0.4:
+        return rng.choice(["null", "true", "false", "1", "1.0", "-2.5", '"a"', '"b"', '"]\\"}"', '"é"'])
+    if draw < 0.7:
+        return "[" + " ,".join(document(rng, depth - 1) for _ in range(count)) + "]"
+    members = (f'"{key}" :{document(rng, depth - 1)}' for key in rng.sample(["a", "b", "aa", "1"], count))
+    return "{ " + ",".join(members) + "}"
+
+
 def everyday(rng, kind):
     sign = rng.choice(["", "", "-"])
     day = f"{rng.randint(1950, 2060)}-{rng.randint(1, 12):02}-{rng.randint(1, 28):02}"
@@ -209,6 +220,8 @@ def everyday(rng, kind):
         case _ if kind in STRINGS:
             text = "".join(rng.choices(WORDS, k=rng.randint(1, 2)))
             return text[:4] if kind == "char(4)" else text
+        case "json" | "jsonb":
+            return document(rng, 3)
     return rng.choice(EDGES[kind])
 
 

@@ -54,8 +54,8 @@ def test_expressions(servers):
             pair.check(statement)
         for _ in range(3000):
             pair.check(expression_statement(rng))
-    # The generator strays a little outside what is supported, such as into comparing jsonb.
-    conclude(pair.tally, most_refused=0.03)
+    # The generator strays a little outside what is supported, such as into the fields of an infinite time.
+    conclude(pair.tally, most_refused=0.005)
 
 
 @pytest.mark.parametrize(("generator", "count"), [(Statements, 1000), (Bulk, 25)], ids=["small", "bulk"])

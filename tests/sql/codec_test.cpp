@@ -91,13 +91,12 @@ class CodecTest : public testing::Test {
   Arena arena;
 };
 
-TEST_F(CodecTest, KeysComparisonsAndHashesAgreeWithTheOrderOfValues) {
+TEST_F(CodecTest, KeysAndComparisonsAgreeWithTheOrderOfValues) {
   for (const auto& [type, texts] : samples()) {
     for (const auto [a, a_rank] : ranked(type)) {
       for (const auto [b, b_rank] : ranked(type)) {
         SCOPED_TRACE(to_text(type, a, context) + " and " + to_text(type, b, context));
         EXPECT_TRUE((compare(type, a, b) <=> 0) == (a_rank <=> b_rank));
-        EXPECT_EQ(hash(type, a) == hash(type, b), a_rank == b_rank);
         EXPECT_TRUE((key_of(type, a, {}) <=> key_of(type, b, {})) == (a_rank <=> b_rank));
         EXPECT_TRUE((key_of(type, a, {true}) <=> key_of(type, b, {true})) == (b_rank <=> a_rank));
         EXPECT_EQ(key_of(type, a, {}).starts_with(key_of(type, b, {})), a_rank == b_rank);

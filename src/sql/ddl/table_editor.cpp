@@ -216,6 +216,7 @@ void TableEditor::add_part(Index& index, const std::string& name, KeyOrder order
   const auto column = table_.find_column(name);
   if (!column) throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name);
   const TypeId type = table_.columns[*column].type.id;
+  if (type == TypeId::kJsonb) throw unsupported("an index on a jsonb column");
   if (!is_comparable(type)) {
     throw SqlError(sqlstate::kUndefinedObject,
                    "data type {} has no default operator class for access method \"btree\"", type_name(type));

@@ -85,6 +85,16 @@ ExprPtr fold_null_if(const Expr& node) {
   return equal->constant.get().is_true() ? make_constant(node.type, {}, node.location) : value;
 }
 
+// Matching one value against another can take the product of their lengths, and folding cannot be cancelled.
+bool may_take_long(const Expr& node) {
+  constexpr std::size_t kMostSteps = 1 << 24;
+  const auto length = [&](std::size_t i) {
+    const Value value = node.args[i]->constant.get();
+    return value.has_bytes() ? value.as_bytes().size() : 1;
+  };
+  return node.kind == kCall && node.args.size() >= 2 && length(0) * length(1) > kMostSteps;
+}
+
 ExprPtr fold_plain(const ExprPtr& root) {
   const ExprPtr node =
       rewrite(root, [&root](const ExprPtr& arg) { return arg == root ? nullptr : fold_constants(arg); });
@@ -95,7 +105,7 @@ ExprPtr fold_plain(const ExprPtr& root) {
       node->kind == kCompare || node->kind == kCast || (node->kind == kCall && node->function->strict);
   if (strict && std::ranges::any_of(node->args, is_null_constant))
     return make_constant(node->type, {}, node->location);
-  if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant))
+  if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant) || may_take_long(*node))
     return node;
   Environment environment;
   Arena arena;

@@ -152,7 +152,8 @@ const FunctionTable& FunctionTable::built_in() {
     for (const auto add_group :
          {add_comparisons, add_arithmetic, add_string_functions, add_byte_functions, add_pattern_operators,
           add_time_operators, add_time_functions, add_random_functions, add_session_functions,
-          add_array_functions, add_set_functions, add_aggregates, add_catalog_functions}) {
+          add_array_functions, add_json_functions, add_set_functions, add_aggregates,
+          add_catalog_functions}) {
       add_group(all);
     }
     return all;
@@ -197,6 +198,7 @@ void add_comparisons(FunctionTable& table) {
                                                      {kChar},
                                                      {kOid},
                                                      {kInterval},
+                                                     {kJsonb},
                                                      {kAnyArray}};
   for (const CompareOp op : {CompareOp::kEqual, CompareOp::kNotEqual, CompareOp::kLess,
                              CompareOp::kLessOrEqual, CompareOp::kGreater, CompareOp::kGreaterOrEqual}) {
@@ -205,7 +207,6 @@ void add_comparisons(FunctionTable& table) {
         for (const TypeId right : family) table.add(symbol_of(op), {left, right}, kBool).comparison = op;
       }
     }
-    table.refuse(symbol_of(op), {kJsonb, kJsonb});
   }
 }
 

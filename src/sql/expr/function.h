@@ -113,6 +113,7 @@ void add_time_functions(FunctionTable& table);
 void add_random_functions(FunctionTable& table);
 void add_session_functions(FunctionTable& table);
 void add_array_functions(FunctionTable& table);
+void add_json_functions(FunctionTable& table);
 void add_set_functions(FunctionTable& table);
 void add_aggregates(FunctionTable& table);
 void add_catalog_functions(FunctionTable& table);  // In sql/system.

@@ -9,24 +9,27 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::string_view kNames =
-    " abbrev acos acosd acosh age any_value area armor asin asind asinh ascii atan atan2 atan2d atand"
+    " abbrev acos acosd acosh age any_value area armor ascii asin asind asinh atan atan2 atan2d atand"
     " atanh bit_and bit_count bit_length bit_or bit_xor casefold cbrt chr convert convert_from convert_to"
     " corr cos cosd cosh cot cotd covar_pop covar_samp crc32 crc32c crypt cume_dist current_query date_add"
-    " date_bin date_subtract daterange degrees dense_rank digest div enum_range erf erfc exp factorial"
-    " first_value format gamma gcd gen_salt generate_subscripts get_bit get_byte grouping hashtext"
-    " hashtextextended hmac host initcap int4range int8range is_normalized justify_days justify_hours"
-    " justify_interval lag last_value lcm lead lgamma ln log log10 min_scale mode normalize nth_value"
-    " ntile num_nonnulls num_nulls numrange overlaps overlay parse_ident percent_rank percentile_cont"
-    " percentile_disc pi point pow power quote_nullable radians random_normal rank reverse row_number"
-    " row_to_json scale set_bit set_byte setseed sha224 sha384 sha512 similar_to_escape sin sind sinh sqrt"
-    " stddev stddev_pop stddev_samp string_to_array string_to_table system_user tan tand tanh timeofday"
-    " translate trim_array trim_scale tsrange tstzrange unistr uuid_extract_timestamp uuid_extract_version"
-    " uuidv7 var_pop var_samp variance width_bucket xpath ^ @ |/ ||/ & | # << >> -> ->> #> #>> #- @> <@ &&"
-    " ? ?| ?& @? @@ ^@ <-> ~<~ ~<=~ ~>~ ~>=~ ";
+    " date_bin date_part date_subtract datemultirange daterange degrees dense_rank digest div enum_range"
+    " erf erfc exp factorial first_value format gamma gcd gen_salt generate_subscripts get_bit get_byte"
+    " get_current_ts_config getdatabaseencoding grouping hashtext hashtextextended hmac host"
+    " icu_unicode_version initcap int4multirange int4range int8multirange int8range is_normalized isfinite"
+    " justify_days justify_hours justify_interval lag last_value lcm lead lgamma like ln log log10 loread"
+    " lowrite makeaclitem min_scale mode normalize notlike nth_value ntile num_nonnulls num_nulls"
+    " nummultirange numrange overlaps overlay parse_ident percent_rank percentile_cont percentile_disc"
+    " phraseto_tsquery pi plainto_tsquery point quote_literal quote_nullable radians random_normal rank"
+    " reverse row_number row_security_active row_to_json scale set_bit set_byte setseed sha224 sha384"
+    " sha512 shobj_description similar_to_escape sin sind sinh sqrt stddev stddev_pop stddev_samp"
+    " string_to_array string_to_table system_user tan tand tanh timeofday translate trim_array trim_scale"
+    " tsmultirange tsrange tstzmultirange tstzrange unicode_assigned unicode_version unistr"
+    " uuid_extract_timestamp uuid_extract_version var_pop var_samp variance websearch_to_tsquery"
+    " width_bucket xpath @ |/ ||/ & | # << >> #- && ?| ?& @? @@ ^@ <-> ~<~ ~<=~ ~>~ ~>=~ ";
 
-constexpr auto kPrefixes =
-    std::to_array<std::string_view>({"array_", "has_", "inet_", "json", "lo_", "make_", "pg_", "range_",
-                                     "regexp_", "regr_", "to_", "ts_", "txid_", "xml"});
+constexpr auto kPrefixes = std::to_array<std::string_view>(
+    {"array_", "database_to_xml", "query_to_xml", "schema_to_xml", "has_", "inet_", "json", "lo_", "make_",
+     "pg_", "range_", "regexp_", "regr_", "to_", "ts_", "txid_", "xml"});
 
 }  // namespace
 

@@ -118,28 +118,51 @@ class FromBinder {
     return relation;
   }
 
-  Relation& bind_function(const PgQuery__RangeFunction& item, const Names& preceding) {
-    refuse_other_fields(item.base, {"lateral", "ordinality", "functions", "alias"});
-    scope_.names = preceding;
-    const Node& written = *item.functions[0]->list->items[0];
-    const ExprPtr call = fold_constants(
+  // In FROM, unnest(a, b) stands for unnest(a) and unnest(b) side by side.
+  std::vector<ExprPtr> bind_calls(const Node& written) {
+    if (!NODE_IS(written, FUNC_CALL) || written.func_call->n_args < 2 || column_heading(written) != "unnest")
+      return {bind_call(written)};
+    std::vector<ExprPtr> calls;
+    PgQuery__FuncCall of_one = *written.func_call;
+    of_one.n_args = 1;
+    Node node = written;
+    node.func_call = &of_one;
+    for (; calls.size() < written.func_call->n_args; ++of_one.args) calls.push_back(bind_call(node));
+    return calls;
+  }
+
+  ExprPtr bind_call(const Node& written) {
+    ExprPtr call = fold_constants(
         scope_.binder.resolve_unknown(scope_.bind(written, {.name = "functions in FROM", .sets = true})));
     if (std::ranges::any_of(call->args,
                             [](const ExprPtr& arg) { return contains(*arg, ExprKind::kSetCall); })) {
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "set-returning functions must appear at top level of FROM");
     }
+    return call;
+  }
+
+  Relation& bind_function(const PgQuery__RangeFunction& item, const Names& preceding) {
+    refuse_other_fields(item.base, {"lateral", "ordinality", "functions", "alias"});
+    scope_.names = preceding;
+    const Node& written = *item.functions[0]->list->items[0];
+    const std::vector<ExprPtr> calls = bind_calls(written);
     const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
-    std::vector<OutputColumn> columns{{name, call->type}};
+    std::vector<OutputColumn> columns;
+    for (const ExprPtr& call : calls) columns.push_back({calls.size() == 1 ? name : "unnest", call->type});
     if (item.ordinality != 0) columns.push_back({"ordinality", TypeId::kInt8});
     Relation& relation = scope_.add_relation(name, std::move(columns));
-    relation.needs = scope_.references(*call);
+    std::vector<Assignment> sets;
+    Slot slot = relation.first;
+    for (const ExprPtr& call : calls) {
+      relation.needs |= scope_.references(*call);
+      sets.push_back({slot++, call});
+    }
     Slots& slots = scope_.slots();
-    relation.source = call->kind == ExprKind::kSetCall
-                          ? make_set_projection(slots, make_single_row(slots), {{relation.first, call}})
-                          : make_values(slots, relation.first, {{call}});
-    if (item.ordinality != 0)
-      relation.source = make_row_numbers(slots, std::move(relation.source), {}, relation.first + 1);
+    relation.source = calls[0]->kind == ExprKind::kSetCall
+                          ? make_set_projection(slots, make_single_row(slots), std::move(sets))
+                          : make_values(slots, relation.first, {calls});
+    if (item.ordinality != 0) relation.source = make_row_numbers(slots, std::move(relation.source), {}, slot);
     apply_alias(relation, item.alias);
     return relation;
   }

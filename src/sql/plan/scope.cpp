@@ -155,6 +155,8 @@ Relation* QueryScope::find_relation(std::span<const std::string_view> qualifier)
 }
 
 SqlError QueryScope::missing_relation(std::string_view name, int location) const {
+  if (clause_.name == "RETURNING" && (name == "old" || name == "new"))
+    return unsupported("OLD or NEW in RETURNING", location);
   const bool hidden = std::ranges::any_of(relations, [&](const Relation& relation) {
     return relation.name == name || (relation.table != nullptr && relation.table->name == name);
   });
@@ -264,8 +266,7 @@ References QueryScope::references(const Expr& expr) const {
   References found;
   (void)any_node(expr, [this, &found](const Expr& node) {
     if (node.kind == ExprKind::kSubquery) {
-      const References inner = references(planning.execution.subqueries[node.index]->references());
-      found = {found.relations | inner.relations, found.outer || inner.outer};
+      found |= references(planning.execution.subqueries[node.index]->references());
     } else if (node.kind == ExprKind::kColumn && node.levels_up > 0) {
       found.outer = true;
     } else if (const Relation* relation =

@@ -19,6 +19,10 @@ struct References {
   bool outer = false;  // An enclosing query.
 
   [[nodiscard]] bool any() const { return relations != 0 || outer; }
+  void operator|=(const References& other) {
+    relations |= other.relations;
+    outer = outer || other.outer;
+  }
 };
 
 struct Relation {

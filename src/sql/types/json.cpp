@@ -42,6 +42,11 @@ class JsonParser {
     if (!rest_.empty()) expected("end of input");
   }
 
+  std::string lone_string() {
+    take_here("\"");
+    return string(true);
+  }
+
  private:
   [[noreturn]] static void invalid(std::string detail) {
     throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input syntax for type json")
@@ -187,6 +192,14 @@ class JsonParser {
 };
 
 }  // namespace
+
+std::string quote_json(std::string_view text) {
+  std::string quoted;
+  write_string(text, quoted);
+  return quoted;
+}
+
+std::string unquote_json(std::string_view quoted) { return JsonParser(quoted).lone_string(); }
 
 void check_json(std::string_view text) { JsonParser(text).document(nullptr); }
 

@@ -13,4 +13,8 @@ void check_json(std::string_view text);
 // Keys by length and then bytes, the last duplicate winning; numbers as numerics; uniform spacing.
 [[nodiscard]] std::string normalize_jsonb(std::string_view text);
 
+// Between text and a JSON string.
+[[nodiscard]] std::string quote_json(std::string_view text);
+[[nodiscard]] std::string unquote_json(std::string_view quoted);
+
 }  // namespace tideline::sql

@@ -8,6 +8,7 @@
 #include "sql/types/array.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/interval.h"
+#include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 
@@ -220,6 +221,9 @@ void append_key(TypeId type, Value value, KeyOrder order, Bytes& out) {
       break;
     case Representation::kInterval:
       append_interval(Interval::of(value), out);
+      break;
+    case Representation::kJsonb:
+      append_bytes(jsonb_sort_key(value.as_bytes()), out);
       break;
     case Representation::kArray: {
       out += kPresent;

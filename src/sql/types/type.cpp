@@ -50,7 +50,7 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kRegtype, "regtype", "regtype", 4, 'N', false, R::kInteger, 2211},
     {kVoid, "void", "void", 4, 'P', false, R::kBytes, 0},
     {kUuid, "uuid", "uuid", 16, 'U', false, R::kUuid, 2951},
-    {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kBytes, 3807},
+    {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kJsonb, 3807},
     {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
 });
 
@@ -141,13 +141,11 @@ TypeId array_of(TypeId element) {
 
 bool is_comparable(TypeId type) {
   if (is_array(type)) return is_comparable(info_of(type).element);
-  return type != kJson && type != kJsonb && type != kVoid;
+  return type != kJson && type != kVoid;
 }
 
 void require_comparable(TypeId type, std::string_view operation, int location) {
   if (is_comparable(type)) return;
-  if (type == kJsonb || info_of(type).element == kJsonb)
-    throw unsupported("comparing jsonb values", location);
   throw SqlError(sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}", operation,
                  type_name(type))
       .at(location);

@@ -61,10 +61,11 @@ enum class Representation : std::uint8_t {
   kInteger,  // Also bool, "char", oids, date (days) and timestamps (microseconds), from 2000-01-01.
   kFloat,
   kNumeric,
-  kBytes,        // Text and bytea; json and jsonb as their output text.
+  kBytes,        // Text and bytea; json as it was written.
   kPaddedBytes,  // char(n): trailing spaces do not count.
   kUuid,
   kInterval,
+  kJsonb,  // Its output text. Its key cannot be read back, so it is in no index.
   kArray,
 };
 
@@ -97,7 +98,7 @@ struct TypeInfo {
   return type == TypeId::kOid || type == TypeId::kRegclass || type == TypeId::kRegtype ||
          type == TypeId::kRegproc || type == TypeId::kRegnamespace;
 }
-// Whether it can be sorted, grouped and indexed: json and jsonb cannot.
+// Whether it can be sorted and grouped: json cannot.
 [[nodiscard]] bool is_comparable(TypeId type);
 // Throws if not. `operation` is "equality" or "ordering".
 void require_comparable(TypeId type, std::string_view operation, int location = -1);

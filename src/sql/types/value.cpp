@@ -6,7 +6,7 @@
 #include "sql/error.h"
 #include "sql/types/array.h"
 #include "sql/types/interval.h"
-#include "sql/types/key_codec.h"
+#include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 
@@ -38,6 +38,10 @@ int compare_intervals(Value left, Value right) {
   return three_way(Interval::of(left).span(), Interval::of(right).span());
 }
 
+int compare_jsonb(Value left, Value right) {
+  return jsonb_sort_key(left.as_bytes()).compare(jsonb_sort_key(right.as_bytes()));
+}
+
 template <Comparator CompareElements>
 int compare_arrays(Value left, Value right) {
   ArrayReader a(left);
@@ -55,13 +59,6 @@ int compare_arrays(Value left, Value right) {
 template <Comparator Compare>
 Comparator alone_or_in_array(bool array) {
   return array ? compare_arrays<Compare> : Compare;
-}
-
-std::uint64_t mix(std::uint64_t value, std::uint64_t seed) {
-  value += (seed + 1) * 0x9E3779B97F4A7C15;
-  value = (value ^ (value >> 30)) * 0xBF58476D1CE4E5B9;
-  value = (value ^ (value >> 27)) * 0x94D049BB133111EB;
-  return value ^ (value >> 31);
 }
 
 enum class Packed : std::uint8_t { kNull, kWord, kScaledWord, kBytes };
@@ -82,26 +79,10 @@ Comparator comparator_for(TypeId type) {
       return alone_or_in_array<compare_padded>(array);
     case Representation::kInterval:
       return alone_or_in_array<compare_intervals>(array);
+    case Representation::kJsonb:
+      return alone_or_in_array<compare_jsonb>(array);
     default:
       return alone_or_in_array<compare_bytes>(array);
-  }
-}
-
-std::uint64_t hash(TypeId type, Value value, std::uint64_t seed) {
-  if (value.is_null()) return mix(0, ~seed);
-  const std::hash<ByteView> hash_bytes;
-  switch (info_of(type).representation) {
-    case Representation::kInteger:
-      return mix(static_cast<std::uint64_t>(value.as_integer()), seed);
-    case Representation::kBytes:
-    case Representation::kUuid:
-      return mix(hash_bytes(value.as_bytes()), seed);
-    default: {
-      // Equal values of these types can differ in their bits, but not in their keys.
-      Bytes key;
-      append_key(type, value, {}, key);
-      return mix(hash_bytes(key), seed);
-    }
   }
 }
 

@@ -82,8 +82,6 @@ using Comparator = int (*)(Value, Value);
 [[nodiscard]] inline int compare(TypeId type, Value left, Value right) {
   return comparator_for(type)(left, right);
 }
-// Equal values hash alike. NULL is allowed. Pass an earlier result as `seed` to combine.
-[[nodiscard]] std::uint64_t hash(TypeId type, Value value, std::uint64_t seed = 0);
 // Bit for bit: 1.0 is not 1.00, and NULL is NULL.
 [[nodiscard]] bool identical(Value left, Value right);
 

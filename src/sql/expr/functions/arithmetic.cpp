@@ -67,7 +67,23 @@ void add_float_operators(FunctionTable& table, TypeId left, TypeId right) {
   });
 }
 
+Value power(const Call& call) {
+  constexpr SqlState kInvalidPower = "2201F";
+  const double base = call.real(0);
+  const double exponent = call.real(1);
+  if (base == 0 && exponent < 0)
+    throw SqlError(kInvalidPower, "zero raised to a negative power is undefined");
+  if (base < 0 && !std::isnan(exponent) && std::floor(exponent) != exponent)
+    throw SqlError(kInvalidPower, "a negative number raised to a non-integer power yields a complex result");
+  return float_result(call, std::pow(base, exponent),
+                      base != 0 && !std::isinf(base) && !std::isinf(exponent));
+}
+
 void add_float_functions(FunctionTable& table) {
+  for (const std::string_view name : {"^", "pow", "power"}) {
+    table.add(name, {kFloat8, kFloat8}, kFloat8, power);
+    table.refuse(name, {kNumeric, kNumeric});
+  }
   for (const TypeId type : {kFloat4, kFloat8}) {
     table.add("+", {type}, type, identity);
     table.add("-", {type}, type, [](const Call& c) { return Value::real(-c.real(0)); });
@@ -134,8 +150,6 @@ void add_arithmetic(FunctionTable& table) {
   }
   add_float_functions(table);
   add_numeric_functions(table);
-  table.refuse("-", {kJsonb, kText});
-  table.refuse("-", {kJsonb, kInt4});
 }
 
 }  // namespace tideline::sql

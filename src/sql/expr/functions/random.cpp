@@ -56,13 +56,24 @@ Value random_bytes(const Call& call) {
   return call.keep(RandomPool::of_this_thread().take(static_cast<std::size_t>(call.integer(0))));
 }
 
-Value random_uuid(const Call& call) {
-  constexpr std::size_t kSize = 16;
-  char* bytes = call.arena().allocate(kSize);
-  std::ranges::copy(RandomPool::of_this_thread().take(kSize), bytes);
-  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);  // Version 4.
-  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);  // The variant of RFC 9562.
-  return Value::bytes({bytes, kSize});
+// `high` gives the first eight bytes, but for the four bits of the version.
+Value make_uuid(std::uint64_t high, std::uint64_t version, Arena& arena) {
+  constexpr std::uint64_t kVariant = std::uint64_t{1} << 63;  // That of RFC 9562.
+  const std::array halves{std::byteswap((high & ~std::uint64_t{0xF000}) | version << 12),
+                          std::byteswap(RandomPool::of_this_thread()() >> 2 | kVariant)};
+  return Value::bytes(arena.copy(bytes_of(halves)));
+}
+
+Value random_uuid(const Call& call) { return make_uuid(RandomPool::of_this_thread()(), 4, call.arena()); }
+
+// Milliseconds, then twelve bits of their fraction. Within a session each is greater than the last.
+Value time_ordered_uuid(const Call& call) {
+  constexpr std::uint64_t kSteps = 4096;
+  thread_local std::uint64_t last = 0;
+  const auto micros = static_cast<std::uint64_t>(
+      std::chrono::duration_cast<std::chrono::microseconds>(wall_now().time_since_epoch()).count());
+  last = std::max(last + 1, micros / 1000 * kSteps + micros % 1000 * kSteps / 1000);
+  return make_uuid(last / kSteps << 16 | last % kSteps, 7, call.arena());
 }
 
 Value random_fraction(const Call& /*call*/) {
@@ -83,6 +94,8 @@ void add_random_functions(FunctionTable& table) {
   table.add("gen_random_bytes", {kInt4}, kBytea, random_bytes).changing();
   table.add("gen_random_uuid", {}, kUuid, random_uuid).changing();
   table.add("uuidv4", {}, kUuid, random_uuid).changing();
+  table.add("uuidv7", {}, kUuid, time_ordered_uuid).changing();
+  table.refuse("uuidv7", {kInterval});
   table.add("random", {}, kFloat8, random_fraction).changing();
   for (const TypeId type : {kInt4, kInt8}) table.add("random", {type, type}, type, random_between).changing();
   table.refuse("random", {kNumeric, kNumeric});

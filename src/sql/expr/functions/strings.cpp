@@ -196,7 +196,6 @@ void add_string_functions(FunctionTable& table) {
   add_shared(table, kBytea);
   table.add("||", {kText, kAnyAsText}, kText);
   table.add("||", {kAnyAsText, kText}, kText);
-  table.refuse("||", {kJsonb, kJsonb});
   table.refuse("||", {kAnyArray, kAnyType});
   table.refuse("||", {kAnyAsText, kAnyArray});
   table.refuse("substring", {kText, kText});
