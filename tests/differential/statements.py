@@ -139,6 +139,19 @@ class Statements:
             f"{self.pick('sum', 'avg')}({self.maybe('DISTINCT ', 0.2)}{alias}.{self.pick(*NUMBERS)})",
             f"{self.pick('min', 'max')}({alias}.{name})",
             f"sum({alias}.amount * {alias}.n) FILTER (WHERE {self.condition(alias, 0)})",
+            f"string_agg({alias}.id::text, ',' ORDER BY {alias}.{name}{self.direction()}, {alias}.id)",
+            f"array_agg(DISTINCT {alias}.n ORDER BY {alias}.n{self.direction()})",
+        )
+
+    def window(self, alias, ids):
+        """`ids` put the rows in one order, which a frame of rows needs."""
+        partition = self.maybe(f"PARTITION BY {alias}.{self.pick(*COLUMNS)} ")
+        order = f"ORDER BY {alias}.{self.pick(*COLUMNS)}{self.direction()}"
+        total = self.pick("count(*)", f"sum({alias}.amount)", f"avg({alias}.n)", f"max({alias}.at)")
+        return self.pick(
+            f"row_number() OVER ({partition}{order}, {ids})",
+            f"{total} OVER ({partition}{self.maybe(order, 0.7)})",
+            f"{total} OVER ({partition}{order}, {ids} ROWS UNBOUNDED PRECEDING)",
         )
 
     def query(self):
@@ -148,6 +161,7 @@ class Statements:
         listed, order = ", ".join(shown), ", ".join(column + self.direction() for column in shown)
         ids = ", ".join(f"{alias}.id{self.pick('', ' DESC')}" for alias in aliases)
         totals = ", ".join(self.aggregate(self.pick(*aliases)) for _ in range(self.rng.randint(1, 3)))
+        windows = ", ".join(self.window(self.pick(*aliases), ids) for _ in range(self.rng.randint(1, 2)))
         latest = f"SELECT s.id FROM entries s WHERE s.n = a.n AND {self.condition('s', 0)}"
         latest += " ORDER BY s.at DESC, 1 LIMIT 1"
         having = self.maybe(f" HAVING count(*) {self.pick('>', '=', '<')} 2", 0.3)
@@ -162,6 +176,7 @@ class Statements:
             Statement(f"SELECT DISTINCT ON ({listed}) a.id {tail} ORDER BY {order}, {ids}"),
             Statement(f"SELECT a.n {tail} UNION {self.maybe('ALL ')}SELECT id FROM parties", ordered=False),
             Statement(f"SELECT a.id, ({latest}) {tail}", ordered=False),
+            Statement(f"SELECT {listed}, {windows} {tail}", ordered=False),
             Statement(f"SELECT {totals} {tail}{having}"),
             Statement(
                 f"SELECT {listed}, {totals} {tail} GROUP BY {listed}{having} ORDER BY {order}{self.limit()}"

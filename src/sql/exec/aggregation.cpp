@@ -26,11 +26,11 @@ class Aggregation final : public Operator {
     for (const Assignment& key : keys_) key_slots_.push_back(key.slot);
     for (Assignment& call : calls) {
       const Expr& expr = *call.value;
-      auto distinct = expr.distinct ? std::make_unique<Sorter>(workspace(), runtime()) : nullptr;
-      hashable_ = hashable_ && !expr.distinct;
+      auto sorter =
+          expr.distinct || !expr.order.empty() ? std::make_unique<Sorter>(workspace(), runtime()) : nullptr;
+      hashable_ = hashable_ && !sorter;
       current_.push_back(make_accumulator(expr));
-      aggregates_.push_back(
-          {call.slot, std::move(call.value), width_, expr.args.size(), std::move(distinct)});
+      aggregates_.push_back({call.slot, std::move(call.value), width_, expr.args.size(), std::move(sorter)});
       width_ += expr.args.size() + (expr.filter ? 1 : 0);
     }
     rows_.resize(width_ * (grouped_input_ ? 1 : kRowsAhead));
@@ -70,7 +70,7 @@ class Aggregation final : public Operator {
     table_.clear();
     overflow_.reset();
     for (const Aggregate& aggregate : aggregates_) {
-      if (aggregate.distinct) aggregate.distinct->reset();
+      if (aggregate.sorter) aggregate.sorter->reset();
     }
   }
 
@@ -80,7 +80,7 @@ class Aggregation final : public Operator {
     ExprPtr call;
     std::size_t first_input;  // Its arguments, then the result of its FILTER.
     std::size_t arguments;
-    std::unique_ptr<Sorter> distinct;
+    std::unique_ptr<Sorter> sorter;  // For DISTINCT or ORDER BY.
   };
 
   // A row here is its keys, then what each aggregate takes from it.
@@ -157,28 +157,31 @@ class Aggregation final : public Operator {
     for (const Aggregate& aggregate : aggregates_) {
       const std::span arguments(row + aggregate.first_input, aggregate.arguments);
       const bool counts = !aggregate.call->filter || arguments.data()[aggregate.arguments].is_true();
-      if (counts)
-        aggregate.distinct ? add_distinct(aggregate, arguments) : accumulator(number).add(arguments);
+      if (counts) aggregate.sorter ? add_unsorted(aggregate, arguments) : accumulator(number).add(arguments);
       ++number;
     }
   }
 
-  void add_distinct(const Aggregate& aggregate, std::span<const Value> arguments) {
-    distinct_key_.clear();
-    for (std::size_t i = 0; i < arguments.size(); ++i) {
-      append_key(aggregate.call->args[i]->type.id, arguments[i], {}, distinct_key_);
-    }
-    aggregate.distinct->add(distinct_key_, pack(arguments, packed_));
+  void add_unsorted(const Aggregate& aggregate, std::span<const Value> arguments) {
+    sort_key_.clear();
+    const Expr& call = *aggregate.call;
+    const std::size_t passed = arguments.size() - call.order.size();
+    const auto append = [&](std::size_t i, KeyOrder order) {
+      append_key(call.args[i]->type.id, arguments[i], order, sort_key_);
+    };
+    for (std::size_t i = 0; i < call.order.size(); ++i) append(passed + i, call.order[i]);
+    for (std::size_t i = 0; call.distinct && i < passed; ++i) append(i, {});
+    aggregate.sorter->add(sort_key_, pack(arguments, packed_));
   }
 
-  void finish_distinct(const Aggregate& aggregate, Accumulator& accumulator) {
-    Sorter& sorter = *aggregate.distinct;
+  void accumulate_sorted(const Aggregate& aggregate, Accumulator& accumulator) {
+    Sorter& sorter = *aggregate.sorter;
     std::vector<Value> arguments(aggregate.arguments);
-    distinct_key_.clear();
+    sort_key_.clear();
     for (sorter.finish(); sorter.next();) {
       tick();
-      if (sorter.record().key == distinct_key_) continue;
-      distinct_key_ = sorter.record().key;
+      if (aggregate.call->distinct && sorter.record().key == sort_key_) continue;
+      sort_key_ = sorter.record().key;
       Decoder in(sorter.record().payload);
       for (Value& argument : arguments) argument = unpack_value(in);
       accumulator.add(arguments);
@@ -196,7 +199,7 @@ class Aggregation final : public Operator {
       accumulate(rows_.data(), [&](std::size_t i) -> Accumulator& { return *current_[i]; });
     }
     for (std::size_t i = 0; i < aggregates_.size(); ++i) {
-      if (aggregates_[i].distinct) finish_distinct(aggregates_[i], *current_[i]);
+      if (aggregates_[i].sorter) accumulate_sorted(aggregates_[i], *current_[i]);
     }
   }
 
@@ -230,7 +233,7 @@ class Aggregation final : public Operator {
   Sorter overflow_;
 
   Bytes packed_;
-  Bytes distinct_key_;
+  Bytes sort_key_;
   Arena result_arena_;
 };
 

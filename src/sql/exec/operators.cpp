@@ -187,33 +187,6 @@ class Sort final : public Operator {
   Bytes payload_;
 };
 
-class RowNumbers final : public Operator {
- public:
-  RowNumbers(Slots& slots, OperatorPtr input, std::vector<SortKey> partition, Slot number)
-      : Operator(slots, std::move(input)), partition_(std::move(partition)), slot_(number) {}
-
-  void open() override {
-    number_ = 0;
-    input().open();
-  }
-  bool next() override {
-    if (!input().next()) return false;
-    key_.swap(previous_key_);
-    key_.clear();
-    append_keys(slots(), partition_, key_);
-    number_ = key_ == previous_key_ ? number_ + 1 : 1;
-    slots()[slot_] = Value::integer(number_);
-    return true;
-  }
-
- private:
-  std::vector<SortKey> partition_;
-  Slot slot_;
-  std::int64_t number_ = 0;
-  Bytes key_;
-  Bytes previous_key_;
-};
-
 }  // namespace
 
 bool append_keys(Slots& slots, std::span<const SortKey> keys, Bytes& out) {
@@ -253,10 +226,6 @@ OperatorPtr make_limit(Slots& slots, OperatorPtr input, ExprPtr offset, ExprPtr 
 OperatorPtr make_sort(Slots& slots, OperatorPtr input, std::vector<SortKey> keys, SlotList kept) {
   if (keys.empty()) return input;
   return std::make_unique<Sort>(slots, std::move(input), std::move(keys), std::move(kept));
-}
-
-OperatorPtr make_row_numbers(Slots& slots, OperatorPtr input, std::vector<SortKey> partition, Slot number) {
-  return std::make_unique<RowNumbers>(slots, std::move(input), std::move(partition), number);
 }
 
 }  // namespace tideline::sql

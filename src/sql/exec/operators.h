@@ -41,10 +41,6 @@ bool append_keys(Slots& slots, std::span<const SortKey> keys, Bytes& out);
 // Only the slots in `kept` survive it.
 [[nodiscard]] OperatorPtr make_sort(Slots& slots, OperatorPtr input, std::vector<SortKey> keys,
                                     SlotList kept);
-// Numbers the rows from 1, and starts again wherever `partition` changes.
-[[nodiscard]] OperatorPtr make_row_numbers(Slots& slots, OperatorPtr input, std::vector<SortKey> partition,
-                                           Slot number);
-
 // One row for each group, with its keys and the results of the aggregates; without keys, exactly one.
 // `grouped_input` promises that rows of one group are adjacent.
 [[nodiscard]] OperatorPtr make_aggregation(Slots& slots, OperatorPtr input, std::vector<Assignment> keys,

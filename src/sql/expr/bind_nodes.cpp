@@ -3,6 +3,7 @@
 
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
+#include "sql/parser/nodes.h"
 #include "sql/types/numeric.h"
 
 namespace tideline::sql {
@@ -317,7 +318,7 @@ ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
 ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.over != nullptr) return binder_.scope_.window_call(node);
   if (node.func_variadic != 0) throw unsupported("VARIADIC", node.location);
-  if (node.n_agg_order != 0) throw unsupported("ORDER BY inside an aggregate", node.location);
+  if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
   if (node.n_args > kMaxArguments)
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
   std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
@@ -337,7 +338,7 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   }
   ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
   if (result->kind == ExprKind::kAggregate) return aggregate(node, *result);
-  if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr) {
+  if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0) {
     throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
   }
   if (result->kind == ExprKind::kSetCall) binder_.scope_.allow_set_call(node.location);
@@ -356,6 +357,18 @@ ExprPtr NodeBinder::aggregate(const PgQuery__FuncCall& node, Expr call) {
     if (!call.distinct) break;
     arg = binder_.resolve_unknown(arg);
     require_comparable(arg->type.id, "equality", arg->location);
+  }
+  for (const Node* item : NODES(node, agg_order)) {
+    const ExprPtr key = binder_.resolve_unknown(binder_.bind(*item->sort_by->node));
+    require_comparable(key->type.id, "ordering", key->location);
+    const auto is_key = [&](const ExprPtr& arg) { return same_expr(*arg, *key); };
+    if (call.distinct && std::ranges::none_of(call.args, is_key)) {
+      throw SqlError(sqlstate::kInvalidColumnReference,
+                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
+          .at(key->location);
+    }
+    call.args.push_back(key);
+    call.order.push_back(key_order(*item->sort_by));
   }
   refuse_set_calls(call.args, "aggregate function calls");
   if (any_node(call, [&call](const Expr& inner) {

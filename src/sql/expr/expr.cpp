@@ -81,7 +81,8 @@ bool same_expr(const Expr& left, const Expr& right) {
     return a == b || (a && b && same_expr(*a, *b));
   };
   return traits(left) == traits(right) && identical(left.constant.get(), right.constant.get()) &&
-         same(left.filter, right.filter) && std::ranges::equal(left.args, right.args, same);
+         left.order == right.order && same(left.filter, right.filter) &&
+         std::ranges::equal(left.args, right.args, same);
 }
 
 bool any_node(const Expr& root, const std::function<bool(const Expr&)>& test) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/types/key_codec.h"
 #include "sql/types/value.h"
 
 namespace tideline::sql {
@@ -80,7 +81,8 @@ struct Expr {
   Type type;
   int location = -1;
   std::vector<ExprPtr> args;
-  ExprPtr filter;  // kAggregate: FILTER (WHERE ...), or null.
+  ExprPtr filter;               // kAggregate: FILTER (WHERE ...), or null.
+  std::vector<KeyOrder> order;  // kAggregate: ORDER BY, whose expressions are the last of `args`.
   const Function* function = nullptr;
   Comparator comparator = nullptr;
   Converter converter = nullptr;  // kCast; null if the value stays as it is.

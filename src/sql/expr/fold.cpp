@@ -105,7 +105,8 @@ ExprPtr fold_plain(const ExprPtr& root) {
       node->kind == kCompare || node->kind == kCast || (node->kind == kCall && node->function->strict);
   if (strict && std::ranges::any_of(node->args, is_null_constant))
     return make_constant(node->type, {}, node->location);
-  if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant) || may_take_long(*node))
+  if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant) ||
+      may_take_long(*node))
     return node;
   Environment environment;
   Arena arena;

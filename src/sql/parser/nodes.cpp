@@ -173,4 +173,15 @@ std::string constant_text(const Node& node) {
   }
 }
 
+KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
+  const bool descending = direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
+  return {descending, nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
+                          (descending && nulls != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST)};
+}
+
+KeyOrder key_order(const PgQuery__SortBy& item) {
+  refuse_other_fields(item.base, {"node", "sortby_dir", "sortby_nulls"});
+  return key_order(item.sortby_dir, item.sortby_nulls);
+}
+
 }  // namespace tideline::sql

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/types/key_codec.h"
+
 namespace tideline::sql {
 
 using Node = PgQuery__Node;
@@ -38,5 +40,8 @@ void refuse_other_fields(const ProtobufCMessage& message, std::initializer_list<
 [[nodiscard]] std::int64_t option_integer(const PgQuery__DefElem& option);
 // The text of an A_Const that is not NULL.
 [[nodiscard]] std::string constant_text(const Node& node);
+
+[[nodiscard]] KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
+[[nodiscard]] KeyOrder key_order(const PgQuery__SortBy& item);
 
 }  // namespace tideline::sql

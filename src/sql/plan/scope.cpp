@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/plan/select.h"
+#include "sql/plan/window.h"
 
 namespace tideline::sql {
 namespace {
@@ -228,25 +229,11 @@ ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {
   if (!clause_.windows) {
     throw SqlError(kWindowingError, "window functions are not allowed in {}", clause_.name).at(call.location);
   }
-  const std::string name = strings_of(NODES(call, funcname)).back();
-  if (name != "row_number") throw unsupported(fmt::format("window function {}", name), call.location);
-  refuse_other_fields(call.base, {"funcname", "over"});
-  // No frame changes row_number().
-  refuse_other_fields(call.over->base, {"partition_clause", "order_clause", "frame_options"});
-
   const Clause enclosing = clause_;
-  Window window{slots().add(), {}, call.over->n_partition_clause};
-  const auto add_key = [&](const Node& node, KeyOrder order) {
-    window.keys.push_back({binder.resolve_unknown(bind(node, {"window definitions", true})), order});
-    require_comparable(window.keys.back().expr->type.id, "ordering");
-  };
-  for (const Node* node : NODES(*call.over, partition_clause)) add_key(*node, {});
-  for (const Node* node : NODES(*call.over, order_clause)) {
-    refuse_other_fields(node->sort_by->base, {"node", "sortby_dir", "sortby_nulls"});
-    add_key(*node->sort_by->node, key_order(node->sort_by->sortby_dir, node->sort_by->sortby_nulls));
-  }
+  Window& window = windows.emplace_back(bind_window(*this, call));
   clause_ = enclosing;
-  return make_column(TypeId::kInt8, windows.emplace_back(std::move(window)).slot, 0, call.location);
+  window.slot = slots().add();
+  return make_column(window.aggregate->type, window.slot, 0, call.location);
 }
 
 const Relation* QueryScope::relation_of(Slot slot) const {
@@ -301,12 +288,6 @@ SlotList QueryScope::used_slots(RelationSet set) const {
     if (relation.key) used.push_back(*relation.key);
   }
   return used;
-}
-
-KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls) {
-  const bool descending = direction == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
-  return {descending, nulls == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
-                          (descending && nulls != PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_LAST)};
 }
 
 ExprPtr all_of(std::vector<ExprPtr> terms) {

@@ -6,6 +6,7 @@
 #include "sql/exec/operators.h"
 #include "sql/exec/scan.h"
 #include "sql/exec/subquery.h"
+#include "sql/exec/window.h"
 #include "sql/plan/planner.h"
 
 namespace tideline::sql {
@@ -69,13 +70,6 @@ struct Clause {
   bool windows = false;
 };
 
-// row_number() OVER (PARTITION BY ... ORDER BY ...)
-struct Window {
-  Slot slot;
-  std::vector<SortKey> keys;
-  std::size_t partition_keys;  // The first of `keys`.
-};
-
 class QueryScope final : public Scope {
  public:
   QueryScope(Planning statement, QueryScope* parent);
@@ -128,7 +122,6 @@ class QueryScope final : public Scope {
   Clause clause_;
 };
 
-[[nodiscard]] KeyOrder key_order(PgQuery__SortByDir direction, PgQuery__SortByNulls nulls);
 // Null for no terms.
 [[nodiscard]] ExprPtr all_of(std::vector<ExprPtr> terms);
 // An expression of the catalog, for a table whose columns start at slot `first`.

@@ -8,6 +8,7 @@
 #include "sql/exec/gather.h"
 #include "sql/exec/modify.h"
 #include "sql/plan/grouping.h"
+#include "sql/plan/window.h"
 
 namespace tideline::sql {
 namespace {
@@ -37,7 +38,7 @@ class SelectPlanner {
     }
 
     plan_rows();
-    plan_windows();
+    if (!scope_.windows.empty()) root_ = plan_windows(scope_, std::move(root_), slots_of(targets_));
     plan_set_calls();
     plan_distinct();
     plan_sort();
@@ -182,13 +183,12 @@ class SelectPlanner {
   void bind_order() {
     for (const Node* item : NODES(select_, sort_clause)) {
       const PgQuery__SortBy& sort = *item->sort_by;
-      refuse_other_fields(sort.base, {"node", "sortby_dir", "sortby_nulls"});
       const std::size_t target = bind_target(*sort.node, kOrderBy);
       if (is_set_operation() && target >= columns_.size()) {
         throw SqlError(sqlstate::kFeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
       }
       require_comparable(targets_[target]->type.id, "ordering");
-      order_.push_back({target, key_order(sort.sortby_dir, sort.sortby_nulls)});
+      order_.push_back({target, key_order(sort)});
     }
   }
 
@@ -319,6 +319,9 @@ class SelectPlanner {
     for (ExprPtr& term : having_) term = grouping.translate(term);
     for (Window& window : scope_.windows) {
       for (SortKey& key : window.keys) key.expr = grouping.translate(key.expr);
+      Expr over_groups = *window.aggregate;
+      for (ExprPtr& argument : over_groups.args) argument = grouping.translate(argument);
+      window.aggregate = finish(std::move(over_groups));
     }
     root_ = make_filter(slots_, grouping.plan(from_), fold_constants(all_of(having_)));
   }
@@ -327,19 +330,6 @@ class SelectPlanner {
     SlotList slots;
     for (const ExprPtr& expr : exprs) scope_.collect_slots(*expr, slots);
     return slots;
-  }
-
-  void plan_windows() {
-    if (scope_.windows.empty()) return;
-    SlotList kept = slots_of(targets_);
-    for (const Window& window : scope_.windows) {
-      for (const SortKey& key : window.keys) scope_.collect_slots(*key.expr, kept);
-    }
-    for (Window& window : scope_.windows) {
-      root_ = make_sort(slots_, std::move(root_), window.keys, kept);
-      window.keys.resize(window.partition_keys);
-      root_ = make_row_numbers(slots_, std::move(root_), window.keys, window.slot);
-    }
   }
 
   void plan_set_calls() {
