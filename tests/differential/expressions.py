@@ -86,7 +86,11 @@ FORMS = {
         "concat({any}, {any})",
         "concat_ws({string}, {any}, {any})",
         "encode({bytea}, 'hex')",
-        *[f"{{{kind}}} {part}" for kind in ("json", "jsonb") for part in ("->> {key}", "->> {small}", "#>> {path}")],
+        *[
+            f"{{{kind}}} {part}"
+            for kind in ("json", "jsonb")
+            for part in ("->> {key}", "->> {small}", "#>> {path}")
+        ],
         "jsonb_typeof({jsonb})",
         "json_typeof({json})",
     ],

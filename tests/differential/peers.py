@@ -129,6 +129,8 @@ def brief(answer, other):
 class Pair:
     def __init__(self, tideline, postgres):
         self.ours, self.theirs, self.tally = Peer(tideline), Peer(postgres), Tally()
+        # As in Tideline, planning then ignores the values of parameters, and so their errors.
+        self.theirs.run("SET plan_cache_mode = force_generic_plan")
 
     def check(self, statement):
         """Whether both gave the same answer."""

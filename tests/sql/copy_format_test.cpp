@@ -100,6 +100,15 @@ TEST_F(CopyFormatTest, OtherSpreadsheetHabitsAreNamed) {
            {"a,1\n\"b,2\n", "unterminated CSV quoted field"}}) {
     EXPECT_THAT(read("FORMAT csv", data), HasSubstr(cause));
   }
+  for (const auto& [data, cause] : std::initializer_list<std::pair<std::string, std::string_view>>{
+           {"amount,name\n1,a\n", "another order"},
+           {"name,note,amount\na,x,1\n", "other columns"},
+           {"sep=,\nname,amount\n", "\"sep=\" line"},
+           {"March\nname,amount\n", "HEADER skips only the first"},
+           {"March\nby Ann\n", "looks like a title"},
+           {"name,amount\na,\"1,234.50\"\n", "no grouping"}}) {
+    EXPECT_THAT(read("FORMAT csv, HEADER", data), HasSubstr(cause));
+  }
 }
 
 TEST_F(CopyFormatTest, BinaryInputCutInsideARowIsRefused) {

@@ -170,5 +170,13 @@ TEST_F(QueryTest, ThreadsThatParseComeAndGo) {
   pthread_key_delete(key);
 }
 
+TEST_F(EngineTest, AWindowSpillsAFrameThatOutgrowsItsMemory) {
+  TestNode small({.work_memory_bytes = kMiB});
+  small.lead();
+  EXPECT_EQ(TestSession(small)("SELECT count(*), sum(n), min(total), max(total) FROM (SELECT n, sum(n) OVER "
+                               "(ORDER BY n % 2) AS total FROM generate_series(1, 200000) n) t"),
+            "200000|20000100000|10000100000|20000100000");
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

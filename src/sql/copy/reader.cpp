@@ -1,3 +1,4 @@
+#include "sql/copy/hints.h"
 #include "sql/copy/lines.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/text.h"
@@ -113,7 +114,9 @@ class LineReader final : public CopyReader {
       return true;
     } catch (SqlError& error) {
       if (error.context.empty()) error.context = context() + (line_ ? ": " + excerpt(*line_) : "");
-      if (error.hint.empty() && line_) error.hint = likely_cause(*line_);
+      if (error.hint.empty() && line_)
+        error.hint =
+            likely_cause({options_, target_.columns, heading_, line(), *line_, fields_, bad_column_});
       throw;
     }
   }
@@ -146,6 +149,7 @@ class LineReader final : public CopyReader {
     }
     if (options_.header == CopyOptions::Header::kNone) return true;
     const bool present = read_line();
+    if (present) heading_ = line_.value_or("").substr(0, kKeptHeadingBytes);
     if (options_.header == CopyOptions::Header::kPresent) return present;
     lines_.split(line_.value_or(""), kMaxHeaderFields, arena, fields_);
     if (fields_.size() != target_.columns.size()) {
@@ -161,7 +165,7 @@ class LineReader final : public CopyReader {
     return present;
   }
 
-  Value convert(std::size_t i, Arena& arena) const {
+  Value convert(std::size_t i, Arena& arena) {
     const CopyColumn& column = target_.columns[i];
     if (i >= fields_.size())
       throw bad_copy_format(fmt::format("missing data for column \"{}\"", column.name));
@@ -171,37 +175,14 @@ class LineReader final : public CopyReader {
     try {
       return parse_text(column.type, field.text, target_.environment, arena);
     } catch (SqlError& error) {
+      bad_column_ = i;
       error.context = fmt::format("{}, column {}: {}", context(), column.name, excerpt(field.text));
       throw;
     }
   }
 
-  // What is commonly wrong with files from spreadsheets and editors.
-  [[nodiscard]] std::string likely_cause(std::string_view line) const {
-    if (line.starts_with(kByteOrderMark))
-      return "The line starts with a byte order mark. Save the file as UTF-8 without one.";
-    if (trim_spaces(line).empty() || line == "\x1A") return "The line is blank. Remove it.";
-    if (line.find_first_not_of(options_.delimiter) == std::string_view::npos)
-      return "The line has only empty fields. Remove it.";
-    if (line.starts_with("sep="))
-      return "Remove the spreadsheet's \"sep=\" line, and give its character as DELIMITER.";
-    if (options_.csv() && line == "\\.")
-      return "In CSV, \"\\.\" is data and does not end the input. Remove it, or use psql 18.";
-    if (!fields_.empty() && target_.columns.size() > 1) {
-      for (const auto& [other, written] :
-           {std::pair(';', "';'"), {'\t', "E'\\t'"}, {',', "','"}, {'|', "'|'"}}) {
-        if (other == options_.delimiter || !fields_[0].text.contains(other)) continue;
-        return fmt::format("The fields may be separated by another character. Try DELIMITER {}.", written);
-      }
-    }
-    if (lines_.line_number() == 1 && options_.header == CopyOptions::Header::kNone)
-      return "If this line names the columns, add HEADER.";
-    if (fields_.size() > target_.columns.size() && fields_.back().text.empty())
-      return "The line ends with a delimiter or an empty column.";
-    return {};
-  }
-
   static constexpr std::size_t kMaxHeaderFields = 10'000;
+  static constexpr std::size_t kKeptHeadingBytes = 128 * kKiB;
 
   CopyOptions options_;
   Target target_;
@@ -209,6 +190,8 @@ class LineReader final : public CopyReader {
   LineSplitter lines_;
   std::optional<std::string_view> line_;  // Once it is known to be valid text.
   std::vector<CopyField> fields_;
+  std::string heading_;
+  std::optional<std::size_t> bad_column_;
 };
 
 }  // namespace
