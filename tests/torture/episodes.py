@@ -317,8 +317,8 @@ def replaced_node(driver: Driver) -> None:
 
 def damaged_disk(driver: Driver) -> None:
     rng, machines, name = driver.rng, driver.machines, driver.victim()
-    part = rng.choice(["pages/*.pages", "pages/*.pages", "log/*[0-9a-f].log"])
-    if stopped := part.startswith("log") or rng.random() < 0.5:
+    part = rng.choice(["pages/*.pages"] * 2 + ["log/*[0-9a-f].log", "patches/*.patches", "positions.1"])
+    if stopped := part.startswith(("log", "patches")) or rng.random() < 0.5:
         driver.crash(name)
     machines.note("damaged " + part.split("/")[0], name, damage=True)
     if not stopped:
@@ -326,7 +326,7 @@ def damaged_disk(driver: Driver) -> None:
     for path in sorted(machines.disks[name].data.glob(part)):
         with path.open("r+b") as file:
             for _ in range(rng.choice([1, 20])):
-                file.seek(rng.randrange(path.stat().st_size - PAGE))
+                file.seek(rng.randrange(max(path.stat().st_size - PAGE, 1)))
                 file.write(rng.randbytes(rng.choice([1, 512, PAGE])))
     machines.start(name)
     driver.sleep(1, 3)
