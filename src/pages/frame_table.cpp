@@ -62,12 +62,12 @@ PagePin FrameTable::find(PageId id) {
   return search(id);
 }
 
-Result<PagePin> FrameTable::find_or_add(PageId id) {
-  if (PagePin found = search(id)) {
+Result<PagePin> FrameTable::find_or_add(PageId id, Frame* spare) {
+  if (PagePin found = spare == nullptr ? search(id) : PagePin()) {
     found.frame().touch();
     return found;
   }
-  Frame& frame = *TRY(take_free_frame());
+  Frame& frame = spare != nullptr ? *spare : *TRY(take_free_frame());
   std::unique_lock lock(latch_of(id));
   if (PagePin found = search(id)) {
     lock.unlock();
@@ -99,6 +99,12 @@ ChangedBlocks& FrameTable::begin_edit(Frame& frame, Lsn since) {
 void FrameTable::note_changed(PageId id) { raise_to(dirtied_page_count_, number_of(id) + 1); }
 
 bool FrameTable::evict(Frame& frame) {
+  if (!detach(frame)) return false;
+  give_back(frame);
+  return true;
+}
+
+bool FrameTable::detach(Frame& frame) {
   PagePin pinned = pin(frame);  // Keeps the id, and so the stripe, from changing.
   if (!pinned) return false;
   const PageId id = pinned.id();
@@ -114,8 +120,6 @@ bool FrameTable::evict(Frame& frame) {
     while (&frames_[*link - 1] != &frame) link = &frames_[*link - 1].next_in_bucket;
     link->store(frame.next_in_bucket);
   }
-  pinned = {};
-  give_back(frame);
   return true;
 }
 

@@ -27,8 +27,11 @@ class FrameTable {
   [[nodiscard]] PagePin find(PageId id);
   // The same, but faster, and it may miss a page while the evictor is at work.
   [[nodiscard]] PagePin search(PageId id) const;
-  // Gives the page an empty frame if it has none, and may wait for the evictor.
-  [[nodiscard]] Result<PagePin> find_or_add(PageId id);
+  // Gives the page an empty frame if it has none, and may wait for the evictor. With a `spare` from
+  // detach(), it does not wait.
+  [[nodiscard]] Result<PagePin> find_or_add(PageId id, Frame* spare = nullptr);
+  // Takes a frame from its page if it is clean and unpinned. It must then go to find_or_add().
+  [[nodiscard]] bool detach(Frame& frame);
   // Starts loading, into the processor's cache, what finding these pages and reading their start needs.
   void warm(std::span<const PageId> pages) const;
   // Empty when the frame is free.

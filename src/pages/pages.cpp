@@ -62,30 +62,6 @@ PagePin PageCache::try_pin(PageId id) {
   return pinned && pinned.frame().ready() ? std::move(pinned) : PagePin();
 }
 
-void PageCache::prefetch(std::span<const PageId> pages) {
-  parts_->table.warm(pages);
-  std::vector<PagePin> absent;
-  for (const PageId id : pages) {
-    if (absent.size() >= prefetch_limit() || !check_page_number(id)) break;
-    if (const PagePin present = parts_->table.search(id); present && present.frame().loaded()) {
-      present.frame().touch();
-      continue;
-    }
-    // Many sessions may be here at once, and must not pin the whole cache between them.
-    const bool allowed = ++parts_->prefetch_pins <= capacity_pages() / 8;
-    auto pinned = allowed ? parts_->table.find_or_add(id) : PagePin();
-    if (!pinned || !*pinned) {
-      --parts_->prefetch_pins;
-      break;
-    }
-    absent.push_back(*std::move(pinned));
-  }
-  if (absent.empty()) return;
-  std::ranges::sort(absent, {}, &PagePin::id);
-  (void)parts_->loader.load(absent);  // pin() reports what went wrong.
-  parts_->prefetch_pins -= absent.size();
-}
-
 Lsn PageCache::applied() const { return parts_->position.applied(); }
 bool PageCache::writable() const { return parts_->position.writable; }
 Log& PageCache::log() const { return parts_->log; }

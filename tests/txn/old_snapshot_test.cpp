@@ -214,12 +214,16 @@ TEST_F(ShortcutTest, NoneShowsOrHidesATransactionsOwnWrites) {
   for (int round = 0; round < 20; ++round) {
     Client client(node, Isolation::kRepeatableRead);
     const std::optional<Bytes> before = client.get(table, "a");
+    Client aborted(node);
+    for (int write = 0; write < 50; ++write) must(aborted.set(table, "a", "aborted"));
+    aborted.txn.rollback();
+
     const Savepoint savepoint = client.txn.savepoint();
-    for (int write = 0; write < 50; ++write) must(client.set(table, "a", std::to_string(write)));
+    must(client.set(table, "a", "own"));
     {
       const Snapshot halfway = client.statement();
       for (int write = 0; write < 50; ++write) must(client.set(table, "a", "later"));
-      EXPECT_EQ(must(read_all(client.txn, halfway, table))["a"], "49");
+      EXPECT_EQ(must(read_all(client.txn, halfway, table))["a"], "own");
     }
     must(client.txn.rollback_to(savepoint));
 
