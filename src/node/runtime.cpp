@@ -74,7 +74,8 @@ void Runtime::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repos
       .pages = &cache_->source(),
       .checkpoint = [this](Duration spread,
                            const std::stop_token& stop) { return cache_->checkpoint(spread, stop); },
-      .hurry_archive = std::move(hurry_archive)};
+      .hurry_archive = std::move(hurry_archive),
+      .takes_commits = [this] { return promoted(); }};
   backups_ = repo::BackupRunner::create(repository, std::move(source), {});
 }
 

@@ -55,6 +55,8 @@ struct BackupSource {
   std::function<Result<>(Duration spread, const std::stop_token&)> checkpoint;
   // Optional: Archiver::drain(), where the node has an archiver.
   std::function<void(const std::stop_token&)> hurry_archive;
+  // Optional: whether the node is the primary. While it is, the backup gives way to commits.
+  std::function<bool()> takes_commits;
 };
 
 // A serving node's backups, each on threads of its own. Thread-safe. Destroy it before the source:

@@ -162,8 +162,8 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   enter(Phase::kCopying);
   const std::size_t threads =
       options_.threads != 0 ? options_.threads : std::clamp<std::size_t>(cpu_count() / 2, 2, kMaxThreads);
-  const std::vector<Piece> pieces = TRY(PageCopy{*repository_, folder_, *source_.pages, plan, threads,
-                                                 request_.max_rate, bytes_total_, bytes_done_}
+  const std::vector<Piece> pieces = TRY(PageCopy{*repository_, folder_, *source_.pages, source_.takes_commits,
+                                                 plan, threads, request_.max_rate, bytes_total_, bytes_done_}
                                             .run(first_history, stop_));
   Lsn end = plan.start.position;
   if (checkpoint.joinable()) {

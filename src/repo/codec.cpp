@@ -30,12 +30,25 @@ constexpr std::size_t kBlockBytes = 256 * kKiB;
 // the same: after such a block, ever more are stored raw without trying, up to this many.
 constexpr std::size_t kMaxSkippedBlocks = 15;
 
-std::size_t compress(ByteView block, char* out, int level) {
+// Up to about 100 microseconds of work each.
+constexpr std::size_t kCompressionStepBytes = 64 * kKiB;
+constexpr std::size_t kChecksumStepBytes = kMiB;
+
+// Zero if it saves too little. `out` has room for the most that a block can become.
+std::size_t compress(ByteView block, char* out, int level, Pace pace) {
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
-  const std::size_t size = ZSTD_compressCCtx(context.get(), out, block.size() - block.size() / 8 - 1,
-                                             block.data(), block.size(), level);
-  return ZSTD_isError(size) != 0 ? 0 : size;
+  ZSTD_CCtx_reset(context.get(), ZSTD_reset_session_only);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
+  ZSTD_CCtx_setPledgedSrcSize(context.get(), block.size());
+  ZSTD_outBuffer packed{out, ZSTD_compressBound(kBlockBytes), 0};
+  const std::size_t step = pace == Pace::kGiveWay ? kCompressionStepBytes : block.size();
+  for (ZSTD_inBuffer plain{block.data(), 0, 0}; plain.size < block.size(); end_step(pace)) {
+    plain.size = std::min(plain.size + step, block.size());
+    const ZSTD_EndDirective then = plain.size < block.size() ? ZSTD_e_flush : ZSTD_e_end;
+    if (ZSTD_compressStream2(context.get(), &packed, &plain, then) != 0) return 0;
+  }
+  return packed.pos < block.size() - block.size() / 8 ? packed.pos : 0;
 }
 
 bool decompress(ByteView block, ByteSpan into) {
@@ -45,17 +58,17 @@ bool decompress(ByteView block, ByteSpan into) {
          into.size();
 }
 
-char* write_blocks(ByteView contents, char* out, int level) {
+char* write_blocks(ByteView contents, char* out, int level, Pace pace) {
   std::size_t to_skip = 0;
   std::size_t last_skip = 0;
-  for (std::size_t at = 0; at < contents.size(); at += kBlockBytes) {
+  for (std::size_t at = 0; at < contents.size(); at += kBlockBytes, end_step(pace)) {
     const ByteView block = contents.substr(at, kBlockBytes);
     char* body = out + sizeof(BlockLength);
     std::size_t size = 0;
     if (to_skip > 0) {
       --to_skip;
     } else if (level != 0) {
-      size = compress(block, body, level);
+      size = compress(block, body, level, pace);
       to_skip = last_skip = size != 0 ? 0 : std::min(4 * last_skip + 3, kMaxSkippedBlocks);
     }
     if (size == 0) size = block.copy(body, block.size());
@@ -81,24 +94,29 @@ bool read_blocks(ByteView blocks, ByteSpan contents) {
 
 }  // namespace
 
-Result<> Codec::encode(const std::string& key, ByteView contents, Blob& stored) const {
+Result<> Codec::encode(const std::string& key, ByteView contents, Blob& stored, Pace pace) const {
   const std::size_t most = sizeof(Header) + contents.size() +
                            (contents.size() / kBlockBytes + 1) * sizeof(BlockLength) + sizeof(Tag) +
                            sizeof(std::uint32_t);
   if (most > kMaxObjectBytes) return fail(ErrorCode::kTooLarge, "{} is too large for an object", key);
-  stored.resize(most);
+  stored.resize(most + ZSTD_compressBound(kBlockBytes));
   Header header{.encrypted = master_key_.empty() ? 0U : 1U, .content_bytes = contents.size()};
   if (header.encrypted != 0) std::ranges::generate(header.salt, random_id);
   store(stored.data(), header);
 
   const std::string name = shard_id_ + '/' + key;
   char* blocks = stored.data() + sizeof header;
-  char* end = write_blocks(contents, blocks, level_);
+  char* end = write_blocks(contents, blocks, level_, pace);
   if (header.encrypted != 0) {
-    store(end, encrypt(derive_key(master_key_, bytes_of(header)), name, {blocks, end}));
+    store(end, encrypt(derive_key(master_key_, bytes_of(header)), name, {blocks, end}, pace));
     end += sizeof(Tag);
   }
-  store(end, crc32c({stored.data(), end}, crc32c(name)));
+  std::uint32_t checksum = crc32c(name);
+  const ByteView covered(stored.data(), end);
+  for (std::size_t at = 0; at < covered.size(); at += kChecksumStepBytes, end_step(pace)) {
+    checksum = crc32c(covered.substr(at, kChecksumStepBytes), checksum);
+  }
+  store(end, checksum);
   stored.resize(end + sizeof(std::uint32_t) - stored.data());
   return {};
 }

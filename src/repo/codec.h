@@ -19,7 +19,8 @@ class Codec {
   Codec(std::string shard_id, Bytes master_key, int compression_level)
       : shard_id_(std::move(shard_id)), master_key_(std::move(master_key)), level_(compression_level) {}
 
-  [[nodiscard]] Result<> encode(const std::string& key, ByteView contents, Blob& stored) const;
+  [[nodiscard]] Result<> encode(const std::string& key, ByteView contents, Blob& stored,
+                                Pace pace = Pace::kFlatOut) const;
   // Overwrites `stored`.
   [[nodiscard]] Result<> decode(const std::string& key, Blob& stored, Blob& contents) const;
 

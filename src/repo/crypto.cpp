@@ -12,6 +12,7 @@ namespace {
 
 constexpr int kKeyBytes = 32;
 constexpr int kStretchRounds = 100'000;
+constexpr std::size_t kStepBytes = 256 * kKiB;
 
 using Cipher = openssl::Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free>;
 
@@ -19,7 +20,7 @@ using openssl::in;
 using openssl::out;
 using openssl::size_of;
 
-Cipher run_cipher(ByteView key, ByteView associated, ByteSpan data, bool encrypting) {
+Cipher run_cipher(ByteView key, ByteView associated, ByteSpan data, bool encrypting, Pace pace) {
   constexpr std::array<unsigned char, 12> kNonce{};
   Cipher cipher(EVP_CIPHER_CTX_new());
   int length = 0;
@@ -27,7 +28,10 @@ Cipher run_cipher(ByteView key, ByteView associated, ByteSpan data, bool encrypt
   CHECK(EVP_CipherInit_ex(cipher.get(), EVP_aes_256_gcm(), nullptr, in(key), kNonce.data(),
                           encrypting ? 1 : 0) == 1);
   CHECK(EVP_CipherUpdate(cipher.get(), nullptr, &length, in(associated), size_of(associated)) == 1);
-  CHECK(EVP_CipherUpdate(cipher.get(), out(data), &length, out(data), size_of(view_of(data))) == 1);
+  for (std::size_t at = 0; at < data.size(); at += kStepBytes, end_step(pace)) {
+    const ByteSpan step = data.subspan(at, std::min(kStepBytes, data.size() - at));
+    CHECK(EVP_CipherUpdate(cipher.get(), out(step), &length, out(step), size_of(view_of(step))) == 1);
+  }
   return cipher;
 }
 
@@ -43,8 +47,8 @@ Bytes stretch_key(ByteView user_key, ByteView salt) { return pbkdf2_sha256(user_
 
 Bytes derive_key(ByteView master_key, ByteView label) { return hmac_sha256(master_key, label); }
 
-Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data) {
-  const Cipher cipher = run_cipher(one_time_key, associated, data, true);
+Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Pace pace) {
+  const Cipher cipher = run_cipher(one_time_key, associated, data, true, pace);
   Tag tag;
   CHECK(finish(cipher) &&
         EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
@@ -52,7 +56,7 @@ Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data) {
 }
 
 bool decrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Tag tag) {
-  const Cipher cipher = run_cipher(one_time_key, associated, data, false);
+  const Cipher cipher = run_cipher(one_time_key, associated, data, false, Pace::kFlatOut);
   CHECK(EVP_CIPHER_CTX_ctrl(cipher.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1);
   return finish(cipher);
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "repo/pace.h"
 
 namespace tideline::repo {
 
@@ -15,7 +16,7 @@ using Tag = std::array<char, 16>;
 [[nodiscard]] Bytes derive_key(ByteView master_key, ByteView label);
 
 // AES-256-GCM in place, with a fixed nonce: use each key once.
-[[nodiscard]] Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data);
+[[nodiscard]] Tag encrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Pace pace);
 [[nodiscard]] bool decrypt(ByteView one_time_key, ByteView associated, ByteSpan data, Tag tag);
 
 [[nodiscard]] std::string sha256_hex(ByteView bytes);

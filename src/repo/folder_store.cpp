@@ -16,8 +16,6 @@ namespace tideline::repo {
 namespace {
 
 constexpr const char* kIncoming = "incoming";
-// A log flush on the same disk queues behind one such write for each thread, at most.
-constexpr std::size_t kWriteBytes = kMiB;
 constexpr std::size_t kMaxRememberedFolders = 1024;
 
 // A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
@@ -55,11 +53,11 @@ class Folder {
     return make_directories(root_ / kIncoming);
   }
 
-  Result<> put(const std::string& key, const Blob& contents) {
+  Result<> put(const std::string& key, const Blob& contents, Pace pace) {
     TRY(fault_point("repo.store"));
     const Path temporary =
         root_ / kIncoming / fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(8));
-    auto stored = write(temporary, contents);
+    auto stored = write(temporary, contents, pace);
     if (stored) stored = publish(temporary, key);
     if (stored) return fault_point("repo.store.after_put");
     (void)remove_file(temporary);
@@ -126,12 +124,13 @@ class Folder {
     return names;
   }
 
-  static Result<> write(const Path& path, const Blob& contents) {
+  static Result<> write(const Path& path, const Blob& contents, Pace pace) {
+    const std::size_t step = transfer_bytes(pace);
     const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
     const ByteView padded = view_of(contents.padded_span());
-    if (padded.size() > kWriteBytes) TRY(file.allocate(0, padded.size()));
-    for (std::size_t at = 0; at < padded.size(); at += kWriteBytes) {
-      TRY(file.write_at(at, padded.substr(at, kWriteBytes)));
+    if (padded.size() > step) TRY(file.allocate(0, padded.size()));
+    for (std::size_t at = 0; at < padded.size(); at += step, end_step(pace)) {
+      TRY(file.write_at(at, padded.substr(at, step)));
     }
     TRY(file.truncate(contents.size()));
     return file.sync();
@@ -185,8 +184,9 @@ class FolderStore final : public Store {
   Result<> prepare(const std::stop_token& stop) override {
     return abandonable(stop, [folder = folder_] { return folder->prepare(); });
   }
-  Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop) override {
-    return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents); });
+  Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                       Pace pace) override {
+    return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents, pace); });
   }
   Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
     into = TRY(abandonable(stop, [key, memory = std::exchange(into, {}), folder = folder_] {

@@ -9,9 +9,6 @@
 namespace tideline::repo {
 namespace {
 
-// Small enough that one read does not hold up the disk for a log flush, and that a rate limit is smooth.
-constexpr std::size_t kPagesPerRead = 128;
-
 class RateLimit {
  public:
   explicit RateLimit(std::uint64_t bytes_per_second) : rate_(bytes_per_second) {}
@@ -61,9 +58,11 @@ class SliceCopier {
     if (pages.empty()) return std::nullopt;
     contents_.resize(copy_.plan.slice_pages * Piece::kBytesPerPage);
     places_.clear();
+    const Pace pace = copy_.takes_commits && copy_.takes_commits() ? Pace::kGiveWay : Pace::kFlatOut;
+    const std::size_t step = transfer_bytes(pace) / kPageBytes;
     Lsn mark;
-    for (std::size_t at = 0; at < pages.size(); at += kPagesPerRead) {
-      mark = std::max(mark, TRY(read(pages.subspan(at, std::min(kPagesPerRead, pages.size() - at)))));
+    for (std::size_t at = 0; at < pages.size(); at += step, end_step(pace)) {
+      mark = std::max(mark, TRY(read(pages.subspan(at, std::min(step, pages.size() - at)))));
     }
     if (places_.empty()) return std::nullopt;
     std::memcpy(contents_.data() + places_.size() * kPageBytes, places_.data(),
@@ -73,7 +72,7 @@ class SliceCopier {
     // The source may have moved to a new timeline since the backup began.
     Piece piece{slice, mark, TRY(copy_.source.begin(mark)).history.timeline_until(mark).id};
     TRY(fault_point("backup.before_piece"));
-    auto stored = copy_.repository.put(copy_.folder.key(piece), contents_.view(), scratch_, stop_);
+    auto stored = copy_.repository.put(copy_.folder.key(piece), contents_.view(), scratch_, stop_, pace);
     // A deposed primary may still be running the same backup. Its piece is as good.
     if (!stored && stored.error().code != ErrorCode::kExists) return fail(stored.error());
     piece.stored_bytes = scratch_.size();

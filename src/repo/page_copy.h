@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <vector>
 
 #include "pages/source.h"
@@ -13,6 +14,7 @@ struct PageCopy {
   Repository& repository;
   const BackupFolder& folder;
   PageSource& source;
+  const std::function<bool()>& takes_commits;  // See BackupSource.
   const BackupPlan& plan;
   std::size_t threads;
   std::uint64_t max_rate;  // 0 is unlimited.

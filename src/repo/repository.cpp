@@ -150,9 +150,9 @@ Result<> Repository::confirm_present(const std::stop_token& stop) {
 }
 
 Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratch,
-                         const std::stop_token& stop) {
-  TRY(TRY(codec(stop))->encode(key, contents, scratch));
-  auto stored = store_->put(key, scratch, stop);
+                         const std::stop_token& stop, Pace pace) {
+  TRY(TRY(codec(stop))->encode(key, contents, scratch, pace));
+  auto stored = store_->put(key, scratch, stop, pace);
   if (stored || stored.error().code != ErrorCode::kExists) return stored;
   Blob existing;
   TRY(get(key, existing, scratch, stop));

@@ -42,7 +42,7 @@ class Repository {
   // Durable on return. Finding the same contents there is success; other contents are kExists.
   // `scratch` is working memory that the caller may keep between calls.
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, Blob& scratch,
-                             const std::stop_token& stop);
+                             const std::stop_token& stop, Pace pace = Pace::kFlatOut);
   [[nodiscard]] Result<> put(const std::string& key, ByteView contents, const std::stop_token& stop);
   [[nodiscard]] Result<> get(const std::string& key, Blob& contents, Blob& scratch,
                              const std::stop_token& stop);

@@ -21,7 +21,8 @@ class S3Store final : public Store {
 
   Result<> prepare(const std::stop_token& /*stop*/) override { return {}; }
 
-  Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop) override {
+  Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                       Pace /*pace*/) override {
     if (contents.size() > part_bytes_) return put_in_parts(prefix_ + key, contents.view(), stop);
     return call({"PUT", prefix_ + key, {}, contents.view(), true}, stop);
   }

@@ -8,6 +8,7 @@
 
 #include "base/memory.h"
 #include "repo/options.h"
+#include "repo/pace.h"
 
 namespace tideline::repo {
 
@@ -56,14 +57,20 @@ class Store {
   // Only this call creates the top folder: an unmounted disk must not become a new, empty repository.
   [[nodiscard]] virtual Result<> prepare(const std::stop_token& stop) = 0;
   // Atomic and durable. kExists if the key is taken.
-  [[nodiscard]] virtual Result<> put(const std::string& key, const Blob& contents,
-                                     const std::stop_token& stop) = 0;
+  [[nodiscard]] Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                             Pace pace = Pace::kFlatOut) {
+    return put_at_pace(key, contents, stop, pace);
+  }
   [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
   [[nodiscard]] virtual Result<Listing> list(const std::string& folder, const std::stop_token& stop) = 0;
   // Removing what is absent succeeds.
   [[nodiscard]] virtual Result<> remove(const std::string& key, const std::stop_token& stop) = 0;
   // Clears away what uploads that began before `before` and never finished have left behind.
   [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;
+
+ private:
+  virtual Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                               Pace pace) = 0;
 };
 
 }  // namespace tideline::repo

@@ -150,7 +150,8 @@ class Shard {
     const auto checkpoint = [&node](Duration spread, const std::stop_token& stop) {
       return node.cache->checkpoint(spread, stop);
     };
-    return BackupRunner::create(repository, {&node.cache->source(), checkpoint, {}}, with);
+    const auto takes_commits = [&node] { return node.cache->writable(); };
+    return BackupRunner::create(repository, {&node.cache->source(), checkpoint, {}, takes_commits}, with);
   }
 
   BackupProgress run_backup(const BackupRequest& request, TestStorage* node = nullptr) const {

@@ -18,9 +18,9 @@ Bytes sample(std::size_t text_bytes, std::size_t noise_bytes) {
   return bytes;
 }
 
-Bytes encoded(const Codec& codec, const std::string& key, ByteView contents) {
+Bytes encoded(const Codec& codec, const std::string& key, ByteView contents, Pace pace = Pace::kFlatOut) {
   Blob stored;
-  must(codec.encode(key, contents, stored));
+  must(codec.encode(key, contents, stored, pace));
   return Bytes(stored.view());
 }
 
@@ -44,11 +44,14 @@ TEST(Codec, RoundTripsAndCompressesWhatItCan) {
     const Codec codec("shard", key, 1);
     for (const Bytes& contents :
          {Bytes(), Bytes("x"), sample(0, kMiB), sample(kMiB, 0), sample(3 * kMiB, kMiB + 1)}) {
-      const Bytes stored = encoded(codec, "key", contents);
-      EXPECT_LT(stored.size(), contents.size() + 200);
-      EXPECT_TRUE(must(decoded(codec, "key", stored)) == contents);
+      for (const Pace pace : {Pace::kFlatOut, Pace::kGiveWay}) {
+        const Bytes stored = encoded(codec, "key", contents, pace);
+        EXPECT_LT(stored.size(), contents.size() + 200);
+        EXPECT_TRUE(must(decoded(codec, "key", stored)) == contents);
+      }
     }
     EXPECT_LT(encoded(codec, "key", sample(kMiB, 0)).size(), kMiB / 3);
+    EXPECT_LT(encoded(codec, "key", sample(kMiB, 0), Pace::kGiveWay).size(), kMiB / 3);
   }
 }
 
