@@ -8,6 +8,7 @@
 | A stopped checkpoint that queued for those same turns did not end until the log was saved or the cache closed | `NoPageOnDiskIsPastTheCeilingAndRedoStaysBehindSaved` hung under the address sanitizer on a busy machine | The wait for a turn hears the stop |
 | A node became `unusable` after a power loss. A spare log segment was renamed into the bin and then shortened, with no sync of the folder between. The rename was undone and the truncation kept, so a short segment was back in the chain | `crash`, `needless resync`, seed 3004, eight minutes after the bin was added. The file's header named 2 MiB and it held 12 KiB | The bin syncs the folder before it shortens a file. Only the torture run covers this |
 | A torn page passed as whole, so replay skipped it and a node served a stale catalog row, even as primary. Catalog rows end in their own CRC32C. All such values of one length add the same to a page's CRC32C, so a new header over an old sector still matched. Users' values with such a trailer would do the same | `pages differ`, `unexpected error`, then `needless resync`; seed 3307, once in almost four hours. Page 16 differed after a tearing power loss, yet the other nodes accepted the checksums of this node's edits to it, so the checksums collided. The torn sector itself was not recovered | A stored page's header also covers a CRC-64 of its body (page version 2); `ATearIsNoticedThoughTheStaleBytesCarryTheirOwnCrc` |
+| `resume` failed although etcd and the shard were well. It had just been changed to write through the first node, and that one was cut off from etcd | `command failed`, seed 45001, within half an hour of the change | The command writes to etcd itself, unless a node knows a later record; `test_pause_works_though_the_nodes_cannot_reach_etcd` |
 
 ## In the torture run itself
 
@@ -22,3 +23,5 @@ Each of these was first reported as a violation, and traced to the harness befor
 | `needless resync` (seed 3001) | `status` reads a node's pid after its report. A restart in between made an earlier, excused resync look new | A rejoin counts when the node's `last_rejoin` changes |
 | `log deleted` (seed 4100) | The observer listed a log folder while the driver was emptying that disk | A listing counts only if the same process runs in the next status |
 | `wrong restore`, eight times, on separate machines (seed 2) | Restores to a time held writes begun up to 56 ms after it. The time came from the client's clock, and the nodes' clocks were 78 to 194 ms behind that | The time comes from the primary. The same seed and faults then passed |
+| `crash`, twice, under the thread sanitizer (seed 42100) | "terminate called" came from the sanitizer's symbolizer, LLVM 14's on that machine. It shares the node's standard error, and died on a broken pipe when the node was killed | None in the run; that machine's symbolizer was silenced |
+| No verdict at all, on a shard whose standbys were all unusable | The run asked the primary for the time, and waited for ever | That query has a time limit |

@@ -92,23 +92,25 @@ Result<> failover(const Flags& flags) {
   return report_new_primary(flags, link, survey, successor.name, began);
 }
 
-// Through every node, so that each has heard of it when this returns. A node also notices an etcd that
-// has gone back in time, which a write from here could make look current.
+// Directly, since any one node may be cut off from etcd, and then through every node, so that each has
+// heard of it when this returns.
 Result<> set_paused(const Flags& flags, bool paused) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  std::vector<NodeView> nodes = link.survey().nodes;
-  std::erase_if(nodes, [](const NodeView& node) { return !node.answers(); });
-  std::ranges::stable_sort(nodes, std::greater(), &NodeView::remembered_generation);
+  const std::vector<NodeView> nodes = link.survey().nodes;
+  TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
+    // A write could make an etcd that has gone back in time look current.
+    for (const NodeView& node : nodes) {
+      if (node.remembered_generation() <= record.generation) continue;
+      return fail(ErrorCode::kConflict, "{} knows a later record than etcd has; run `tideline recover-etcd`",
+                  node.member.name);
+    }
+    record.paused = paused;
+    return {};
+  }));
   for (const NodeView& node : nodes) {
+    if (!node.answers()) continue;
     const auto told = link.call(node.member, paused ? "pause" : "resume");
-    if (!told && &node == &nodes.front()) return fail(told.error().context(node.member.name));
     if (!told) note(fmt::format("{} will learn it from etcd: {}", node.member.name, told.error().message));
-  }
-  if (nodes.empty()) {
-    TRY(link.store().update(link.config().shard, [&](ShardRecord& record) -> Result<> {
-      record.paused = paused;
-      return {};
-    }));
   }
   if (flags.json) {
     print_json({{"paused", paused}});

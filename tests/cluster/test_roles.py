@@ -1,5 +1,6 @@
 import shutil
 import signal
+import socket
 import threading
 import time
 from contextlib import suppress
@@ -113,4 +114,16 @@ def test_pause_does_not_make_an_old_copy_of_etcd_look_current(shard):
     eventually("the record changes", lambda: shard.status()["sync_set"] == ["n2"])
     restart_etcd(lambda data, copy: (shutil.rmtree(data), copy.rename(data)))
     assert "recover-etcd" in shard.refusal("pause")
+    assert not shard.status()["paused"]
+
+
+def test_pause_works_though_the_nodes_cannot_reach_etcd(shard):
+    with socket.socket() as nobody:
+        nobody.bind(("127.0.0.1", 0))
+        cut_off = f"etcd_endpoints=https://127.0.0.1:{nobody.getsockname()[1]}"
+        shard.run("pause")
+        for name in ("n1", "n2", "n3"):
+            shard.kill(name)
+            shard.run("cluster", "start", name, "--set", cut_off)
+        shard.run("resume")
     assert not shard.status()["paused"]
