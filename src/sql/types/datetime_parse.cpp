@@ -137,9 +137,9 @@ class DatetimeParser {
       set_offset(parse_offset(text.substr(minus)));
       return run_together(text.substr(0, minus));
     }
+    claim(kZone);
     zone_ = TimeZone::find(text);
     if (!zone_) throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", text);
-    claim(kZone);
   }
 
   void date_parts(std::string_view text) {

@@ -65,7 +65,8 @@ std::optional<std::int32_t> posix_offset(std::string_view text) {
     seconds += part * unit;
     text = {end, text.end()};
     if (text.empty()) return east ? seconds : -seconds;
-    if (!std::string_view(":,+-").contains(text[0]))
+    // Anything but a name, as in "EST5EDT", is a slip of the keyboard.
+    if (text[0] == '<' || (text.size() >= 3 && std::ranges::all_of(text.substr(0, 3), is_letter)))
       throw unsupported("a POSIX time zone with daylight-saving rules");
     if (text[0] != ':') return std::nullopt;
     text.remove_prefix(1);
