@@ -3,7 +3,6 @@
 
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
-#include "sql/parser/nodes.h"
 #include "sql/types/numeric.h"
 
 namespace tideline::sql {
@@ -14,7 +13,6 @@ using enum TypeId;
 // The parser's own limit is lower; this one guards trees built in other ways.
 constexpr int kMaxDepth = 2000;
 constexpr int kMaxParameters = 65'535;
-constexpr std::size_t kMaxArguments = 100;
 
 // A number that the lexer did not take for an integer may still be one, once its sign is known.
 ExprPtr long_number(std::string_view text, int location) {
@@ -54,14 +52,6 @@ ExprPtr literal(const PgQuery__AConst& node) {
       std::ranges::find(all, static_cast<std::uint32_t>(node.node_case), &ProtobufCFieldDescriptor::id);
   throw unsupported(
       fmt::format("an expression of the kind {}", field == all.end() ? "unknown" : field->name));
-}
-
-void refuse_set_calls(std::span<const ExprPtr> exprs, std::string_view construct) {
-  for (const ExprPtr& expr : exprs) {
-    if (!contains(*expr, ExprKind::kSetCall)) continue;
-    throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}", construct)
-        .at(expr->location);
-  }
 }
 
 }  // namespace
@@ -295,96 +285,6 @@ ExprPtr NodeBinder::collate(const PgQuery__CollateClause& node) {
   if (name != "default" && name != "C" && name != "POSIX")
     throw unsupported(fmt::format("collation \"{}\"", name), node.location);
   return expr;
-}
-
-std::string_view keyword_of(const PgQuery__SQLValueFunction& node) {
-  // In the parser's order; the second of a pair has a precision.
-  constexpr auto kKeywords = std::to_array<std::string_view>(
-      {"CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIME", "CURRENT_TIMESTAMP", "CURRENT_TIMESTAMP", "LOCALTIME",
-       "LOCALTIME", "LOCALTIMESTAMP", "LOCALTIMESTAMP", "CURRENT_ROLE", "CURRENT_USER", "USER",
-       "SESSION_USER", "CURRENT_CATALOG", "CURRENT_SCHEMA"});
-  return kKeywords.at(node.op - PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_DATE);
-}
-
-ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
-  const std::string_view keyword = keyword_of(node);
-  if (keyword.ends_with("TIME")) throw unsupported(keyword, node.location);
-  const ExprPtr value = binder_.bind_function(keyword, {}, node.location);
-  const bool rounded = node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_CURRENT_TIMESTAMP_N ||
-                       node.op == PG_QUERY__SQLVALUE_FUNCTION_OP__SVFOP_LOCALTIMESTAMP_N;
-  return rounded ? explicit_cast(value, {value->type.id, std::min(node.typmod, 6)}, node.location) : value;
-}
-
-ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
-  if (node.over != nullptr) return binder_.scope_.window_call(node);
-  if (node.func_variadic != 0) throw unsupported("VARIADIC", node.location);
-  if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
-  if (node.n_args > kMaxArguments)
-    throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
-  std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
-  const std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
-  // gen_random_bytes is pgcrypto's in PostgreSQL, so dumps put it in the public schema.
-  if (!built_in_name({node.funcname, node.n_funcname}, node.location) && !name.starts_with("gen_random_")) {
-    throw SqlError(sqlstate::kUndefinedFunction, "function {}.{} does not exist",
-                   node.funcname[0]->string->sval, name)
-        .at(node.location);
-  }
-  if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty()) {  // As in date(created_at).
-    const std::optional<TypeId> type = find_type(name);
-    if (type && args[0]->kind == ExprKind::kParameter && args[0]->type.id == kUnknown) {
-      throw unsupported(fmt::format("{}() of a parameter without a type", name), node.location);
-    }
-    if (ExprPtr cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : nullptr) return cast;
-  }
-  ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
-  if (result->kind == ExprKind::kAggregate) return aggregate(node, *result);
-  if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0) {
-    throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
-  }
-  if (result->kind == ExprKind::kSetCall) binder_.scope_.allow_set_call(node.location);
-  return result;
-}
-
-ExprPtr NodeBinder::aggregate(const PgQuery__FuncCall& node, Expr call) {
-  if (call.args.empty() && node.agg_star == 0) {
-    throw SqlError(sqlstate::kWrongObjectType,
-                   "count(*) must be used to call a parameterless aggregate function")
-        .at(node.location);
-  }
-  call.distinct = node.agg_distinct != 0;
-  if (node.agg_filter != nullptr) call.filter = binder_.bind_condition(*node.agg_filter, "FILTER");
-  for (ExprPtr& arg : call.args) {
-    if (!call.distinct) break;
-    arg = binder_.resolve_unknown(arg);
-    require_comparable(arg->type.id, "equality", arg->location);
-  }
-  for (const Node* item : NODES(node, agg_order)) {
-    const ExprPtr key = binder_.resolve_unknown(binder_.bind(*item->sort_by->node));
-    require_comparable(key->type.id, "ordering", key->location);
-    const auto is_key = [&](const ExprPtr& arg) { return same_expr(*arg, *key); };
-    if (call.distinct && std::ranges::none_of(call.args, is_key)) {
-      throw SqlError(sqlstate::kInvalidColumnReference,
-                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
-          .at(key->location);
-    }
-    call.args.push_back(key);
-    call.order.push_back(key_order(*item->sort_by));
-  }
-  refuse_set_calls(call.args, "aggregate function calls");
-  if (any_node(call, [&call](const Expr& inner) {
-        return &inner != &call && inner.kind == ExprKind::kAggregate;
-      })) {
-    throw SqlError(sqlstate::kGroupingError, "aggregate function calls cannot be nested").at(node.location);
-  }
-  const auto has_column = [&call](bool outer) {
-    return any_node(call, [outer](const Expr& inner) {
-      return inner.kind == ExprKind::kColumn && (inner.levels_up > 0) == outer;
-    });
-  };
-  if (has_column(true) && !has_column(false))
-    throw unsupported("an aggregate over an outer query's columns", node.location);
-  binder_.scope_.allow_aggregate(node.location);
-  return finish(std::move(call));
 }
 
 }  // namespace tideline::sql

@@ -12,6 +12,8 @@ using ParsedNodes = std::span<PgQuery__Node* const>;
 // The last part of a name that is bare or in pg_catalog. Nothing if it names another schema.
 [[nodiscard]] std::optional<std::string_view> built_in_name(ParsedNodes names, int location);
 [[nodiscard]] std::string_view keyword_of(const PgQuery__SQLValueFunction& node);  // "CURRENT_DATE"
+// Throws 0A000. `construct` is such as "CASE".
+void refuse_set_calls(std::span<const ExprPtr> exprs, std::string_view construct);
 
 class NodeBinder {
  public:
@@ -32,6 +34,8 @@ class NodeBinder {
   ExprPtr array(const PgQuery__AArrayExpr& node, std::optional<Type> element);
   ExprPtr subscript(const PgQuery__AIndirection& node);
   ExprPtr collate(const PgQuery__CollateClause& node);
+
+  // bind_calls.cpp
   ExprPtr keyword_value(const PgQuery__SQLValueFunction& node);
   ExprPtr call(const PgQuery__FuncCall& node);
   ExprPtr aggregate(const PgQuery__FuncCall& node, Expr call);

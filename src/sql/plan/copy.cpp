@@ -1,6 +1,6 @@
 // COPY, as operators between the client and a table or a query.
 #include "sql/copy/format.h"
-#include "sql/exec/modify.h"
+#include "sql/exec/insert.h"
 #include "sql/plan/joins.h"
 
 namespace tideline::sql {

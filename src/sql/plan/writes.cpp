@@ -1,6 +1,7 @@
 // Plans INSERT, UPDATE and DELETE.
 #include <algorithm>
 
+#include "sql/exec/insert.h"
 #include "sql/exec/modify.h"
 #include "sql/exec/table_writer.h"
 #include "sql/plan/joins.h"

@@ -13,27 +13,8 @@ constexpr SqlState kIdleInTransactionTimeout = "25P03";
 constexpr SqlState kTransactionTimeout = "25P04";
 constexpr SqlState kIdleSessionTimeout = "57P05";
 
-constexpr std::size_t kMaxRecentTexts = 32;
-constexpr std::size_t kMaxRecentTextBytes = 16 * kKiB;
-constexpr std::size_t kMaxRowBytes = 256 * kMiB;
-constexpr std::size_t kShownStatementBytes = 200;
-
-// A literal such as 'now' is read when its statement is planned, so that plan is good only once.
-bool may_name_the_present(std::string_view text) {
-  if (!text.contains('\'') && !text.contains("$$")) return false;
-  const std::string lower = lowercase(text);
-  for (std::size_t at = lower.find("now"); at != std::string::npos; at = lower.find("now", at + 1)) {
-    if (lower[at + 3] != '(') return true;
-  }
-  return lower.contains("today") || lower.contains("tomorrow") || lower.contains("yesterday");
-}
-
 Diagnostic fatal(SqlState state, std::string message) {
   return {.severity = "FATAL", .sqlstate = std::string(state), .message = std::move(message)};
-}
-
-WireFormat format_of(std::span<const WireFormat> formats, std::size_t column) {
-  return formats.empty() ? WireFormat::kText : formats[std::min(column, formats.size() - 1)];
 }
 
 Instant deadline_after(Instant start, Duration timeout) {
@@ -45,15 +26,14 @@ Instant deadline_after(Instant start, Duration timeout) {
 Connection::Connection(Services& services, const EngineOptions& options, std::uint32_t id, const Login& login,
                        Client& client, std::function<void()> on_close)
     : id_(id),
-      user_(login.user),
-      address_(login.client_address),
       on_close_(std::move(on_close)),
       runtime_(services, client, id, login.database.empty() ? login.user : login.database,
                killed_.get_token()),
       gate_(runtime_, options.leadership, killed_.get_token()),
       portals_(runtime_),
       block_(runtime_, portals_, gate_),
-      commands_(runtime_, portals_, block_) {}
+      commands_(runtime_, portals_, block_),
+      shown_(id, login) {}
 
 Connection::~Connection() { on_close_(); }
 
@@ -160,27 +140,16 @@ void Connection::note_arrival() {
     snapshot_arrival_ = runtime_.client.arrivals();
 }
 
-void Connection::show_statement(const std::shared_ptr<const Script>& script) {
-  error_text_ = script->text();
-  const std::scoped_lock lock(shown_mutex_);
-  shown_.script = script;
-  shown_.active = true;
-  shown_.transaction_started = block_.started_at();
-}
-
 void Connection::become_idle() {
   Settings& settings = runtime_.settings;
   if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
     was_in_recovery_ = !was_in_recovery_;
     settings.force("in_hot_standby", was_in_recovery_ ? "on" : "off");
   }
-  const bool changed = settings.report(runtime_.client);
-  if (row_.capacity() > kMiB) Bytes().swap(row_);
-  const std::scoped_lock lock(shown_mutex_);
-  if (changed) shown_.application = runtime_.setting("application_name").value_or("");
-  shown_.active = false;
-  shown_.status = status();
-  if (shown_.script && shown_.script->text().size() > kMaxRecentTextBytes) shown_.script.reset();
+  if (settings.report(runtime_.client))
+    shown_.set_application(runtime_.setting("application_name").value_or(""));
+  results_.release_large_buffer();
+  shown_.rest(status());
 }
 
 std::shared_ptr<const Script> Connection::parse_text(std::string_view text) {
@@ -192,11 +161,6 @@ std::shared_ptr<const Script> Connection::parse_text(std::string_view text) {
   return std::make_shared<const Script>(text, &runtime_.services.workspace);
 }
 
-void Connection::remember(std::string key, const std::shared_ptr<Prepared>& prepared) {
-  if (recent_texts_.size() == kMaxRecentTexts) recent_texts_.clear();
-  recent_texts_[std::move(key)] = prepared;
-}
-
 Outcome<> Connection::query(std::string_view text) {
   return guarded([&] {
     commands_.close_statement("");
@@ -204,20 +168,16 @@ Outcome<> Connection::query(std::string_view text) {
       run(portals_.create("", std::move(prepared)), 0, protocol);
       portals_.close("");
     };
-    // A text with literals seldom comes again.
-    const bool repeats = text.size() <= kMaxRecentTextBytes && std::ranges::none_of(text, [](char c) {
-                           return is_digit(c) || c == '\'' || c == '$';
-                         });
-    if (const auto known = repeats ? recent_texts_.find(text) : recent_texts_.end();
-        known != recent_texts_.end()) {
-      run_one(known->second, Protocol::kOnlyStatement);
+    const std::string_view key = RecentTexts::key_of_query(text);
+    if (std::shared_ptr<Prepared> known = recent_texts_.find(key)) {
+      run_one(std::move(known), Protocol::kOnlyStatement);
       return become_idle();
     }
     const std::shared_ptr<const Script> script = parse_text(text);
     const std::vector<const Node*>& statements = script->statements();
     if (statements.size() <= 1) {
       auto prepared = std::make_shared<Prepared>(script, statements.empty() ? nullptr : statements[0]);
-      if (repeats) remember(std::string(text), prepared);
+      recent_texts_.remember(key, prepared);
       run_one(std::move(prepared), Protocol::kOnlyStatement);
       return become_idle();
     }
@@ -232,21 +192,14 @@ Outcome<> Connection::query(std::string_view text) {
 Outcome<> Connection::parse(std::string_view statement, std::string_view text,
                             std::span<const std::uint32_t> parameter_types) {
   return guarded([&] {
-    // Drivers that do not prepare send the same texts again and again.
-    std::string key;
-    if (statement.empty() && text.size() <= kMaxRecentTextBytes) {
-      key.append(text).append(1, '\0').append(reinterpret_cast<const char*>(parameter_types.data()),
-                                              parameter_types.size_bytes());
-      if (const auto known = recent_texts_.find(key); known != recent_texts_.end()) {
-        const Prepared& prepared = *known->second;
-        begin_statement(prepared.node);
-        if (prepared.plannable) (void)runtime_.take_snapshot();
-        if (!prepared.plannable || (prepared.idle_plan && prepared.idle_plan->is_current())) {
-          return commands_.add_statement("", known->second);
-        }
-      }
-    }
     if (statement.empty()) commands_.close_statement("");
+    const std::string key = statement.empty() ? RecentTexts::key_of_parse(text, parameter_types) : "";
+    if (std::shared_ptr<Prepared> known = recent_texts_.find(key)) {
+      begin_statement(known->node);
+      if (known->plannable) (void)runtime_.take_snapshot();
+      if (!known->plannable || (known->idle_plan && known->idle_plan->is_current()))
+        return commands_.add_statement("", std::move(known));
+    }
     const std::shared_ptr<const Script> script = parse_text(text);
     if (script->statements().size() > 1) {
       throw SqlError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
@@ -263,25 +216,9 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
     commands_.describe(*prepared);
     const bool reusable =
         prepared->plannable || (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT));
-    if (!key.empty() && reusable && !may_name_the_present(text)) remember(std::move(key), prepared);
+    if (reusable) recent_texts_.remember(key, prepared);
     commands_.add_statement(statement, std::move(prepared));
   });
-}
-
-const std::vector<ColumnDescription>& Connection::describe_columns(std::span<const OutputColumn> columns,
-                                                                   std::span<const WireFormat> formats) {
-  description_.resize(columns.size());
-  for (std::size_t i = 0; i < columns.size(); ++i) {
-    const OutputColumn& column = columns[i];
-    description_[i] = {column.name,
-                       column.table,
-                       column.column_number,
-                       column.type.oid(),
-                       info_of(column.type.id).length,
-                       column.type.modifier,
-                       format_of(formats, i)};
-  }
-  return description_;
 }
 
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
@@ -290,7 +227,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
     StatementDescription description;
     for (const TypeId type : prepared.parameters.types)
       description.parameter_types.push_back(static_cast<Oid>(type));
-    if (prepared.columns) description.columns = describe_columns(*prepared.columns, {});
+    if (prepared.columns) description.columns = results_.describe(*prepared.columns);
     return description;
   });
 }
@@ -298,7 +235,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
 Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::string_view name) {
   return guarded([&] {
     const Portal& portal = portals_.find(name, "portal");
-    return portal.prepared->columns ? &describe_columns(*portal.prepared->columns, portal.formats) : nullptr;
+    return portal.prepared->columns ? &results_.describe(*portal.prepared->columns, portal.formats) : nullptr;
   });
 }
 
@@ -370,7 +307,8 @@ Outcome<> Connection::sync() {
 
 PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
   begin_statement(portal.prepared->node);
-  show_statement(portal.prepared->script);
+  error_text_ = portal.prepared->script->text();
+  shown_.run(portal.prepared->script, block_.started_at());
   portals_.enter(portal);
   gate_.statement_started();
   bool early = true;
@@ -385,7 +323,9 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
     const bool sends_rows = portal.plan().statement.returns_rows;
     std::uint64_t rows = 0;
     while (const Value* row = portal.next()) {
-      if (sends_rows) send_row(portal, row);
+      if (sends_rows)
+        must(runtime_.client.data_row(
+            results_.encode(portal.plan().statement.query->columns, portal.formats, row)));
       if (++rows != row_limit || !sends_rows) continue;
       portals_.leave(false);
       gate_.statement_ended(false);
@@ -420,7 +360,7 @@ bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protoco
   const PlannedStatement& planned = portal.plan().statement;
   if (!planned.returns_rows) return false;
   if (protocol != Protocol::kExtended)
-    must(runtime_.client.row_description(describe_columns(planned.query->columns, {})));
+    must(runtime_.client.row_description(results_.describe(planned.query->columns)));
   if (row_limit != 0 && planned.counts_writes) portal.spool();
   return false;
 }
@@ -440,29 +380,6 @@ bool Connection::finish(Portal& portal, std::uint64_t rows) {
   const bool early = bare_write || tag_ == "SHOW";
   portal.finish();
   return early;
-}
-
-void Connection::send_row(const Portal& portal, const Value* row) {
-  const std::vector<OutputColumn>& columns = portal.plan().statement.query->columns;
-  row_.clear();
-  Encoder out(row_);
-  out.put(std::byteswap(static_cast<std::uint16_t>(columns.size())));
-  for (std::size_t i = 0; i < columns.size(); ++i) {
-    out.put(std::int32_t{-1});
-    if (row[i].is_null()) continue;
-    const std::size_t start = row_.size();
-    if (format_of(portal.formats, i) == WireFormat::kText) {
-      write_text(columns[i].type.id, row[i], runtime_, row_);
-    } else {
-      write_binary(columns[i].type.id, row[i], row_);
-    }
-    store(row_.data() + start - sizeof(std::int32_t),
-          std::byteswap(static_cast<std::uint32_t>(row_.size() - start)));
-    if (row_.size() > kMaxRowBytes)
-      throw SqlError(sqlstate::kLimitExceeded, "a row of the result is larger than {} MiB",
-                     kMaxRowBytes / kMiB);
-  }
-  must(runtime_.client.data_row(row_));
 }
 
 TransactionStatus Connection::status() const {
@@ -491,27 +408,6 @@ void Connection::kill() {
   killed_.request_stop();
   cancel();
   runtime_.client.disconnect();
-}
-
-SessionInfo Connection::info() const {
-  const std::scoped_lock lock(shown_mutex_);
-  SessionInfo info{.id = id_,
-                   .user = user_,
-                   .application = shown_.application,
-                   .client_address = address_,
-                   .state = "idle",
-                   .connected_for = now() - connected_at_};
-  if (shown_.status == TransactionStatus::kOpen) info.state = "idle in transaction";
-  if (shown_.status == TransactionStatus::kFailed) info.state = "idle in transaction (aborted)";
-  if (shown_.active) info.state = "active";
-  if (gate_.waiting()) info.state = "waiting for a standby";
-  if (info.state != "idle" && shown_.transaction_started)
-    info.transaction_age = now() - *shown_.transaction_started;
-  if (shown_.script) info.statement = clip_to_bytes(shown_.script->text(), kShownStatementBytes);
-  if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
-    info.statement = info.statement.substr(0, at) + "PASSWORD ...";
-  }
-  return info;
 }
 
 }  // namespace tideline::sql

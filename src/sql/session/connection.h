@@ -1,11 +1,11 @@
 // The one implementation of Session.
 #pragma once
 
-#include <atomic>
-#include <mutex>
-
 #include "sql/engine.h"
 #include "sql/session/commands.h"
+#include "sql/session/recent_texts.h"
+#include "sql/session/result_encoder.h"
+#include "sql/session/shown_activity.h"
 
 namespace tideline::sql {
 
@@ -44,29 +44,18 @@ class Connection final : public Session {
 
   // These two are for other threads.
   void kill();
-  [[nodiscard]] SessionInfo info() const;
+  [[nodiscard]] SessionInfo info() const { return shown_.read(gate_.waiting()); }
 
  private:
-  // What other threads may see, under `shown_mutex_`.
-  struct Shown {
-    std::shared_ptr<const Script> script;
-    std::string application;
-    bool active = false;
-    TransactionStatus status = TransactionStatus::kIdle;
-    std::optional<Instant> transaction_started;
-  };
-
   template <class Body>
   auto guarded(Body body) -> Outcome<decltype(body())>;
   Diagnostic handle_failure(const SqlError& error);
 
   void begin_statement(const Node* statement);
   void note_arrival();
-  void show_statement(const std::shared_ptr<const Script>& script);
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
   std::shared_ptr<const Script> parse_text(std::string_view text);
-  void remember(std::string key, const std::shared_ptr<Prepared>& prepared);
   Value read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena);
 
   enum class Protocol : std::uint8_t { kExtended, kOnlyStatement, kOneOfSeveral, kLastOfSeveral };
@@ -74,14 +63,8 @@ class Connection final : public Session {
   // These set `tag_`, and tell whether it may leave before what the session has seen is saved.
   bool start(Portal& portal, std::uint32_t row_limit, Protocol protocol);
   bool finish(Portal& portal, std::uint64_t rows);
-  void send_row(const Portal& portal, const Value* row);
-  const std::vector<ColumnDescription>& describe_columns(std::span<const OutputColumn> columns,
-                                                         std::span<const WireFormat> formats);
 
   std::uint32_t id_;
-  std::string user_;
-  std::string address_;
-  Instant connected_at_ = now();
   std::function<void()> on_close_;
   std::stop_source killed_;
 
@@ -90,19 +73,17 @@ class Connection final : public Session {
   Portals portals_;
   TransactionBlock block_;
   Commands commands_;
-  PreparedMap recent_texts_;  // Unnamed statements that are likely to come again.
+  RecentTexts recent_texts_;
+  ResultEncoder results_{runtime_};
 
   std::string_view error_text_;  // What an error's location refers to.
   Instant statement_started_;
   std::uint64_t snapshot_arrival_ = 0;  // Of the request that takes, or took, the snapshot in use.
   bool was_in_recovery_ = false;
   std::string tag_;
-  Bytes row_;
   Arena anticipated_values_;
-  std::vector<ColumnDescription> description_;
 
-  mutable std::mutex shown_mutex_;
-  Shown shown_;
+  ShownActivity shown_;
 };
 
 }  // namespace tideline::sql

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <mutex>
+
+#include "sql/engine.h"
+#include "sql/parser/parser.h"
+
+namespace tideline::sql {
+
+// What a session is doing, for operators. The session writes it, and any thread may read it.
+class ShownActivity {
+ public:
+  ShownActivity(std::uint32_t id, const Login& login)
+      : identity_{.id = id, .user = login.user, .client_address = login.client_address} {}
+
+  void set_application(std::string name);
+  void run(const std::shared_ptr<const Script>& script, Instant transaction_started);
+  void rest(TransactionStatus status);
+
+  [[nodiscard]] SessionInfo read(bool answer_is_held) const;
+
+ private:
+  const Instant connected_at_ = now();
+  mutable std::mutex mutex_;  // Guards all below.
+  SessionInfo identity_;
+  std::shared_ptr<const Script> script_;
+  bool active_ = false;
+  TransactionStatus status_ = TransactionStatus::kIdle;
+  Instant transaction_started_ = connected_at_;
+};
+
+}  // namespace tideline::sql
