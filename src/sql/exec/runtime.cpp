@@ -237,28 +237,27 @@ void Runtime::set(std::string_view name, std::optional<std::string_view> value, 
   if (!value || !key.starts_with("transaction_") || key == "transaction_timeout") {
     return settings.set(key, value, local);
   }
+  const auto require_fresh = [&](std::string_view what) {
+    if (!mode.has_queried && !mode.in_savepoint) return;
+    throw SqlError(sqlstate::kActiveTransaction, "{} must be set before any query or savepoint", what);
+  };
   if (key == "transaction_isolation") {
     const IsolationLevel level = parse_isolation(*value);
     if (level == mode.isolation) return;
-    if (mode.has_queried) {
-      throw SqlError(sqlstate::kActiveTransaction,
-                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");
-    }
+    require_fresh("the transaction's isolation level");
     mode.isolation = level;
     transaction.set_isolation(mode.repeatable() ? txn::Isolation::kRepeatableRead
                                                 : txn::Isolation::kReadCommitted);
   } else if (key == "transaction_read_only") {
     const bool read_only = parse_flag(key, *value);
-    if (!read_only && mode.read_only && mode.has_queried) {
-      throw SqlError(sqlstate::kActiveTransaction,
-                     "transaction read-write mode must be set before any query");
-    }
+    if (!read_only && mode.read_only) require_fresh("the transaction's read-write mode");
     if (!read_only && in_recovery()) {
       throw SqlError(sqlstate::kFeatureNotSupported,
                      "cannot set transaction read-write mode during recovery");
     }
     mode.read_only = read_only;
   } else if (key == "transaction_deferrable") {
+    require_fresh("DEFERRABLE");
     mode.deferrable = parse_flag(key, *value);  // As in PostgreSQL, it matters only to SERIALIZABLE.
   } else {
     settings.set(key, value, local);

@@ -27,6 +27,7 @@ struct TransactionMode {
   bool read_only = false;
   bool deferrable = false;
   bool has_queried = false;
+  bool in_savepoint = false;
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
 

@@ -63,15 +63,16 @@ class BufferedAggregate final : public RunningAggregate {
 
   void open() override {
     RunningAggregate::open();
-    rows_.reset();
-    rows_.finish();
     read_ahead();
+    gather_frame();
   }
 
   bool next() override {
     tick();
     while (!rows_.next()) {
       if (!has_row_ahead_) return false;
+      // A second frame means keys, and so a sort below, which fills every slot anew for each row.
+      slots().restore(kept_, row_ahead_);
       gather_frame();
     }
     slots().restore(kept_, rows_.record().payload);
@@ -96,8 +97,8 @@ class BufferedAggregate final : public RunningAggregate {
     slots().save(kept_, row_ahead_);
   }
 
+  // The slots hold its first row.
   void gather_frame() {
-    slots().restore(kept_, row_ahead_);
     rows_.reset();
     frame_key_ = key_ahead_;
     for (std::uint64_t number = 0; has_row_ahead_ && key_ahead_ == frame_key_; ++number, read_ahead()) {

@@ -42,3 +42,6 @@ INSERT INTO pb SELECT id + 100, x, (SELECT count(*) FROM pb) FROM pa
 INSERT INTO pb AS b VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET v = (SELECT excluded.v + b.id + count(*) FROM pa)
 SELECT * FROM pb ORDER BY 1
 DROP TABLE pa, pb
+
+-- A window without keys reads straight from a join, which still uses the values of its outer row.
+SELECT a.t, b, count(*) OVER () FROM (VALUES ('first'), ('second')) a (t), generate_series(1, length(a.t)) b ORDER BY 1, 2

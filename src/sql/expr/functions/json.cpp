@@ -239,8 +239,8 @@ void add_json_functions(FunctionTable& table) {
   table.add("?", {kJsonb, kText}, kBool, has_key);
   table.add("@>", {kJsonb, kJsonb}, kBool, containment<0>);
   table.add("<@", {kJsonb, kJsonb}, kBool, containment<1>);
-  table.refuse("@>", {kAnyArray, kAnyArray});
-  table.refuse("<@", {kAnyArray, kAnyArray});
+  table.refuse("@>", {kAnyType, kAnyType});  // For arrays and ranges.
+  table.refuse("<@", {kAnyType, kAnyType});
   table.add("||", {kJsonb, kJsonb}, kJsonb, concatenate);
   table.add("-", {kJsonb, kText}, kJsonb, remove_items);
   table.add("-", {kJsonb, kInt4}, kJsonb, remove_items);

@@ -132,6 +132,7 @@ Value extract_from_interval(const Call& call) {
   }
   if (unit && *unit < kDay) return clock_part(interval.micros, *unit);
   if (unit == kDay) return Value::decimal(interval.days, 0);
+  if (unit == kWeek) return Value::decimal(interval.days / 7, 0);
   if (unit == kMonth) return Value::decimal(interval.months % 12, 0);
   if (unit == kYear) return Value::decimal(interval.months / 12, 0);
   refuse_unit(call);
