@@ -104,6 +104,8 @@ class TcpStream final : public Stream {
   Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {
     if (reads_shut_) return shut_down();
     if (tls_) return tls_->read_some(into, deadline);
+    // A caller that spins must not keep taking the socket's lock, which arriving data needs.
+    if (deadline == Instant()) TRY(socket_.wait(POLLIN, deadline));
     while (true) {
       const ssize_t got =
           ::recv(socket_.descriptor(), into.data(), into.size(), deadline == kNever ? 0 : MSG_DONTWAIT);
@@ -111,7 +113,6 @@ class TcpStream final : public Stream {
       if (got == 0) return fail(ErrorCode::kUnavailable, "the connection was closed");
       if (errno == EINTR) continue;
       if (errno != EAGAIN) return socket_error(errno, "receiving");
-      if (deadline == Instant()) return fail(ErrorCode::kTimeout, "nothing came");  // A mere poll.
       TRY(socket_.wait(POLLIN, deadline));
     }
   }
