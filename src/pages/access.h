@@ -1,7 +1,7 @@
 // How the layers above read and change pages.
 //
 // The recipe: pin every page (may read the disk, wait or fail), latch, check, edit, commit. Never
-// pin while holding a latch (I5); try_pin() is the exception. Nothing can fail after the first edit.
+// pin while holding a latch (I5). Nothing can fail after the first edit.
 #pragma once
 
 #include <algorithm>

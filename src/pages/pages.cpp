@@ -57,9 +57,9 @@ Result<PagePin> PageCache::pin_new(PageId id) {
   return parts_->table.find_or_add(id);
 }
 
-PagePin PageCache::try_pin(PageId id) {
-  PagePin pinned = parts_->table.find(id);
-  return pinned && pinned.frame().ready() ? std::move(pinned) : PagePin();
+bool PageCache::holds(PageId id) {
+  const PagePin pinned = parts_->table.find(id);
+  return pinned && pinned.frame().ready();
 }
 
 Lsn PageCache::applied() const { return parts_->position.applied(); }

@@ -43,10 +43,8 @@ class PageCache {
   // For a page whose first edit will be Change::clear(): skips the read. Past the end of the files
   // it takes disk space first, or fails with kDiskFull.
   [[nodiscard]] Result<PagePin> pin_new(PageId id);
-  // Empty unless the page is in memory. Never waits, so it is allowed under a latch. Primary only.
-  [[nodiscard]] PagePin try_pin(PageId id);
-  // Whether the page is in memory. Only a hint.
-  [[nodiscard]] bool holds(PageId id) { return static_cast<bool>(try_pin(id)); }
+  // Whether the page is in memory. Only a hint. Never waits, so it is allowed under a latch.
+  [[nodiscard]] bool holds(PageId id);
   // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.
   void prefetch(std::span<const PageId> pages);
   [[nodiscard]] std::size_t prefetch_limit() const { return capacity_pages() / 32; }

@@ -25,7 +25,7 @@ class LostWrite : public testing::Test {
   }
 
   void evict_the_victim() {
-    for (std::uint64_t page = 100; node_.cache->try_pin(kVictim); ++page) {
+    for (std::uint64_t page = 100; node_.cache->holds(kVictim); ++page) {
       for (std::uint64_t i = 0; i < 1000; ++i) (void)must(node_.cache->pin(PageId{page * 1000 + i}));
     }
   }
