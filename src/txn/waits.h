@@ -8,6 +8,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <list>
 #include <mutex>
 #include <vector>
@@ -107,15 +108,16 @@ class Waits {
   enum class Courtesy : bool { kNone, kToEarlier };
 
   void dequeue(Waiter& waiter);  // With the mutex held.
-  // Sleeps until `ready(bool overdue)`, with the checks that every wait needs.
-  template <class Ready>
-  Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, Ready ready);
+  // Sleeps until `ready`, with the checks that every wait needs.
+  using Ready = std::function<bool(bool overdue)>;
+  Result<> sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, const Ready& ready);
   Result<> wait_for_table(Waiter& waiter, TableLock lock);
   void bar_newcomers(Waiter& waiter, Duration patience);
   void stand_aside(Waiter& waiter);
   void stop_standing_aside_for(Waiter& waiter, Waiter& holder);
   void wake_table_waiters(TableLock released);
   [[nodiscard]] std::vector<const Waiter*> blockers(const Waiter& waiter, Courtesy courtesy) const;
+  void add_table_blockers(const Waiter& waiter, Courtesy courtesy, std::vector<const Waiter*>& found) const;
   [[nodiscard]] bool waits_for_itself(const Waiter& waiter, Courtesy courtesy) const;
   std::atomic<std::uint32_t>& strong_locks(std::uint64_t table) const;
 
