@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "tree/large.h"
+#include "txn/history.h"
 #include "txn/state.h"
 #include "txn/undo.h"
 
@@ -27,19 +28,6 @@ struct Newest {
   [[nodiscard]] bool exists() const { return index && !header.has(RowHeader::kErased); }
 };
 
-// What happened to a row after the version that the caller saw.
-struct Aftermath {
-  bool changed = false;
-  bool changed_by_us = false;
-  bool erased = false;
-  struct Move {
-    Bytes to;
-    TransactionId writer;
-    std::uint64_t write_number;
-  };
-  std::optional<Move> move;
-};
-
 // A row that is only locked exists whatever becomes of its holder, which an insertion need not await.
 enum class Locks : bool { kAwait, kIgnore };
 enum class Holder : bool { kAwait, kReport };
@@ -51,6 +39,7 @@ class RowWriter {
       : state_(state),
         reader_(state.reader),
         view_(snapshot.view()),
+        history_(reader_, view_),
         tree_(state.database.cache, tree),
         start_(state.savepoint()) {}
   RowWriter(const RowWriter&) = delete;
@@ -93,17 +82,8 @@ class RowWriter {
   // Releases the latch.
   Result<> report_existing(Newest& newest, ByteView key, Row* existing);
   Result<> look_past_locks(RowHeader header, Row* existing);
-  Result<bool> changed_beneath_holder(RowHeader held, const RowHeader& seen);
-  Result<> refuse_if_snapshot_sees_row(RowHeader header);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
-  // Whether another transaction updated the row, and nothing else can have happened to it since `seen`.
-  [[nodiscard]] bool plainly_updated(const RowHeader& version, const RowHeader& seen) const {
-    return version.writer != reader_.own.id && version.life == seen.life &&
-           !version.has(RowHeader::kErased | RowHeader::kLockOnly);
-  }
-  Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
-  Result<std::optional<RowHeader>> find_arrival(RowHeader newest, const Aftermath::Move& move);
   Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held);
   // Releases the latch.
   Result<> hand_back(Newest& newest, Row& row);
@@ -111,6 +91,7 @@ class RowWriter {
   TransactionState& state_;
   VersionReader& reader_;
   const Snapshot::View& view_;
+  RowHistory history_;
   Tree tree_;
   Savepoint start_;
   Primary* primary_ = nullptr;
@@ -225,7 +206,12 @@ Result<Insertion> RowWriter::insert(ByteView key, const NewVersion& version, Row
       if (state_.isolation == Isolation::kRepeatableRead && newest.index &&
           newest.header != checked_erasure) {
         newest.leaf.latch.release();
-        TRY(refuse_if_snapshot_sees_row(newest.header));
+        // A key shows one row. Ours would hide the erased one from the snapshot in this tree, but not in
+        // the table's other trees, so an index and a scan would disagree.
+        if (TRY(history_.snapshot_still_sees_row(newest.header))) {
+          return fail(ErrorCode::kConflict,
+                      "could not serialize access due to concurrent removal of the same key");
+        }
         checked_erasure = newest.header;
         continue;
       }
@@ -257,24 +243,9 @@ Result<> RowWriter::report_existing(Newest& newest, ByteView key, Row* existing)
   return look_past_locks(newest.header, existing);
 }
 
-// A key shows one row. Ours would hide the erased one from the snapshot in this tree, but not in
-// the table's other trees, so an index and a scan would disagree.
-Result<> RowWriter::refuse_if_snapshot_sees_row(RowHeader header) {
-  while (header.writer >= view_.decided && header.writer != reader_.own.id &&
-         (header.has(RowHeader::kLockOnly) || TRY(reader_.commit_of(view_, header)) > view_.position)) {
-    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous_header();
-    if (!previous) return {};
-    header = *previous;
-  }
-  if (header.has(RowHeader::kErased)) return {};
-  return fail(ErrorCode::kConflict, "could not serialize access due to concurrent removal of the same key");
-}
-
 // A duplicate is the last real change, which is committed or our own.
 Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
-  while (header.writer >= view_.decided && header.has(RowHeader::kLockOnly)) {
-    header = TRY(reader_.record_of(view_, header)).previous_header().value_or(RowHeader());
-  }
+  header = TRY(history_.last_change(header));
   const bool own = header.writer == reader_.own.id;
   const Lsn commit = own || header.writer < view_.decided ? Lsn() : TRY(reader_.commit_of(view_, header));
   reader_.depend_on(commit);
@@ -284,17 +255,6 @@ Result<> RowWriter::look_past_locks(RowHeader header, Row* existing) {
   existing->written_since_snapshot =
       own && TRY(reader_.record_of(view_, header)).write_number > view_.own_writes;
   return {};
-}
-
-// Whether a commit had changed the version that was seen, before the row's present holder came.
-Result<bool> RowWriter::changed_beneath_holder(RowHeader held, const RowHeader& seen) {
-  for (RowHeader header = held; header != seen && header.writer >= view_.decided;) {
-    if (header.writer != held.writer && !header.has(RowHeader::kLockOnly)) return true;
-    const std::optional<RowHeader> previous = TRY(reader_.record_of(view_, header)).previous_header();
-    if (!previous) break;
-    header = *previous;
-  }
-  return false;
 }
 
 Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
@@ -307,47 +267,6 @@ Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
   }
 }
 
-Result<Aftermath> RowWriter::trace_back(Bytes stored, const RowHeader& seen) {
-  Aftermath after;
-  for (RowHeader header = header_of(stored); header != seen; header = header_of(stored)) {
-    if (plainly_updated(header, seen)) {
-      after.changed = true;
-      break;
-    }
-    if (!header.has(RowHeader::kLockOnly)) {
-      after.changed = true;
-      after.changed_by_us = after.changed_by_us || header.writer == reader_.own.id;
-    }
-    const bool decided = header.writer < view_.decided;
-    const RowRecord record = decided ? RowRecord() : TRY(reader_.record_of(view_, header));
-    // The earliest erasure is the one that ended the row that was seen.
-    if (header.has(RowHeader::kErased)) {
-      after.erased = true;
-      after.move.reset();
-      if (header.has(RowHeader::kMoved))
-        after.move = {Bytes(value_of(stored)), header.writer, record.write_number};
-    }
-    if (!record.previous) break;
-    TRY(record.previous->restore(stored));
-  }
-  return after;
-}
-
-// The version with which a moved row began under its new key. Other rows may have had the key since.
-Result<std::optional<RowHeader>> RowWriter::find_arrival(RowHeader newest, const Aftermath::Move& move) {
-  std::optional<RowHeader> arrival;
-  for (RowHeader header = newest; header.writer >= view_.decided;) {
-    const RowRecord record = TRY(reader_.record_of(view_, header));
-    if (header.writer == move.writer && record.write_number > move.write_number) {
-      arrival = header;
-    } else if (arrival) {
-      break;
-    }
-    header = record.previous_header().value_or(RowHeader());
-  }
-  return arrival;
-}
-
 // Brings the row up to its newest version, under whatever key that is.
 Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held) {
   while (after.move && !after.changed_by_us) {
@@ -357,9 +276,9 @@ Result<Outcome> RowWriter::catch_up(Row& row, Bytes stored, Aftermath after, Hol
     if (newest.held) return Outcome::kHeld;
     stored = newest.stored;
     newest.leaf.latch.release();
-    const auto arrival = TRY(find_arrival(newest.header, *after.move));
+    const auto arrival = TRY(history_.find_arrival(newest.header, *after.move));
     if (!arrival) return Outcome::kGone;
-    after = TRY(trace_back(stored, *arrival));
+    after = TRY(history_.trace_back(stored, *arrival));
   }
   if (after.changed_by_us) return Outcome::kOwnWrite;
   if (after.erased) return Outcome::kGone;
@@ -380,7 +299,7 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version, Holder i
     row.leaf = newest.leaf.number();
     if (newest.held) {
       newest.leaf.latch.release();
-      if (TRY(changed_beneath_holder(newest.header, expected))) TRY(unless_repeatable());
+      if (TRY(history_.changed_beneath_holder(newest.header, expected))) TRY(unless_repeatable());
       if (if_held == Holder::kReport) return Outcome::kHeld;
       holder = Holder::kAwait;
       continue;
@@ -398,10 +317,10 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version, Holder i
       return Outcome::kDone;
     }
 
-    if (!plainly_updated(newest.header, expected)) {
+    if (!history_.plainly_updated(newest.header, expected)) {
       Bytes stored(newest.stored);
       newest.leaf.latch.release();
-      const Aftermath after = TRY(trace_back(stored, expected));
+      const Aftermath after = TRY(history_.trace_back(stored, expected));
       if (!after.changed) {
         expected = newest.header;
         continue;

@@ -78,6 +78,28 @@ TEST_F(IsolationTest, AWaitingUpdateFollowsARowToItsNewKey) {
             (Contents{{"a", "another row"}, {"b", "2"}, {"m", "another row"}, {"z", "moved!"}}));
 }
 
+TEST_F(IsolationTest, AnUpdateDoesNotFollowAnotherRowThatHadItsKeyMuchLater) {
+  Client late(node);
+  const Snapshot snapshot = late.statement();
+  Row seen;
+  ASSERT_TRUE(must(late.txn.get(snapshot, table, "a", seen)));
+
+  Client other(node);
+  for (int life = 0; life < 256; ++life) {  // So many that the header's count of them wraps around.
+    must(other.erase(table, "a"));
+    must(other.insert(table, "a", "another row"));
+  }
+  {
+    const Snapshot moving = other.statement();
+    Row row;
+    ASSERT_TRUE(must(other.txn.get(moving, table, "a", row)));
+    ASSERT_EQ(must(other.txn.erase(moving, table, row, "z")), Outcome::kDone);
+  }
+  must(other.insert(table, "z", "another row"));
+  other.commit();
+  EXPECT_EQ(must(late.txn.update(snapshot, table, seen, "x")), Outcome::kGone);
+}
+
 TEST_F(IsolationTest, RepeatableReadFailsOnAChangeButNotOnAMereLock) {
   Client repeatable(node, Isolation::kRepeatableRead);
   Client other(node);
