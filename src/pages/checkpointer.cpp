@@ -11,17 +11,22 @@ namespace {
 constexpr std::size_t kBatchPages = 128;
 constexpr std::size_t kStepsPerRound = 8;
 constexpr std::size_t kWriters = 3;  // One prepares a batch while the others wait for the disk.
-// A page that has not changed for this many steps is written, or its patch would be stored for ever.
-constexpr std::size_t kIdleSteps = 4 * kStepsPerRound;
+constexpr std::size_t kRememberedSteps = 64 * kStepsPerRound;  // No patch outlasts that many rounds.
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(whole * share);
 }
 
+// Sorts them, and gives each page once.
+std::span<const OwedPage> in_file_order(std::span<OwedPage> owed) {
+  std::ranges::sort(owed, {}, &OwedPage::page);
+  return {owed.begin(), std::ranges::unique(owed, {}, &OwedPage::page).begin()};
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
-                           const Loader& loader, const CachePosition& position, const PageOptions& options)
+                           Loader& loader, const CachePosition& position, const PageOptions& options)
     : control_(control),
       table_(table),
       files_(files),
@@ -38,8 +43,8 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   const Instant began = now();
   const Pace pace = [&](double share) { return sleep_for(began + share_of(spread, share) - now(), stop); };
   const Lsn goal = position_.settled().get();
-  const std::vector<OwedPage> owed = owed_before(goal);
-  TRY(write(owed, goal, pace, stop));
+  std::vector<OwedPage> owed = owed_before(goal);
+  TRY(write(in_file_order(owed), goal, pace, stop));
   if (!owed.empty() && !pace(1)) return fail(ErrorCode::kStopped, "the checkpoint was stopped");
   return record(goal);
 }
@@ -49,8 +54,6 @@ std::vector<OwedPage> Checkpointer::owed_before(Lsn goal) const {
   for (const Frame& frame : table_.frames()) {
     if (const Lsn since = frame.dirty_since.load(); since < goal) owed.push_back({frame.id, since});
   }
-  std::ranges::sort(owed, {}, [](const OwedPage& one) { return std::pair(one.page, one.since); });
-  owed.erase(std::ranges::unique(owed, {}, &OwedPage::page).begin(), owed.end());
   return owed;
 }
 
@@ -120,9 +123,7 @@ Result<> Checkpointer::record(Lsn redo, const PatchBatch* patches) {
   });
   if (!recorded) panic(recorded.error().message);
   // No sooner, or a requested checkpoint might pass these pages over.
-  for (const PageId id : stored ? std::span(patches->pages()) : std::span<const PageId>()) {
-    if (const PagePin pin = table_.find(id)) raise_to(pin.frame().dirty_since, stored->goal);
-  }
+  if (stored) patches->note_recorded();
   raise_to(redo_, redo);
   ++completed_;
   return fault_point("checkpoint.recorded");
@@ -133,27 +134,32 @@ Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const
                                       const std::stop_token& stop) {
   const Lsn goal = position_.settled().get();
   if (goal <= redo_) return from;
-  const std::vector<OwedPage> owed = owed_before(goal);
-  const auto first = std::ranges::lower_bound(owed, from, {}, &OwedPage::page);
+  std::vector<OwedPage> owed = owed_before(goal);
+  const auto first =
+      std::ranges::partition(owed, [&](const OwedPage& one) { return one.page < from; }).begin();
   const auto steps = static_cast<std::ptrdiff_t>(steps_left);
   const auto last = first + (owed.end() - first + steps - 1) / steps;
-  PatchBatch patches(goal);
+  std::ranges::nth_element(first, last, owed.end(), {}, &OwedPage::page);
+  const std::span<const OwedPage> share = in_file_order({first, last});
+
   goals_.push_back(goal);
-  if (goals_.size() > kIdleSteps) goals_.pop_front();
-  const Lsn idle_before = goals_.size() == kIdleSteps ? goals_.front() : Lsn();
-  TRY(write(patches.add_cheapest(table_, {first, last}, room_for_patches(), idle_before), goal, pace, stop));
+  if (goals_.size() > kRememberedSteps) goals_.erase(goals_.begin());
+  PatchBatch patches(table_, loader_.deferred(), goal, position_.consistent_at, [this](Lsn position) {
+    return (goals_.end() - std::ranges::lower_bound(goals_, position)) / kStepsPerRound;
+  });
+  TRY(write(patches.add_cheapest(share, room_for_patches()), goal, pace, stop));
 
   Lsn redo = goal;
   for (auto page = owed.begin(); page != owed.end(); ++page) {
     if (page < first || page >= last) redo = std::min(redo, page->since);
   }
-  if (!patches.pages().empty()) {
+  if (!patches.empty()) {
     TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
     TRY(record(redo, &patches));
   } else if (redo > redo_) {
     TRY(record(redo));
   }
-  return first == last ? from : std::prev(last)->page + 1;
+  return share.empty() ? from : share.back().page + 1;
 }
 
 // The redo pointer trails by one round and one step, so a page is written about once in that distance.

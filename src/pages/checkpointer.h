@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <thread>
 
@@ -17,8 +16,8 @@ namespace tideline {
 // and writes whole pages.
 class Checkpointer {
  public:
-  Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
-               const Loader& loader, const CachePosition& position, const PageOptions& options);
+  Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer, Loader& loader,
+               const CachePosition& position, const PageOptions& options);
 
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
   // Ends the sweep. It may be waiting for a standby.
@@ -30,7 +29,7 @@ class Checkpointer {
   // Waits until this share of the writes is due; false to give up.
   using Pace = std::function<bool(double share)>;
 
-  // Sorted by page.
+  // In no order, and a page may come twice.
   [[nodiscard]] std::vector<OwedPage> owed_before(Lsn goal) const;
   Result<> write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
   Result<> write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
@@ -44,11 +43,11 @@ class Checkpointer {
   FrameTable& table_;
   PageFiles& files_;
   PageWriter& writer_;
-  const Loader& loader_;
+  Loader& loader_;
   const CachePosition& position_;
   const PageOptions options_;
   const std::vector<PatchFile> inherited_;
-  std::deque<Lsn> goals_;  // Of the sweep's latest steps.
+  std::vector<Lsn> goals_;  // Of the sweep's latest steps.
   std::atomic<Lsn> redo_;
   std::atomic<std::uint64_t> completed_ = 0;
   std::jthread thread_;

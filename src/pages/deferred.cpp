@@ -5,24 +5,19 @@
 namespace tideline {
 
 void EditChain::append(const Edit& edit, Lsn record_end) {
-  Encoder(edits_).put_varint(record_end.bytes_since(since_));
+  Encoder(edits_).put_varint(record_end.bytes_since(start_));
   edit.encode(edits_);
 }
 
 bool EditChain::apply(char* page, bool torn) const {
-  for (Decoder in(edits_); !in.finished();) {
-    const Lsn position = since_ + in.get_varint();
-    const std::optional<Edit> edit = Edit::decode(in);
-    CHECK(edit.has_value());
-    torn = !apply_edit(page, torn, *edit, position);
-  }
+  for_each([&](const Edit& edit, Lsn position) { torn = !apply_edit(page, torn, edit, position); });
   return !torn;
 }
 
 DeferredEdits::Slot::Slot(DeferredEdits& all, PageId page)
     : all_(all), page_(page), stripe_(all.stripes_[number_of(page) % kStripes]), lock_(stripe_.latch) {}
 
-const EditChain* DeferredEdits::Slot::chain() const {
+EditChain* DeferredEdits::Slot::chain() const {
   const auto found = stripe_.chains.find(number_of(page_));
   return found == stripe_.chains.end() ? nullptr : &found->second;
 }

@@ -21,14 +21,28 @@ struct OwedPage {
 // The replayed edits that one page has not had yet, in log order.
 class EditChain {
  public:
-  explicit EditChain(Lsn since) : since_(since) {}
+  explicit EditChain(Lsn start) : start_(start), since_(start) {}
 
   void append(const Edit& edit, Lsn record_end);
   // As apply_edit(), for each.
   [[nodiscard]] bool apply(char* page, bool torn) const;
 
+  // Calls `visit` with each edit and the end of its record.
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (Decoder in(edits_); !in.finished();) {
+      const Lsn position = start_ + in.get_varint();
+      const std::optional<Edit> edit = Edit::decode(in);
+      CHECK(edit.has_value());
+      visit(*edit, position);
+    }
+  }
+
   // The start of the first edit's record.
+  [[nodiscard]] Lsn start() const { return start_; }
+  // Where the edits begin that no patch holds.
   [[nodiscard]] Lsn since() const { return since_; }
+  void note_patched(Lsn until) { since_ = std::max(since_, until); }
   [[nodiscard]] std::size_t size() const { return edits_.size(); }
   // With its share of a table that is half empty.
   [[nodiscard]] std::size_t memory() const {
@@ -36,6 +50,7 @@ class EditChain {
   }
 
  private:
+  Lsn start_;
   Lsn since_;
   Bytes edits_;
 };
@@ -54,7 +69,7 @@ class DeferredEdits {
     Slot(DeferredEdits& all, PageId page);
 
     // Null when the page has none.
-    [[nodiscard]] const EditChain* chain() const;
+    [[nodiscard]] EditChain* chain() const;
     const EditChain& append(const Edit& edit, Lsn record_start, Lsn record_end);
     void erase();
 

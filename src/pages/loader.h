@@ -36,7 +36,7 @@ class Loader {
   void read_deferred_pages(bool caught_up);
   // Edits only ever move from here to a dirty frame, and from there to the files. So whoever looks for
   // a page's changes in that order misses none.
-  [[nodiscard]] const DeferredEdits& deferred() const { return deferred_; }
+  [[nodiscard]] DeferredEdits& deferred() { return deferred_; }
 
   // A page that is still torn once replay is consistent is damaged.
   [[nodiscard]] std::optional<Error> damage() const;

@@ -12,14 +12,7 @@ constexpr Format kFormat{"TLPATCHS", 1};
 constexpr std::size_t kBookkeepingBytes = 128;  // For each patch, in memory after a restart.
 // A patch is stored anew each round, so a larger one soon costs more than writing its page once.
 constexpr std::uint64_t kLargestCost = kPageBytes / 4;
-
-// A page that nobody has used since the clock passed is about to be evicted, and so written anyway.
-std::size_t cost_of(const ReadLatch& page, Lsn idle_before) {
-  const Frame& frame = page.frame();
-  if (!frame.ready() || !frame.dirty() || !frame.referenced || page.position() < idle_before)
-    return kPageBytes;
-  return frame.changed.bytes() + kBookkeepingBytes;
-}
+constexpr std::uint64_t kMustBeWritten = kPageBytes;
 
 Path path_of(const Control& control, std::uint32_t number) {
   return control.data_dir() / "patches" / fmt::format("{:02}.patches", number);
@@ -41,25 +34,27 @@ Result<ByteView> read_patches(const Path& path, const PatchFile& expected, ByteS
 
 }  // namespace
 
-std::vector<OwedPage> PatchBatch::add_cheapest(const FrameTable& table, std::span<const OwedPage> owed,
-                                               std::uint64_t room, Lsn idle_before) {
-  std::vector<std::pair<std::size_t, std::size_t>> cheapest;  // A cost, and an index into `owed`.
-  for (std::size_t index = 0; room > 0 && index < owed.size(); ++index) {
-    const PagePin pin = table.search(owed[index].page);
-    if (pin && pin.frame().ready()) cheapest.emplace_back(cost_of(ReadLatch(pin), idle_before), index);
-  }
+PatchBatch::PatchBatch(FrameTable& table, DeferredEdits& deferred, Lsn goal, Lsn consistent_at, Age age)
+    : table_(table),
+      deferred_(deferred),
+      goal_(goal),
+      consistent_at_(consistent_at),
+      age_(std::move(age)),
+      reach_(goal) {}
+
+std::vector<OwedPage> PatchBatch::add_cheapest(std::span<const OwedPage> owed, std::uint64_t room) {
+  std::vector<std::pair<std::uint64_t, std::size_t>> cheapest;  // A cost, and an index into `owed`.
+  for (std::size_t index = 0; room > 0 && index < owed.size(); ++index)
+    cheapest.emplace_back(offer(owed[index].page, 0), index);
   std::ranges::sort(cheapest);
 
-  const auto fits = [&](std::size_t cost) { return cost <= std::min(room - cost_, kLargestCost); };
   std::vector<bool> patched(owed.size());
   for (const auto& [expected_cost, index] : cheapest) {
-    if (!fits(expected_cost)) break;
-    const PagePin pin = table.search(owed[index].page);
-    if (!pin || !pin.frame().ready()) continue;
-    const ReadLatch page(pin);
-    const std::size_t cost = cost_of(page, idle_before);
-    if (!fits(cost)) continue;
-    add(page);
+    const std::uint64_t limit = std::min(room - cost_, kLargestCost);
+    if (expected_cost > limit) break;
+    const std::uint64_t cost = offer(owed[index].page, limit);
+    if (cost > limit) continue;
+    pages_.push_back(owed[index].page);
     cost_ += cost;
     patched[index] = true;
   }
@@ -70,14 +65,51 @@ std::vector<OwedPage> PatchBatch::add_cheapest(const FrameTable& table, std::spa
   return others;
 }
 
-void PatchBatch::add(const ReadLatch& page) {
-  const Frame& frame = page.frame();
-  runs_.clear();
-  frame.changed.encode_runs(page.body(), runs_);
-  Encoder(patches_).put(page.position());
-  Edit{frame.id, stated_body_crc(frame.page), false, runs_}.encode(patches_);
-  pages_.push_back(frame.id);
-  reach_ = std::max(reach_, page.position());
+// In the order in which changes move: from a chain to a frame.
+std::uint64_t PatchBatch::offer(PageId page, std::uint64_t limit) {
+  if (const DeferredEdits::Slot slot(deferred_, page); const EditChain* chain = slot.chain()) {
+    if (chain->start() < consistent_at_) return kMustBeWritten;  // Only that mends it, if it is torn.
+    Lsn last_change;
+    chain->for_each([&](const Edit&, Lsn position) { last_change = position; });
+    const std::uint64_t cost = cost_of(chain->size(), last_change);
+    if (cost <= limit) chain->for_each([&](const Edit& edit, Lsn position) { add(edit, position); });
+    return cost;
+  }
+  const PagePin pin = table_.search(page);
+  // A page that nobody has used since the clock passed is about to be evicted, and so written anyway.
+  if (!pin || !pin.frame().ready() || !pin.frame().referenced) return kMustBeWritten;
+  const ReadLatch latch(pin);
+  const Frame& frame = pin.frame();
+  if (!frame.ready() || !frame.dirty()) return kMustBeWritten;
+  const std::uint64_t cost = cost_of(frame.changed.bytes(), latch.position());
+  if (cost <= limit) {
+    runs_.clear();
+    frame.changed.encode_runs(latch.body(), runs_);
+    add({page, stated_body_crc(frame.page), false, runs_}, latch.position());
+  }
+  return cost;
+}
+
+// A page that no longer changes is written once its patch has been stored for as many bytes as that takes.
+std::uint64_t PatchBatch::cost_of(std::size_t bytes, Lsn last_change) const {
+  const std::uint64_t cost = bytes + kBookkeepingBytes;
+  return cost * age_(last_change) < kPageBytes ? cost : kMustBeWritten;
+}
+
+void PatchBatch::add(const Edit& edit, Lsn position) {
+  Encoder(patches_).put(position);
+  edit.encode(patches_);
+  reach_ = std::max(reach_, position);
+}
+
+void PatchBatch::note_recorded() const {
+  for (const PageId page : pages_) {
+    if (const DeferredEdits::Slot slot(deferred_, page); EditChain* chain = slot.chain()) {
+      chain->note_patched(goal_);
+    } else if (const PagePin pin = table_.find(page)) {
+      raise_to(pin.frame().dirty_since, goal_);
+    }
+  }
 }
 
 // Files are overwritten, since freeing blocks and taking new ones both hold up the log's syncs.

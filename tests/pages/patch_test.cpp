@@ -40,6 +40,27 @@ TEST(Patches, APageThatNoLongerChangesIsWrittenAndItsPatchDropped) {
   EXPECT_EQ(node.cache->statistics().dirty_pages, 0);
 }
 
+TEST(Patches, SpareAStandbyReadingThePagesThatItDoesNotHold) {
+  constexpr PageRange kMany{PageId{0}, 3000};
+  TestStorage primary;
+  TestStorage standby(patching(8 * kMiB));
+  primary.lead();
+  standby.follow(primary);
+  standby.catch_up_with(primary);
+  (void)contents_of(*standby.cache, 2 * standby.cache->capacity_pages());  // Leaves no frame unused.
+  const std::uint64_t reads = standby.cache->statistics().pages_read;
+  std::mt19937_64 random(7);
+  for (int round = 0; round < 3; ++round) {
+    touch_pages(*primary.cache, random, {PageId{2500}, 500}, 500);
+    await_redo(standby, primary.log->end());
+  }
+  EXPECT_EQ(standby.cache->statistics().pages_read, reads);
+
+  standby.crash();
+  standby.lead();
+  EXPECT_EQ(contents_of(*standby.cache, kMany.count), contents_of(*primary.cache, kMany.count));
+}
+
 TEST(Patches, StayWithinTheirRoom) {
   PageOptions options = patching(64 * kMiB);
   options.patch_bytes = 40 * kKiB;
@@ -58,7 +79,7 @@ TEST(Patches, StayWithinTheirRoom) {
 
 // Evictions, requested checkpoints and the sweep race, and some crashes come in mid-replay.
 TEST(Patches, AnyCrashLosesNothingOnAPrimaryOrAStandby) {
-  for (const std::uint64_t cache_bytes : {4 * kMiB, 64 * kMiB}) {
+  for (const std::uint64_t cache_bytes : {2 * kMiB, 4 * kMiB, 64 * kMiB}) {
     TestStorage primary(patching(cache_bytes));
     TestStorage standby(patching(cache_bytes));
     std::mt19937_64 random(cache_bytes);
