@@ -203,6 +203,8 @@ Outcome<T> Conversation::abort_on_error(Outcome<T> outcome) {
 void Conversation::report(const Diagnostic& error) {
   if (error.fatal()) {
     end(error);
+  } else if (link_.closing() == Closing::kNow && error.sqlstate == sql::sqlstate::kQueryCanceled) {
+    end_for_closing();  // The client asked for no cancel, and would not know to retry after one.
   } else {
     replies_.error(error);
     error_unsent_ = true;

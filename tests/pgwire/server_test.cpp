@@ -155,6 +155,14 @@ TEST_F(ServerTest, DrainPastItsDeadlineRollsBackButStillAnswersCommits) {
   EXPECT_EQ(answer.get(), "commit");
 }
 
+TEST_F(ServerTest, AStatementThatADrainCutsShortIsToldToConnectAgain) {
+  const Connection client = connect();
+  auto answer = start(client, "sleep");
+  ASSERT_TRUE(someone_waits());
+  std::ignore = server->drain("switchover", now());
+  EXPECT_THAT(answer.get(), HasSubstr("57P01"));
+}
+
 TEST_F(ServerTest, DrainUnderLoadAnswersExactlyWhatItRan) {
   std::vector<std::future<int>> clients;
   clients.reserve(8);
