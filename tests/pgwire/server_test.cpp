@@ -160,7 +160,7 @@ TEST_F(ServerTest, AStatementThatADrainCutsShortIsToldToConnectAgain) {
   auto answer = start(client, "sleep");
   ASSERT_TRUE(someone_waits());
   std::ignore = server->drain("switchover", now());
-  EXPECT_THAT(answer.get(), HasSubstr("57P01"));
+  EXPECT_THAT(answer.get(), testing::AllOf(HasSubstr("57P01"), testing::Not(HasSubstr("57014"))));
 }
 
 TEST_F(ServerTest, DrainUnderLoadAnswersExactlyWhatItRan) {
