@@ -10,7 +10,8 @@ namespace {
 // Beside a longer round trip, a thread that passes the echo on costs little.
 constexpr Duration kPatience = 2ms;
 // A line that was slow, or whose standby does not count, is left alone for so long.
-constexpr Duration kRest = 250ms;
+constexpr Duration kRest = 100ms;
+constexpr int kMostRests = 100;  // That many times as long, for a line that is always slow.
 
 // kTimeout if nothing has come.
 Result<stream::Probe> receive_probe(PeerConnection& connection, Instant deadline) {
@@ -47,8 +48,9 @@ class EchoLines::Line {
       if (!lock && !polls) return false;
       if (lock && in_flight_ && !hear_echo(polls ? Instant() : deadline)) return give_up();
       if (quorum_.confirmed(ticket)) break;
-      if (now() >= deadline) return give_up();
+      if (now() >= deadline) return give_up(rests_ = std::min(2 * rests_, kMostRests));
     }
+    if (rests_ != 1) rests_ = 1;
     return true;
   }
 
@@ -81,8 +83,8 @@ class EchoLines::Line {
     return counted;
   }
 
-  bool give_up() {
-    raise_to(rests_until_, now() + kRest);
+  bool give_up(int rests = 1) {
+    raise_to(rests_until_, now() + rests * kRest);
     return false;
   }
 
@@ -91,6 +93,7 @@ class EchoLines::Line {
   const std::uint64_t stream_id_;
   std::stop_source ended_;
   std::atomic<Instant> rests_until_{};
+  std::atomic<int> rests_ = 1;
   std::atomic<std::uint64_t> sent_ = 0;  // The newest ticket.
   std::atomic<bool> in_flight_ = false;
   std::mutex sending_;
