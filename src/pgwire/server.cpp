@@ -45,6 +45,12 @@ class ClientServer final : public Server {
     open_ = true;
   }
 
+  void hold_logins(Instant until) override {
+    const std::scoped_lock lock(mutex_);
+    held_until_ = until;
+    hold_changed_.notify_all();
+  }
+
   bool drain(std::string reason, Instant deadline) override {
     const std::scoped_lock transition(transition_mutex_);
     std::unique_lock lock = close_doors(std::move(reason));
@@ -83,6 +89,7 @@ class ClientServer final : public Server {
     std::unique_lock lock(mutex_);
     open_ = false;
     reason_ = std::move(reason);
+    hold_changed_.notify_all();
     return lock;
   }
 
@@ -122,10 +129,17 @@ class ClientServer final : public Server {
     const auto& login = std::get<sql::Login>(opening);
     sql::Engine* engine = TRY(use_engine(link));
     TRY(admit(login, authenticate(link, *engine, login.user, options_.decoy_secret, deadline)));
+    wait_out_hold();
     Conversation(link, [this] { return closing_reason(); }).run(*engine, login);
     const std::scoped_lock lock(mutex_);
     --stats_.sessions;
     return {};
+  }
+
+  void wait_out_hold() {
+    std::unique_lock lock(mutex_);
+    const Instant until = held_until_;  // A later hold does not prolong this wait.
+    hold_changed_.wait_until(lock, until, [&] { return !open_ || held_until_ < until; });
   }
 
   // The engine stays until serve() is done with this link.
@@ -175,10 +189,12 @@ class ClientServer final : public Server {
   std::mutex transition_mutex_;  // Held through attach(), drain() and detach().
   mutable std::mutex mutex_;
   std::condition_variable no_users_;
+  std::condition_variable hold_changed_;
   // Guarded by mutex_.
   sql::Engine* engine_ = nullptr;
   bool open_ = false;
   bool stopping_ = false;
+  Instant held_until_;
   std::string reason_ = "the node is starting";
   std::unordered_set<Link*> links_;
   std::unordered_set<Link*> engine_users_;

@@ -43,6 +43,10 @@ class Server {
   // Lets clients in, also after drain(). Detach before destroying the engine or attaching another.
   virtual void attach(sql::Engine& engine) = 0;
 
+  // Logins are completed no sooner than this; a past time lets them go. They then learn whether the
+  // node takes writes as of that moment.
+  virtual void hold_logins(Instant until) = 0;
+
   // Refuses logins with 57P03, and closes each session once it is outside a transaction and has been
   // sent all its answers. At the deadline it rolls back the transactions still open, but commits
   // under way are still answered. So the log must go on being saved meanwhile. True when every
