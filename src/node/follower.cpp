@@ -212,10 +212,14 @@ class Follower {
     node_.standing.set_following(node_.storage.log().flushed(), receiver_->greeting().log_end);
     Result<> outcome = receiver_->start(node_.storage.log(), hooks(ended));
     parting_.streamed = outcome.has_value();
+    node_.clients->hold_logins({});
     if (outcome && !serving_) outcome = catch_up(ended.token());
     if (outcome) wait_for_trouble(ended.token());
 
     receiver_->fence();
+    // An election may follow. Clients that look for a primary would meanwhile go round all nodes, and
+    // pay for a login on each.
+    node_.clients->hold_logins(now() + node_.config.failover_timeout / 2);
     node_.standing.set_activity(Standing::Activity::kIdle);
     parting_.last_heard = receiver_->primary().last_heard;
     return outcome;

@@ -79,6 +79,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   interrupt.reset();
   if (!promoted) TRY(node_.check_runtime());  // A damaged node must not campaign again.
   TRY(promoted);
+  node_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
   node_.serve_copies();
   if (runtime.backups() != nullptr) {

@@ -11,6 +11,7 @@ namespace tideline {
 namespace {
 
 constexpr std::uint64_t kReplayStepBytes = 256 * kMiB;
+constexpr std::uint64_t kFetchStepBytes = 4 * kMiB;
 
 // The start record of the recorded timeline is saved, and every recorded holder has flushed it. One
 // that lacks it has therefore lost its log.
@@ -32,16 +33,19 @@ bool could_lead(const ShardRecord& record, const NodeReport& node, Reports repor
 }
 
 // Writes wait until the winner has fetched and replayed the best log, so what it lacks comes first, in
-// coarse steps, and then a warm cache.
+// coarse steps, and then a warm cache. Among equals it is the member that clients try first: a little
+// log is fetched sooner than each of them logs in to one more node.
 std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
-  const Lsn goal = tip_of(record, best_log(record, reports, self.name)).end;
-  const auto merit = [&](const NodeReport& node) {
-    const auto steps_behind = static_cast<std::int64_t>(goal.bytes_since(node.replayed) / kReplayStepBytes);
-    return std::tuple(-steps_behind, node.serving, tip_of(record, node), node.name == record.primary);
+  const LogTip goal = tip_of(record, best_log(record, reports, self.name));
+  const auto handicap = [&](const NodeReport& node) {
+    const LogTip tip = tip_of(record, node);
+    return std::tuple(goal.end.bytes_since(node.replayed) / kReplayStepBytes, !node.serving,
+                      goal.timeline.number - tip.timeline.number,
+                      goal.end.bytes_since(tip.end) / kFetchStepBytes, node.name != record.primary,
+                      std::ranges::find(record.members, node.name, &Member::name) - record.members.begin());
   };
   return static_cast<std::size_t>(std::ranges::count_if(reports, [&](const NodeReport& other) {
-    const bool ahead = merit(other) > merit(self) || (merit(other) == merit(self) && other.name < self.name);
-    return ahead && !other.hears_primary && could_lead(record, other, reports);
+    return handicap(other) < handicap(self) && !other.hears_primary && could_lead(record, other, reports);
   }));
 }
 

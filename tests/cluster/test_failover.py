@@ -58,6 +58,18 @@ def test_a_standby_keeps_its_sessions_through_a_failover(five):
             eventually("the row", lambda s=session: s.execute("SELECT id FROM payments").fetchall() == [(1,)])
 
 
+def test_a_client_that_logs_in_during_an_election_is_served_by_the_winner(new_shard):
+    shard = new_shard().up(settings=["failover_timeout=1min"])
+    shard.sql(Payments.TABLE)
+    restart(shard, "n2", "election.claimed=sleep:2000")
+    shard.await_state("n2", "standby")
+    eventually("n2 is trusted", lambda: shard.node("n2")["trusted"])
+    only_n2 = shard.conninfo("n2") + " target_session_attrs=read-write"
+    shard.kill("n1")
+    eventually("n2 has lost its primary", lambda: not shard.node("n2")["following"])
+    sql(only_n2, "INSERT INTO payments VALUES (1, 5)")
+
+
 def test_lost_sync_standbys_are_replaced_without_a_failover(five):
     dead, frozen = sync_set(five)
     with Payments(five.conninfo()) as payments:

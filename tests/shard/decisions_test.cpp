@@ -93,8 +93,15 @@ TEST(Election, OnlyTheNewestClaimCanBeRecorded) {
   EXPECT_FALSE(record.electing());
 }
 
+TEST(Candidacy, AmongNearlyEqualLogsTheFirstMemberGoesFirst) {
+  const std::vector reports = {standby("n4", 90), standby("n3", 90), standby("n2", 80)};
+  EXPECT_EQ(candidacy("n2", reports).rank, 0);
+  EXPECT_EQ(candidacy("n4", reports).rank, 2);
+}
+
 TEST(Candidacy, TheWarmNodeWithTheBestLogGoesFirst) {
-  const std::vector reports = {restarted("n1", 999), standby("n2", 80), standby("n3", 90), standby("n4", 90)};
+  const std::vector reports = {restarted("n1", 99 * kMiB), standby("n2", 80 * kMiB), standby("n3", 90 * kMiB),
+                               standby("n4", 90 * kMiB)};
   EXPECT_EQ(candidacy("n3", reports).rank, 0);
   EXPECT_EQ(candidacy("n4", reports).rank, 1);
   EXPECT_EQ(candidacy("n2", reports).rank, 2);
