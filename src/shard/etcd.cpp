@@ -86,6 +86,11 @@ class Connection {
 Result<Json> parse_answer(const std::string& text) {
   Json json = Json::parse(text, nullptr, false);
   if (json.is_object() && json.contains("header")) return json;
+  if (text.starts_with("CommonName of client")) {
+    return fail(ErrorCode::kInvalid,
+                "an etcd with users refuses a client certificate that has a common name; give etcd_cert_file "
+                "one without");
+  }
   if (!json.is_object() || !json["code"].is_number_integer() || !json["message"].is_string()) {
     return fail(ErrorCode::kUnavailable, "unexpected answer: {:?}", text.substr(0, 200));
   }

@@ -200,6 +200,43 @@ def test_etcd_outlives_every_machine_that_it_began_on(machines):
     payments.check(machines.conninfo())
 
 
+def test_a_shared_etcd_with_users_needs_a_certificate_without_a_common_name(folder, spawn, machines):
+    secrets, url = machines.kit / "secrets", f"https://127.0.0.1:{machines.port('n1') + 3}"
+    files = {"ca": secrets / "ca.crt", "cert": secrets / "tls.crt", "key": secrets / "tls.key"}
+    etcdctl = ["etcdctl", f"--endpoints={url}", f"--cacert={files['ca']}", f"--cert={files['cert']}"]
+    for words in (
+        "user add root:unused",
+        "user grant-role root root",
+        "user add guest:dummy",
+        "role add guest",
+        "role grant-permission guest readwrite /tideline/shards/guest",
+        "user grant-role guest guest",
+        "auth enable",
+    ):
+        subprocess.run([*etcdctl, f"--key={files['key']}", *words.split()], check=True)
+    (folder / "password").touch(0o600)
+    (folder / "password").write_text("dummy")
+
+    def join(home):
+        settings = [f"etcd_{kind}_file={file}" for kind, file in files.items()]
+        settings += ["etcd_user=guest", f"etcd_password_file={folder / 'password'}"]
+        guest = Machines(folder / home, spawn, "guest", settings)
+        tideline(*guest.init, "--repo", folder / "guest-repo", "--etcd", url)
+        return guest, tideline("init", "--out", guest.kit, "--register", check=False)
+
+    assert "common name" in join("first")[1].stderr
+    files["cert"] = folder / "nameless.crt"
+    signer = ["-CA", files["ca"], "-CAkey", secrets / "ca.key"]
+    request = ["openssl", "req", "-x509", "-subj", "/O=guest", "-key", files["key"], "-out", files["cert"]]
+    subprocess.run([*request, *signer], check=True)
+    guest, registered = join("second")
+    assert registered.returncode == 0, registered.stderr
+    for node in ("n1", "n2", "n3"):
+        guest.install(node)
+        guest.start(node, "serve")
+    guest.run("status", "--wait", "90s")
+
+
 def test_haproxy_follows_the_primary(folder, spawn, machines):
     port = machines.first_port
     config = (ROOT / "docs/examples/haproxy.cfg").read_text()
