@@ -2,8 +2,8 @@
 """The write outage when a loaded primary crashes, again and again, on a shard with a machine for each node.
 
 Run `machines.py fill` once. Then run `client` on one machine and `node` on each node's, as for machines.py.
-In each round the primary is killed, and started again soon after. An outage is the longest gap between the
-commits of a client that reconnects through the list of all nodes, so it needs only the client's clock.
+In each round the primary, or a synchronous standby, is lost and started again soon after. An outage is the
+longest gap between the commits of a client that reconnects through the list of all nodes, on its own clock.
 """
 
 import argparse
@@ -28,10 +28,14 @@ def crash_times(args: argparse.Namespace) -> list[float]:
 def node(args: argparse.Namespace) -> dict[str, Any]:
     for moment in crash_times(args):
         machines.sleep_until(moment - 1)
-        if machines.status(args)["primary"] == args.name:
+        status, pid = machines.status(args), int(args.pid_file.read_text())
+        if args.name == (status["primary"] if args.lose == "primary" else status["sync_set"][0]):
             machines.sleep_until(moment)
-            os.kill(int(args.pid_file.read_text()), signal.SIGKILL)
-            time.sleep(args.seconds / 4)
+            os.kill(pid, signal.SIGSTOP if args.lose == "silent-standby" else signal.SIGKILL)
+            time.sleep(args.seconds / 5)
+            if args.lose == "silent-standby":
+                os.kill(pid, signal.SIGKILL)
+            time.sleep(args.seconds / 20)
             machines.start_node(args)
     return {}
 
@@ -60,6 +64,7 @@ def main() -> int:
     parser = machines.make_parser(__doc__, ["client", "node"])
     parser.add_argument("--rounds", type=int, default=8, help="how many crashes, each in --seconds")
     parser.add_argument("--probers", type=int, default=1, help="clients that reconnect at once")
+    parser.add_argument("--lose", choices=["primary", "standby", "silent-standby"], default="primary")
     args = machines.parse(parser)
     with tempfile.TemporaryDirectory() as args.dir:
         print(json.dumps({"client": client, "node": node}[args.part](args)))

@@ -19,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from load import Heartbeat, Load, beat, lag_s
+from load import Heartbeat, Load, lag_s
+from prober import Prober
 from shards import position, sql
 
 WORKLOADS = Path(__file__).resolve().parent / "workloads"
@@ -120,11 +121,12 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
             ["tideline", "backup", "create", "--config", args.config], check=True, capture_output=True
         )
     backup_to = time.time()
+    prober = Prober(anywhere)
     sleep_until(freeze_at(args) - 0.5)
     heartbeat.stop()
     killed_at = freeze_at(args) + args.diverge_s
-    sleep_until(killed_at + 0.2)
-    seconds_until(lambda: beat(anywhere), killed_at)  # crashes.py measures the outage.
+    seconds_until(lambda: prober.commits[-1] > killed_at, killed_at)
+    result["write_outage_s"] = round(prober.longest_gap_s(freeze_at(args)) - args.diverge_s, 2)
 
     heartbeat, after = Heartbeat(anywhere), Load(args, anywhere, 600, args.rate)
     sleep_until(killed_at + args.down_s)
