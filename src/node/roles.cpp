@@ -76,6 +76,7 @@ class Search {
     if (leader && leader->leading) return true;
     std::vector<NodeReport> reports =
         probe_members(node_, record, Mandate::kNone, patience_, turn_.stop, turn_.leader);
+    if (turn_.stop.stop_requested()) return false;  // A claim cut the probe short, so nobody is missing.
     if (leader) reports.push_back(*leader);
 
     const bool silent = !leader && leader.error().code == ErrorCode::kTimeout;

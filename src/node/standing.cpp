@@ -175,7 +175,6 @@ void Standing::set_reason(std::string reason, bool worth_logging) {
 void Standing::rejoined(const Rejoin& rejoin) {
   const std::scoped_lock lock(mutex_);
   view_.last_rejoin = rejoin;
-  ++view_.rejoins;
 }
 
 Standing::View Standing::view() const {

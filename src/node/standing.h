@@ -56,7 +56,6 @@ class Standing {
     Activity activity = Activity::kIdle;
     std::string leader;
     std::optional<Rejoin> last_rejoin;
-    std::uint64_t rejoins = 0;
 
     [[nodiscard]] bool serving() const {
       return state == NodeState::kPrimary || state == NodeState::kStandby;
