@@ -10,6 +10,7 @@ namespace {
 // Small enough that a commit's flush never queues behind more than about half a millisecond of writes.
 constexpr std::size_t kBatchPages = 128;
 constexpr std::size_t kStepsPerRound = 8;
+constexpr std::uint64_t kStripePages = 128;
 constexpr std::size_t kWriters = 3;  // One prepares a batch while the others wait for the disk.
 constexpr std::size_t kRememberedSteps = 64 * kStepsPerRound;  // No patch outlasts that many rounds.
 
@@ -129,18 +130,14 @@ Result<> Checkpointer::record(Lsn redo, const PatchBatch* patches) {
   return fault_point("checkpoint.recorded");
 }
 
-// Writes an even share of what is dirty from `from` on, and gives the page to go on from.
-Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const Pace& pace,
-                                      const std::stop_token& stop) {
+// A step takes every eighth stripe, so that each has its share of the tables that are dear to write.
+Result<> Checkpointer::sweep(std::size_t step, const Pace& pace, const std::stop_token& stop) {
   const Lsn goal = position_.settled().get();
-  if (goal <= redo_) return from;
+  if (goal <= redo_) return {};
   std::vector<OwedPage> owed = owed_before(goal);
-  const auto first =
-      std::ranges::partition(owed, [&](const OwedPage& one) { return one.page < from; }).begin();
-  const auto steps = static_cast<std::ptrdiff_t>(steps_left);
-  const auto last = first + (owed.end() - first + steps - 1) / steps;
-  std::ranges::nth_element(first, last, owed.end(), {}, &OwedPage::page);
-  const std::span<const OwedPage> share = in_file_order({first, last});
+  const auto others = std::ranges::partition(
+      owed, [&](const OwedPage& one) { return number_of(one.page) / kStripePages % kStepsPerRound == step; });
+  const std::span<const OwedPage> share = in_file_order({owed.begin(), others.begin()});
 
   goals_.push_back(goal);
   if (goals_.size() > kRememberedSteps) goals_.erase(goals_.begin());
@@ -150,16 +147,10 @@ Result<PageId> Checkpointer::sweep_on(PageId from, std::size_t steps_left, const
   TRY(write(patches.add_cheapest(share, room_for_patches()), goal, pace, stop));
 
   Lsn redo = goal;
-  for (auto page = owed.begin(); page != owed.end(); ++page) {
-    if (page < first || page >= last) redo = std::min(redo, page->since);
-  }
-  if (!patches.empty()) {
-    TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
-    TRY(record(redo, &patches));
-  } else if (redo > redo_) {
-    TRY(record(redo));
-  }
-  return share.empty() ? from : share.back().page + 1;
+  for (const OwedPage& other : others) redo = std::min(redo, other.since);
+  if (patches.empty()) return redo > redo_ ? record(redo) : Result<>();
+  TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
+  return record(redo, &patches);
 }
 
 // The redo pointer trails by one round and one step, so a page is written about once in that distance.
@@ -177,12 +168,10 @@ void Checkpointer::run_continuously(const std::stop_token& stop) {
     }
     return !stop.stop_requested();
   };
-  PageId from{};
   for (std::size_t step = 0; pace(1); step = (step + 1) % kStepsPerRound) {
     began = now();
     began_at = position_.settled().get();
-    const Result<PageId> swept = sweep_on(step == 0 ? PageId{} : from, kStepsPerRound - step, pace, stop);
-    from = swept.value_or(PageId{});
+    const Result<> swept = sweep(step, pace, stop);
     if (swept || stop.stop_requested()) continue;
     report_warning("checkpoint.failed", "{}", swept.error().message);
     sleep_for(1s, stop);

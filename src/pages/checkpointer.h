@@ -9,11 +9,10 @@
 
 namespace tideline {
 
-// Moves the redo pointer (I4). In the background it sweeps round the address space in file order. It
-// stores patches for the dirty pages that have changed least and writes the others, and several times a
-// round it syncs and records the oldest change still owed. Writers only mark their frame: nothing is
-// queued for the checkpointer and nobody waits for it (I5). A requested checkpoint runs beside the sweep,
-// and writes whole pages.
+// Moves the redo pointer (I4). In the background it sweeps the address space in steps. Each stores patches
+// for the dirty pages that have changed least, writes the others, syncs, and records the oldest change
+// still owed. Writers only mark their frame: nothing is queued for the checkpointer and nobody waits for
+// it (I5). A requested checkpoint runs beside the sweep, and writes whole pages.
 class Checkpointer {
  public:
   Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer, Loader& loader,
@@ -36,7 +35,7 @@ class Checkpointer {
                        const std::stop_token& stop);
   [[nodiscard]] std::uint64_t room_for_patches() const;
   Result<> record(Lsn redo, const PatchBatch* patches = nullptr);
-  Result<PageId> sweep_on(PageId from, std::size_t steps_left, const Pace& pace, const std::stop_token& stop);
+  Result<> sweep(std::size_t step, const Pace& pace, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
   Control& control_;
