@@ -23,5 +23,7 @@ Each of these was first reported as a violation, and traced to the harness befor
 | `needless resync` (seed 3001) | `status` reads a node's pid after its report. A restart in between made an earlier, excused resync look new | A rejoin counts when the node's `last_rejoin` changes |
 | `log deleted` (seed 4100) | The observer listed a log folder while the driver was emptying that disk | A listing counts only if the same process runs in the next status |
 | `wrong restore`, eight times, on separate machines (seed 2) | Restores to a time held writes begun up to 56 ms after it. The time came from the client's clock, and the nodes' clocks were 78 to 194 ms behind that | The time comes from the primary. The same seed and faults then passed |
-| `crash`, twice, under the thread sanitizer (seed 42100) | "terminate called" came from the sanitizer's symbolizer, LLVM 14's on that machine. It shares the node's standard error, and died on a broken pipe when the node was killed | None in the run; that machine's symbolizer was silenced |
+| `crash` under the thread sanitizer (seeds 42100, 42110) | "terminate called" came from the sanitizer's symbolizer, LLVM 14's on that machine. It shares the node's standard error, and died on a broken pipe when the node was killed | None in the run; that machine's symbolizer was silenced |
 | No verdict at all, on a shard whose standbys were all unusable | The run asked the primary for the time, and waited for ever | That query has a time limit |
+| `command failed`: a restore was refused (seed 45102) | The target was before the backup's end mark. Since `forgetful_disk`, two backups can overlap, and the later to start had ended first | The target is past every listed end mark |
+| `crash` (seed 42020, address sanitizer) | A sync failed as arranged while the node started, and it rightly stopped. The run looked for an arranged failure only after the start, when it was used up | It looks before the start |

@@ -132,7 +132,7 @@ class Backups:
             self.restorer.restore(self.restorer.at_position(position(backup["end_lsn"])), backup["id"])
         if fresh:
             # The oldest has been through expiry. Both must give the very same state.
-            target = self._later_target(position(complete[-1]["end_lsn"]))
+            target = self._later_target(max(position(backup["end_lsn"]) for backup in complete))
             for identity in {complete[0]["id"], complete[-1]["id"]}:
                 self.restorer.restore(target, identity, self._crash_in("restore."))
 

@@ -96,12 +96,13 @@ class Machines:
         environment = {} if name == ETCD or name in self.unshimmed else self.disks[name].environment
         environment = environment | {"TIDELINE_FAULTS": fault_points}
         offset = self._log(name).stat().st_size
+        # Read first, since the start itself may use the failure up.
+        failing = "=fail" in fault_points or name != ETCD and self.disks[name]["failing_sync"] > 0
         started = self.shard.run("cluster", "start", name, *set_flags(self._routes[name]), env=environment)
         pid, handle = int((self.folder / f"{name}.pid").read_text().split()[0]), None
         if started:
             with contextlib.suppress(ProcessLookupError):
                 handle = os.pidfd_open(pid)
-        failing = "=fail" in fault_points or name != ETCD and self.disks[name]["failing_sync"] > 0
         self._processes[name] = Process(pid, handle, offset, bool(fault_points), failing)
         self.recorder.add("start", node=name, pid=pid, fault_points=fault_points)
 
