@@ -26,7 +26,7 @@ Result<> Spill::prepare(std::uint64_t zone_count, std::uint64_t max_bytes) {
 
 Result<> Spill::release() {
   CHECK(std::ranges::all_of(zones_, [](const Zone& zone) { return zone.bytes == 0; }));
-  zones_.clear();
+  std::ranges::fill(zones_, Zone());
   file_bytes_ = 0;
   TRY(remove_tree(folder_));
   return sync_directory(folder_.parent_path());  // Some file systems reuse the space only after this.

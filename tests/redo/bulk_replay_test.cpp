@@ -124,8 +124,10 @@ TEST_F(BulkReplayTest, ScratchFilesGiveWayOnAFullDisk) {
     ++refusals;
     return fail(ErrorCode::kDiskFull, "full");
   });
-  EXPECT_TRUE(must(bulk_result(kLittleMemory, 2)) == expected);
-  EXPECT_GT(refusals, 0);
+  for (const std::uint64_t memory_bytes : {kLittleMemory, 3 * kMiB}) {
+    EXPECT_TRUE(must(bulk_result(memory_bytes, 2)) == expected);
+    EXPECT_GT(std::exchange(refusals, 0), 0);
+  }
 }
 
 TEST_F(BulkReplayTest, NoticesAScratchFileThatChanged) {
