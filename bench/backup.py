@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Backup and restore speeds, to a folder and to S3, plain and encrypted, beside pg_basebackup.
 
-pg_basebackup neither encrypts nor writes to S3, so its plain run to a folder is the measure for all four.
+pg_basebackup neither encrypts nor writes to S3, so its plain run to a folder is the measure for all four. Both
+systems have the data in memory: PostgreSQL reads it through the kernel's cache, and Tideline from its own.
 """
 
 import argparse
@@ -191,7 +192,7 @@ def main() -> int:
     parser.add_argument(
         "--rows", type=int, default=min(8_000_000, 500_000 * tools.cores()), help="250 B each"
     )
-    parser.add_argument("--cache-mb", type=int, default=min(1024, tools.memory_mb() // 8))
+    parser.add_argument("--cache-mb", type=int, default=min(4096, tools.memory_mb() // 8))
     parser.add_argument("--repeats", type=int, default=3, help="of each backup and restore")
     parser.add_argument("--only", choices=("folder", "S3", "postgres"))
     args = parser.parse_args()

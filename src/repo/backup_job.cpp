@@ -11,7 +11,8 @@
 namespace tideline::repo {
 namespace {
 
-constexpr std::size_t kMaxThreads = 8;
+constexpr std::size_t kMaxThreads = 16;  // Each has up to 16 MiB of buffers.
+constexpr std::size_t kMaxThreadsWhenBusy = 8;
 constexpr int kRenewalsPerLease = 5;
 
 // Whether the same backup might succeed later, or on another node.
@@ -161,10 +162,12 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
 
   enter(Phase::kCopying);
   const std::size_t threads =
-      options_.threads != 0 ? options_.threads : std::clamp<std::size_t>(cpu_count() / 2, 2, kMaxThreads);
-  const std::vector<Piece> pieces = TRY(PageCopy{*repository_, folder_, *source_.pages, source_.takes_commits,
-                                                 plan, threads, request_.max_rate, bytes_total_, bytes_done_}
-                                            .run(first_history, stop_));
+      options_.threads != 0 ? options_.threads : std::clamp<std::size_t>(cpu_count() * 3 / 2, 3, kMaxThreads);
+  const std::size_t threads_when_busy = std::clamp<std::size_t>(cpu_count() / 2, 2, kMaxThreadsWhenBusy);
+  const std::vector<Piece> pieces =
+      TRY(PageCopy{*repository_, folder_, *source_.pages, source_.takes_commits, plan, threads,
+                   threads_when_busy, request_.max_rate, bytes_total_, bytes_done_}
+              .run(first_history, stop_));
   Lsn end = plan.start.position;
   if (checkpoint.joinable()) {
     enter(Phase::kCheckpointing);

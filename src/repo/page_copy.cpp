@@ -31,6 +31,27 @@ class RateLimit {
   Instant paid_until_;  // Guarded by mutex_.
 };
 
+// Whether the node's log has moved lately. While it has, the node needs its processors for itself.
+class Activity {
+ public:
+  Activity(PageSource& source, Lsn settled) : source_(source), settled_(settled) {}
+
+  Result<bool> busy() {
+    const std::lock_guard lock(mutex_);
+    if (now() < busy_until_) return true;
+    const Lsn settled = TRY(source_.begin({})).replay_start;
+    if (std::exchange(settled_, settled) == settled) return false;
+    busy_until_ = now() + 100ms;
+    return true;
+  }
+
+ private:
+  PageSource& source_;
+  std::mutex mutex_;  // Guards the next two.
+  Lsn settled_;
+  Instant busy_until_;
+};
+
 // The pages of `ranges` that lie in one slice.
 std::vector<PageId> pages_in_slice(const std::vector<PageRange>& ranges, const BackupPlan& plan,
                                    std::uint64_t slice) {
@@ -54,11 +75,10 @@ class SliceCopier {
       : copy_(copy), limit_(limit), stop_(std::move(stop)) {}
 
   // Nothing, if no page of the slice is worth storing.
-  Result<std::optional<Piece>> copy(std::uint64_t slice, std::span<const PageId> pages) {
+  Result<std::optional<Piece>> copy(std::uint64_t slice, std::span<const PageId> pages, Pace pace) {
     if (pages.empty()) return std::nullopt;
     contents_.resize(copy_.plan.slice_pages * Piece::kBytesPerPage);
     places_.clear();
-    const Pace pace = copy_.takes_commits && copy_.takes_commits() ? Pace::kGiveWay : Pace::kFlatOut;
     const std::size_t step = transfer_bytes(pace) / kPageBytes;
     Lsn mark;
     for (std::size_t at = 0; at < pages.size(); at += step, end_step(pace)) {
@@ -126,16 +146,25 @@ Result<std::vector<Piece>> PageCopy::run(const History& history, const std::stop
   }
 
   RateLimit limit(max_rate);
+  Activity activity(source, plan.start.position);
   std::atomic<std::uint64_t> next = 0;
-  TRY(parallel_for("backup", threads, threads, [&](std::size_t) -> Result<> {
+  TRY(parallel_for("backup", threads, threads, [&](std::size_t thread) -> Result<> {
     SliceCopier copier(*this, limit, stop);
-    for (std::uint64_t slice = next++; slice < by_slice.size(); slice = next++) {
+    while (next < by_slice.size()) {
+      const bool busy = TRY(activity.busy());
+      if (busy && thread >= threads_when_busy) {
+        if (!sleep_for(10ms, stop)) return fail(ErrorCode::kStopped, "stopped");
+        continue;
+      }
+      const std::uint64_t slice = next++;
+      if (slice >= by_slice.size()) break;
       const std::vector<PageId> pages = pages_in_slice(wanted, plan, slice);
       if (by_slice[slice]) {
         bytes_done += pages.size() * kPageBytes;
         continue;
       }
-      const auto piece = copier.copy(slice, pages);
+      const Pace pace = busy && takes_commits && takes_commits() ? Pace::kGiveWay : Pace::kFlatOut;
+      const auto piece = copier.copy(slice, pages, pace);
       if (!piece) next = by_slice.size();
       by_slice[slice] = TRY(piece);
     }

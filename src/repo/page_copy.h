@@ -17,7 +17,8 @@ struct PageCopy {
   const std::function<bool()>& takes_commits;  // See BackupSource.
   const BackupPlan& plan;
   std::size_t threads;
-  std::uint64_t max_rate;  // 0 is unlimited.
+  std::size_t threads_when_busy;  // While the node's log moves.
+  std::uint64_t max_rate;         // 0 is unlimited.
   std::atomic<std::uint64_t>& bytes_total;
   std::atomic<std::uint64_t>& bytes_done;
 
