@@ -16,6 +16,7 @@ namespace tideline::repo {
 namespace {
 
 constexpr const char* kIncoming = "incoming";
+constexpr std::size_t kSmallFileBytes = 128 * kKiB;  // Not worth allocating beforehand.
 constexpr std::size_t kMaxRememberedFolders = 1024;
 
 // A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
@@ -125,13 +126,12 @@ class Folder {
   }
 
   static Result<> write(const Path& path, const Blob& contents, Pace pace) {
-    const std::size_t step = transfer_bytes(pace);
     const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
     const ByteView padded = view_of(contents.padded_span());
-    if (padded.size() > step) TRY(file.allocate(0, padded.size()));
-    for (std::size_t at = 0; at < padded.size(); at += step, end_step(pace)) {
-      TRY(file.write_at(at, padded.substr(at, step)));
-    }
+    if (padded.size() > kSmallFileBytes) TRY(file.allocate(0, padded.size()));
+    TRY(transfer_in_steps(padded.size(), pace, [&](std::size_t offset, std::size_t bytes) {
+      return file.write_at(offset, padded.substr(offset, bytes));
+    }));
     TRY(file.truncate(contents.size()));
     return file.sync();
   }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <thread>
 
 #include "base/bytes.h"
+#include "base/result.h"
 
 namespace tideline::repo {
 
@@ -12,12 +14,15 @@ namespace tideline::repo {
 // needs a lock that the thread holds. So work that gives way goes in short steps, and yields between them.
 enum class Pace : std::uint8_t { kFlatOut, kGiveWay };
 
-// How much to read or write at once. A commit's flush waits for what the disk was sent before it.
-constexpr std::size_t transfer_bytes(Pace pace) { return pace == Pace::kGiveWay ? 128 * kKiB : kMiB; }
-
 // Call it with no lock held.
 inline void end_step(Pace pace) {
   if (pace == Pace::kGiveWay) std::this_thread::yield();
 }
+
+// Reads or writes `size` bytes, in whole pages at a time. A commit's flush waits for what the disk was sent
+// before it, so giving way also makes the transfers short.
+[[nodiscard]] Result<> transfer_in_steps(
+    std::size_t size, Pace pace,
+    const std::function<Result<>(std::size_t offset, std::size_t bytes)>& transfer);
 
 }  // namespace tideline::repo

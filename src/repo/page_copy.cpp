@@ -79,11 +79,12 @@ class SliceCopier {
     if (pages.empty()) return std::nullopt;
     contents_.resize(copy_.plan.slice_pages * Piece::kBytesPerPage);
     places_.clear();
-    const std::size_t step = transfer_bytes(pace) / kPageBytes;
     Lsn mark;
-    for (std::size_t at = 0; at < pages.size(); at += step, end_step(pace)) {
-      mark = std::max(mark, TRY(read(pages.subspan(at, std::min(step, pages.size() - at)))));
-    }
+    TRY(transfer_in_steps(
+        pages.size() * kPageBytes, pace, [&](std::size_t offset, std::size_t bytes) -> Result<> {
+          mark = std::max(mark, TRY(read(pages.subspan(offset / kPageBytes, bytes / kPageBytes))));
+          return {};
+        }));
     if (places_.empty()) return std::nullopt;
     std::memcpy(contents_.data() + places_.size() * kPageBytes, places_.data(),
                 places_.size() * sizeof(Piece::PagePlace));
