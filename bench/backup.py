@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Backup and restore speeds, to a folder and to S3, plain and encrypted, beside pg_basebackup.
 
-pg_basebackup neither encrypts nor writes to S3, so its plain run to a folder is the measure for all four. Both
-systems have the data in memory: PostgreSQL reads it through the kernel's cache, and Tideline from its own.
+pg_basebackup neither encrypts nor writes to S3, so its plain run to a folder is the measure for all four.
+Both have the data in memory: PostgreSQL reads it through the kernel's cache, and Tideline from its own.
 """
 
 import argparse
