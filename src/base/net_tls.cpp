@@ -25,9 +25,10 @@ struct OpenSslContext final : TlsContext {
 struct Wire {
   const Socket& socket;
   bool more_follows = false;  // Lets the kernel put several records in one packet.
+  bool drained = false;       // The last read took all that had arrived.
 };
 
-const Wire& wire_of(BIO* bio) { return *static_cast<const Wire*>(BIO_get_data(bio)); }
+Wire& wire_of(BIO* bio) { return *static_cast<Wire*>(BIO_get_data(bio)); }
 
 // OpenSSL's own socket BIO would block, and raise SIGPIPE.
 const BIO_METHOD* socket_method() {
@@ -35,6 +36,7 @@ const BIO_METHOD* socket_method() {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tideline socket");
     BIO_meth_set_read(made, [](BIO* bio, char* into, int size) {
       const ssize_t got = ::recv(wire_of(bio).socket.descriptor(), into, size, MSG_DONTWAIT);
+      wire_of(bio).drained = got < size;
       BIO_clear_retry_flags(bio);
       if (got < 0 && (errno == EAGAIN || errno == EINTR)) BIO_set_retry_read(bio);
       return static_cast<int>(got);
@@ -85,6 +87,7 @@ class OpenSslChannel final : public net::TlsChannel {
   }
 
   Result<std::size_t> read_some(ByteSpan into, Instant deadline) override {
+    if (expects_to_wait()) TRY(wire_.socket.wait(POLLIN, deadline));
     std::size_t got = 0;
     TRY(retry(deadline, [&] { return SSL_read_ex(ssl_.get(), into.data(), into.size(), &got); }));
     return got;
@@ -110,6 +113,12 @@ class OpenSslChannel final : public net::TlsChannel {
   }
 
  private:
+  // Then a first try at reading would be a wasted system call.
+  bool expects_to_wait() {
+    const std::lock_guard lock(mutex_);
+    return wire_.drained && SSL_has_pending(ssl_.get()) == 0;
+  }
+
   Result<> write(ByteView bytes, Instant deadline) {
     while (!bytes.empty()) {
       std::size_t sent = 0;
