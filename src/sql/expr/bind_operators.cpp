@@ -186,14 +186,18 @@ ExprPtr NodeBinder::between(const PgQuery__AExpr& node) {
     check_repeatable(*comparison);
     return comparison;
   };
+  // No braced lists inside a conditional here: GCC 12 destroys their items out of scope if one throws.
   const auto range = [&](std::size_t low, std::size_t high) {
-    return negated ? make_or({compare_with("<", low), compare_with(">", high)})
-                   : make_and({compare_with(">=", low), compare_with("<=", high)});
+    std::vector<ExprPtr> bounds{compare_with(negated ? "<" : ">=", low)};
+    bounds.push_back(compare_with(negated ? ">" : "<=", high));
+    return negated ? make_or(std::move(bounds)) : make_and(std::move(bounds));
   };
+  std::vector<ExprPtr> ranges{range(0, 1)};
   if (node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_BETWEEN ||
       node.kind == PG_QUERY__A__EXPR__KIND__AEXPR_NOT_BETWEEN)
-    return range(0, 1);
-  return negated ? make_and({range(0, 1), range(1, 0)}) : make_or({range(0, 1), range(1, 0)});
+    return ranges[0];
+  ranges.push_back(range(1, 0));
+  return negated ? make_and(std::move(ranges)) : make_or(std::move(ranges));
 }
 
 ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
