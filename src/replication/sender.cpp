@@ -1,5 +1,6 @@
 #include "replication/sender.h"
 
+#include <deque>
 #include <set>
 #include <shared_mutex>
 
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Duration kStartTime = 60s;     // For a greeted standby to get its log in order.
 constexpr Duration kSavedNewsGap = 2ms;  // A rising saved position is told at most this often.
+constexpr std::size_t kMostProbesInFlight = 8;
 
 // One standby's stream.
 struct Follower {
@@ -31,7 +33,7 @@ struct Follower {
   PeerConnection* control;  // Null once its handler has returned.
   bool started = false;
   std::uint64_t probe_sent = 0;
-  std::uint64_t probe_answered = 0;
+  std::deque<std::uint64_t> unanswered_probes;
 };
 
 class Sender final : public LogSender, LogObserver {
@@ -136,15 +138,15 @@ class Sender final : public LogSender, LogObserver {
     for (const auto& follower : followers()) probe(*follower);
   }
 
-  // One probe is in flight at a time. Tickets taken meanwhile share the next, which its answer sets off.
+  // Once too many probes are in flight, tickets share the next, which an answer sets off.
   void probe(Follower& follower, std::uint64_t answered = 0) {
     if (answered == 0 && !follower.awaited) return;
     const std::lock_guard lock(follower.mutex);
-    follower.probe_answered = std::max(follower.probe_answered, answered);
+    std::erase_if(follower.unanswered_probes, [&](std::uint64_t sent) { return sent <= answered; });
     const std::uint64_t ticket = quorum_.newest_ticket();
     if (!follower.awaited || !follower.started || follower.control == nullptr) return;
-    if (follower.probe_answered < follower.probe_sent || ticket == follower.probe_sent) return;
-    follower.probe_sent = ticket;
+    if (follower.unanswered_probes.size() == kMostProbesInFlight || ticket == follower.probe_sent) return;
+    follower.probe_sent = follower.unanswered_probes.emplace_back(ticket);
     (void)stream::send(*follower.control, stream::Probe{ticket}, now() + options_.silence_limit);
   }
 
