@@ -41,6 +41,17 @@ def step(rng, in_transaction):
             f"UPDATE accounts SET tag = {tag} WHERE id = {key}",
             f"DELETE FROM accounts WHERE id = {key} RETURNING *",
             f"UPDATE accounts SET id = {rng.randrange(KEYS + 1)} WHERE id = {key} RETURNING *",
+            f"UPDATE accounts a SET balance = a.balance + b.balance FROM accounts b WHERE a.id = {key}"
+            f" AND b.tag = {tag} AND a.balance >= b.balance RETURNING a.*, b.balance",
+            f"UPDATE accounts SET balance = (SELECT max(balance) FROM accounts) WHERE id = {key} RETURNING *",
+            "DELETE FROM accounts WHERE id = (SELECT id FROM accounts WHERE balance < 6 ORDER BY id LIMIT 1"
+            f" FOR UPDATE {rng.choice(['', 'SKIP LOCKED'])}) RETURNING *",
+            f"SELECT * FROM accounts a JOIN accounts b ON b.balance = a.balance WHERE a.id = {key}"
+            f" AND b.tag = {tag} FOR UPDATE {rng.choice(['', 'OF b'])}",
+            f"INSERT INTO accounts SELECT {key}, 1, {tag}"
+            f" WHERE NOT EXISTS (SELECT FROM accounts WHERE tag = {tag})",
+            f"{insert}, ({rng.randrange(KEYS)}, 1, {rng.randrange(KEYS)}) ON CONFLICT DO NOTHING RETURNING *",
+            f"{insert} ON CONFLICT (id) DO UPDATE SET tag = excluded.tag RETURNING *",
             insert,
             f"{insert} ON CONFLICT DO NOTHING RETURNING *",
             f"{insert} ON CONFLICT (id) DO UPDATE SET balance = a.balance + excluded.balance RETURNING *",
