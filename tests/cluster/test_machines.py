@@ -200,6 +200,30 @@ def test_etcd_outlives_every_machine_that_it_began_on(machines):
     payments.check(machines.conninfo())
 
 
+def test_the_last_machine_left_goes_on_as_the_manual_says(machines):
+    machines.sql(Payments.TABLE)
+    machines.sql("INSERT INTO payments VALUES (1, 5)")
+    machines.await_archive()
+    machines.destroy("n1", "n2")
+    port = machines.port("n3")
+    for file in (machines.kit / "shard.toml", machines.home / "n3/etc/shard.toml"):
+        text = re.sub(r"etcd_peers = .*", f'etcd_peers = ["n3=127.0.0.1:{port + 4}"]', file.read_text())
+        file.write_text(re.sub(r"etcd_endpoints = .*", f'etcd_endpoints = ["https://127.0.0.1:{port + 3}"]', text))
+    for command in ("serve-etcd", "serve"):
+        machines.processes["n3", command].kill()
+        machines.processes["n3", command].wait()
+    shutil.rmtree(f"{machines.data('n3')}.etcd")
+    machines.start("n3", "serve-etcd", "serve")
+    eventually("an empty etcd", lambda: "no record" in machines.run("status").stdout)
+    machines.await_state("n3", "catching_up")
+    machines.run("recover-etcd", "--without", "n1", "--without", "n2")
+    assert machines.primary() == "n3"
+    machines.add("n4", "add")
+    assert machines.sql("SELECT * FROM payments", node="n4") == [(1, 5)]
+    machines.run("backup", "create")
+    machines.run("backup", "verify", "--work-dir", machines.home)
+
+
 def test_a_shared_etcd_with_users_needs_a_certificate_without_a_common_name(folder, spawn, machines):
     secrets, url = machines.kit / "secrets", f"https://127.0.0.1:{machines.port('n1') + 3}"
     files = {"ca": secrets / "ca.crt", "cert": secrets / "tls.crt", "key": secrets / "tls.key"}
