@@ -15,6 +15,8 @@ namespace {
 
 constexpr Duration kReportGap = 10ms;
 constexpr Duration kFullDiskRetry = 50ms;
+// One lane serves until this much log has come, so that no election waits behind the others' handshakes.
+constexpr std::uint64_t kSingleLaneBytes = kMiB;
 constexpr Duration kEchoRetry = 5s;
 
 // Puts the lanes' chunks back in order, and hands whole records to the log. Thread-safe.
@@ -106,6 +108,7 @@ class Receiver final : public LogReceiver, LogObserver {
       hooks_ = std::move(hooks);
       assembler_.emplace(log, options_.lanes);
     }
+    const Lsn widen_at = log.end() + kSingleLaneBytes;
     TRY(stream::send(*control_, stream::Start{log.end()}, send_deadline()));
     log.observe(this);
     report();
@@ -117,7 +120,7 @@ class Receiver final : public LogReceiver, LogObserver {
       } while (sleep_for(kEchoRetry, closing_.get_token()));
     }));
     for (std::size_t lane = 0; lane < options_.lanes; ++lane) {
-      spawn("stream-lane", [this, lane] { return run_lane(lane); });
+      spawn("stream-lane", [this, lane, widen_at] { return run_lane(lane, lane == 0 ? Lsn() : widen_at); });
     }
     return {};
   }
@@ -220,7 +223,10 @@ class Receiver final : public LogReceiver, LogObserver {
     return echo_probes(*connection, fenced_);
   }
 
-  Result<> run_lane(std::size_t lane) {
+  Result<> run_lane(std::size_t lane, Lsn from) {
+    if (!log_->flushed().wait(from, kNever, closing_.get_token())) {
+      return fail(ErrorCode::kStopped, "the stream was closed");
+    }
     const auto connection =
         TRY(PeerConnection::connect(self_, address_, Purpose::kStreamLane, send_deadline()));
     const std::stop_callback on_close(closing_.get_token(), [&] { connection->shutdown(); });
