@@ -208,7 +208,9 @@ def test_the_last_machine_left_goes_on_as_the_manual_says(machines):
     port = machines.port("n3")
     for file in (machines.kit / "shard.toml", machines.home / "n3/etc/shard.toml"):
         text = re.sub(r"etcd_peers = .*", f'etcd_peers = ["n3=127.0.0.1:{port + 4}"]', file.read_text())
-        file.write_text(re.sub(r"etcd_endpoints = .*", f'etcd_endpoints = ["https://127.0.0.1:{port + 3}"]', text))
+        file.write_text(
+            re.sub(r"etcd_endpoints = .*", f'etcd_endpoints = ["https://127.0.0.1:{port + 3}"]', text)
+        )
     for command in ("serve-etcd", "serve"):
         machines.processes["n3", command].kill()
         machines.processes["n3", command].wait()
