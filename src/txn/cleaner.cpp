@@ -13,8 +13,8 @@ namespace {
 constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
 constexpr Duration kWarningInterval = 30s;
-// So that one huge transaction does not keep the other lanes' pages from being reused.
-constexpr std::size_t kPagesPerTurn = 64;
+// What a round achieves outlasts a restart only once it ends.
+constexpr std::size_t kPagesPerRound = 1024;
 
 }  // namespace
 
@@ -58,33 +58,26 @@ Result<bool> Cleaner::run_round() {
 
   Lanes& lanes = *primary_.lanes;
   TransactionId first_unsettled = lanes.next_id();
-  TransactionId first_undecided = first_unsettled;
-  std::optional<Error> failure;
   lanes_.resize(lanes.count());
   for (std::size_t index = 0; index < lanes_.size(); ++index) {
     // In this order: a transaction that is no longer active has moved the end.
     const TransactionId active = lanes[index].active.load();
-    const VersionRef end = lanes[index].finished();
     LaneState& lane = lanes_[index];
-    if (end.page != 0 && lane.settling.at.page == 0)
+    lane.end = lanes[index].finished();
+    if (active != TransactionId{}) first_unsettled = std::min(first_unsettled, active);
+    if (lane.end.page != 0 && lane.settling.at.page == 0)
       lane.settling.at = {lanes[index].first_page.load(), kFirstRecordOffset};
-    // One lane's trouble, such as an undo that needs a page of a full disk, must not stop the others
-    // from freeing space.
-    const auto follow = [&](Pass pass, const Progress& progress, TransactionId& first_left) {
-      if (active != TransactionId{}) first_left = std::min(first_left, active);
-      if (end.page == 0) return;
-      const auto stopped_at = follow_lane(lane, pass, end);
-      if (!stopped_at) failure = stopped_at.error();
-      first_left = std::min(first_left, stopped_at.value_or(progress.newest).value_or(first_left));
-    };
-    follow(Pass::kSettle, lane.settling, first_unsettled);
-    if (lane.deciding.newest <= lane.settling.newest) lane.deciding = lane.settling;
-    follow(Pass::kDecide, lane.deciding, first_undecided);
+  }
+  TransactionId first_undecided = first_unsettled;
+  const Result<> followed = follow_lanes();
+  for (const LaneState& lane : lanes_) {
+    if (lane.settling.at != lane.end) first_unsettled = std::min(first_unsettled, lane.settling.first_left());
+    if (lane.deciding.at != lane.end) first_undecided = std::min(first_undecided, lane.deciding.first_left());
   }
   TRY(sweeper_.finish());
   TRY(announce(first_unsettled, first_undecided));
   TRY(free_spent_pages());
-  if (failure) return fail(*failure);
+  TRY(followed);
   return progressed_;
 }
 
@@ -115,56 +108,85 @@ Result<> Cleaner::record_horizon() {
   return fault_point("txn.clean.after_horizon");
 }
 
-Result<std::optional<TransactionId>> Cleaner::follow_lane(LaneState& lane, Pass pass, VersionRef end) {
-  const bool settles = pass == Pass::kSettle;
-  Progress& progress = settles ? lane.settling : lane.deciding;
-  for (std::size_t pages = 0; progress.at != end; ++pages) {
-    if (pages == kPagesPerTurn) {
-      has_backlog_ = true;
-      return progress.newest;
-    }
-    TRY(database_.waits.check_running());
-    TRY(batch_.read(database_.cache, progress.at, end));
-    to_free_.clear();
-    sweeper_.clear();
-    // A failure leaves `progress` as it was, to go over the batch again.
-    Progress reached = progress;
-    reached.at = batch_.following();
-    std::optional<TransactionId> too_new;
-    while (const auto entry = batch_.next()) {
-      if (type_of(entry->record) != RecordType::kStatus) {
-        if (reached.transaction == TransactionId{} || (!settles && reached.committed)) continue;
-        if (is_row_record(entry->record)) {
-          TRY(sweeper_.add(reached.transaction, reached.committed, *entry));
-        } else if (settles) {
-          TRY(free_if_due(reached, *entry));
-        }
-        continue;
-      }
-      const auto status = Decoder(entry->record).get<StatusRecord>();
-      const TransactionId transaction = status.transaction;
-      if (Lsn(status.commit) > (settles ? horizon_ : saved_)) {
-        too_new = transaction;
-        reached.at = entry->at;
-        break;
-      }
-      reached.newest = transaction;
-      reached.transaction = transaction < logged_settled_ ? TransactionId{} : transaction;
-      reached.committed = status.commit != 0;
-    }
-    if (!sweeper_.empty()) {
-      TRY(record_horizon());
-      TRY(sweeper_.sweep(horizon_, logged_settled_));
-    }
-    TRY(free_listed_pages(progress.at.page));
-
-    if (settles && reached.at.page != progress.at.page)
-      lane.spent.push_back({progress.at.page, reached.at.page, reached.newest});
-    progressed_ = progressed_ || reached.at != progress.at;
-    progress = reached;
-    if (too_new) return too_new;
+// All lanes advance together, a page at a time. Pages that were written at the same time lie side by side,
+// so a backlog that has left the cache is read in large pieces, and only once.
+Result<> Cleaner::follow_lanes() {
+  std::vector<Turn> turns;
+  for (LaneState& lane : lanes_) {
+    if (lane.deciding.newest <= lane.settling.newest) lane.deciding = lane.settling;
+    if (lane.settling.at != lane.end) turns.push_back({&lane, Pass::kSettle});
+    if (lane.deciding.at != lane.end) turns.push_back({&lane, Pass::kDecide});
   }
-  return std::nullopt;
+  // One lane's trouble, such as an undo that needs a page of a full disk, must not stop the others from
+  // freeing space.
+  Result<> outcome;
+  std::vector<PageId> pages;
+  const std::size_t group = std::max<std::size_t>(database_.cache.prefetch_limit(), 1);
+  for (std::size_t taken = 0; !turns.empty() && taken < kPagesPerRound;) {
+    TRY(database_.waits.check_running());
+    std::size_t kept = 0;
+    for (std::size_t index = 0; index < turns.size(); ++index, ++taken) {
+      if (index % group == 0) {
+        pages.clear();
+        for (const Turn& turn : std::span(turns).subspan(index, std::min(group, turns.size() - index)))
+          pages.push_back(page_id(turn.progress().at.page));
+        database_.cache.prefetch(pages);
+      }
+      const Result<bool> more = follow_page(turns[index]);
+      if (!more) outcome = fail(more.error());
+      if (more.value_or(false)) turns[kept++] = turns[index];
+    }
+    turns.resize(kept);
+  }
+  has_backlog_ = has_backlog_ || !turns.empty();
+  return outcome;
+}
+
+Result<bool> Cleaner::follow_page(const Turn& turn) {
+  LaneState& lane = *turn.lane;
+  Progress& progress = turn.progress();
+  const bool settles = turn.pass == Pass::kSettle;
+  if (!settles && lane.deciding.newest < lane.settling.newest) lane.deciding = lane.settling;
+  if (progress.at == lane.end) return false;
+  TRY(batch_.read(database_.cache, progress.at, lane.end));
+  to_free_.clear();
+  sweeper_.clear();
+  // A failure leaves `progress` as it was, to go over the page again.
+  Progress reached = progress;
+  reached.at = batch_.following();
+  reached.too_new.reset();
+  while (const auto entry = batch_.next()) {
+    if (type_of(entry->record) != RecordType::kStatus) {
+      if (reached.transaction == TransactionId{} || (!settles && reached.committed)) continue;
+      if (is_row_record(entry->record)) {
+        TRY(sweeper_.add(reached.transaction, reached.committed, *entry));
+      } else if (settles) {
+        TRY(free_if_due(reached, *entry));
+      }
+      continue;
+    }
+    const auto status = Decoder(entry->record).get<StatusRecord>();
+    const TransactionId transaction = status.transaction;
+    if (Lsn(status.commit) > (settles ? horizon_ : saved_)) {
+      reached.too_new = transaction;
+      reached.at = entry->at;
+      break;
+    }
+    reached.newest = transaction;
+    reached.transaction = transaction < logged_settled_ ? TransactionId{} : transaction;
+    reached.committed = status.commit != 0;
+  }
+  if (!sweeper_.empty()) {
+    TRY(record_horizon());
+    TRY(sweeper_.sweep(horizon_, logged_settled_));
+  }
+  TRY(free_listed_pages(progress.at.page));
+
+  if (settles && reached.at.page != progress.at.page)
+    lane.spent.push_back({progress.at.page, reached.at.page, reached.newest});
+  progressed_ = progressed_ || reached.at != progress.at;
+  progress = reached;
+  return !progress.too_new && progress.at != lane.end;
 }
 
 Result<> Cleaner::free_if_due(const Progress& progress, const RecordBatch::Entry& entry) {

@@ -19,7 +19,7 @@ class Cleaner {
  public:
   Cleaner(Database::Parts& database, Primary& primary, const Meta& meta);
 
-  // Takes a turn at each lane. True if that achieved anything. Thread-safe.
+  // Follows all lanes some way. True if that achieved anything. Thread-safe.
   [[nodiscard]] Result<bool> run_round();
   [[nodiscard]] Lsn horizon() const { return recorded_horizon_.load(); }
 
@@ -35,13 +35,25 @@ class Cleaner {
     TransactionId transaction{};  // Whose records `at` is among; zero if they need nothing.
     TransactionId newest{};       // The last whose status was passed.
     bool committed = false;
+    std::optional<TransactionId> too_new;  // Whose status `at` is, if that is why it stopped.
+
+    // Short of the lane's end, no earlier transaction of it is left.
+    [[nodiscard]] TransactionId first_left() const { return too_new.value_or(newest); }
   };
   // A lane is followed twice. Deciding only undoes aborted writes, and waits for no snapshot.
   enum class Pass : bool { kSettle, kDecide };
   struct LaneState {
     Progress settling;
     Progress deciding;
+    VersionRef end;  // For this round.
     std::deque<SpentPage> spent;
+  };
+  struct Turn {
+    LaneState* lane;
+    Pass pass;
+    [[nodiscard]] Progress& progress() const {
+      return pass == Pass::kSettle ? lane->settling : lane->deciding;
+    }
   };
   struct PageToFree {
     std::uint16_t record_offset;
@@ -52,8 +64,9 @@ class Cleaner {
   void run_in_background(const std::stop_token& stop);
   Lsn choose_horizon();
   Result<> record_horizon();
-  // Gives the first transaction that is not done with, if it stopped before the lane's end.
-  Result<std::optional<TransactionId>> follow_lane(LaneState& lane, Pass pass, VersionRef end);
+  Result<> follow_lanes();
+  // Gives whether that pass of the lane has more to do in this round.
+  Result<bool> follow_page(const Turn& turn);
   Result<> free_if_due(const Progress& progress, const RecordBatch::Entry& entry);
   Result<> free_listed_pages(PageNumber version_page);
   Result<> announce(TransactionId first_unsettled, TransactionId first_undecided);

@@ -99,21 +99,23 @@ Result<Lsn> copy_record(PageCache& cache, VersionRef at, Bytes& record) {
 
 Result<> RecordBatch::read(PageCache& cache, VersionRef from, VersionRef end) {
   image_.resize(kPageBodyBytes);
-  if (from.page != end.page && !cache.holds(page_id(from.page))) {
-    // Only a large transaction's pages leave the cache unread, and they mostly lie in a row.
-    std::vector<PageId> ahead = {page_id(from.page)};
-    for (PageNumber page = from.page + 1; page % Space::kExtentPages != 0; ++page)
-      ahead.push_back(page_id(page));
-    cache.prefetch(ahead);
-  }
   const PagePin pin = TRY(cache.pin(page_id(from.page)));
-  const ReadLatch page(pin);
+  ReadLatch page(pin);
   const bool last = from.page == end.page;
   at_ = from;
   end_offset_ = last ? end.offset : kPageBodyBytes;
   following_ = last ? end : VersionRef{load<PageNumber>(page.body() + kNextPageOffset), kFirstRecordOffset};
   if (kind_of(page.body()) != PageKind::kVersions || following_.page == 0) return malformed_version();
   std::copy(page.body() + from.offset, page.body() + end_offset_, image_.data() + from.offset);
+  page.release();
+  if (following_.page == from.page + 1 && following_.page != end.page &&
+      !cache.holds(page_id(following_.page))) {
+    // A large transaction's pages mostly lie in a row.
+    std::vector<PageId> ahead = {page_id(following_.page)};
+    for (PageNumber next = following_.page + 1; next % Space::kExtentPages != 0; ++next)
+      ahead.push_back(page_id(next));
+    cache.prefetch(ahead);
+  }
   return {};
 }
 

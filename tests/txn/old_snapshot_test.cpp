@@ -208,6 +208,35 @@ TEST_P(OldSnapshotTest, EverySnapshotOfABusyRowStaysRight) {
 
 INSTANTIATE_TEST_SUITE_P(OnStandby, OldSnapshotTest, testing::Bool());
 
+TEST(Backlog, CleanUpReadsEachVersionPageAboutOnceAndFreesSomeInEachRound) {
+  TestNode node({.background_clean_up = false}, 4 * kMiB);
+  node.lead();
+  std::deque<Client> writers;
+  for (std::uint64_t lane = 0; lane < 48; ++lane)
+    must(writers.emplace_back(node).insert(catalog_tree(0), numbered_key(lane), ""));
+  for (std::uint64_t update = 0; update < 16'000; ++update) {
+    Client& writer = writers[update % writers.size()];
+    must(writer.set(catalog_tree(0), numbered_key(update % writers.size()), value_of_number(update, 1900)));
+    writer.commit();
+  }
+  must(node.storage.cache->checkpoint());
+  const std::uint64_t version_pages = node.used_pages();
+  const auto pages_read = [&] { return node.storage.cache->statistics().pages_read; };
+  const std::uint64_t before = pages_read();
+
+  // A primary that is soon replaced must still get somewhere.
+  ASSERT_TRUE(node.storage.log->saved().wait(node.storage.log->end()));
+  must(node.database->parts().cleaner->run_round());
+  EXPECT_LT(pages_read() - before, version_pages / 3);
+  ASSERT_TRUE(node.storage.log->saved().wait(node.storage.log->end()));
+  must(node.database->parts().cleaner->run_round());
+  EXPECT_LT(node.used_pages(), version_pages * 15 / 16);
+
+  node.clean_up();
+  EXPECT_LT(pages_read() - before, version_pages * 3 / 2);
+  EXPECT_LT(node.used_pages(), 50);
+}
+
 using ShortcutTest = TransactionTest;
 
 TEST_F(ShortcutTest, NoneShowsOrHidesATransactionsOwnWrites) {
