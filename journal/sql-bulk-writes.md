@@ -25,3 +25,7 @@ row versions, since only a snapshot that sees its catalog row can reach it.
   a single row locks them, and two clients retrying the same load could deadlock instead of seeing a duplicate.
 - *Leaving dead entries to clean-up,* as PostgreSQL does. It would win the delete, but every index read would
   then have to visit the table.
+
+**Tried, with no gain.** The delete's million entries just overflow the sorter's 64 MiB. Reserving its table at once, so
+that they fit, gave 461 to 596 ms against 506 to 570 (six runs each, in turn, on a busy machine), and index builds did
+not change. Of the statement's time, rows take about half and the index's entries the other half.
