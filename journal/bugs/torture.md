@@ -9,6 +9,7 @@
 | A node became `unusable` after a power loss. A spare log segment was renamed into the bin and then shortened, with no sync of the folder between. The rename was undone and the truncation kept, so a short segment was back in the chain | `crash`, `needless resync`, seed 3004, eight minutes after the bin was added. The file's header named 2 MiB and it held 12 KiB | The bin syncs the folder before it shortens a file. Only the torture run covers this |
 | A torn page passed as whole, so replay skipped it and a node served a stale catalog row, even as primary. Catalog rows end in their own CRC32C. All such values of one length add the same to a page's CRC32C, so a new header over an old sector still matched. Users' values with such a trailer would do the same | `pages differ`, `unexpected error`, then `needless resync`; seed 3307, once in almost four hours. Page 16 differed after a tearing power loss, yet the other nodes accepted the checksums of this node's edits to it, so the checksums collided. The torn sector itself was not recovered | A stored page's header also covers a CRC-64 of its body (page version 2); `ATearIsNoticedThoughTheStaleBytesCarryTheirOwnCrc` |
 | `resume` failed although etcd and the shard were well. It had just been changed to write through the first node, and that one was cut off from etcd | `command failed`, seed 45001, within half an hour of the change | The command writes to etcd itself, unless a node knows a later record; `test_pause_works_though_the_nodes_cannot_reach_etcd` |
+| `compare` called pages damaged that were sound. A power loss had undone their writes, and patches were going to mend them. It excused such a page only while log was left to replay, and on an idle node none was | `pages differ`, seeds 47002, 47202 and 48201, soon after patches were added. Each followed a power loss on a node that had been idle | The excuse lasts until the redo pointer has moved; `Patches.AComparisonExcusesATornPageThatAPatchWillMend` |
 
 ## In the torture run itself
 

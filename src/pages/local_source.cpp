@@ -120,7 +120,8 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   const PageBuffer again{id, page};
   TRY(parts_.files->read({&again, 1}));
   const bool changed = parts_.loader.deferred().holds(id) || pin.frame().dirty();
-  const bool torn_by_crash = changed && parts_.checkpointer.redo() < parts_.position.consistent_at;
+  // Patches mend pages too, and are owed even if the redo pointer is there from the start.
+  const bool torn_by_crash = changed && parts_.checkpointer.redo() <= parts_.position.consistent_at;
   if (page_is_intact(id, page) || torn_by_crash) return {};
   return fail(Loader::damaged_page(id));
 }

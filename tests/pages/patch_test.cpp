@@ -144,6 +144,47 @@ TEST(Patches, AndTheLogMendTornPages) {
   EXPECT_EQ(contents_of(*node.cache, kPages), expected);
 }
 
+// With no log left to replay, only its patch mends a page whose write a power cut undid.
+TEST(Patches, AComparisonExcusesATornPageThatAPatchWillMend) {
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  (void)must(node.cache->pin_new(PageId{kPages}));
+  std::mt19937_64 random(8);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  const auto expected = contents_of(*node.cache, kPages);
+  const PageId victim{7};
+  const AlignedBuffer newest(kPageBytes);
+  must(node.cache->source().read({&victim, 1}, newest.span()));
+  node.close();
+  const File file = must(File::open(first_page_file(node), {.write = true}));
+  must(file.write_at(number_of(victim) * kPageBytes, {newest.data(), sizeof(PageHeader)}));
+
+  node.open();
+  ASSERT_EQ(node.control->state().redo, node.control->state().ceiling);
+  EXPECT_EQ(must(node.cache->source().digest(kAll)), expected);
+}
+
+TEST(Patches, AreSyncedAndUnderTheCeilingBeforeTheyCount) {
+  static thread_local int syncs = -1;
+  std::atomic<int> checked = 0;
+  const ArmedFault count("file.sync", []() -> Result<> { return syncs += syncs >= 0 ? 1 : 0, Result<>(); });
+  const ArmedFault written("checkpoint.patches_written", []() -> Result<> { return syncs = 0, Result<>(); });
+  const ArmedFault check("checkpoint.before_sync", [&]() -> Result<> {
+    checked += syncs >= 0 ? 1 : 0;
+    EXPECT_NE(std::exchange(syncs, -1), 0);
+    return {};
+  });
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(9);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  EXPECT_GT(checked, 0);
+  const ControlState state = node.control->state();
+  for (const PatchFile& file : state.patches) EXPECT_LE(file.reach, state.ceiling);
+}
+
 TEST(Patches, FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
