@@ -17,6 +17,12 @@ constexpr std::size_t kRemovalThreads = 16;
 constexpr Duration kPatienceForStarters = 5s;
 constexpr std::chrono::hours kAbandonedUploadAge(6);
 
+// Expiry is the remedy for a full repository, so it must get on without writing.
+template <class T>
+bool lacks_room(const Result<T>& outcome) {
+  return !outcome && outcome.error().code == ErrorCode::kDiskFull;
+}
+
 class Expirer {
  public:
   Expirer(Repository& repository, bool dry_run, std::stop_token stop)
@@ -36,6 +42,8 @@ class Expirer {
     TRY(remove_log());
     TRY(fault_point("expire.after_log"));
     for (const std::string& id : doomed) TRY(remove_backup(id));
+    if (unrecorded_cut_)
+      TRY(TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).record_expiry(*unrecorded_cut_));
     if (!dry_run_) TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
     return std::move(expiry_);
   }
@@ -90,8 +98,11 @@ class Expirer {
     std::set<std::string> needed;
     for (const BackupInfo& backup : backups) {
       listed_.insert(backup.id);
-      const bool failed = backup.state == BackupState::kFailed && !backup.damaged;
-      if (failed && !TRY(fence(backup.id))) {
+      bool failed = backup.state == BackupState::kFailed && !backup.damaged;
+      const Result<bool> fenced = failed && !backup.ended_at ? fence(backup.id) : true;
+      if (lacks_room(fenced)) {
+        failed = false;  // It stays until the next time, like one that runs.
+      } else if (!TRY(fenced)) {
         return fail(ErrorCode::kConflict, "backup {} has just completed; try again", backup.id);
       }
       if (failed || outdated.contains(backup.id)) continue;
@@ -113,12 +124,16 @@ class Expirer {
     const auto contents = TRY(BackupFolder(repository_, id, stop_).contents());
     if (contents.expired) return true;
     if (contents.lease || contents.has_plan) return false;
-    return fence(id);
+    const Result<bool> fenced = fence(id);
+    return lacks_room(fenced) ? false : fenced;
   }
 
   Result<> mark(const std::string& id) {
     if (dry_run_) return {};
-    return repository_.put(BackupFolder(repository_, id, stop_).key(BackupFolder::kExpired), {}, stop_);
+    const BackupFolder folder(repository_, id, stop_);
+    const Result<> marked = repository_.put(folder.key(BackupFolder::kExpired), {}, stop_);
+    // A manifest without its plan does not count either.
+    return lacks_room(marked) ? repository_.remove(folder.key(BackupFolder::kPlan), stop_) : marked;
   }
 
   Result<> remove_all(const std::vector<std::string>& keys) {
@@ -148,7 +163,11 @@ class Expirer {
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
     // The chunks from the confirmed position on are what the archive's end is found by.
     const Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
-    if (!dry_run_) TRY(archive.record_expiry(cut));
+    if (const Result<> recorded = dry_run_ ? Result<>() : archive.record_expiry(cut); lacks_room(recorded)) {
+      unrecorded_cut_ = cut;  // Only `backup verify` needs it, to tell expired log from lost log.
+    } else {
+      TRY(recorded);
+    }
     for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
       bool emptied = true;
       for (const Lsn batch : TRY(archive.batches(stream))) {
@@ -178,6 +197,7 @@ class Expirer {
   const bool dry_run_;
   const std::stop_token stop_;
   std::set<std::string> listed_;
+  std::optional<Lsn> unrecorded_cut_;
   Expiry expiry_;
 };
 

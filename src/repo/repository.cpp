@@ -87,6 +87,7 @@ Result<> Repository::check_that_objects_stay(const std::stop_token& stop) {
   const Blob identity(identity_);
   lock.unlock();
   if (auto stored = store_->put(kIdentityKey, identity, stop); !stored) {
+    if (stored.error().code == ErrorCode::kDiskFull) return {};  // Expiry must still get in.
     if (stored.error().code != ErrorCode::kExists) return stored;
     objects_stay_ = true;
     return {};

@@ -4,6 +4,7 @@
 
 #include "repo/fixture.h"
 #include "repo/scheduler.h"
+#include "repo/verify.h"
 
 namespace tideline::repo {
 namespace {
@@ -51,6 +52,32 @@ TEST(Expire, KeepsTheNewestWithWhatTheyBuildOn) {
   EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("full", "child"));
   expect_complete_backups_restore(shard);
   EXPECT_TRUE(fails_with(expire(*shard.repository, 0, false, {}), ErrorCode::kInvalid));
+}
+
+TEST(Expire, MakesRoomInAFullRepository) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "old-child", true);
+  take(shard, "new");
+  for (const auto& [id, code] : {std::pair("failed", ErrorCode::kIo), {"stalled", ErrorCode::kStopped}}) {
+    const ArmedFault cut = failing("backup.after_pieces", code);
+    shard.run_backup({.id = id});
+  }
+  for (const std::string& lease : keys_in(shard.root(), "/lease-")) must(remove_file(shard.root() / lease));
+  shard.archiver.reset();
+  {
+    const ArmedFault full("repo.store.before_rename", [&]() -> Result<> {
+      return path_exists(shard.root() / "backups/old") ? fail(ErrorCode::kDiskFull, "full") : Result<>();
+    });
+    const Expiry expiry = must(expire(*shard.repository, 1, false, {}));
+    EXPECT_THAT(ids_of(expiry.removed), ElementsAre("old", "old-child", "failed"));
+    EXPECT_GT(expiry.log_objects_removed, 0);
+  }
+  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("new", "stalled"));
+  Progress progress;
+  const VerifyRequest request{.work_dir = shard.dir.path() / "copy"};
+  EXPECT_THAT(must(verify(shard.repository, request, progress, {})).problems, ElementsAre());
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre("stalled"));
 }
 
 TEST(Expire, TakesNoLogWithoutABackup) {
