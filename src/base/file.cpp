@@ -120,6 +120,10 @@ Result<> File::allocate(std::uint64_t offset, std::uint64_t length) const {
   }));
 }
 
+void File::expect_size(std::uint64_t size) const {
+  (void)fallocate(descriptor_, 0, 0, static_cast<off_t>(size));
+}
+
 Result<> File::truncate(std::uint64_t size) const {
   return only_status(
       system_call("truncating", path_, [&] { return ftruncate(descriptor_, static_cast<off_t>(size)); }));

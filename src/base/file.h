@@ -45,6 +45,9 @@ class File {
   [[nodiscard]] Result<> sync() const;
   [[nodiscard]] Result<std::uint64_t> size() const;
   [[nodiscard]] Result<> allocate(std::uint64_t offset, std::uint64_t length) const;
+  // A hint. Where a file system cannot allocate, as on NFS before 4.2, allocate() writes to every block in
+  // turn.
+  void expect_size(std::uint64_t size) const;
   [[nodiscard]] Result<> truncate(std::uint64_t size) const;
   // Held until the file closes; kConflict when another process has it.
   [[nodiscard]] Result<> lock() const;

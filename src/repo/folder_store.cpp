@@ -128,7 +128,7 @@ class Folder {
   static Result<> write(const Path& path, const Blob& contents, Pace pace) {
     const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
     const ByteView padded = view_of(contents.padded_span());
-    if (padded.size() > kSmallFileBytes) TRY(file.allocate(0, padded.size()));
+    if (padded.size() > kSmallFileBytes) file.expect_size(padded.size());
     TRY(transfer_in_steps(padded.size(), pace, [&](std::size_t offset, std::size_t bytes) {
       return file.write_at(offset, padded.substr(offset, bytes));
     }));
