@@ -69,6 +69,24 @@ TEST_F(EngineTest, IndexesMatchTheirTableInEverySnapshotOfEveryNode) {
   } while (running > 0);
 }
 
+TEST_F(EngineTest, RacingRetriesOfOnePaymentInsertItOnceAndNeverFail) {
+  given("CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE)");
+  std::atomic<int> inserted = 0;
+  const auto retry = [&] {
+    TestSession payer(node);
+    for (int i = 0; i < kStatementsEach; ++i) {
+      const std::string tag =
+          payer(fmt::format("INSERT INTO t VALUES ({0}, {0}) ON CONFLICT (code) DO NOTHING", i));
+      EXPECT_TRUE(tag.starts_with("INSERT")) << payer.error.message;
+      inserted += static_cast<int>(tag == "INSERT 0 1");
+    }
+  };
+  std::vector<std::jthread> payers(kWriters);
+  for (std::jthread& payer : payers) payer = std::jthread(retry);
+  payers.clear();
+  EXPECT_EQ(inserted, kStatementsEach);
+}
+
 class TwoSessions : public EngineTest {
  protected:
   TwoSessions() : other(node) {
