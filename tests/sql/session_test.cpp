@@ -175,6 +175,17 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
   EXPECT_TRUE(is_held(writer));
 }
 
+TEST_F(SessionTest, HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked) {
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (4, 0)");
+  TestSession locker(node);
+  EXPECT_EQ(locker("BEGIN; SELECT id FROM t WHERE id = 4 FOR UPDATE"), "4");
+  TestSession other(node);
+  EXPECT_EQ(other("INSERT INTO t VALUES (4, 0)"), "23505");
+  EXPECT_TRUE(is_held(other));
+}
+
 TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
   ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
