@@ -67,7 +67,8 @@ written before the removal was run. All 56 are caught now.
 | I14 | Marking the node as resyncing | `Rewind.AnInterruptedResyncIsNeverTakenForARewind` |
 | I14 | Raising the consistency point before each batch of a catch-up | `Rewind.AnInterruptedCatchUpByPagesIsFinishedByReplay` |
 
-Five defences against [lost writes](lost-writes.md) and a lost control file came later, with their tests:
+After the checkpointer, restore and the confirmation of reads were reworked, 43 of these were removed again, and
+each was still caught. Defences that came later, or were not tried before, were removed too:
 
 | Removed | Caught by |
 |---|---|
@@ -76,6 +77,20 @@ Five defences against [lost writes](lost-writes.md) and a lost control file came
 | Noting a loaded page's position | `LostWrite.PositionsThatAreMissingAreLearntFromThePages` |
 | Dropping positions past the end of the files | `Rewind.ForgetsThePositionsOfDivergedPagesPastTheEndOfTheFiles` |
 | Leaving the log closed beside a new control file | `Control.OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched` |
+| Raising the ceiling over a patch; syncing a patch file | *new* `Patches.AreSyncedAndUnderTheCeilingBeforeTheyCount`, `Patches.AComparisonExcusesATornPageThatAPatchWillMend` |
+| Holding the redo pointer for patches from before a restart | `Patches.FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll` |
+| Keeping a patch until the redo pointer is past its goal | `Patches.SmallChangesMoveTheRedoPointerWithoutWritingPages` |
+| Checking that a patch file is the one named | `Patches.AFileThatIsMissingDamagedOrAnotherIsNoticed` |
+| Counting a cleared page as wholly changed | `Patches.AnyCrashLosesNothingOnAPrimaryOrAStandby` |
+| Copying patched pages in a catch-up; dropping patches with the log | `RewindWithPatches.CatchingUpByPagesCopiesThosePatchedTooThoughTheyChangedNoMore` |
+| Copying pages whose patches diverged | `RewindWithPatches.AnAcceptedLossOfSavedChangesTakesTheirPatchesAway` |
+| Taking an echo only from a counted member | `Stream.EitherAnEchoOrAnAcknowledgementConfirmsLeadership` |
+| Depending on a duplicate behind a lock | *new* `SessionTest.HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked` |
+
+No unit test notices these five going. Each seems to be backed by another defence, but that is reasoned, not shown:
+dropping inherited patches with the redo pointer's first move, making no patch before replay is consistent, writing
+a page whose deferred edits began before then, echoing no probe after a fence (the connection is closed too), and a
+batch's dependence on the rows that it overwrites (its statement has read them).
 
 Most misses were of two kinds. Some steps matter only when power is cut or a crash falls between two
 checkpoints. Others are wiring in `node`, where the simulation checks the decision but not its use.
