@@ -28,3 +28,5 @@ Each of these was first reported as a violation, and traced to the harness befor
 | No verdict at all, on a shard whose standbys were all unusable | The run asked the primary for the time, and waited for ever | That query has a time limit |
 | `command failed`: a restore was refused (seed 45102) | The target was before the backup's end mark. Since `forgetful_disk`, two backups can overlap, and the later to start had ended first | The target is past every listed end mark |
 | `crash` (seed 42020, address sanitizer) | A sync failed as arranged while the node started, and it rightly stopped. The run looked for an arranged failure only after the start, when it was used up | It looks before the start |
+| `expectation`: "one checkpoint has them all" (`dirty-pages --pages 1000000`) | The nodes' own checkpoints, which the load needs, moved the redo pointer during the first pass. Nothing promises that they do not | After the load the nodes are restarted without them. Memory is judged over both lives |
+| `command failed`, in the same run | The machine's disk had no room for the restored copy | None; the copy was given another disk |

@@ -51,7 +51,7 @@ class Machines:
         self.names: list[str] = []
         self.disks: dict[str, Disk] = {}
         self.unshimmed: set[str] = set()  # These use io_uring, and their disks never fail.
-        self._routes: dict[str, list[str]] = {ETCD: []}
+        self.settings: dict[str, list[str]] = {ETCD: []}  # For each start.
         self._processes: dict[str, Process] = {}
 
     def set_up(self, port: int, standbys: int, settings: dict[str, str]) -> None:
@@ -67,8 +67,8 @@ class Machines:
             name = node["name"]
             routes = [f"{to}={self.links.route(name, to, peers[to])}" for to in peers if to != name]
             to_etcd = self.links.route(name, ETCD, address_in(etcd))
-            self._routes[name] = [f"etcd_endpoints=https://{to_etcd}"]
-            self._routes[name] += [f"peer_routes={','.join(routes)}"] if routes else []
+            self.settings[name] = [f"etcd_endpoints=https://{to_etcd}"]
+            self.settings[name] += [f"peer_routes={','.join(routes)}"] if routes else []
             self.disks[name] = Disk(Path(node["data_dir"]), status["repo"], private_copy(SHIM))
         for name in [ETCD, *self.names]:
             self.start(name)
@@ -98,7 +98,7 @@ class Machines:
         offset = self._log(name).stat().st_size
         # Read first, since the start itself may use the failure up.
         failing = "=fail" in fault_points or name != ETCD and self.disks[name]["failing_sync"] > 0
-        started = self.shard.run("cluster", "start", name, *set_flags(self._routes[name]), env=environment)
+        started = self.shard.run("cluster", "start", name, *set_flags(self.settings[name]), env=environment)
         pid, handle = int((self.folder / f"{name}.pid").read_text().split()[0]), None
         if started:
             with contextlib.suppress(ProcessLookupError):

@@ -163,6 +163,13 @@ def dirty_pages(plan: Plan, pages: int) -> Verdict:
             f"INSERT INTO wide SELECT n, 0, repeat(md5(n::text), {ROW_BYTES // 32}) "
             "FROM generate_series({first}, {last}) AS n"
         )
+        # The load needed the nodes' own checkpoints, but now one would take a share of the pages.
+        peak = max(peak_memory(machines.process(name).pid) for name in machines.names)
+        machines.kill(*machines.names)
+        for name in machines.names:
+            machines.settings[name] += [*NO_OWN_CHECKPOINTS, "log_limit=64GiB"]
+        driver.recover()
+        primary = driver.primary()
         checkpoint()
         before = primary_facts(trial)
         expect(trial, before["data_bytes"] - empty >= pages * 8192, "the table has as many pages as asked")
@@ -179,7 +186,7 @@ def dirty_pages(plan: Plan, pages: int) -> Verdict:
             longest = max(longest, everywhere(mark))
             checkpointing.result()
         expect(trial, primary_facts(trial)["redo_lsn"] != before["redo_lsn"], "the checkpoint finishes")
-        peak = max(peak_memory(machines.process(name).pid) for name in machines.names)
+        peak = max(peak, *(peak_memory(machines.process(name).pid) for name in machines.names))
         expect(trial, peak <= cache + 1024 * MIB, f"memory stays within the cache and 1 GiB, but was {peak}")
         figures = {
             "dirty: pages a checkpoint": pages,
