@@ -3,25 +3,34 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 
 namespace tideline {
 namespace {
-constexpr std::uint64_t kPiecesInFlight = 2;
-thread_local bool has_turn = false;  // The rest of a short transfer belongs to the same turn.
+constexpr std::int64_t kPiecesInFlight = 2;
+constexpr std::int64_t kMostPiecesInFlight = 8;
+constexpr Duration kCatchUpPieceGap = 500us;  // 1 GB/s, or three times the fastest log.
+thread_local bool has_turn = false;           // The rest of a short transfer belongs to the same turn.
 std::atomic<bool> lifted = false;
 }  // namespace
 
 void DiskQueue::lift_for_this_process() { lifted = true; }
 
-DiskQueue* DiskQueue::of_file(int descriptor) {
+DiskQueue* DiskQueue::of_file(int descriptor, Urgency urgency) {
+  if (urgency == Urgency::kCommit) return nullptr;
   struct stat facts{};
   if (lifted || fstat(descriptor, &facts) != 0 || major(facts.st_dev) == 0) return nullptr;
   static std::mutex mutex;
-  static auto* const queues = new std::map<dev_t, DiskQueue>;
+  static auto* const queues = new std::map<std::pair<dev_t, Urgency>, DiskQueue>;
   const std::lock_guard lock(mutex);
-  return &(*queues)[facts.st_dev];
+  return &queues->try_emplace({facts.st_dev, urgency}, urgency).first->second;
+}
+
+std::uint64_t DiskQueue::pieces_in_flight() const {
+  if (urgency_ == Urgency::kBackground) return kPiecesInFlight;
+  return std::clamp(piece_time_ / kCatchUpPieceGap, kPiecesInFlight, kMostPiecesInFlight);
 }
 
 DiskQueue::Turn::Turn(DiskQueue* queue, std::size_t bytes)
@@ -30,7 +39,8 @@ DiskQueue::Turn::Turn(DiskQueue* queue, std::size_t bytes)
   has_turn = true;
   std::unique_lock lock(queue_->mutex_);
   const std::uint64_t ticket = queue_->asked_++;
-  queue_->moved_.wait(lock, [&] { return ticket < queue_->finished_ + kPiecesInFlight; });
+  queue_->moved_.wait(lock, [&] { return ticket < queue_->finished_ + queue_->pieces_in_flight(); });
+  began_ = now();
 }
 
 DiskQueue::Turn::~Turn() {
@@ -38,6 +48,7 @@ DiskQueue::Turn::~Turn() {
   has_turn = false;
   const std::lock_guard lock(queue_->mutex_);
   ++queue_->finished_;
+  queue_->piece_time_ += (now() - began_ - queue_->piece_time_) / 8;
   queue_->moved_.notify_all();
 }
 

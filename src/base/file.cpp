@@ -54,7 +54,7 @@ Result<File> File::open(const Path& path, OpenMode mode) {
       static_cast<int>(TRY(system_call("opening", path, [&] { return ::open(path.c_str(), flags, 0600); })));
   // A file system without direct I/O refuses this, and the file stays cached.
   if (mode.direct) (void)fcntl(file.descriptor_, F_SETFL, O_DIRECT);
-  if (mode.direct && !mode.urgent) file.queue_ = DiskQueue::of_file(file.descriptor_);
+  if (mode.direct) file.queue_ = DiskQueue::of_file(file.descriptor_, mode.urgency);
   return file;
 }
 

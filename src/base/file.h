@@ -21,12 +21,19 @@ inline constexpr std::size_t kDirectAlignment = 4096;
 
 class DiskQueue;
 
+// How a file's large direct transfers share the disk; see DiskQueue.
+enum class Urgency : std::uint8_t {
+  kBackground,
+  kCatchingUp,  // Must outrun the log, however busy the disk.
+  kCommit,      // Commits wait for it, so it waits for nothing.
+};
+
 struct OpenMode {
   bool write = false;
   bool create = false;
   bool exclusive = false;  // With `create`: kExists if the file is there.
-  bool urgent = false;     // Commits wait for this file, so it skips the DiskQueue.
-  bool direct = false;     // Bypass the kernel's cache where the file system can.
+  Urgency urgency = Urgency::kBackground;
+  bool direct = false;  // Bypass the kernel's cache where the file system can.
 };
 
 // Thread-safe. A full disk is kDiskFull, a missing file kNotFound.

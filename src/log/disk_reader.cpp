@@ -8,8 +8,8 @@ namespace tideline {
 namespace {
 
 constexpr std::size_t kChunkBytes = 2 * kMiB;
-constexpr std::size_t kAheadBytes = 4 * kChunkBytes;
-constexpr std::size_t kFetchers = 3;
+constexpr std::size_t kAheadBytes = 8 * kChunkBytes;
+constexpr std::size_t kFetchers = 8;
 
 Lsn chunk_start(Lsn position) { return Lsn(position.offset() / kChunkBytes * kChunkBytes); }
 

@@ -61,14 +61,14 @@ Result<LogKeeper::Space> LogKeeper::space() const {
 }
 
 std::uint64_t LogKeeper::segment_bytes() const {
-  std::uint64_t size = std::min(recent_bytes_ / 8, options_.largest_segment_bytes);
+  std::uint64_t size = std::min(planned_bytes() / 8, options_.largest_segment_bytes);
   if (options_.limit_bytes != 0) size = std::min(size, options_.limit_bytes / 16);
   return std::bit_floor(std::max({size, options_.smallest_segment_bytes, kDirectAlignment}));
 }
 
 std::uint64_t LogKeeper::wanted_ahead() const {
   const std::uint64_t size = segment_bytes();
-  return std::clamp(recent_bytes_ / 4, size / 2, 4 * size);
+  return std::clamp(planned_bytes() / 4, size / 2, 4 * size);
 }
 
 // Retention gives log up in bursts and load comes back after a lull, so recycling keeps more than is
@@ -89,6 +89,8 @@ Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
     }
     const std::uint64_t size = roomy ? segment_bytes() : std::min(segment_bytes(), 256 * kKiB);
     TRY(segments_.extend(until, size, false));
+    // Making segments has held the log up, so its rate understates what is wanted.
+    raise_to(demanded_bytes_, 8 * std::min(2 * size, options_.largest_segment_bytes));
   }
   return {};
 }
@@ -155,6 +157,7 @@ void LogKeeper::measure_rate(Lsn flushed) {
                                       std::exp(-to_seconds(time - measured_at_) / seconds));
   };
   recent_bytes_ = decayed(recent_bytes_, kRateSeconds) + flushed.bytes_since(measured_);
+  demanded_bytes_ = decayed(demanded_bytes_, kPeakSeconds);
   peak_bytes_ = std::max(decayed(peak_bytes_, kPeakSeconds), recent_bytes_.load());
   measured_ = flushed;
   measured_at_ = time;

@@ -56,6 +56,9 @@ class LogKeeper {
   void update_admission(Lsn flushed, Space space);
 
   [[nodiscard]] Result<Space> space() const;
+  [[nodiscard]] std::uint64_t planned_bytes() const {
+    return std::max<std::uint64_t>(recent_bytes_, demanded_bytes_);
+  }
   [[nodiscard]] std::uint64_t segment_bytes() const;
   [[nodiscard]] std::uint64_t wanted_ahead() const;
   [[nodiscard]] std::uint64_t most_ahead(Space space) const;
@@ -69,7 +72,8 @@ class LogKeeper {
 
   std::atomic<Lsn> admit_until_ = Lsn::max();
   std::atomic<bool> limited_by_disk_ = false;
-  std::atomic<std::uint64_t> recent_bytes_ = 0;  // The log written lately; older bytes count ever less.
+  std::atomic<std::uint64_t> recent_bytes_ = 0;    // The log written lately; older bytes count ever less.
+  std::atomic<std::uint64_t> demanded_bytes_ = 0;  // What it might have been with segments to spare.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
   std::mutex positions_mutex_;    // Held from choosing a position until the control file has it.

@@ -88,7 +88,8 @@ std::optional<Segments::Extent> Segments::find(Lsn position) const {
 }
 
 Result<File> Segments::open_checked(Extent segment, bool write) const {
-  File file = TRY(File::open(path_of(segment.start), {.write = write, .urgent = write, .direct = true}));
+  const Urgency urgency = write ? Urgency::kCommit : Urgency::kCatchingUp;
+  File file = TRY(File::open(path_of(segment.start), {.write = write, .urgency = urgency, .direct = true}));
   {
     const std::lock_guard lock(mutex_);
     const auto found = chain_.find(segment.start);
@@ -186,7 +187,9 @@ Result<> Segments::join_chain(const File& file, std::uint64_t size) {
 }
 
 Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros) {
+  ++waiting_to_extend_;
   const std::lock_guard growing(growth_mutex_);
+  --waiting_to_extend_;
   if (extent().end >= until) return {};
   const Path path = folder_ / kUnfinishedName;
   auto added = [&]() -> Result<> {
@@ -194,7 +197,8 @@ Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros) {
     const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
     TRY(file.allocate(0, kHeaderBytes + size));
     const AlignedBuffer zeros(kZeroPieceBytes);
-    for (std::uint64_t done = 0; write_zeros && done < size; done += zeros.size()) {
+    for (std::uint64_t done = 0; write_zeros && done < size && waiting_to_extend_ == 0;
+         done += zeros.size()) {
       TRY(file.write_at(kHeaderBytes + done, view_of(zeros.span()).substr(0, size - done)));
     }
     return join_chain(file, size);

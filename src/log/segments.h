@@ -3,6 +3,7 @@
 // Other names in the folder are never opened. Internal to this folder.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -71,9 +72,10 @@ class Segments {
 
   Path folder_;
   Bin bin_;
-  std::mutex growth_mutex_;     // Held while the chain's end moves.
-  mutable std::mutex mutex_;    // Guards the next three, and is never held across I/O.
-  std::map<Lsn, Facts> chain_;  // By start.
+  std::mutex growth_mutex_;                 // Held while the chain's end moves.
+  std::atomic<int> waiting_to_extend_ = 0;  // Zeros only save time, so nobody waits for them.
+  mutable std::mutex mutex_;                // Guards the next three, and is never held across I/O.
+  std::map<Lsn, Facts> chain_;              // By start.
   Lsn end_;
   Lsn written_until_;
 

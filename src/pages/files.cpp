@@ -23,19 +23,22 @@ Path segment_path(const Path& folder, std::uint64_t index) {
 
 }  // namespace
 
-PageFiles::PageFiles(Path folder, File positions)
+PageFiles::PageFiles(Path folder, File positions, Urgency urgency)
     : folder_(std::move(folder)),
+      urgency_(urgency),
       positions_(std::move(positions)),
       segments_(kMaxPageCount / kSegmentPages) {}
 
-Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count) {
+Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count,
+                                                   Urgency urgency) {
   TRY(make_directories(data_dir / "pages"));
   File positions = TRY(PositionFile::open(data_dir));
-  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions)));
+  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions), urgency));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
        index < files->segments_.size() && files->page_count_ == index * kSegmentPages; ++index) {
-    auto file = File::open(segment_path(files->folder_, index), {.write = true, .direct = true});
+    auto file =
+        File::open(segment_path(files->folder_, index), {.write = true, .urgency = urgency, .direct = true});
     if (!file && file.error().code == ErrorCode::kNotFound) break;
     if (!file) return fail(file.error());
     const std::uint64_t pages = std::min(kSegmentPages, (TRY(file->size()) + kPageBytes - 1) / kPageBytes);
@@ -123,7 +126,8 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
     TRY(fault_point("pages.grow"));
     TRY(positions_.grow(goal));
     if (!segments_[index]) {
-      File file = TRY(File::open(segment_path(folder_, index), {.create = true, .direct = true}));
+      File file = TRY(
+          File::open(segment_path(folder_, index), {.create = true, .urgency = urgency_, .direct = true}));
       TRY(file.truncate(0));  // Whatever has this name is left over.
       TRY(file.sync());
       segments_[index] = std::make_unique<Segment>(std::move(file));

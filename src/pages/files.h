@@ -15,7 +15,8 @@ namespace tideline {
 class PageFiles {
  public:
   // kCorrupt if the files are shorter than `synced_page_count`.
-  static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count);
+  static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count,
+                                                 Urgency urgency = Urgency::kBackground);
 
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
   // were never written read as zeros. Callers check and seal pages. A page that comes back older than
@@ -40,12 +41,13 @@ class PageFiles {
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
   };
 
-  PageFiles(Path folder, File positions);
+  PageFiles(Path folder, File positions, Urgency urgency);
   // Gives the positions that the pages should have reached.
   Result<std::vector<Lsn>> read_against_positions(std::span<const PageBuffer> pages);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
 
   Path folder_;
+  Urgency urgency_;
   PositionFile positions_;
   std::mutex grow_mutex_;
   std::mutex sync_mutex_;

@@ -23,7 +23,7 @@ std::size_t whole_blocks(std::size_t bytes) {
 }
 
 Result<ByteView> read_patches(const Path& path, const PatchFile& expected, ByteSpan buffer) {
-  const auto file = File::open(path, {.direct = true});
+  const auto file = File::open(path, {.urgency = Urgency::kCatchingUp, .direct = true});
   if (!file && file.error().code != ErrorCode::kNotFound) return fail(file.error());
   const ByteView sealed(buffer.data(), file ? TRY(file->read_at(0, buffer)) : 0);
   const auto patches = kFormat.open(sealed);

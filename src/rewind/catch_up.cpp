@@ -60,7 +60,7 @@ Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, L
     covered = present.replay_start;
     return {};
   };
-  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count));
+  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count, Urgency::kCatchingUp));
   TRY(files->grow(start.page_count));
   PageCopier copier(*files, source, progress, stop, cover);
   TRY(copier.copy(pages));

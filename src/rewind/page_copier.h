@@ -17,7 +17,8 @@ Result<T> from_source(Result<T> result) {
 // Copies a source's pages into a node's files, many batches at a time.
 class PageCopier {
  public:
-  static constexpr std::size_t kBatchPages = 256;
+  static constexpr std::size_t kBatchPages =
+      1024;  // Each may have to wait for an update of the control file.
 
   // Called with a batch's newest position, before the batch is written.
   using BeforeWrite = std::function<Result<>(Lsn)>;

@@ -56,7 +56,7 @@ Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyPr
   const DivergedLog diverged = TRY(find_divergence(control, log, target));
   const Lsn fork = diverged.discarded.fork;
   TRY(from_source(source.begin(fork)));
-  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count));
+  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count, Urgency::kCatchingUp));
   TRY(write_discarded(control.data_dir(), diverged.discarded));
 
   TRY(fault_point("rewind.planned"));
@@ -95,7 +95,7 @@ Result<> resync(Control& control, PageSource& source, Lsn log_from, CopyProgress
   }));
   TRY(fault_point("resync.marked"));
 
-  const auto files = TRY(PageFiles::open(control.data_dir(), 0));
+  const auto files = TRY(PageFiles::open(control.data_dir(), 0, Urgency::kCatchingUp));
   TRY(files->shrink(start.page_count));
   PageCopier copier(*files, source, progress, stop);
   TRY(files->grow(start.page_count));

@@ -53,6 +53,24 @@ TEST(Space, DeletesExactlyWhatRetentionGivesUp) {
   EXPECT_TRUE(node.contents(held) == kept);
 }
 
+// On a busy disk, making a segment takes longer than filling a small one.
+TEST(Space, SegmentsGrowWhenMakingThemHoldsAStandbyUp) {
+  LogNode primary;
+  std::mt19937_64 random(3);
+  primary.write_random(16 * kMiB, random);
+  const Bytes records = primary.contents();
+
+  LogNode standby;
+  standby.options.smallest_segment_bytes = 64 * kKiB;
+  standby.options.largest_segment_bytes = 8 * kMiB;
+  standby.reopen();
+  std::atomic<int> made = 0;
+  const ArmedFault count("log.segment.create", [&]() -> Result<> { return ++made, Result<>(); });
+  must(standby.log->receive(Lsn(), records));
+  standby.close();
+  EXPECT_LT(made, 40);
+}
+
 TEST(Space, RecycledSegmentsNeverReadAsLog) {
   LogNode node;
   std::mt19937_64 random(2);
