@@ -50,3 +50,5 @@ Longer fio runs showed that it is the virtual disk (five jobs, 1 MiB direct writ
 
 Five logs and an archive at 300 MB/s are 1.8 GB/s of mostly fresh blocks, so no tuning holds peak on
 that disk. On a memory file system the same five nodes reach 55,000 to 58,000 a second.
+
+That explanation was only half right, and the sweep has changed since: see [patches](patches.md).
