@@ -32,26 +32,19 @@ separate machines, under partitions and a slow network, ten of about 66,000 snap
 error; the one whose text was recorded was a standby's "snapshot too old". A primary forgets the queries of
 a standby that it has not heard from. The error is safe, so the manual was corrected.
 
-## Not fixed: a scan can fall behind the updates for good
+## A scan could fall behind the updates for good
 
 Seed 20417, with `--clients 64`, failed because no payment was saved for 97 s. Nothing was lost or wrong.
-The record showed that whole-table reads took 20 to 100 s on every node, and that the payments resumed as
-the primary's read ended. The likely link is the audit's `DROP INDEX`, which queues behind a reader, and writers
-behind it, as in PostgreSQL.
+Whole-table reads took 20 to 100 s on every node, and the payments resumed as the primary's read ended. The
+likely link is the audit's `DROP INDEX`, which queued behind a reader, and writers behind it. Both were reproduced
+apart, and [both are fixed](../old-snapshots.md). Runs of 600 s with 64 clients, on 8-core virtual machines:
 
-The slow read is the defect. Rows are updated in place, so a scan walks back through one version for each
-update since its snapshot. When those are not cached, the scan slows, which gives it more to undo. Summing
-100,000 rows under 64 pgbench clients:
-
-| Cache | Age of the snapshot | Load | The scan took |
-|---|---|---|---|
-| 1 GiB | 3 s | 15,000 transactions a second | 53 ms |
-| 16 MiB | New | 8,300 | 0.5 s |
-| 16 MiB | 3 s | 8,100, for 30 s | 31 s: it ended only after the load did |
-
-By reasoning, the same awaits any cache once a scan runs long enough at peak. A fix would read the versions
-that a batch of rows needs in parallel. The manual names the limit. The audit's workload and patience are
-unchanged, so it can fail this way again on a busy disk.
+| Engine | Seed | Faults | Result |
+|---|--:|--:|---|
+| 45dc2b4 | 20417 | 12 | Failed: writes did not resume |
+| With the fixes to scans and locks | 20417 | 17 | Failed: a restart under load cancelled two statements with `57014`, which no client retries. They now get `57P01` |
+| 8af5f7d | 20417, 52290 | 71, 46 | Both failed: the disk filled. Clean-up had fallen behind, and no primary lasted long enough to finish a round of it. One node held 3.6 GB of pages, where 0.4 GB now suffice |
+| b7d3802 | 20417, 52290 | 146, 162 | Both passed, with 14 million transactions, 248 changes of primary and 209 restores |
 
 ## The last runs
 

@@ -11,3 +11,4 @@
 | Bulk-loaded rows have an empty header, which also meant "no large value was read". Updating one could share the pages of the row read before it | Reviewing the batch writer against the sharing of pages | Ask for the large-value flag too |
 | A failure in one lane ended the whole round of clean-up, so an undo that needed a page of a full disk could keep a dropped table from ever being freed | Reading the code against I12 | The other lanes go on, and the error is reported afterwards |
 | A deadlock could cost two victims: the first released the mutex before it left its row's queue, so the other still saw the cycle | `ACycleThroughARowAndATableCostsOneVictim` failed once in 55 runs on a busy machine | A failed waiter leaves the queue before it lets the mutex go |
+| A writer that traced a row back stopped at the first update of the same life. After 256 reuses of the key that was another row, whose move it then followed | Rereading the change that added the early stop | It stops early only if it has passed no erasure |
