@@ -28,6 +28,9 @@ With eight clients on eight cores, each PostgreSQL client shares a core with its
 and a read takes 20 us. One more exchange over TCP takes longer than that, so **no design that keeps I11 wins there.**
 A standby, which asks nobody, serves 440,000 to 500,000.
 
+On an idle machine with 32 cores, `bench/sql.py` at its small size gave these latencies for a point read on the primary, in
+three runs taken in turn: 0.30 to 0.39 ms before, 0.09 to 0.15 ms now, and 0.15 to 0.16 ms for PostgreSQL.
+
 ## Between machines
 
 Two VMs about 1 ms apart, with TLS; reads a second in two or three runs of two seconds, taken in turn.
