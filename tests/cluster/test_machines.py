@@ -200,6 +200,20 @@ def test_etcd_outlives_every_machine_that_it_began_on(machines):
     payments.check(machines.conninfo())
 
 
+def test_a_working_node_hands_on_its_place_in_etcd_and_stays_until_its_successor_serves(spawn, machines):
+    words = ["node", "replace", "n2", machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}"]
+    command = spawn("replace", harness.PROGRAM, *words, *machines.flags)
+    eventually("n4 has a place", lambda: "etcd_newcomer" in (machines.kit / "shard.toml").read_text())
+    assert machines.node("n2")["state"] == "standby"
+    machines.install("n4")
+    machines.start("n4", "serve-etcd", "serve")
+    assert command.wait(harness.PATIENCE_S) == 0
+    machines.destroy("n2")
+    machines.restart_with_new_settings("n3")
+    machines.destroy("n1")
+    machines.primary(other_than="n1")
+
+
 def test_the_last_machine_left_goes_on_as_the_manual_says(machines):
     machines.sql(Payments.TABLE)
     machines.sql("INSERT INTO payments VALUES (1, 5)")
