@@ -75,6 +75,7 @@ def start_node(args: argparse.Namespace) -> None:
 
 
 def node(args: argparse.Namespace) -> dict[str, Any]:
+    sleep_until(args.start_at)  # Roles are settled by then.
     me, pid = status(args, args.name), int(args.pid_file.read_text())
     sleep_until(freeze_at(args))
     if me["state"] != "primary":
