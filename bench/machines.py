@@ -20,7 +20,6 @@ from pathlib import Path
 from typing import Any
 
 from load import Heartbeat, Load, lag_s
-from prober import Prober
 from shards import position, sql
 
 WORKLOADS = Path(__file__).resolve().parent / "workloads"
@@ -104,6 +103,7 @@ def lags(args: argparse.Namespace) -> dict[str, float]:
 def client(args: argparse.Namespace) -> dict[str, Any]:
     result: dict[str, Any] = {}
     primary, anywhere = primary_conninfo(args), status(args)["conninfo"]
+    first = status(args)["primary"]
     had = int(sql(primary, "SELECT count(*) FROM transfers") or 0)
     heartbeat = Heartbeat(primary)
     sleep_until(args.start_at)
@@ -122,12 +122,13 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
             ["tideline", "backup", "create", "--config", args.config], check=True, capture_output=True
         )
     backup_to = time.time()
-    prober = Prober(anywhere)
+    if backup_to > freeze_at(args):
+        raise TimeoutError(f"the backup took {backup_to - backup_from:.0f} s; raise --backup-s")
     sleep_until(freeze_at(args) - 0.5)
     heartbeat.stop()
     killed_at = freeze_at(args) + args.diverge_s
-    seconds_until(lambda: prober.commits[-1] > killed_at, killed_at)
-    result["write_outage_s"] = round(prober.longest_gap_s(freeze_at(args)) - args.diverge_s, 2)
+    sleep_until(killed_at)
+    seconds_until(lambda: status(args)["primary"] not in (None, first), killed_at)  # crashes.py times this.
 
     heartbeat, after = Heartbeat(anywhere), Load(args, anywhere, 600, args.rate)
     sleep_until(killed_at + args.down_s)
