@@ -20,6 +20,40 @@ and a best log whose owner is unusable. The winner is a standby that keeps its c
 On the 32-core machine, shared with other work, the logs of three crashes under load showed 28 to 38 ms
 from the first broken connection to a writable primary. `bench/failover.py` gives the client's view.
 
+## Between machines
+
+The drill on separate machines had shown 0.6 to 0.7 s. That figure compared two machines' clocks, started a `psql`
+for each try, and followed a freeze of all standbys. `bench/crashes.py` takes the gap between one client's commits:
+0.10 to 0.14 s for the same program. The winner's log shows where the election's 65 to 75 ms go, at 2 ms between zones:
+
+| Step | Milliseconds |
+|---|---|
+| Probe, read etcd, claim | 15 to 19 |
+| Fence | 3 |
+| Fetch the tail, start the timeline; the first standby connects | 17 to 20 |
+| A lane connects, the start is flushed there, etcd records it | 26 to 35 |
+
+We had suspected etcd and the handshakes between nodes. The larger cost was the clients': each went round the
+standbys during the election, and every try is a TLS handshake and a SCRAM derivation. Two changes leave one login:
+a standby that has lost its primary holds new logins until the election is decided, and among logs within 4 MiB
+the first member wins. Five crashes a run, `ledger` at about 25,000 a second, the programs alternating:
+
+| Median client's outage, seconds | Before | After |
+|---|---|---|
+| One client; three runs' medians | 0.155, 0.140, 0.141 | 0.115, 0.119, 0.129 |
+| Its worst | 0.187 | 0.136 |
+| 128 clients at once; three runs' medians | 0.61, 1.20, 1.11 | 0.50, 0.67, 0.51 |
+| The slowest of them | 2.20 | 0.92 |
+
+The 128 take 0.48 to 0.53 s to log in to a healthy primary too, with their machine's 8 cores busy, so the rest is
+libpq's. The price: a reader that logs in during an election waits for it, and the winner more often fetches some log.
+
+With 40 shards on 8 cores the handshakes between nodes did matter: 1,280 of them, for lanes that had nothing to carry.
+All but one lane now open after a stream's first MiB. On three machines, the median outage fell from 1.33, 1.33 and
+1.54 s to 0.57, 0.51 and 0.59 s, and the worst from 1.71 to 0.86 s.
+
+Not done: claiming without reading etcd first would save about 5 ms, but that read is what notices a restored etcd.
+
 ## A timeline that was never recorded does not count
 
 By (timeline, length) alone, a failed candidate's start record outranks the old primary's longer log.
