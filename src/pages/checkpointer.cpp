@@ -26,9 +26,11 @@ std::span<const OwedPage> in_file_order(std::span<OwedPage> owed) {
 
 }  // namespace
 
-Checkpointer::Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer,
-                           Loader& loader, const CachePosition& position, const PageOptions& options)
+Checkpointer::Checkpointer(Control& control, const Log& log, FrameTable& table, PageFiles& files,
+                           PageWriter& writer, Loader& loader, const CachePosition& position,
+                           const PageOptions& options)
     : control_(control),
+      log_(log),
       table_(table),
       files_(files),
       writer_(writer),
@@ -97,14 +99,14 @@ Result<> Checkpointer::write_batch(std::span<const OwedPage> owed, Lsn goal, Byt
 // The redo pointer trails by one round and one step, and so many files are kept.
 std::uint64_t Checkpointer::room_for_patches() const {
   if (!position_.consistent()) return 0;
+  if (!log_.admit()) return 0;  // What is left of the disk is the log's reserve (I12).
   std::uint64_t room = options_.patch_bytes;
   for (const PatchFile& file : control_.state().patches) room -= std::min(room, file.cost);
   return std::min(room, options_.patch_bytes / (kStepsPerRound + 1));
 }
 
 // A patch builds on the last write of its page, so it counts only once the page files are synced.
-Result<> Checkpointer::record(Lsn redo, const PatchBatch* patches) {
-  const auto stored = patches != nullptr ? std::optional(TRY(patches->store(control_))) : std::nullopt;
+Result<> Checkpointer::record(Lsn redo, const std::optional<PatchFile>& stored) {
   TRY(fault_point("checkpoint.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
@@ -123,8 +125,6 @@ Result<> Checkpointer::record(Lsn redo, const PatchBatch* patches) {
     });
   });
   if (!recorded) panic(recorded.error().message);
-  // No sooner, or a requested checkpoint might pass these pages over.
-  if (stored) patches->note_recorded();
   raise_to(redo_, redo);
   ++completed_;
   return fault_point("checkpoint.recorded");
@@ -150,7 +150,15 @@ Result<> Checkpointer::sweep(std::size_t step, const Pace& pace, const std::stop
   for (const OwedPage& other : others) redo = std::min(redo, other.since);
   if (patches.empty()) return redo > redo_ ? record(redo) : Result<>();
   TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
-  return record(redo, &patches);
+  const Result<PatchFile> stored = patches.store(control_);
+  // Only a checkpoint frees log, and whole pages already have their space.
+  if (!stored && stored.error().code == ErrorCode::kDiskFull) {
+    TRY(write(share, goal, pace, stop));
+    return record(redo);
+  }
+  TRY(record(redo, TRY(stored)));
+  patches.note_recorded();  // No sooner, or a requested checkpoint might pass these pages over.
+  return {};
 }
 
 // The redo pointer trails by one round and one step, so a page is written about once in that distance.

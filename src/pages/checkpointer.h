@@ -15,8 +15,8 @@ namespace tideline {
 // it (I5). A requested checkpoint runs beside the sweep, and writes whole pages.
 class Checkpointer {
  public:
-  Checkpointer(Control& control, FrameTable& table, PageFiles& files, PageWriter& writer, Loader& loader,
-               const CachePosition& position, const PageOptions& options);
+  Checkpointer(Control& control, const Log& log, FrameTable& table, PageFiles& files, PageWriter& writer,
+               Loader& loader, const CachePosition& position, const PageOptions& options);
 
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
   // Ends the sweep. It may be waiting for a standby.
@@ -34,11 +34,12 @@ class Checkpointer {
   Result<> write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
                        const std::stop_token& stop);
   [[nodiscard]] std::uint64_t room_for_patches() const;
-  Result<> record(Lsn redo, const PatchBatch* patches = nullptr);
+  Result<> record(Lsn redo, const std::optional<PatchFile>& stored = std::nullopt);
   Result<> sweep(std::size_t step, const Pace& pace, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
   Control& control_;
+  const Log& log_;
   FrameTable& table_;
   PageFiles& files_;
   PageWriter& writer_;

@@ -18,7 +18,7 @@ struct PageCache::Parts {
         loader(table, *files, changes, position),
         writer(control, log, *files, loader, changes, position),
         evictor(table, writer, position),
-        checkpointer(control, table, *files, writer, loader, position, options),
+        checkpointer(control, log, table, *files, writer, loader, position, options),
         source(*this) {}
 
   Log& log;

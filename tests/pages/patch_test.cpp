@@ -77,6 +77,41 @@ TEST(Patches, StayWithinTheirRoom) {
   EXPECT_GT(node.cache->statistics().pages_written, 0);
 }
 
+// Only a checkpoint frees log, so it must not need the space that is missing.
+TEST(Patches, GiveWayToWholePagesOnAFullDisk) {
+  std::atomic<int> refused = 0;
+  const ArmedFault full("checkpoint.patches_written", [&]() -> Result<> {
+    ++refused;
+    return fail(ErrorCode::kDiskFull, "no space left");
+  });
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  std::mt19937_64 random(10);
+  touch_pages(*node.cache, random, kAll, 3000);
+  const Lsn end = node.log->end();
+  ASSERT_TRUE(node.log->saved().wait(end));
+  const int two_rounds_on = refused + 16;
+  while (node.control->state().redo < end && refused <= two_rounds_on) sleep_for(1ms);
+  EXPECT_GT(refused, 0);
+  ASSERT_GE(node.control->state().redo, end);
+
+  const auto expected = contents_of(*node.cache, kPages);
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
+TEST(Patches, LeaveTheLogsReserveAlone) {
+  const ArmedFault low("log.disk_space", []() -> Result<> { return fail(ErrorCode::kDiskFull, "low"); });
+  TestStorage node(patching(64 * kMiB));
+  while (node.log->admit()) sleep_for(1ms);
+  node.lead();
+  std::mt19937_64 random(11);
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+  EXPECT_FALSE(path_exists(node.dir.path() / "patches"));
+}
+
 // Evictions, requested checkpoints and the sweep race, and some crashes come in mid-replay.
 TEST(Patches, AnyCrashLosesNothingOnAPrimaryOrAStandby) {
   for (const std::uint64_t cache_bytes : {2 * kMiB, 4 * kMiB, 64 * kMiB}) {
