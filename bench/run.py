@@ -13,7 +13,18 @@ import plot
 import tools
 from screen import Result, Screen, table
 
-PARTS = ("drill", "failover", "switchover", "many_shards", "sql", "backup")
+PEAK_SPACE_BYTES = 60 * 10**9
+PARTS = ("drill", "peak", "failover", "switchover", "many_shards", "sql", "backup")
+
+
+def report(name: str, results: list[Result], out: Path) -> bool:
+    print(f"\n{table(results)}")
+    out.mkdir(parents=True, exist_ok=True)
+    (out / f"{name}.json").write_text(json.dumps(results))
+    if finished := [result for result in results if "series" in result]:
+        (out / f"{name}.svg").write_text(plot.draw(finished))
+        print(f"\nRate and latency through the drill: {out / f'{name}.svg'}", flush=True)
+    return all(map(drill.passed, results))
 
 
 def run_drills(args: argparse.Namespace) -> bool:
@@ -26,13 +37,17 @@ def run_drills(args: argparse.Namespace) -> bool:
         )
         args.rate = args.rate or result.get("rate", 0)
         results.insert(0, result)
-    print(f"\n{table(results)}")
-    args.out.mkdir(parents=True, exist_ok=True)
-    (args.out / "drill.json").write_text(json.dumps(results))
-    if finished := [result for result in results if "series" in result]:
-        (args.out / "drill.svg").write_text(plot.draw(finished))
-        print(f"\nRate and latency through the drill: {args.out / 'drill.svg'}", flush=True)
-    return all(map(drill.passed, results))
+    return report("drill", results, args.out)
+
+
+def run_peak(args: argparse.Namespace) -> bool:
+    """The drill at the load that Tideline is built for, which PostgreSQL cannot reach."""
+    print("\ntideline, receipts at 40,000 a second", file=sys.stderr)
+    if shutil.disk_usage(args.dir.parent).free < PEAK_SPACE_BYTES or tools.cores() < 16:
+        print(f"Skipped: it needs 16 cores, and {PEAK_SPACE_BYTES // 10**9} GB free in {args.dir.parent}.")
+        return True
+    peak = {"system": "tideline", "workload": drill.WORKLOADS / "receipts", "rate": 40_000, "clients": 256}
+    return report("peak", [drill.run(argparse.Namespace(**vars(args) | peak), Screen())], args.out)
 
 
 def main() -> int:
@@ -56,6 +71,8 @@ def main() -> int:
     def run_part(part: str) -> bool:
         if part == "drill":
             return run_drills(args)
+        if part == "peak":
+            return run_peak(args)
         return subprocess.run([sys.executable, tools.ROOT / f"bench/{part}.py"]).returncode == 0
 
     failed = [part for part in ([args.only] if args.only else PARTS) if not run_part(part)]

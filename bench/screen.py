@@ -62,6 +62,7 @@ ROWS: dict[str, Callable[[Result], str]] = {
     "Fixed rate for the rest": lambda result: f"{result['rate']:,} /s",
     "p99 latency, quiet": lambda result: f"{result['quiet']['p99_ms']} ms",
     "p99 latency, during the backup": lambda result: f"{result['backup']['p99_ms']} ms",
+    "Rate held, quiet": lambda result: f"{result['quiet']['tps']:,} /s",
     "Full backup": lambda result: f"{result['backup']['seconds']} s",
     "Write outage at failover": lambda result: f"{result['write_outage_s']} s",
     "Old primary back, under 1 s behind": lambda result: f"{result['rejoin']['seconds']} s",
