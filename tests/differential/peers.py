@@ -1,7 +1,9 @@
 """Sends one statement to two servers, and records where their answers differ."""
 
+import math
 import re
 import select
+import struct
 from collections import Counter
 from dataclasses import dataclass, field
 
@@ -9,6 +11,7 @@ from psycopg import pq
 
 Field = pq.DiagnosticField
 Status = pq.ExecStatus
+FLOAT_LAYOUTS = {700: ">f", 701: ">d"}  # By the oid of the type.
 
 
 @dataclass
@@ -29,6 +32,14 @@ class Answer:
     rows: list = field(default_factory=list)
     transaction: int = 0
     message: str = field(default="", compare=False)
+
+
+def cell(result, row, column):
+    """The sign bit of a binary NaN means nothing, and follows the compiler's order of operands."""
+    value, layout = result.get_value(row, column), FLOAT_LAYOUTS.get(result.ftype(column))
+    if value and layout and result.fformat(column) and math.isnan(*struct.unpack(layout, value)):
+        return b"NaN"
+    return value
 
 
 class Peer:
@@ -74,7 +85,7 @@ class Peer:
                 answer.columns += [
                     (result.fname(i), result.ftype(i), branches or result.fmod(i)) for i in width
                 ]
-                answer.rows += [[result.get_value(row, i) for i in width] for row in range(result.ntuples)]
+                answer.rows += [[cell(result, row, i) for i in width] for row in range(result.ntuples)]
         if not statement.ordered:
             answer.rows.sort(key=repr)
         answer.transaction = self.connection.transaction_status
