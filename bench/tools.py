@@ -19,7 +19,9 @@ def prepare_path() -> None:
 
 def free_ports(count: int = 100) -> int:
     """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
-    firsts = range(16000, 32000 - count, count)
+    outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    end = min(32000, max(16000, outgoing))
+    firsts = range(end // 2, end - count, count)
     for first in random.SystemRandom().sample(firsts, len(firsts)):
         try:
             with ExitStack() as sockets:
