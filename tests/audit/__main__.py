@@ -22,6 +22,7 @@ def main() -> int:
     parser.add_argument("--standbys", type=int)
     parser.add_argument("--clients", type=int, help="pgbench's connections")
     parser.add_argument("--rows", type=int, help="the size of pgbench's table")
+    parser.add_argument("--peak", type=int, help="receipts a second to add, with default settings")
     parser.add_argument("--port", type=int, help="the first of 200 ports")
     parser.add_argument("--clock-error", type=float, help="seconds by which the nodes' clocks may differ")
     parser.add_argument("--config", type=Path, help="audit this empty shard, and inflict no faults")

@@ -23,10 +23,13 @@ class Archivist:
     settings: list[str]  # What a restored copy needs to read the repository.
     port: int | None
     clock_error: float
+    slow_rate: str
+    caches: list[str]  # A restore draws its cache_size from these.
     repo_present: Lock = field(default_factory=Lock)
 
     def __post_init__(self) -> None:
         self.draw = random.Random(f"{self.record.seed}/backups")
+        self.draw_cache = random.Random(f"{self.record.seed}/caches")
         self.repo = self.shard.status()["repo"]
         self.complete: list[dict] = []
 
@@ -42,12 +45,13 @@ class Archivist:
 
     def back_up(self) -> None:
         flags = ["--incremental"] if self.draw.random() < 0.6 else []
-        flags += self.draw.choice([[], ["--max-rate", "30MB/s"], ["--checkpoint-spread", "2s"]])
+        flags += self.draw.choice([[], ["--max-rate", self.slow_rate], ["--checkpoint-spread", "2s"]])
         if self.draw.random() < 0.5 and (standbys := self.shard.standbys()):
             flags += ["--from", self.draw.choice(standbys)]
+        began = time.time()
         done = self.shard.run("backup", "create", "--json", *flags, check=False)
         if done.returncode == 0:
-            backup = json.loads(done.stdout) | {"returned": time.time()}
+            backup = json.loads(done.stdout) | {"began": began, "returned": time.time()}
             self.complete.append(backup)
             self.record.counts[f"backups, {backup['kind']}"] += 1
         else:
@@ -68,9 +72,8 @@ class Archivist:
                 self.record.complain("backup not listed", backup)
 
     def restore_to_end_mark(self, backup: dict) -> None:
-        self.restore(
-            "an end mark", ["--backup", backup["id"], "--to-lsn", backup["end_lsn"]], None, backup["returned"]
-        )
+        target = ["--backup", backup["id"], "--to-lsn", backup["end_lsn"]]
+        self.restore("an end mark", target, backup["began"], backup["returned"])
 
     def restore_to_now(self, stop: Event) -> None:
         before = time.time()
@@ -105,7 +108,8 @@ class Archivist:
 
     def restore(self, kind: str, target: list[str], earliest: float | None, latest: float | None) -> None:
         copy = LocalShard(self.scratch / "copy")
-        flags = ["--standbys", 0, "--port", self.port or free_ports(), *set_flags(self.settings)]
+        settings = [f"cache_size={self.draw_cache.choice(self.caches)}", *self.settings]
+        flags = ["--standbys", 0, "--port", self.port or free_ports(), *set_flags(settings)]
         try:
             done = copy.run("cluster", "up", "--from-repo", self.repo, *flags, *target, check=False)
             if done.returncode != 0:

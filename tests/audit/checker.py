@@ -14,7 +14,7 @@ Findings = Iterator[tuple[str, object]]
 def check(record: Record) -> dict[str, list[str]]:
     """The violations of each rule that has any."""
     found = defaultdict(list)
-    for rules in (writes, tickets, contents, order, real_time, retention):
+    for rules in (writes, tallies, tickets, contents, order, real_time, retention):
         for rule, detail in rules(record):
             found[rule].append(str(detail))
     for rule, detail in record.complaints:
@@ -43,6 +43,14 @@ def writes(record: Record) -> Findings:
             yield "lost write", attempt
         if attempt.outcome == "duplicate" and (winner is None or winner > attempt.id):
             yield "false duplicate", attempt
+
+
+def tallies(record: Record) -> Findings:
+    for name, tally in record.tallies.items():
+        if tally.stored is None or tally.stored < tally.acknowledged:
+            yield "lost background write", (name, tally)
+        elif tally.stored > tally.acknowledged + tally.in_doubt:
+            yield "surplus background write", (name, tally)
 
 
 def tickets(record: Record) -> Findings:

@@ -1,5 +1,6 @@
 """Faults for a local shard. Each begins with every node serving, and undoes itself."""
 
+import os
 import random
 import shutil
 import signal
@@ -19,8 +20,10 @@ from .record import Hold, Record
 
 ALL = (
     "kill_primary diverge freeze_primary switch_over restart_primary kill_two kill_all kill_while_rejoining "
-    "empty_primary empty_standby replace_standby long_absence fill_log lose_repository lose_etcd"
+    "empty_primary empty_standby replace_standby long_absence fill_log lose_repository lose_etcd "
+    "forget_writes lose_control older_copy"
 ).split()
+PAGE = 8192
 
 
 @dataclass
@@ -39,6 +42,7 @@ class Faults:
         self.draw.shuffle(self.standbys)
         getattr(self, name)()
         self.shard.run("status", "--wait", "90s")
+        damaged, self.record.damaged = self.record.damaged, []
         if not name.startswith(("empty", "replace")):
             earlier = {node["name"]: node["last_rejoin"] for node in status["nodes"]}
             for node in self.shard.status()["nodes"]:
@@ -46,6 +50,7 @@ class Faults:
                     (rejoin := node["last_rejoin"]) != earlier[node["name"]]
                     and rejoin
                     and rejoin["method"] == "resync"
+                    and node["name"] not in damaged
                 ):
                     self.record.complain("needless resync", f"{node['name']} after {name}")
 
@@ -131,8 +136,57 @@ class Faults:
     def empty_standby(self) -> None:
         self.empty(self.standbys[0])
 
+    def damage_one(self) -> tuple[str, Path]:
+        name = self.draw.choice([self.primary, self.standbys[0]])
+        self.record.damaged = [name]
+        return name, self.shard.dir / name
+
+    def forget_writes(self) -> None:
+        """A disk goes back to older versions of some pages, or to zeros, while its node runs or is down."""
+        name, folder = self.damage_one()
+        file = min((folder / "pages").glob("*.pages"))
+        with self.frozen(name), file.open("rb") as pages:
+            places = range(0, file.stat().st_size, PAGE)
+            chosen = random.Random(self.draw.random()).sample(places, min(len(places), 2000))
+            old = {place: os.pread(pages.fileno(), PAGE, place) for place in chosen}
+        time.sleep(1)
+        self.linger(3)
+        zeros = self.draw.random() < 0.25
+        with self.draw.choice([self.frozen, self.dead])(name), file.open("r+b") as pages:
+            for place, page in old.items():
+                os.pwrite(pages.fileno(), bytes(PAGE) if zeros else page, place)
+            os.fsync(pages.fileno())
+        time.sleep(2)
+        self.record.counts["damage that a node noticed"] += self.shard.node(name)["state"] == "unusable"
+        if self.shard.primary() == name:
+            self.shard.run("switchover", "--to", self.standbys[1], check=False)
+        self.shard.primary(other_than=name)
+        self.shard.run("resync", name)
+
+    def lose_control(self) -> None:
+        name, folder = self.damage_one()
+        with self.dead(name):
+            (folder / "control").unlink()
+        self.shard.await_state(name, "unusable")
+        self.shard.primary(other_than=name)
+        self.shard.run("resync", name)
+
+    def older_copy(self) -> None:
+        name, folder = self.damage_one()
+        with self.dead(name):
+            shutil.copytree(folder, self.shard.dir / "snapshot")
+        self.shard.run("status", "--wait", "90s")
+        if self.draw.random() < 0.5:
+            self.shard.run("switchover", "--to", name, check=False)
+        self.linger(2)
+        with self.dead(name):
+            shutil.rmtree(folder)
+            (self.shard.dir / "snapshot").rename(folder)
+
     def replace_standby(self) -> None:
         self.shard.run("node", "replace", self.standbys[0])
+        for kept in self.shard.dir.glob("*.removed-*"):
+            shutil.rmtree(kept)
 
     def watch_log(self, holder: str, seconds: float, until_full: bool = False) -> None:
         """`holder` has just gone away, so it has no log beyond what the nodes have now."""
@@ -149,7 +203,7 @@ class Faults:
                     )
         if self.record.counts["error 53100"] > refusals:
             self.record.counts["times the log was full"] += 1
-            self.shard.sql("SELECT count(*) FROM accounts")
+            self.shard.sql("SELECT count(*) FROM wallets")
 
     def long_absence(self) -> None:
         with self.dead(self.standbys[0]):

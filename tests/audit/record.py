@@ -45,11 +45,23 @@ class Hold:
 
 
 @dataclass
+class Tally:
+    """A background load's transactions, which are counted and not told apart."""
+
+    acknowledged: int = 0
+    in_doubt: int = 0
+    stored: int | None = None
+    rates: list[int] = field(default_factory=list)  # For each whole second in which it was connected.
+
+
+@dataclass
 class Record:
     seed: int
     attempts: list[Attempt] = field(default_factory=list)
     views: list[View] = field(default_factory=list)
     holds: list[Hold] = field(default_factory=list)
+    tallies: dict[str, Tally] = field(default_factory=dict)
+    damaged: list[str] = field(default_factory=list)  # The node whose disk is wrong just now, if any.
     stored: list[list[int]] = field(default_factory=list)  # At the end: writer, number, attempt, ticket.
     complaints: list[list[str]] = field(default_factory=list)  # Rule and detail, where a command showed it.
     counts: Counter[str] = field(default_factory=Counter)

@@ -6,18 +6,21 @@ import time
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
+from statistics import median_low
 from threading import Event, Thread
 
 from bench.tools import free_ports
 from tests.support.harness import PATIENCE_S, LocalShard, Shard, eventually, set_flags
 
-from . import clients, faults, ledger
+from . import clients, faults, ledger, loads
 from .backups import Archivist
 from .record import Record
 
 # Small enough that pages are evicted unsaved, an absent node catches up by pages, and the log fills.
 TIGHT = ["cache_size=16MiB", "log_buffer=8MiB", "redo_distance=32MiB", "log_limit=512MiB"]
+ROOMY = ["cache_size=4GiB"]
 
 
 @dataclass
@@ -29,6 +32,7 @@ class Options:
     standbys: int = 4
     clients: int = 32
     rows: int = 100_000
+    peak: int = 0  # Receipts a second, beside the other clients, and with default settings but for the cache.
     port: int | None = None
     settings: list[str] = field(default_factory=list)
     config: Path | None = None  # A running, empty shard, whose faults come from outside.
@@ -43,9 +47,18 @@ class Audit:
         self.conninfos = {"primary": shard.conninfo()}
         self.rejoins: set[tuple] = set()
         port = options.port and options.port + 100
+        slow_rate, caches = ("500MB/s", ["1GiB"]) if options.peak else ("30MB/s", ["16MiB", "256MiB"])
         self.archivist = Archivist(
-            self.record, shard, options.scratch, restore_settings, port, options.clock_error
+            self.record,
+            shard,
+            options.scratch,
+            restore_settings,
+            port,
+            options.clock_error,
+            slow_rate,
+            caches,
         )
+        self.loads = [loads.bulk(options.clients, options.rows)] if options.clients else []
 
     def guarded(self, work: Callable, *arguments: object) -> None:
         try:
@@ -116,7 +129,10 @@ class Audit:
         shard.run("status", "--wait", "90s")
         if (compared := shard.run("compare", check=False)).returncode != 0:
             record.complain("pages differ", compared.stdout + compared.stderr)
-        record.counts["background transactions"] = int(shard.sql("SELECT sum(moves) FROM bulk")[0][0])
+        for load in self.loads:
+            tally = record.tallies[load.name]
+            tally.stored = record.counts[f"{load.name} transactions"] = int(shard.sql(load.count_query)[0][0])
+            record.counts[f"{load.name} a second, median"] = median_low(tally.rates or [0])
         record.counts["changes of primary"] = len(shard.status()["timelines"]) - 1
         shard.await_replay()
         for node in shard.status()["nodes"]:
@@ -130,13 +146,17 @@ class Audit:
     def run(self) -> Record:
         with clients.connect(self.conninfos["primary"]) as db:
             ledger.create(db, self.options.rows)
+            if self.options.peak:
+                self.loads.append(loads.receipts(db, self.options.peak))
         self.shard.await_replay()
         self.archivist.back_up()
         self.survey()
         for writer in range(ledger.WRITERS):
             self.spawn_client(clients.write, writer)
         self.spawn_client(clients.reindex)
-        self.spawn_client(clients.press, self.options.clients, self.options.rows)
+        self.spawn_client(clients.read_late, 2 if self.options.peak else 8)
+        for load in self.loads:
+            self.spawn_client(load.press)
         self.spawn(self.archivist.work, self.stop)
         self.guarded(self.disturb)
         self.guarded(self.await_payments)
@@ -148,6 +168,9 @@ class Audit:
                 self.record.complain("stuck or failed", "a client never got its answer")
         self.guarded(self.conclude)
         self.record.counts.update(f"payments {attempt.outcome}" for attempt in self.record.attempts)
+        saved = sorted(attempt.answered for attempt in self.record.attempts if attempt.outcome == "saved")
+        pause = max((b - a for a, b in pairwise(saved)), default=0)
+        self.record.counts["longest pause of payments, ms"] = round(1000 * pause)
         self.record.counts["snapshots"] = len(self.record.views)
         return self.record
 
@@ -162,7 +185,8 @@ def audit(options: Options) -> Record:
     shard, encrypted = LocalShard(options.scratch / "shard"), [f"repo_key_file={key}"]
     flags = ["--standbys", options.standbys, "--port", options.port or free_ports()]
     try:
-        shard.run("cluster", "up", *flags, *set_flags([*TIGHT, *encrypted, *options.settings]))
-        return Audit(options, shard, [*encrypted, "cache_size=256MiB"]).run()
+        sizes = ROOMY if options.peak else TIGHT
+        shard.run("cluster", "up", *flags, *set_flags([*sizes, *encrypted, *options.settings]))
+        return Audit(options, shard, encrypted).run()
     finally:
         shard.down()

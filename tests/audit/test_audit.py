@@ -17,7 +17,7 @@ from .run import Options, audit
 def record():
     prepare_path()
     require_tool("pgbench")
-    faults = ["diverge", "switch_over", "empty_primary", "long_absence"]
+    faults = ["diverge", "switch_over", "empty_primary", "long_absence", "forget_writes"]
     with tempfile.TemporaryDirectory(prefix="tideline-audit-", dir=SCRATCH) as scratch:
         return audit(Options(7, Path(scratch), seconds=0, faults=faults, standbys=2, clients=2, rows=20_000))
 
@@ -62,6 +62,10 @@ def restore_too_much(record):
 
 LIES = {
     "lost write": lambda r: r.stored.clear(),
+    "lost background write": lambda r: setattr(
+        r.tallies["bulk"], "stored", r.tallies["bulk"].acknowledged - 1
+    ),
+    "surplus background write": lambda r: vars(r.tallies["bulk"]).update(acknowledged=0, in_doubt=0),
     "paid twice": lambda r: r.stored.append(r.stored[0]),
     "refused write appears": lambda r: setattr(saved(r), "outcome", "refused"),
     "altered write": lambda r: setattr(saved(r), "ticket", -1),
