@@ -20,6 +20,11 @@ struct Execution {
     txn::LockMode mode;
   };
 
+  struct Permission {
+    const Table* table;
+    Privileges any_of;
+  };
+
   // A row that parameters alone name, by its primary key.
   struct KnownRow {
     const Table* table;
@@ -46,6 +51,7 @@ struct Execution {
   // Set by planning.
   CatalogPtr catalog;
   std::vector<TableUse> tables;
+  std::vector<Permission> permissions;
   std::vector<KnownRow> known_rows;
   std::vector<std::unique_ptr<Subquery>> subqueries;
   std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.

@@ -8,8 +8,13 @@
 
 namespace tideline::sql {
 
-void Planning::use(const Table& table, txn::LockMode mode, Privileges needed) const {
+void Planning::require(const Table& table, Privileges needed) const {
   execution.runtime.require(*execution.catalog, table, needed);
+  execution.permissions.push_back({&table, needed});
+}
+
+void Planning::use(const Table& table, txn::LockMode mode, Privileges needed) const {
+  require(table, needed);
   execution.tables.push_back({&table, mode});
 }
 

@@ -11,7 +11,9 @@ class QueryScope;
 
 // What the levels of one statement share while it is planned.
 struct Planning {
-  // Checks privileges, and has the table locked before each execution.
+  // Checks privileges, and notes them for when the catalog that was planned with is no longer the newest.
+  void require(const Table& table, Privileges needed) const;
+  // The same, and has the table locked before each execution.
   void use(const Table& table, txn::LockMode mode, Privileges needed) const;
 
   Execution& execution;

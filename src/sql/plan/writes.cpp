@@ -59,9 +59,7 @@ class WritePlanner {
     if (std::ranges::count(target.used, true) > 0) require(privilege::kSelect);
   }
 
-  void require(Privileges needed) const {
-    scope.planning.execution.runtime.require(*scope.planning.execution.catalog, table, needed);
-  }
+  void require(Privileges needed) const { scope.planning.require(table, needed); }
 
   // The rows that an UPDATE or DELETE acts on.
   void bind_rows(NodeList others, const Node* where) {

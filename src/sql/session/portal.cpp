@@ -5,6 +5,19 @@
 #include "sql/exec/subquery.h"
 
 namespace tideline::sql {
+namespace {
+
+// An old snapshot keeps its schema, but not the privileges that have since been taken away.
+void require_still_permitted(const Execution& execution) {
+  const Catalog& latest = *execution.runtime.latest_catalog();
+  if (&latest == execution.catalog.get()) return;
+  for (const auto& [table, any_of] : execution.permissions) {
+    const Table* now = latest.find_table(table->oid);
+    execution.runtime.require(latest, now != nullptr ? *now : *table, any_of);
+  }
+}
+
+}  // namespace
 
 bool Plan::is_current() const {
   const Runtime& runtime = execution.runtime;
@@ -44,6 +57,7 @@ void Portal::start() {
     }
   }
   if (runtime_.mode.repeatable()) {
+    require_still_permitted(plan_->execution);
     for (const auto& [table, mode] : plan_->execution.tables) {
       if (mode != txn::LockMode::kRead) runtime_.require_unchanged(*plan_->execution.catalog, *table);
     }
