@@ -121,6 +121,13 @@ Result<> set_paused(const Flags& flags, bool paused) {
 }
 
 Result<> recover_etcd(const Flags& flags) {
+  // Every saved write is on two nodes, so one may be missing.
+  if (flags.without.size() > 1 && !flags.accept_data_loss) {
+    return fail(ErrorCode::kConflict,
+                "the last saved writes may exist only on {}. Nothing was changed; bring back all but one "
+                "of them, or add --accept-data-loss",
+                fmt::join(flags.without, ", "));
+  }
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
   // The members are taken from the node that is asked, so it must have the newest copy.
@@ -166,6 +173,7 @@ void add_role_commands(Command program) {
   add("recover-etcd", "Rebuild the shard's record from the nodes, after etcd lost its data",
       {"tideline recover-etcd", "tideline recover-etcd --without n4"})
       .option("--without NODE", flags.without, "A node that is gone for good")
+      .flag("--accept-data-loss", flags.accept_data_loss, "Leave out several, which may lose saved writes")
       .run([&flags] { return recover_etcd(flags); });
 }
 

@@ -232,7 +232,7 @@ def test_the_last_machine_left_goes_on_as_the_manual_says(machines):
     machines.start("n3", "serve-etcd", "serve")
     eventually("an empty etcd", lambda: "no record" in machines.run("status").stdout)
     machines.await_state("n3", "catching_up")
-    machines.run("recover-etcd", "--without", "n1", "--without", "n2")
+    machines.run("recover-etcd", "--without", "n1", "--without", "n2", "--accept-data-loss")
     assert machines.primary() == "n3"
     machines.add("n4", "add")
     assert machines.sql("SELECT * FROM payments", node="n4") == [(1, 5)]
