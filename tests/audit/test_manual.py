@@ -85,6 +85,34 @@ def test_access_that_was_taken_away_stays_away_on_every_node_after_a_failover(sh
 
 
 @pytest.mark.parametrize(
+    ("given", "taken", "node", "statement"),
+    [
+        ("ALTER ROLE a SUPERUSER", "ALTER ROLE a NOSUPERUSER", "n1", "DELETE FROM t"),
+        ("GRANT pg_write_all_data TO a", "REVOKE pg_write_all_data FROM a", "n1", "DELETE FROM t"),
+        ("GRANT pg_write_all_data TO a", "DROP ROLE a", "n1", "UPDATE t SET memo = ''"),
+        ("GRANT SELECT ON t TO a", "REVOKE SELECT ON t FROM a", "n1", "SELECT (SELECT memo FROM t)"),
+        ("GRANT pg_read_all_data TO a", "REVOKE pg_read_all_data FROM a", "n2", "SELECT * FROM t"),
+        (
+            "GRANT pg_read_all_data, pg_write_all_data TO a",
+            "REVOKE pg_read_all_data FROM a",
+            "n1",
+            "UPDATE t SET memo = memo RETURNING memo",
+        ),
+    ],
+)
+def test_an_open_transaction_loses_access_that_is_taken_away(shard, given, taken, node, statement):
+    ledger(shard).sql(f"CREATE USER a PASSWORD 'p'; {given}")
+    shard.await_replay()
+    with psycopg.connect(f"{shard.conninfo(node)} user=a password=p", autocommit=True) as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        session.execute(statement, prepare=True)
+        shard.sql(taken)
+        shard.await_replay()
+        with pytest.raises((errors.InsufficientPrivilege, errors.InvalidAuthorizationSpecification)):
+            session.execute(statement, prepare=True)
+
+
+@pytest.mark.parametrize(
     ("unsaved", "statement", "state"),
     [
         (False, "INSERT INTO t VALUES (7)", "08007"),
@@ -208,7 +236,7 @@ def test_accepting_a_loss_keeps_what_was_archived(new_shard):
     assert shard.sql("SELECT memo FROM t ORDER BY id") == [("first",), ("archived",)]
 
 
-def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_shard):
+def lose_every_copy_of_a_saved_write(new_shard):
     shard = ledger(new_shard().up(standbys=4))
     shard.kill("n4", "n5")
     eventually("n2 and n3 save the writes", lambda: shard.status()["sync_set"] == ["n2", "n3"])
@@ -219,6 +247,26 @@ def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_sh
     for name in ("n4", "n5"):
         shard.run("cluster", "start", name)
         shard.await_state(name, "catching_up")
+    return shard
+
+
+def test_no_command_gives_up_a_saved_write_unless_the_loss_is_accepted(new_shard):
+    shard = lose_every_copy_of_a_saved_write(new_shard)
+    for name in ("n1", "n2", "n3"):
+        shard.refusal("node", "remove", name)
+        shard.refusal("node", "replace", name)
+    shard.run("cluster", "stop", "etcd")
+    shutil.rmtree(shard.dir / "etcd")
+    shard.run("cluster", "start", "etcd")
+    recover = ["recover-etcd", "--without", "n1", "--without", "n2", "--without", "n3"]
+    assert "--accept-data-loss" in shard.refusal(*recover)
+    shard.run(*recover, "--accept-data-loss")
+    shard.primary()
+    assert shard.sql("SELECT memo FROM t") == [("first",)]
+
+
+def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_shard):
+    shard = lose_every_copy_of_a_saved_write(new_shard)
     shard.refusal("failover")
     shard.run("failover", "--accept-data-loss", "--yes")
     shard.primary()
