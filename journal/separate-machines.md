@@ -1,6 +1,6 @@
 # Separate machines
 
-The machines and the method are in [docs/scale.md](../docs/scale.md). `receipts` stopped at 12,000 a second, far
+The method is in [docs/scale.md](../docs/scale.md). On the first machines, `receipts` stopped at 12,000 a second, far
 from the 40,000 of the peak.
 
 ## What the limit was
@@ -46,3 +46,16 @@ shard with TLS uses eight. Loopback keeps four.
 - **Standbys that feed other standbys** would cut the primary's five streams to three. Three nodes show what that
   gives here: 13,000 against 11,000 on one machine. It would not reach peak, and it adds a failure case to every
   change of the sync set. Not built; it is what a primary with a 10 Gbit/s link would need at peak.
+
+## On faster machines
+
+The same tunnel on newer hosts gave 19,400 `receipts` a second; the table is in docs/scale.md. We did not run the old
+program there, so the gain is not known to be the program's.
+
+With three nodes one standby stayed at 145 MB/s while its cores and disk idled, which looked like a fault in the lanes.
+All eight carried equal shares. Plain TCP to that machine gave 130 MB/s on one connection and 191 on eight, and 507 and
+899 to the other standby.
+
+Three nodes with the clients on the primary's machine stand for standbys that feed other standbys, without the clients'
+packets: 29,500 a second. `pgbench` then took nearly two of the 8 cores and the tunnel more than one, so that too would
+not reach peak here.
