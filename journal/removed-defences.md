@@ -86,11 +86,25 @@ each was still caught. Defences that came later, or were not tried before, were 
 | Copying pages whose patches diverged | `RewindWithPatches.AnAcceptedLossOfSavedChangesTakesTheirPatchesAway` |
 | Taking an echo only from a counted member | `Stream.EitherAnEchoOrAnAcknowledgementConfirmsLeadership` |
 | Depending on a duplicate behind a lock | *new* `SessionTest.HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked` |
+| Dropping inherited patches with the redo pointer's first move | *stricter* `Patches.FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll` |
+| Making no patch before replay is consistent | *new* `Patches.AreNotMadeUntilReplayIsConsistent` |
+| Writing a page whose deferred edits began before then; counting a torn page as wholly changed | *new* `Patches.DoNotLeaveAPageTornOnDisk` |
+| Owing a patched page until its file is recorded | *new* `Patches.StillOweTheirPagesToARequestedCheckpointUntilTheyCount` |
+| Raising a file's reach to its newest patch | *new* `Patches.StateAReachThatCoversChangesPastTheirGoal` |
+| Owing a patched frame from the goal on | `Patches.SmallChangesMoveTheRedoPointerWithoutWritingPages` |
+| The same for a chain | `Patches.SpareAStandbyReadingThePagesThatItDoesNotHold` |
+| Noting the blocks that replay changes, that it clears, or that loading changes; owing inherited patches from the start; never overwriting a live patch file | `Patches.AnyCrashLosesNothingOnAPrimaryOrAStandby`, for each |
+| Writing whole pages when a patch file does not fit | *new* `Patches.GiveWayToWholePagesOnAFullDisk` |
+| Making no patch while writes are refused | *new* `Patches.LeaveTheLogsReserveAlone` |
 
-No unit test notices these five going. Each seems to be backed by another defence, but that is reasoned, not shown:
-dropping inherited patches with the redo pointer's first move, making no patch before replay is consistent, writing
-a page whose deferred edits began before then, echoing no probe after a fence (the connection is closed too), and a
-batch's dependence on the rows that it overwrites (its statement has read them).
+No unit test notices these going:
+
+| Removed | What is left |
+|---|---|
+| Syncing the folder of a new patch file | Nothing. After a power cut the file could be missing, which is noticed and needs a resync. A folder's sync has no fault point |
+| Counting live files against the patches' room | Each step's own limit. Only a restart's time is at stake |
+| Echoing no probe after a fence | The connection is closed too. Reasoned, not shown |
+| A batch's dependence on the rows that it overwrites | Its statement has read them. Reasoned, not shown |
 
 Most misses were of two kinds. Some steps matter only when power is cut or a crash falls between two
 checkpoints. Others are wiring in `node`, where the simulation checks the decision but not its use.

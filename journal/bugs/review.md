@@ -20,9 +20,27 @@ etcd, `fsync` and PostgreSQL's protocol.
 No mismatch was found with etcd's gateway or PostgreSQL's message flow. About 50 statements that a role
 without privileges must not run were all refused.
 
-## Left as it is
+## Left as it was, and mended later
 
 A disk that confirms a write and later returns the older page defeats the checksum. Catching that needs each
 page's position kept somewhere else, which costs a second write or a structure as large as the database.
 Tried by putting an old page back on a stopped primary: it served the old row, and `tideline compare` named the
-page. The next write to that page made both standbys `unusable`.
+page. The next write to that page made both standbys `unusable`. [lost-writes.md](../lost-writes.md) has the remedy.
+
+## A second reading, after patches
+
+Patches, positions, the echo line, shortcuts, table locks that stand aside and the sorted restore were read together,
+against each step at which a crash can fall.
+
+| What | How it was found | Fix |
+|---|---|---|
+| On a full disk a sweep failed at its patch file, so the redo pointer stood still and no log was freed. Checkpoints had needed no new space before | Asking of each new file what I12 reserves for it. In the test, 16 steps in a row moved nothing | That step writes whole pages |
+| Patch files could take 256 MiB of the log's reserve, which is all of it on a disk of 2 GiB | The same | No patch is made while writes are refused |
+
+Suspected, and found sound:
+
+- Patch files are replayed side by side, so an older patch can land on a torn page after a newer one. Its stale bytes
+  are all rewritten, since a file counts only while the log after its goal is replayed.
+- A note of position can reach the disk before its page. The page then counts as torn, and whatever it lacks is in a patch or the log.
+- The released program meets shortcut records and the flag of a first version. Its clean-up skips records of unknown
+  types, and its writers copy no unknown flag. `tests/cluster/test_upgrade.py` has each version lead the other under load.

@@ -1,5 +1,7 @@
 // Checkpoints that store patches, through crashes, torn pages and damage.
 #include "base/fault.h"
+#include "base/thread.h"
+#include "pages/patches.h"
 #include "support/page_load.h"
 
 namespace tideline {
@@ -10,6 +12,21 @@ constexpr PageRange kAll{PageId{0}, kPages};
 
 Path patch_file(const TestStorage& node, const PatchFile& file) {
   return node.dir.path() / "patches" / fmt::format("{:02}.patches", file.number);
+}
+
+// Starts again with all of its changes still to replay, as if any of their pages might have been written.
+void crash_before_any_checkpoint(TestStorage& node, PageRange pages) {
+  {
+    const ArmedFault cut("checkpoint.planned", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    node.lead();
+    std::mt19937_64 random(12);
+    (void)must(node.cache->pin_new(pages.first + pages.count));
+    touch_pages(*node.cache, random, pages, 3000);
+    node.close();
+  }
+  node.open_log();
+  must(node.control->update([&](ControlState& state) { state.ceiling = node.log->end(); }));
+  node.open_cache();
 }
 
 TEST(Patches, SmallChangesMoveTheRedoPointerWithoutWritingPages) {
@@ -220,6 +237,35 @@ TEST(Patches, AreSyncedAndUnderTheCeilingBeforeTheyCount) {
   for (const PatchFile& file : state.patches) EXPECT_LE(file.reach, state.ceiling);
 }
 
+// A rewind trusts the reach, and a patch counts only once that is saved.
+TEST(Patches, StateAReachThatCoversChangesPastTheirGoal) {
+  constexpr PageRange kEveryStripe{PageId{0}, 1024};
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  node.stop_saving();
+  await_redo(node, node.log->saved().get());
+  std::mt19937_64 random(14);
+  touch_pages(*node.cache, random, kEveryStripe, 2000);
+  const Lsn goal = node.log->end();
+  touch_pages(*node.cache, random, kEveryStripe, 2000);
+  ASSERT_TRUE(node.log->flushed().wait(node.log->end()));
+  {
+    const ArmedFault save("checkpoint.planned",
+                          [&]() -> Result<> { return node.log->saved().raise(node.log->end()), Result<>(); });
+    const ArmedFault pause("checkpoint.recorded", []() -> Result<> { return fail(ErrorCode::kIo, "pause"); });
+    node.log->saved().raise(goal);
+    while (node.control->state().patches.empty()) sleep_for(1ms);
+    node.cache->interrupt();
+    node.cache.reset();
+  }
+  std::atomic<Lsn> newest;
+  must(for_each_patch(*node.control, [&](const Edit&, Lsn position) -> Result<> {
+    return raise_to(newest, position), Result<>();
+  }));
+  EXPECT_GT(newest.load(), goal);
+  EXPECT_LE(newest.load(), node.control->state().patches.back().reach);
+}
+
 TEST(Patches, FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
@@ -241,9 +287,67 @@ TEST(Patches, FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll) {
   ASSERT_TRUE(node.replayer->replayed().wait(before.redo + 1));
   must(node.cache->checkpoint());
   EXPECT_EQ(node.control->state().redo, before.redo);
+  node.log->saved().raise(before.patches.back().goal);
+  ASSERT_TRUE(node.replayer->replayed().wait(before.patches.back().goal));
+  must(node.cache->checkpoint());
+  const ControlState after = node.control->state();
+  EXPECT_EQ(after.redo, before.patches.back().goal);
+  EXPECT_EQ(std::ranges::count(after.patches, before.patches.back()), 0);
   node.lead();
   must(node.cache->checkpoint());
   EXPECT_GT(node.control->state().redo, before.patches.back().goal);
+}
+
+TEST(Patches, AreNotMadeUntilReplayIsConsistent) {
+  TestStorage node(patching(64 * kMiB));
+  crash_before_any_checkpoint(node, kAll);
+  (void)contents_of(*node.cache, kPages);
+  const Lsn start = node.control->state().redo;
+  node.log->saved().raise(start + node.log->end().bytes_since(start) / 2);
+  await_redo(node, start + 8 * kKiB);
+  EXPECT_FALSE(path_exists(node.dir.path() / "patches"));
+}
+
+// A comparison reads the files, and excuses a torn page only until the redo pointer has passed the crash.
+TEST(Patches, DoNotLeaveAPageTornOnDisk) {
+  constexpr PageRange kCold{PageId{2500}, 10};
+  TestStorage node(patching(8 * kMiB));
+  crash_before_any_checkpoint(node, {kCold.first, 30 * kCold.count});
+  (void)contents_of(*node.cache, 2 * node.cache->capacity_pages());  // Leaves no frame unused.
+  const File file = must(File::open(first_page_file(node), {.write = true}));
+  for (std::uint64_t i = 0; i < kCold.count; ++i)
+    must(file.write_at(number_of(kCold.first + i) * kPageBytes, bytes_of(node.log->end())));
+  EXPECT_FALSE(node.cache->pin(kCold.first));  // Replay mends this one in its frame.
+  node.lead();
+  await_redo(node, node.log->end());
+  EXPECT_TRUE(node.cache->source().digest(kCold));
+}
+
+TEST(Patches, StillOweTheirPagesToARequestedCheckpointUntilTheyCount) {
+  std::atomic<bool> stored = false;
+  const ArmedFault note("checkpoint.patches_written",
+                        [&]() -> Result<> { return stored = true, Result<>(); });
+  TestStorage node(patching(64 * kMiB));
+  node.lead();
+  node.stop_saving();
+  await_redo(node, node.log->saved().get());
+  std::mt19937_64 random(13);
+  touch_pages(*node.cache, random, kAll, 3000);
+  ASSERT_TRUE(node.log->flushed().wait(node.log->end()));
+  std::vector<PageSource::Digest> expected;
+  {
+    const ArmedFault cut("checkpoint.before_record", [main = std::this_thread::get_id()]() -> Result<> {
+      return std::this_thread::get_id() == main ? Result<>() : fail(ErrorCode::kIo, "cut");
+    });
+    node.log->saved().raise(node.log->end());
+    while (!stored) sleep_for(1ms);
+    must(node.cache->checkpoint());
+    expected = contents_of(*node.cache, kPages);
+    node.close();
+  }
+  node.open();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
 }
 
 TEST(Patches, AFileThatIsMissingDamagedOrAnotherIsNoticed) {
