@@ -1,0 +1,115 @@
+"""A rolling upgrade under load, from the program that TIDELINE_RELEASED_PROGRAM names."""
+
+import os
+import random
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import harness
+import psycopg
+import pytest
+from harness import Payments, connect, eventually, sql
+
+RELEASED = os.environ.get("TIDELINE_RELEASED_PROGRAM", "")
+ACCOUNTS = f"""
+CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
+INSERT INTO accounts SELECT n, 0 FROM generate_series(0, 19999) AS n;
+{Payments.TABLE}
+"""
+MOVE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
+AUDIT = "SELECT count(*), sum(balance), sum(balance * id) FROM accounts"
+
+
+def transfer(connection, rng):
+    """Account 0 is busy enough to get shortcuts among its versions."""
+    amount = rng.randrange(100)
+    connection.execute(MOVE, [amount, 0])
+    connection.execute(MOVE, [-amount, rng.randrange(1, 20000)])
+    connection.rollback() if rng.random() < 0.1 else connection.commit()
+
+
+def audit(connection, _):
+    connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+    first = connection.execute(AUDIT).fetchone()
+    assert first[:2] == (20000, 0)
+    for _ in range(50):
+        assert connection.execute(AUDIT).fetchone() == first
+    connection.commit()
+
+
+@contextmanager
+def load(jobs):
+    """Repeats each (step, conninfo), and gives a wait for some more steps of each."""
+    stopping, done = threading.Event(), Counter()
+
+    def repeat(index, step, conninfo):
+        rng = random.Random(index)
+        while not stopping.wait(0.02):
+            with suppress(psycopg.OperationalError), connect(conninfo) as connection:
+                while not stopping.is_set():
+                    step(connection, rng)
+                    done[index] += 1
+
+    def await_more():
+        before = done.copy()
+
+        def advanced():
+            assert not [run.result() for run in runs if run.done()]
+            return all(done[index] >= before[index] + 10 for index in range(len(jobs)))
+
+        eventually("more work from every client", advanced)
+
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        runs = [pool.submit(repeat, index, *job) for index, job in enumerate(jobs)]
+        try:
+            yield await_more
+        finally:
+            stopping.set()
+    for run in runs:
+        run.result()
+
+
+@pytest.mark.skipif(not RELEASED, reason="TIDELINE_RELEASED_PROGRAM is not set")
+def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "PROGRAM", Path(RELEASED))
+        shard = new_shard().up(settings=["redo_time=1s"])
+        shard.sql(ACCOUNTS)
+        shard.run("backup", "create", "--checkpoint-spread", "1ms")
+    anywhere = shard.conninfo()
+    jobs = [(transfer, anywhere)] * 3 + [(audit, shard.conninfo(name)) for name in ("n1", "n2", "n3")]
+
+    with Payments(anywhere) as payments, load(jobs) as await_more:
+
+        def settle():
+            shard.run("status", "--wait", "90s")
+            await_more()
+            payments.await_more()
+            shard.run("backup", "create", "--incremental", "--checkpoint-spread", "1ms")
+            shard.run("compare")
+
+        def upgrade(name):
+            shard.run("cluster", "stop", name)
+            shard.run("cluster", "start", name)
+            settle()
+
+        settle()
+        upgrade("n2")
+        for name in ("n2", "n3", "n2"):
+            shard.run("switchover", "--to", name)
+            settle()
+        shard.kill("n2")
+        shard.primary(other_than="n2")
+        shard.run("cluster", "start", "n2")
+        settle()
+        upgrade("n1")
+        upgrade("n3")
+
+    payments.check(anywhere)
+    shard.await_archive()
+    copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
+    assert copy.sql(AUDIT) == sql(anywhere, AUDIT)
+    payments.check(copy.conninfo())
