@@ -6,6 +6,7 @@ Run it when a stored format gets a new version, and keep the older archives.
 """
 
 import json
+import os
 import sys
 import tarfile
 import tempfile
@@ -68,6 +69,19 @@ def answers(conninfo: str, queries: list[str]) -> dict[str, str]:
         return found
 
 
+def leave_to_patches(shard: LocalShard, small_change: str, *names: str) -> None:
+    """Waits until these nodes hold the change only in patches, which last for another round of the sweep."""
+
+    def swept() -> bool:
+        return all(position(shard.node(name)["redo_lsn"]) >= goal for name in names)
+
+    for _ in range(2):  # The first round writes the pages that had changed much.
+        shard.sql(small_change)
+        goal = position(shard.status()["saved_lsn"])
+        eventually("the sweep", swept)
+    assert all(any((shard.dir / name / "patches").iterdir()) for name in names)
+
+
 def diverge(shard: LocalShard) -> None:
     """Leaves n1 dead with a commit of its own, too large for its cache, and another node leading."""
     conninfo = shard.conninfo("n1")
@@ -105,9 +119,11 @@ def play(shard: LocalShard) -> dict[str, dict[str, str]]:
     shard.run("restore-point", "before the failover")
     expected = {"before the failover": answers(shard.conninfo(), QUERIES)}
 
+    leave_to_patches(shard, "INSERT INTO notes VALUES ('patched before')", *NODES)
     diverge(shard)
     shard.sql("UPDATE accounts SET balance = balance + 1 WHERE id % 4 = 0")
     shard.run("backup", "create", "--incremental")
+    leave_to_patches(shard, "INSERT INTO notes VALUES ('patched after')", "n2", "n3")
     with psycopg.connect(shard.conninfo()) as unfinished:
         unfinished.execute("UPDATE accounts SET owner = 'never committed' WHERE id = 500")
         shard.sql(ACCOUNTS.format(601, 650))
@@ -120,10 +136,10 @@ def play(shard: LocalShard) -> dict[str, dict[str, str]]:
 
 
 def main(version: str) -> None:
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as scratch:
+    with tempfile.TemporaryDirectory(dir=os.environ.get("TMPDIR", "/var/tmp")) as scratch:
         shard = LocalShard(Path(scratch) / "shard")
         try:
-            shard.up(settings=["cache_size=16MiB", "redo_time=1h", *made_up_secrets(Path(scratch))])
+            shard.up(settings=["cache_size=16MiB", "redo_time=5s", *made_up_secrets(Path(scratch))])
             (shard.dir / "expected.json").write_text(json.dumps(play(shard)))
         finally:
             shard.down()
