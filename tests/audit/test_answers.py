@@ -1,12 +1,13 @@
 """What the manual says of answers that must wait, and of those that must not."""
 
 import select
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import PATIENCE_S, eventually
+from harness import PATIENCE_S, PROGRAM, eventually, sql
 
 from .test_manual import ledger
 
@@ -134,3 +135,18 @@ def test_sigint_stops_a_primary_without_a_switchover(shard):
     shard.run("resume")
     shard.primary(other_than="n1")
     assert shard.sql("SELECT memo FROM t") == [("first",)]
+
+
+def test_a_former_primary_that_was_removed_answers_nothing_when_it_is_started_again(shard, folder, spawn):
+    conninfo = ledger(shard).conninfo("n1")
+    shard.kill("n1")
+    shard.primary(other_than="n1")
+    settings = (shard.dir / "n1.toml").read_text()
+    shutil.copytree(shard.dir / "n1", folder / "n1")
+    shard.run("node", "remove", "n1")
+    (shard.dir / "n1.toml").write_text(settings)
+    (folder / "n1").rename(shard.dir / "n1")
+    spawn("removed", PROGRAM, "serve", "--config", shard.dir / "n1.toml")
+    eventually("it knows", lambda: "no member n1" in (folder / "removed.log").read_text())
+    with pytest.raises(psycopg.OperationalError):
+        sql(conninfo, "SELECT memo FROM t")

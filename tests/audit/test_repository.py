@@ -2,7 +2,7 @@
 
 import subprocess
 
-from harness import PROGRAM, eventually
+from harness import PROGRAM, eventually, position
 
 from .test_manual import ledger, states
 
@@ -106,3 +106,35 @@ def test_a_restore_with_the_least_cache_equals_the_shard(new_shard, lone_node):
     )
     assert copy.sql(DIGEST, node="n2") == lone_node.sql(DIGEST)
     copy.run("compare")
+
+
+def test_an_abandoned_history_is_restored_only_when_asked_for(new_shard):
+    shard = ledger(new_shard().up(standbys=4, settings=["redo_time=500ms"]))
+    shard.run("backup", "create")
+
+    def old_log_is_gone():
+        shard.sql(f"BEGIN; {FILL}; ROLLBACK")
+        return all(position(node["log"]["start_lsn"]) for node in shard.status()["nodes"])
+
+    eventually("no node could begin a new archive", old_log_is_gone)
+    shard.await_replay()
+    shard.kill("n4", "n5")
+    eventually("n2 and n3 save the writes", lambda: shard.status()["sync_set"] == ["n2", "n3"])
+    shard.sql("UPDATE t SET memo = 'abandoned'")
+    shard.run("backup", "create")
+    abandoned = shard.status()["timeline"]
+    shard.kill("n1", "n2", "n3")
+    (shard.dir / "repo").rename(shard.dir / "away")
+    for name in ("n4", "n5"):
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "catching_up")
+    shard.run("failover", "--accept-data-loss", "--yes")
+    (shard.dir / "away").rename(shard.dir / "repo")
+    shard.primary()
+    shard.sql("UPDATE t SET memo = memo || ', then second'")
+    shard.await_archive()
+    asked = restored(new_shard, shard, "--timeline", abandoned, name="asked")
+    assert asked.sql("SELECT memo FROM t") == [("abandoned",)]
+    # The newest backup is on the abandoned history, and must not push out the only one that is of use.
+    shard.run("backup", "expire", "--keep", 1)
+    assert restored(new_shard, shard).sql("SELECT memo FROM t") == [("first, then second",)]
