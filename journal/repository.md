@@ -38,6 +38,8 @@ Level 1 with skipping is the default. Level 3 was worse in both respects on this
 
 ## Restore
 
+This was replaced by [sorting the log](sorted-restore.md).
+
 A restore of 1 GB of accounts and 200 MB of ledger log sat at 99% for most of its time. The pages were written,
 read back at random for replay, and written again by one thread. In seconds, with a 4 GiB cache:
 
@@ -62,6 +64,8 @@ That is the next bottleneck.
 
 ## Yielding to commits
 
+[A later entry](backup-pace.md) has the measurement that this asks for.
+
 A backup reads and writes 1 MiB at a time with direct I/O, on half the cores and at most eight. Lowering its
 threads' priority showed no gain. At 6,000 commits a second, the median p99 of nine alternating backups was 16 ms
 at normal priority and 30 ms at nice 10, against 20 ms between backups: the noise was larger than the effect. It
@@ -81,3 +85,21 @@ its restore was `tar` and a sync. The S3 rows are from an earlier run, against M
 | S3, encrypted | 1.28 | 0.85 | 274 |
 
 After 0.2% of the rows changed in one range, an incremental read 0.30% and stored 0.21% of what the full one had.
+
+## A second reading
+
+The code was read again beside the documentation of S3 and of the file calls. Each of these but the last has a test.
+
+| Found | Now |
+|---|---|
+| An incremental checked only its parent's manifest, so it was complete on a chain that had lost a piece | The chain's pieces and their sizes are checked before and after; a broken chain gives a full backup |
+| A restore to a time skipped all log before a backup that ended earlier, by the clock of that backup's node | That is only a hint, and the search goes back by the log's own times |
+| Expiry wrote before it removed, so it failed in a full repository | Without room it removes the plan in place of writing a mark |
+| Three seconds of S3 errors ended a restore of hours | It waits two minutes |
+| Expiry aborted any old upload under its prefix | Only those under `log/` and `backups/` |
+| A check for conditional writes that got no answer counted as passed | It fails |
+| A listing with a token and no `IsTruncated` ended early | It goes on |
+| `posix_fallocate` writes to every block where the file system cannot allocate, as on older NFS | The folder store only hints at the size. NFS was not run |
+
+Each of 19 objects was then flipped, halved and emptied in turn, in a folder and in MinIO, plain and encrypted.
+`backup verify` failed and named the object all 228 times.
