@@ -46,3 +46,11 @@ three times; microseconds a page:
 | Read, one | 33.2, 34.4, 34.8 | 36.4, 36.8, 34.5 |
 
 So bare scattered reads are about 7% slower on this fast disk, with the file in the kernel's cache.
+
+That benchmark missed the sync. With 20 GB on one node, commit p99 went from 1.2 to 2.3 ms, and we first blamed
+[patches](patches.md). But scattered evictions dirty nearly all of this file between two steps of the sweep, and the kernel
+then gave the disk 20 MB at once, every second. It now goes in pieces, in turn with other bulk work. With 11 GB in
+2 GiB of cache, under `uniform` at 10,000 a second on a busy machine, p99 alternated 3.5, 2.4, 3.0 and 2.0 ms without and with that.
+
+What remains is volume. At 2 TB, writes that are all scattered can each dirty a block of their own in this file, which
+would double the number of writes. That was not measured.

@@ -107,6 +107,21 @@ Result<> File::sync() const {
   return fail(Error{ErrorCode::kIo, file_error(errno, "syncing", path_).message});
 }
 
+Result<> File::sync_in_pieces() const {
+  constexpr unsigned kWriteAndWait = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  DiskQueue* const queue = DiskQueue::of_file(descriptor_, Urgency::kBackground);
+  const std::uint64_t end = queue != nullptr ? TRY(size()) : 0;
+  for (std::uint64_t at = 0; at < end; at += DiskQueue::kPieceBytes) {
+    const DiskQueue::Turn turn(queue, DiskQueue::kPieceBytes);
+    if (sync_file_range(descriptor_, static_cast<off_t>(at), DiskQueue::kPieceBytes, kWriteAndWait) == 0)
+      continue;
+    if (errno == ENOSYS) break;
+    // The kernel reports a failed write only once, so the sync would not.
+    return fail(Error{ErrorCode::kIo, file_error(errno, "syncing", path_).message});
+  }
+  return sync();
+}
+
 Result<std::uint64_t> File::size() const {
   struct stat facts{};
   TRY(system_call("examining", path_, [&] { return fstat(descriptor_, &facts); }));

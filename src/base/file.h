@@ -50,6 +50,8 @@ class File {
   [[nodiscard]] Result<> write_at(std::uint64_t offset, ByteView bytes) const;
   // Never retry a failed sync: the kernel may have dropped the data.
   [[nodiscard]] Result<> sync() const;
+  // sync() for a cached file with much to write, which the kernel would hand to the disk all at once.
+  [[nodiscard]] Result<> sync_in_pieces() const;
   [[nodiscard]] Result<std::uint64_t> size() const;
   [[nodiscard]] Result<> allocate(std::uint64_t offset, std::uint64_t length) const;
   // A hint. Where a file system cannot allocate, as on NFS before 4.2, allocate() writes to every block in

@@ -61,6 +61,6 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
   return file_.sync();
 }
 
-Result<> PositionFile::sync() { return unsynced_.exchange(false) ? file_.sync() : Result<>(); }
+Result<> PositionFile::sync() { return unsynced_.exchange(false) ? file_.sync_in_pieces() : Result<>(); }
 
 }  // namespace tideline

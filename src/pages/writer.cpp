@@ -77,7 +77,7 @@ Result<> PageWriter::cover(Lsn position, Unsaved unsaved, const std::stop_token&
   if (position <= covered_) return {};
   // As far as is free of cost to a rewind, so that the next batches need no update.
   const Lsn goal = std::max(position, position_.settled().get());
-  const bool in_local_log = goal <= log_.flushed().get();  // Not so in a restore.
+  const bool in_local_log = goal <= log_.flushed().get();  // Not so if replay reads another source.
   auto raised = control_.update([&](ControlState& state) {
     Lsn& bound = in_local_log ? state.ceiling : state.consistency_point;
     bound = std::max(bound, goal);
