@@ -54,3 +54,14 @@ then gave the disk 20 MB at once, every second. It now goes in pieces, in turn w
 
 What remains is volume. At 2 TB, writes that are all scattered can each dirty a block of their own in this file, which
 would double the number of writes. That was not measured.
+
+Through SQL, at its worst: one node with 8 million rows in a cache of 128 MiB, so that most statements read a page.
+pgbench with 32 clients on the same machine, 10 s each, 8372eed and 869d07b alternately; thousands a second:
+
+| | Before | After |
+|---|---|---|
+| Read a random row | 116, 118, 79 | 107, 122, 94 |
+| Update a random row | 38.8, 37.8, 28.5 | 37.3, 35.8, 25.4 |
+
+Reads show nothing through the noise. Updates were 4 to 11% slower in each pair. We did not profile that; each
+evicted page now costs a small buffered write. We kept the check, since it prevents wrong answers.
