@@ -98,7 +98,7 @@ def look(
     facts = {} if age is None else read_background(db, age)
     facts |= ledger.read_facts(db, writers, with_bulk)
     db.execute("COMMIT")
-    return View(source, made, attempts, facts, asked, answered)
+    return View(source, made, attempts, facts, asked, answered, held_for=time.time() - asked)
 
 
 def look_at_all(db: psycopg.Connection, source: str) -> View:

@@ -32,6 +32,7 @@ class View:
     answered: float
     holds_acknowledged_by: float | None = None  # It must show all that was acknowledged by then,
     lacks_sent_after: float | None = None  # and no commit that was sent after this.
+    held_for: float = 0
 
 
 @dataclass

@@ -126,13 +126,13 @@ class Audit:
         record.stored = [
             list(row) for row in shard.sql("SELECT writer, number, attempt, ticket FROM payments")
         ]
-        shard.run("status", "--wait", "90s")
-        if (compared := shard.run("compare", check=False)).returncode != 0:
-            record.complain("pages differ", compared.stdout + compared.stderr)
         for load in self.loads:
             tally = record.tallies[load.name]
             tally.stored = record.counts[f"{load.name} transactions"] = int(shard.sql(load.count_query)[0][0])
             record.counts[f"{load.name} a second, median"] = median_low(tally.rates or [0])
+        shard.run("status", "--wait", "90s")
+        if (compared := shard.run("compare", check=False)).returncode != 0:
+            record.complain("pages differ", compared.stdout + compared.stderr)
         record.counts["changes of primary"] = len(shard.status()["timelines"]) - 1
         shard.await_replay()
         for node in shard.status()["nodes"]:
@@ -171,6 +171,8 @@ class Audit:
         saved = sorted(attempt.answered for attempt in self.record.attempts if attempt.outcome == "saved")
         pause = max((b - a for a, b in pairwise(saved)), default=0)
         self.record.counts["longest pause of payments, ms"] = round(1000 * pause)
+        oldest = max((view.held_for for view in self.record.views), default=0)
+        self.record.counts["longest snapshot, ms"] = round(1000 * oldest)
         self.record.counts["snapshots"] = len(self.record.views)
         return self.record
 
