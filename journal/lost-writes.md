@@ -5,7 +5,8 @@
 A page that a disk gives back in an older version has a good checksum, and so do zeros. A primary served such
 a page. Its next write to it was saved, every standby's copy then failed the edit's checksum, and all four
 marked themselves unusable while the damaged node led on. Backups and resyncs copied the page. We knew from
-reading the code; the torture run's new `forgetful_disk` episode shows it on the earlier program.
+reading the code; the torture run's new `forgetful_disk` episode shows it on the earlier program: healthy
+standbys turn unusable, and restores fail.
 
 ## Options
 

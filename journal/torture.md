@@ -57,6 +57,23 @@ Several rounds ran side by side on an overloaded 32-core machine, so seconds are
 | ASan and UBSan, up to acb2a66 | 3 | 707 | 146,081 | 511 | 130 | 62 (45) | 122 | None |
 | TSan, up to acb2a66 | 3 | 914 | 169,030 | 285 | 69 | 33 (17) | 74 | None, with `tsan.supp` |
 
-An hour without a violation on one commit is still owed: the last fix came too late for it. Five of the 76
-named fault points were never crashed at: `backup.after_manifest`, `pages.grow`, `tree.destroy.after_root`,
-and the two in a new shard's first start.
+Later rounds ran up to five at a time on 8-core virtual machines, while patches, the sorted restore and the echo
+line were added. Some had other settings, or repeated a seed that had failed.
+
+| Code | Rounds | Seconds | Acknowledged | Faults | Changes of primary | Rewinds (copied pages) | Restores | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 45dc2b4, seeds 9100 and 9101 | 2 | 622 | 184,689 | 883 | 218 | 106 (79) | 152 | None |
+| 869d07b to e30c9c9 | 89 | 26,893 | 7,075,725 | 32,939 | 8,310 | 3,678 (2,591) | 7,008 | Five rounds: `resume`, `compare` three times, and a false alarm |
+| The same, ASan and UBSan | 13 | 4,141 | 983,056 | 3,581 | 857 | 421 (329) | 911 | One false alarm |
+| The same, TSan | 10 | 3,481 | 726,739 | 1,197 | 295 | 140 (85) | 368 | Two false alarms |
+
+[bugs/torture.md](bugs/torture.md) explains each. The clean hour on a1ac5ef is in
+[docs/guarantees.md](../docs/guarantees.md#the-torture-runs-last-results). In these later runs four of the 79 named fault
+points were never crashed at: `pages.grow`, `replay.spill`, and the two in a new shard's first start.
+
+Seed 9100 once reported `stuck` while its program was being relinked. It passed on a copy that nothing touched, and no later
+round was stuck. That fits the relink as the cause but does not prove it, since thread timing differs each time. A run now
+copies the program and the shim first.
+
+The five-minute checkpoint reached only 35,000 of 40,000 transfers a second on the 32-core machine, whose load average was up to 90,
+and all of them on a quiet one with 8 cores.
