@@ -54,14 +54,18 @@ Result<> Leader::run(const std::string& why, Order* order) {
   close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
   node_.standing.set_activity(Standing::Activity::kLeading);
 
+  const bool first_primary = node_.records.known()->timeline == Timeline();
   const Names sync_set = TRY(record_timeline(started));
   node_.standing.became_primary();
   node_.resync_wanted = false;
   TRY(fault_point("promotion.recorded"));
   sync_keeper_ = std::make_unique<SyncKeeper>(node_, *sender_, turn_.timeline, sync_set, standbys_changed_);
   if (node_.repository) {
+    // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
+    const bool is_new = node_.storage.archived() == Lsn() && (first_primary || log.start() == Lsn());
+    using enum repo::Archiver::IfAbsent;
     archiver_ =
-        repo::Archiver::start(node_.repository, log, archive_options(node_.config), node_.storage.archived());
+        repo::Archiver::start(node_.repository, log, archive_options(node_.config), is_new ? kCreate : kWait);
   }
   const std::string reason =
       fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);

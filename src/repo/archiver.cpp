@@ -18,12 +18,12 @@ constexpr Duration kSlowestRetry = 2s;
 class StreamArchiver final : public Archiver {
  public:
   StreamArchiver(std::shared_ptr<Repository> repository, Log& log, const ArchiveOptions& options,
-                 Lsn heard_archived)
+                 IfAbsent if_absent)
       : repository_(std::move(repository)),
         log_(log),
         options_(options),
         history_(log.history()),
-        heard_archived_(heard_archived),
+        if_absent_(if_absent),
         thread_(start_thread("archiver", [this](const std::stop_token& stop) { run(stop); })) {}
 
   const Watermark& archived() const override { return archived_; }
@@ -102,15 +102,9 @@ class StreamArchiver final : public Archiver {
     failing_threads_ += newly_failing;
   }
 
-  // True for a new or restored shard that has deleted no log, so that a new archive would be whole.
-  bool nothing_was_archived() const {
-    const Lsn start = log_.start();
-    return heard_archived_ <= start &&
-           std::ranges::find(history_.entries(), start, &History::Entry::start) != history_.entries().end();
-  }
-
   Result<> find_start(const std::stop_token& stop) {
-    auto connected = nothing_was_archived() ? repository_->create(stop) : repository_->connect_to_write(stop);
+    auto connected =
+        if_absent_ == IfAbsent::kCreate ? repository_->create(stop) : repository_->connect_to_write(stop);
     if (!connected && connected.error().code == ErrorCode::kNotFound) {
       connected.error().message += ", or begin a new one with `tideline backup init`";
     }
@@ -237,7 +231,7 @@ class StreamArchiver final : public Archiver {
   Log& log_;
   const ArchiveOptions options_;
   const History history_;
-  const Lsn heard_archived_;
+  const IfAbsent if_absent_;
   Watermark archived_;
   Watermark marked_;   // By an end marker.
   StreamName stream_;  // Set before the uploads begin.
@@ -263,8 +257,8 @@ class StreamArchiver final : public Archiver {
 }  // namespace
 
 std::unique_ptr<Archiver> Archiver::start(std::shared_ptr<Repository> repository, Log& log,
-                                          const ArchiveOptions& options, Lsn heard_archived) {
-  return std::make_unique<StreamArchiver>(std::move(repository), log, options, heard_archived);
+                                          const ArchiveOptions& options, IfAbsent if_absent) {
+  return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent);
 }
 
 }  // namespace tideline::repo

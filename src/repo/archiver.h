@@ -19,11 +19,13 @@ struct ArchiveStatus {
 // retries for ever and never skips. Thread-safe. Destruction is prompt and abandons uploads.
 class Archiver {
  public:
-  // Start it after Log::start_timeline(); it waits until that record is saved. The repository is
-  // created only if nothing suggests that one existed: `heard_archived` is the highest archived
-  // position that this node has been told of.
+  // What to do about a place without a repository, which may be an unmounted disk.
+  enum class IfAbsent : bool { kCreate, kWait };
+
+  // Start it after Log::start_timeline(); it waits until that record is saved.
   static std::unique_ptr<Archiver> start(std::shared_ptr<Repository> repository, Log& log,
-                                         const ArchiveOptions& options, Lsn heard_archived = {});
+                                         const ArchiveOptions& options,
+                                         IfAbsent if_absent = IfAbsent::kCreate);
   virtual ~Archiver() = default;
 
   // The repository durably holds the log up to here. Zero until the archive's end has been found.

@@ -49,9 +49,17 @@ class Folder {
  public:
   explicit Folder(Path root) : root_(std::move(root)) {}
 
-  Result<> prepare() {
+  Result<> create() {
     TRY(fault_point("repo.store"));
     return make_directories(root_ / kIncoming);
+  }
+
+  // The disk may have gone since the caller read the identity, and `incoming/` would let puts succeed there.
+  Result<> prepare() {
+    TRY(fault_point("repo.store"));
+    if (path_exists(root_ / kIncoming)) return {};
+    if (path_exists(root_ / kIdentityKey)) return make_folder(kIncoming);
+    return fail(ErrorCode::kUnavailable, "{} holds no repository; is its disk mounted?", root_.string());
   }
 
   Result<> put(const std::string& key, const Blob& contents, Pace pace) {
@@ -181,6 +189,9 @@ class FolderStore final : public Store {
  public:
   explicit FolderStore(const Path& root) : folder_(std::make_shared<Folder>(root)) {}
 
+  Result<> create(const std::stop_token& stop) override {
+    return abandonable(stop, [folder = folder_] { return folder->create(); });
+  }
   Result<> prepare(const std::stop_token& stop) override {
     return abandonable(stop, [folder = folder_] { return folder->prepare(); });
   }

@@ -56,7 +56,7 @@ Result<> Repository::create(const std::stop_token& stop) {
                                         : proof_of(stretch_key(options_.key, salt), options_.shard_id));
     identity = kIdentityFormat.seal(identity);
   }
-  TRY(store_->prepare(stop));
+  TRY(store_->create(stop));
   auto stored = store_->put(kIdentityKey, Blob(identity), stop);
   if (!stored && stored.error().code != ErrorCode::kExists) return stored;
   return connect_to_write(stop);

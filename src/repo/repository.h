@@ -52,8 +52,6 @@ class Repository {
 
   [[nodiscard]] Store& store() const { return *store_; }
 
-  static constexpr const char* kIdentityKey = "repository";
-
  private:
   Result<> check_that_objects_stay(const std::stop_token& stop);
   Result<const Codec*> codec(const std::stop_token& stop);

@@ -19,6 +19,7 @@ class S3Store final : public Store {
   S3Store(std::unique_ptr<S3Client> client, std::string prefix, std::uint64_t part_bytes)
       : client_(std::move(client)), prefix_(std::move(prefix)), part_bytes_(part_bytes) {}
 
+  Result<> create(const std::stop_token& /*stop*/) override { return {}; }
   Result<> prepare(const std::stop_token& /*stop*/) override { return {}; }
 
   Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,

@@ -36,6 +36,8 @@ class Blob {
 };
 
 inline constexpr std::uint64_t kMaxObjectBytes = 512 * kMiB;
+// The object that makes a place a repository.
+inline constexpr const char* kIdentityKey = "repository";
 
 // What lies directly in a folder, each sorted by name.
 struct Listing {
@@ -55,6 +57,8 @@ class Store {
   virtual ~Store() = default;
 
   // Only this call creates the top folder: an unmounted disk must not become a new, empty repository.
+  [[nodiscard]] virtual Result<> create(const std::stop_token& stop) = 0;
+  // Makes ready for put() a repository that was copied without its empty folders, and no other place.
   [[nodiscard]] virtual Result<> prepare(const std::stop_token& stop) = 0;
   // Atomic and durable. kExists if the key is taken.
   [[nodiscard]] Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop,

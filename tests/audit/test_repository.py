@@ -54,6 +54,24 @@ def test_a_page_that_the_disk_forgot_gets_into_no_complete_backup(new_shard):
     shard.run("compare")
 
 
+def test_a_primary_whose_log_begins_with_its_timeline_makes_no_repository_while_that_is_away(shard):
+    def has_no_log_after_a_resync():
+        shard.run("resync", "n2")
+        return shard.node("n2")["log"]["start_lsn"] == shard.status()["saved_lsn"]
+
+    shard.sql("CREATE TABLE t (id int)")
+    eventually("n2 has no log", has_no_log_after_a_resync)
+    repo, messages = shard.dir / "repo", shard.dir / "n2.log"
+    repo.rename(shard.dir / "away")
+    shard.run("switchover", "--to", "n2")
+    shard.sql("INSERT INTO t VALUES (1)")
+    eventually("the archiver has looked", lambda: repo.exists() or "archive.stuck" in messages.read_text())
+    assert not repo.exists()
+    (shard.dir / "away").rename(repo)
+    shard.await_archive()
+    shard.run("backup", "verify", "--work-dir", shard.dir)
+
+
 def test_a_node_runs_at_most_three_backups(lone_node):
     ledger(lone_node).sql(FILL)
     command = [PROGRAM, "backup", "create", "--max-rate", "10kB/s", *lone_node.flags]

@@ -151,7 +151,8 @@ TEST(Archive, WaitsForARepositoryThatIsAwayAndNeverMakesANewOne) {
   EXPECT_EQ(shard.archiver->archived().get(), before);
   EXPECT_GT(shard.archiver->status().delay, 0s);
 
-  shard.archiver = Archiver::start(shard.repository, *shard.first.log, kSmallChunks, before);
+  shard.archiver =
+      Archiver::start(shard.repository, *shard.first.log, kSmallChunks, Archiver::IfAbsent::kWait);
   ASSERT_TRUE(eventually([&] { return shard.archiver->status().failure.has_value(); }));
   EXPECT_FALSE(path_exists(shard.root()));
   EXPECT_TRUE(fails_with(shard.repository->list("log", {}), ErrorCode::kUnavailable));

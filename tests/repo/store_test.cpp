@@ -29,7 +29,7 @@ class AnyStore : public testing::TestWithParam<std::string> {
       options.s3.part_bytes = 5 * kMiB;
     }
     store = must(Store::open(options));
-    must(store->prepare({}));
+    must(store->create({}));
   }
 
   [[nodiscard]] Bytes get(const std::string& key) const {
@@ -144,10 +144,40 @@ INSTANTIATE_TEST_SUITE_P(Stores, AnyStore, testing::Values("folder", "s3"),
 TEST(FolderStore, SweepsOnlyOldLeftovers) {
   const ScratchDir dir;
   const auto store = must(Store::open({.url = dir.path()}));
-  must(store->prepare({}));
+  must(store->create({}));
   for (const char* name : {"100-a", "300-b"}) must(replace_file(dir.path() / "incoming" / name, "x"));
   must(store->sweep(WallTime(200us), {}));
   EXPECT_THAT(keys_in(dir.path()), ElementsAre("incoming/300-b"));
+}
+
+// The disk goes at each step of connecting in turn, and leaves its mount point or nothing.
+TEST(FolderStore, WritesNothingWhereARepositoryHasJustBeen) {
+  for (const bool leaves_mount_point : {false, true}) {
+    for (const int step : {1, 2}) {
+      const ScratchDir dir;
+      const Path root = dir.path() / "repo";
+      const auto repository = must(Repository::open({.url = root, .shard_id = "ours"}));
+      must(repository->create({}));
+      int steps = 0;
+      const ArmedFault unmount("repo.store", [&]() -> Result<> {
+        if (++steps != step) return {};
+        TRY(rename_file(root, dir.path() / "away"));
+        return leaves_mount_point ? make_directories(root) : Result<>();
+      });
+      EXPECT_FALSE(repository->connect_to_write({}));
+      EXPECT_TRUE(fails_with(repository->put("log/chunk", "x", {}), ErrorCode::kUnavailable));
+      EXPECT_TRUE(leaves_mount_point ? must(list_directory(root)).empty() : !path_exists(root));
+    }
+  }
+}
+
+TEST(FolderStore, TakesWritesAfterItWasCopiedWithoutEmptyFolders) {
+  const ScratchDir dir;
+  const auto repository = must(Repository::open({.url = dir.path(), .shard_id = "ours"}));
+  must(repository->create({}));
+  ASSERT_TRUE(std::filesystem::remove(dir.path() / "incoming"));
+  must(repository->connect_to_write({}));
+  EXPECT_TRUE(repository->put("log/chunk", "x", {}));
 }
 
 TEST(Store, RefusesBadAddresses) {

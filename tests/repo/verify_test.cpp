@@ -65,7 +65,7 @@ TEST_F(Verify, NamesAnyDamagedObject) {
     flipped[random() % whole.size()] ^= 4;
     for (const Bytes& damaged : {flipped, whole.substr(0, whole.size() - 1), whole + 'x'}) {
       must(replace_file(shard.root() / key, damaged));
-      EXPECT_THAT(complaints(), HasSubstr(key == Repository::kIdentityKey ? "`repository`" : key));
+      EXPECT_THAT(complaints(), HasSubstr(key == kIdentityKey ? "`repository`" : key));
     }
     must(replace_file(shard.root() / key, whole));
   }
