@@ -51,25 +51,37 @@ class Archivist:
         began = time.time()
         done = self.shard.run("backup", "create", "--json", *flags, check=False)
         if done.returncode == 0:
-            backup = json.loads(done.stdout) | {"began": began, "returned": time.time()}
-            self.complete.append(backup)
-            self.record.counts[f"backups, {backup['kind']}"] += 1
+            # If the repository has just gone away, the command knows nothing but the id.
+            name = json.loads(done.stdout)["id"]
+            self.complete.append({"id": name, "began": began, "returned": time.time()})
         else:
             print("backup failed:", done.stderr.strip()[-300:], flush=True)
             self.record.counts["backups that failed"] += 1
 
-    def expire(self) -> None:
-        removed = {backup["id"] for backup in self.shard.json("backup", "expire", "--keep", 3)["removed"]}
-        self.record.counts["backups expired"] += len(removed)
-        listed = [
-            backup["id"] for backup in self.shard.json("backup", "list") if backup["state"] == "complete"
-        ]
-        if len(listed) < min(3, len(self.complete)):
-            self.record.complain("expired too much", listed)
-        self.complete = [backup for backup in self.complete if backup["id"] not in removed]
+    def review(self) -> dict[str, dict]:
+        """Gives the backups listed as complete. One that no command vouched for must restore all the same."""
+        listing = self.shard.json("backup", "list")
+        listed = {backup["id"]: backup for backup in listing if backup["state"] == "complete"}
         for backup in self.complete:
             if backup["id"] not in listed:
                 self.record.complain("backup not listed", backup)
+            elif "kind" not in backup:
+                backup |= listed[backup["id"]]
+                self.record.counts[f"backups, {backup['kind']}"] += 1
+        known, now = {backup["id"] for backup in self.complete}, time.time()
+        for name in sorted(listed.keys() - known):
+            self.complete.append(listed[name] | {"began": None, "returned": now})
+            self.record.counts["backups that ended with no command waiting"] += 1
+            self.restore_to_end_mark(self.complete[-1])
+        return listed
+
+    def expire(self) -> None:
+        due = min(3, len(self.review()))
+        removed = {backup["id"] for backup in self.shard.json("backup", "expire", "--keep", 3)["removed"]}
+        self.record.counts["backups expired"] += len(removed)
+        self.complete = [backup for backup in self.complete if backup["id"] not in removed]
+        if len(listed := self.review()) < due:
+            self.record.complain("expired too much", list(listed))
 
     def restore_to_end_mark(self, backup: dict) -> None:
         target = ["--backup", backup["id"], "--to-lsn", backup["end_lsn"]]

@@ -225,6 +225,9 @@ class Faults:
             repo.rename(away)
             self.watch_log("archive", 4)
             self.kill_primary()
+            if repo.exists():
+                self.record.complain("repository begun anew", [str(path) for path in repo.rglob("*")][:9])
+                repo.rename(self.shard.dir / "repo-false")
             away.rename(repo)
 
     def lose_etcd(self) -> None:

@@ -12,11 +12,11 @@ from statistics import median_low
 from threading import Event, Thread
 
 from bench.tools import free_ports
-from tests.support.harness import PATIENCE_S, LocalShard, Shard, eventually, set_flags
+from tests.support.harness import PATIENCE_S, LocalShard, Shard, eventually, position, set_flags
 
 from . import clients, faults, ledger, loads
 from .backups import Archivist
-from .record import Record
+from .record import Hold, Record
 
 # Small enough that pages are evicted unsaved, an absent node catches up by pages, and the log fills.
 TIGHT = ["cache_size=16MiB", "log_buffer=8MiB", "redo_distance=32MiB", "log_limit=512MiB"]
@@ -46,6 +46,7 @@ class Audit:
         self.threads: list[Thread] = []
         self.conninfos = {"primary": shard.conninfo()}
         self.rejoins: set[tuple] = set()
+        self.log_starts: dict[str, int] = {}
         port = options.port and options.port + 100
         slow_rate, caches = ("500MB/s", ["1GiB"]) if options.peak else ("30MB/s", ["16MiB", "256MiB"])
         self.archivist = Archivist(
@@ -73,9 +74,18 @@ class Audit:
     def spawn_client(self, client: Callable, *arguments: object) -> None:
         self.spawn(client, self.record, self.stop, self.conninfos, *arguments)
 
+    def note_log_starts(self, status: dict) -> None:
+        """What the nodes had deleted by the last survey must be in the repository by this one."""
+        if status["restorable"]:
+            archived = position(status["restorable"]["to_lsn"])
+            self.record.holds += [Hold("archive", name, archived, at) for name, at in self.log_starts.items()]
+        serving = [node for node in status["nodes"] if node["state"] in ("primary", "standby")]
+        self.log_starts = {node["name"]: position(node["log"]["start_lsn"]) for node in serving}
+
     def survey(self) -> None:
         """Gives new nodes their readers, and counts rejoins."""
         status = self.shard.status()
+        self.note_log_starts(status)
         nodes = {node["name"]: node for node in status["nodes"]}
         if status["etcd_error"]:
             return
@@ -159,6 +169,7 @@ class Audit:
             self.spawn_client(load.press)
         self.spawn(self.archivist.work, self.stop)
         self.guarded(self.disturb)
+        print(time.strftime("%T"), "the faults are over", flush=True)
         self.guarded(self.await_payments)
         self.stop.set()
         deadline = time.time() + PATIENCE_S
