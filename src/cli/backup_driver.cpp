@@ -127,7 +127,8 @@ Result<> drive_backup(const ShardLink& link, repo::BackupRequest request, const 
   if (!node->serves()) {
     return fail(ErrorCode::kUnavailable, "{}; back up from a primary or a standby", node->describe());
   }
-  if (from.empty()) request.at_least = survey.primary()->position("saved_lsn");
+  // Only the primary knows how much is saved.
+  request.at_least = TRY(survey.require_primary())->position("saved_lsn");
   return BackupDriver(link, request).run(node->member);
 }
 

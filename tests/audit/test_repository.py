@@ -72,6 +72,20 @@ def test_a_primary_whose_log_begins_with_its_timeline_makes_no_repository_while_
     shard.run("backup", "verify", "--work-dir", shard.dir)
 
 
+def test_a_backup_from_a_lagging_standby_covers_what_was_saved_when_it_began(shard):
+    shard.sql("CREATE TABLE t (id int)")
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": "replay.batch=sleep:1500"})
+    shard.await_state("n2", "standby")
+    shard.sql("INSERT INTO t VALUES (1)")
+    saved = position(shard.status()["saved_lsn"])
+    assert position(shard.json("backup", "create", "--from", "n2")["end_lsn"]) >= saved
+
+    shard.run("pause")
+    shard.kill("n1")
+    assert "no primary" in shard.refusal("backup", "create", "--from", "n3")
+
+
 def test_a_node_runs_at_most_three_backups(lone_node):
     ledger(lone_node).sql(FILL)
     command = [PROGRAM, "backup", "create", "--max-rate", "10kB/s", *lone_node.flags]
