@@ -21,9 +21,9 @@ from pathlib import Path
 import tools
 from load import Heartbeat, Load, beat, lag_s, series
 from screen import Result, Screen
-from shards import Postgres, Shard, Tideline, process_tree, sql
+from shards import Postgres, Shard, Tideline, process_tree
+from workload import WORKLOADS, count, fill, invariants_hold, start_batch_job
 
-WORKLOADS = Path(__file__).resolve().parent / "workloads"
 CHECKS = ("invariants_hold", "nothing_lost", "divergence_gone", "restore_whole")
 
 
@@ -55,18 +55,6 @@ class Drill:
 
     def await_standbys(self) -> None:
         self.wait_until("all nodes caught up", lambda: all(lag_s(node) < 1 for node in self.conninfos()))
-
-    def script(self, conninfo: str, name: str) -> str:
-        command = ["psql", "-XAtq", "-vON_ERROR_STOP=1", *(f"-v{variable}" for variable in self.args.var)]
-        command += ["-f", str(self.args.workload / name), conninfo]
-        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
-
-    def invariants_hold(self, conninfo: str) -> bool:
-        verdicts = self.script(conninfo, "check.sql").splitlines()
-        return bool(verdicts) and all(verdict.endswith("|t") for verdict in verdicts)
-
-    def count(self, conninfo: str, table: str = "transfers") -> int:
-        return int(sql(conninfo, f"SELECT count(*) FROM {table}") or 0)
 
     def find_primary(self) -> None:
         self.primary = self.shard.conninfo(self.shard.primary())
@@ -104,18 +92,12 @@ class Drill:
             stopped.set()
             watcher.join()
 
-    def fill(self, conninfo: str) -> None:
-        self.script(conninfo, "setup.sql")
-        sql(conninfo, "CREATE TABLE drill_clock (id integer PRIMARY KEY, ms bigint NOT NULL)")
-        sql(conninfo, "CREATE TABLE drill_batch (id bigint PRIMARY KEY, note text NOT NULL)")
-        sql(conninfo, "INSERT INTO drill_clock VALUES (1, 0)")
-
     def start_shard(self) -> None:
         self.screen.step(f"Starting a primary and {self.args.standbys} standbys, and loading accounts")
-        self.shard.up(self.fill)
+        self.shard.up(lambda conninfo: fill(self.args, conninfo))
         self.find_primary()
         self.await_standbys()
-        self.screen.done(f"{self.count(self.primary, 'accounts'):,} accounts")
+        self.screen.done(f"{count(self.primary, 'accounts'):,} accounts")
 
     def find_top_rate(self) -> None:
         self.screen.step(f"Paying flat out from {self.args.clients} clients")
@@ -145,12 +127,10 @@ class Drill:
         self.heartbeats[-1].stop()
         doomed = shard.pid(old)
         frozen = [pid for name in shard.names() if name != old for pid in process_tree(shard.pid(name))]
-        rows = f"SELECT n, repeat(md5(n::text), 5) FROM generate_series(1, {self.args.diverge_rows}) AS n"
-        batch = ["psql", "-Xq", "-c", "BEGIN", "-c", f"INSERT INTO drill_batch {rows}", self.primary]
         try:
             frozen_at = time.time()
             signal_all(frozen, signal.SIGSTOP)
-            job = subprocess.Popen(batch, stderr=subprocess.DEVNULL)
+            job = start_batch_job(self.primary, self.args.diverge_rows)
             time.sleep(self.args.diverge_s)
             signal_all(process_tree(doomed), signal.SIGKILL)
         finally:
@@ -194,10 +174,10 @@ class Drill:
         self.heartbeats[-1].stop()
         nodes = self.conninfos()
         acknowledged = sum(len(load.acknowledged) for load in self.loads)
-        self.counts = set(map(self.count, nodes))
-        self.result["invariants_hold"] = all(map(self.invariants_hold, nodes))
+        self.counts = set(map(count, nodes))
+        self.result["invariants_hold"] = all(invariants_hold(self.args, node) for node in nodes)
         self.result["nothing_lost"] = len(self.counts) == 1 and min(self.counts) >= acknowledged
-        self.result["divergence_gone"] = not any(self.count(node, "drill_batch") for node in nodes)
+        self.result["divergence_gone"] = not any(count(node, "drill_batch") for node in nodes)
         self.result["peak_memory_gib"] = self.shard.peak_memory_gib()
         sound = all(self.result[check] for check in CHECKS[:-1])
         self.screen.done(
@@ -212,9 +192,8 @@ class Drill:
         restored = self.shard.restore()
         self.wait_until("the restored node takes writes", lambda: beat(restored))
         self.result["restore_s"] = round(time.time() - began, 1)
-        whole = self.result["restore_whole"] = self.invariants_hold(restored) and self.counts == {
-            self.count(restored)
-        }
+        whole = invariants_hold(self.args, restored) and self.counts == {count(restored)}
+        self.result["restore_whole"] = whole
         self.screen.done(f"took writes after {self.result['restore_s']} s", "✓" if whole else "✗")
 
     def summarise_latency(self) -> None:

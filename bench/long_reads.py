@@ -6,13 +6,12 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
 import time
-from pathlib import Path
 
 import shards
 import tools
 from load import Load
+from workload import WORKLOADS, run_script
 
 # Each gives true, as no payment changes the total or posts without a transfer.
 READS = {
@@ -64,18 +63,10 @@ def main() -> int:
     parser.add_argument("--port", type=int, help="the first of 100")
     args = parser.parse_args()
     tools.prepare_path()
-    args.dir = Path(tempfile.mkdtemp(prefix="tideline-reads-", dir=tools.SCRATCH))
-    args.port, args.standbys, args.set, args.threads = args.port or tools.free_ports(), 1, [], 4
-    args.workload, args.var = tools.ROOT / "bench/workloads" / args.workload, [f"accounts={args.accounts}"]
-    setup = ["psql", "-Xq", "-vON_ERROR_STOP=1", f"-v{args.var[0]}", f"-f{args.workload}/setup.sql"]
-    shard = shards.Tideline(args)
-    try:
-        shard.up(lambda conninfo: None)
-        subprocess.run([*setup, shard.conninfo()], check=True)
+    args.workload, args.var, args.threads = WORKLOADS / args.workload, [f"accounts={args.accounts}"], 4
+    with shards.primary_and_standby(args) as shard:
+        run_script(args, shard.conninfo(), "setup.sql")
         measure(shard, args)
-    finally:
-        shard.down()
-        shutil.rmtree(args.dir)
     return 0
 
 

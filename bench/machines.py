@@ -19,10 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import workload
 from load import Heartbeat, Load, lag_s
-from shards import position, sql
+from shards import position
 
-WORKLOADS = Path(__file__).resolve().parent / "workloads"
 SETTLE_S = 3
 
 
@@ -34,12 +34,6 @@ def status(args: argparse.Namespace, name: str = "") -> Any:
 
 def primary_conninfo(args: argparse.Namespace) -> str:
     return str(status(args, status(args)["primary"])["conninfo"])
-
-
-def script(args: argparse.Namespace, conninfo: str, name: str) -> str:
-    command = ["psql", "-XAtq", "-vON_ERROR_STOP=1", *(f"-v{variable}" for variable in args.var)]
-    command += ["-f", str(args.workload / name), conninfo]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def sleep_until(moment: float) -> None:
@@ -59,11 +53,8 @@ def freeze_at(args: argparse.Namespace) -> float:
 
 
 def fill(args: argparse.Namespace) -> dict[str, Any]:
-    began, primary = time.time(), primary_conninfo(args)
-    script(args, primary, "setup.sql")
-    sql(primary, "CREATE TABLE drill_clock (id integer PRIMARY KEY, ms bigint NOT NULL)")
-    sql(primary, "CREATE TABLE drill_batch (id bigint PRIMARY KEY, note text NOT NULL)")
-    sql(primary, "INSERT INTO drill_clock VALUES (1, 0)")
+    began = time.time()
+    workload.fill(args, primary_conninfo(args))
     return {"fill_s": round(time.time() - began, 1)}
 
 
@@ -82,9 +73,7 @@ def node(args: argparse.Namespace) -> dict[str, Any]:
         sleep_until(freeze_at(args) + args.diverge_s)
         os.kill(pid, signal.SIGCONT)
         return {}
-    rows = f"SELECT n, repeat(md5(n::text), 5) FROM generate_series(1, {args.diverge_rows}) AS n"
-    batch = ["psql", "-Xq", "-c", "BEGIN", "-c", f"INSERT INTO drill_batch {rows}", me["conninfo"]]
-    with subprocess.Popen(batch, stderr=subprocess.DEVNULL):
+    with workload.start_batch_job(me["conninfo"], args.diverge_rows):
         sleep_until(freeze_at(args) + args.diverge_s)
         os.kill(pid, signal.SIGKILL)
     time.sleep(args.down_s)
@@ -104,7 +93,7 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     result: dict[str, Any] = {}
     primary, anywhere = primary_conninfo(args), status(args)["conninfo"]
     first = status(args)["primary"]
-    had = int(sql(primary, "SELECT count(*) FROM transfers") or 0)
+    had = workload.count(primary)
     heartbeat = Heartbeat(primary)
     sleep_until(args.start_at)
     log_start, top = position(status(args)["saved_lsn"]), Load(args, primary, args.seconds)
@@ -145,9 +134,9 @@ def client(args: argparse.Namespace) -> dict[str, Any]:
     result["backup"] = before.window(backup_from, backup_to) | {"seconds": round(backup_to - backup_from, 1)}
     result["rejoin"] = after.window(killed_at + args.down_s, back_at)
     with ThreadPoolExecutor() as pool:
-        verdicts = "".join(pool.map(lambda node: script(args, node, "check.sql"), nodes)).splitlines()
-    result["invariants_hold"] = bool(verdicts) and all(line.endswith("|t") for line in verdicts)
-    counts = {int(sql(node, "SELECT count(*) FROM transfers") or 0) for node in nodes}
+        verdicts = pool.map(lambda node: workload.invariants_hold(args, node), nodes)
+    result["invariants_hold"] = all(verdicts)
+    counts = set(map(workload.count, nodes))
     acknowledged = sum(len(load.acknowledged) for load in (top, before, after))
     result["nothing_lost"] = len(counts) == 1 and min(counts) >= had + acknowledged
     return result
@@ -163,7 +152,7 @@ def make_parser(description: str, parts: list[str]) -> argparse.ArgumentParser:
     add("--name", help="for `node`: its name")
     add("--pid-file", type=Path, help="for `node`: holds the process id of its `tideline serve`")
     add("--start-at", type=float, default=0, help="Unix time")
-    add("--workload", type=lambda name: WORKLOADS / name, default="ledger", help="a name or a path")
+    add("--workload", type=lambda name: workload.WORKLOADS / name, default="ledger", help="a name or a path")
     add("--var", action="append", help="NAME=VALUE for the workload, such as accounts=4000000")
     add("--clients", type=int, default=256, help="connections of pgbench")
     add("--threads", type=int, default=4, help="threads of pgbench")

@@ -12,6 +12,7 @@ import drill
 import plot
 import tools
 from screen import Result, Screen, table
+from workload import WORKLOADS
 
 PEAK_SPACE_BYTES = 60 * 10**9
 PARTS = ("drill", "peak", "failover", "switchover", "many_shards", "sql", "backup")
@@ -46,7 +47,7 @@ def run_peak(args: argparse.Namespace) -> bool:
     if shutil.disk_usage(args.dir.parent).free < PEAK_SPACE_BYTES or tools.cores() < 16:
         print(f"Skipped: it needs 16 cores, and {PEAK_SPACE_BYTES // 10**9} GB free in {args.dir.parent}.")
         return True
-    peak = {"system": "tideline", "workload": drill.WORKLOADS / "receipts", "rate": 40_000, "clients": 256}
+    peak = {"system": "tideline", "workload": WORKLOADS / "receipts", "rate": 40_000, "clients": 256}
     return report("peak", [drill.run(argparse.Namespace(**vars(args) | peak), Screen())], args.out)
 
 

@@ -2,10 +2,8 @@
 """Runs statements over many times the cache, and shows their time and the primary's peak memory."""
 
 import argparse
-import shutil
 import subprocess
 import sys
-import tempfile
 import time
 from pathlib import Path
 
@@ -40,8 +38,7 @@ def run(conninfo: str, statement: str) -> str:
 
 def show(shard: shards.Tideline, name: str, began: float) -> None:
     seconds = time.monotonic() - began
-    status = Path(f"/proc/{shard.pid('n1')}/status").read_text()
-    print(f"{name:40}{seconds:8.1f} s{int(status.split('VmHWM:')[1].split()[0]) >> 10:8} MiB", flush=True)
+    print(f"{name:40}{seconds:8.1f} s{tools.peak_memory(shard.pid('n1')) >> 20:8} MiB", flush=True)
 
 
 def audit_standby(shard: shards.Tideline, rows: int) -> None:
@@ -112,19 +109,12 @@ def main() -> int:
     parser.add_argument("--port", type=int, help="the first of 100")
     args = parser.parse_args()
     tools.prepare_path()
-    args.dir = Path(tempfile.mkdtemp(prefix="tideline-size-", dir=tools.SCRATCH))
-    args.port, args.standbys, args.set = args.port or tools.free_ports(), 1, []
     rows = (args.times * args.cache_mb << 20) // ROW_BYTES // 2 * 2
     rows += 2 * (rows % 7919 == 0)
     print(f"{rows:,} rows, {args.times} times a cache of {args.cache_mb} MiB")
-    shard = shards.Tideline(args)
-    try:
-        shard.up(lambda conninfo: None)
+    with shards.primary_and_standby(args) as shard:
         churn_queue(shard)
         measure(shard, rows, args.connections)
-    finally:
-        shard.down()
-        shutil.rmtree(args.dir)
     return 0
 
 

@@ -15,11 +15,12 @@ import tools
 from prober import Prober
 from screen import Screen
 from shards import Tideline
+from workload import count
 
 
 def switch_once(rig: drill.Drill, shard: Tideline) -> dict[str, float]:
     rig.screen.step(f"Switching over from {shard.primary()} under load")
-    stored = rig.count(shard.conninfo())
+    stored = count(shard.conninfo())
     load, prober = rig.start_load(rig.args.limit, rig.args.rate), Prober(shard.conninfo())
     time.sleep(rig.args.seconds)
     began = time.time()
@@ -29,7 +30,7 @@ def switch_once(rig: drill.Drill, shard: Tideline) -> dict[str, float]:
     figures = {"pause_s": round(prober.longest_gap_s(began), 3)}
     load.stop()
     figures["tps"] = load.window(began - rig.args.seconds / 2, began)["tps"]
-    figures["unsure_commits"] = rig.count(shard.conninfo()) - stored - len(load.acknowledged)
+    figures["unsure_commits"] = count(shard.conninfo()) - stored - len(load.acknowledged)
     rig.heartbeats[-1].stop()
     rig.find_primary()
     rig.await_standbys()

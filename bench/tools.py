@@ -1,4 +1,4 @@
-"""Finds programs, ports and space for the demo, the benchmarks and the tests."""
+"""Finds programs, ports and space, and measures memory, for the demo, the benchmarks and the tests."""
 
 import os
 import random
@@ -35,6 +35,11 @@ def free_ports(count: int = 100) -> int:
 
 def cores() -> int:
     return len(os.sched_getaffinity(0))
+
+
+def peak_memory(pid: int) -> int:
+    """The most bytes that the process has held."""
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
 
 
 def memory_mb() -> int:

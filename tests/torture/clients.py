@@ -24,7 +24,6 @@ Connection = psycopg.Connection[Any]
 # With these, a request that held the commit has surely not committed.
 REFUSALS = ("23", "25006", "40001", "40P01", "53100", "55P03", "57014")
 UNIQUE_VIOLATION = "23505"
-UNDEFINED_TABLE = "42P01"
 WRITER_PROCESSES = 2
 
 

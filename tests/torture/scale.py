@@ -3,7 +3,8 @@
 import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
+
+from bench.tools import peak_memory
 
 from .backups import Backups
 from .clients import connect
@@ -199,10 +200,6 @@ def dirty_pages(plan: Plan, pages: int) -> Verdict:
         for conninfo in trial.nodes.values():
             expect(trial, value(conninfo, "SELECT sum(marks) FROM wide") == 2 * pages, "every mark survives")
     return conclude(plan.folder)
-
-
-def peak_memory(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024
 
 
 def report(trial: Trial, figures: dict[str, float]) -> None:
