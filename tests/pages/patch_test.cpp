@@ -14,6 +14,18 @@ Path patch_file(const TestStorage& node, const PatchFile& file) {
   return node.dir.path() / "patches" / fmt::format("{:02}.patches", file.number);
 }
 
+void touch_all_and_await_sweep(TestStorage& node, std::mt19937_64& random) {
+  touch_pages(*node.cache, random, kAll, 3000);
+  await_redo(node, node.log->end());
+}
+
+void expect_a_crash_loses_nothing(TestStorage& node) {
+  const auto expected = contents_of(*node.cache, kPages);
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+}
+
 // Starts again with all of its changes still to replay, as if any of their pages might have been written.
 void crash_before_any_checkpoint(TestStorage& node, PageRange pages) {
   {
@@ -33,22 +45,17 @@ TEST(Patches, SmallChangesMoveTheRedoPointerWithoutWritingPages) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
   std::mt19937_64 random(1);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   EXPECT_EQ(node.cache->statistics().pages_written, 0);
 
-  const auto expected = contents_of(*node.cache, kPages);
-  node.crash();
-  node.lead();
-  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+  expect_a_crash_loses_nothing(node);
 }
 
 TEST(Patches, APageThatNoLongerChangesIsWrittenAndItsPatchDropped) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
   std::mt19937_64 random(2);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   ASSERT_FALSE(node.control->state().patches.empty());
   while (!node.control->state().patches.empty()) {
     node.log->append(RecordKind::kCommit, {});
@@ -85,8 +92,7 @@ TEST(Patches, StayWithinTheirRoom) {
   node.lead();
   std::mt19937_64 random(3);
   for (int round = 0; round < 5; ++round) {
-    touch_pages(*node.cache, random, kAll, 3000);
-    await_redo(node, node.log->end());
+    touch_all_and_await_sweep(node, random);
     std::uint64_t cost = 0;
     for (const PatchFile& file : node.control->state().patches) cost += file.cost;
     EXPECT_LE(cost, options.patch_bytes);
@@ -112,10 +118,7 @@ TEST(Patches, GiveWayToWholePagesOnAFullDisk) {
   EXPECT_GT(refused, 0);
   ASSERT_GE(node.control->state().redo, end);
 
-  const auto expected = contents_of(*node.cache, kPages);
-  node.crash();
-  node.lead();
-  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+  expect_a_crash_loses_nothing(node);
 }
 
 TEST(Patches, LeaveTheLogsReserveAlone) {
@@ -124,8 +127,7 @@ TEST(Patches, LeaveTheLogsReserveAlone) {
   while (node.log->admit()) sleep_for(1ms);
   node.lead();
   std::mt19937_64 random(11);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   EXPECT_FALSE(path_exists(node.dir.path() / "patches"));
 }
 
@@ -171,8 +173,7 @@ TEST(Patches, AndTheLogMendTornPages) {
   change_pages(*node.cache, random, kAll, 3000);
   ASSERT_TRUE(node.log->saved().wait(node.log->end()));
   must(node.cache->checkpoint());
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   ASSERT_FALSE(node.control->state().patches.empty());
 
   Bytes torn = must(read_file(first_page_file(node)));
@@ -202,8 +203,7 @@ TEST(Patches, AComparisonExcusesATornPageThatAPatchWillMend) {
   node.lead();
   (void)must(node.cache->pin_new(PageId{kPages}));
   std::mt19937_64 random(8);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   const auto expected = contents_of(*node.cache, kPages);
   const PageId victim{7};
   const AlignedBuffer newest(kPageBytes);
@@ -230,8 +230,7 @@ TEST(Patches, AreSyncedAndUnderTheCeilingBeforeTheyCount) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
   std::mt19937_64 random(9);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   EXPECT_GT(checked, 0);
   const ControlState state = node.control->state();
   for (const PatchFile& file : state.patches) EXPECT_LE(file.reach, state.ceiling);
@@ -354,8 +353,7 @@ TEST(Patches, AFileThatIsMissingDamagedOrAnotherIsNoticed) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
   std::mt19937_64 random(6);
-  touch_pages(*node.cache, random, kAll, 3000);
-  await_redo(node, node.log->end());
+  touch_all_and_await_sweep(node, random);
   node.close();
   node.open_log();
   const std::vector<PatchFile> files = node.control->state().patches;
