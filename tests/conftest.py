@@ -6,8 +6,9 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import LocalShard, eventually, require_tool
+from harness import LocalShard, eventually, require_tool, tideline
 from postgres import running_postgres
+from real_shard import Machines
 
 from bench.tools import free_ports
 
@@ -46,6 +47,17 @@ def shard(new_shard):
 def lone_node(new_shard):
     """A shard without standbys."""
     return new_shard().up(standbys=0)
+
+
+@pytest.fixture
+def machines(folder, spawn):
+    """Three nodes with their own etcd, set up as on real machines."""
+    shard = Machines(folder, spawn, "ledger", [])
+    tideline(*shard.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+    shard.start_all()
+    return shard
 
 
 @pytest.fixture

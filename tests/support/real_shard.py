@@ -1,0 +1,77 @@
+"""A shard from `tideline init`, with each machine played by a folder and five ports."""
+
+import shutil
+import ssl
+import urllib.request
+
+import harness
+from harness import SMALL, Shard, set_flags, tideline
+
+from bench.tools import free_ports
+
+
+class Machines(Shard):
+    def __init__(self, folder, spawn, name, settings):
+        self.kit, self.home, self.spawn = folder / f"{name}-kit", folder / name, spawn
+        super().__init__("--config", self.kit / "shard.toml")
+        self.first_port, self.processes = free_ports(), {}
+        nodes = [word for node in ("n1", "n2", "n3") for word in ("--node", self.place(node))]
+        settings = [*SMALL, *settings, *(f"{node}.data_dir={self.data(node)}" for node in ("n1", "n2", "n3"))]
+        self.init = ["init", "--out", self.kit, "--shard", name, *nodes, *set_flags(settings)]
+
+    def port(self, node):
+        return self.first_port + 10 * int(node[1:])
+
+    def place(self, node):
+        return f"{node}=127.0.0.1:{self.port(node)}@zone-{node}"
+
+    def data(self, node):
+        return self.home / node / "data"
+
+    def install(self, node):
+        return shutil.copytree(self.kit / "nodes" / node, self.home / node / "etc") / "node.toml"
+
+    def start(self, node, *commands):
+        for command in commands:
+            name, config = f"{self.home.name}-{node}-{command}", self.home / node / "etc/node.toml"
+            self.processes[node, command] = self.spawn(name, harness.PROGRAM, command, "--config", config)
+
+    def start_all(self):
+        for node in ("n1", "n2", "n3"):
+            self.start(node, "serve-etcd", "serve")
+        tideline("init", "--out", self.kit, "--register")
+        self.run("status", "--wait", "90s")
+
+    def add(self, node, *command):
+        said = self.run(
+            "node", *command, self.place(node), "--node-set", f"data_dir={self.data(node)}"
+        ).stdout
+        self.install(node)
+        self.start(node, *(["serve-etcd"] if "tideline-etcd" in said else []), "serve")
+        self.run("status", "--wait", "90s")
+
+    def restart_with_new_settings(self, node):
+        shutil.copy(self.kit / "shard.toml", self.home / node / "etc")
+        self.processes[node, "serve"].terminate()
+        assert self.processes[node, "serve"].wait() == 0
+        self.start(node, "serve")
+        self.run("status", "--wait", "90s")
+
+    def destroy(self, *nodes):
+        for (node, _), process in self.processes.items():
+            if node in nodes:
+                process.kill()
+                process.wait()
+        for node in nodes:
+            shutil.rmtree(self.home / node)
+
+    def get(self, node, path):
+        trust = ssl.create_default_context(cafile=self.kit / "secrets/ca.crt")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
+        )
+        opener.addheaders = [("Authorization", f"Bearer {self.monitor_token()}")]
+        return opener.open(f"https://127.0.0.1:{self.port(node) + 2}{path}").read().decode()
+
+    def monitor_token(self):
+        return (self.kit / "secrets/monitor_token").read_text().strip()
