@@ -40,7 +40,7 @@ demo: build
 	$(PYTHON) bench/demo.py $(ARGS)
 
 bench: build
-	@scripts/install.sh run
+	@scripts/install.sh run bench
 	@scripts/tools.sh postgres minio
 	$(PYTHON) bench/run.py $(ARGS)
 
