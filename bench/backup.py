@@ -207,7 +207,7 @@ def main() -> int:
             if args.only not in (None, part):
                 continue
             if not shutil.which(program):
-                print(f"{part}: not measured, since {program} is missing; `make bench` installs it")
+                print(f"{part}: not measured, since {program} is missing; `make bench` says how to get it")
             elif part == "postgres":
                 with scratch(args, []) as one:
                     theirs = measure_postgres(one)
