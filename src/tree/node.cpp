@@ -10,16 +10,20 @@ namespace {
 constexpr std::size_t kMaxSlackBytes = 16;
 
 // The first eight bytes, padded with zeros, as a number that orders as they do.
-std::uint64_t head_of(ByteView key) {
-  std::uint64_t head = 0;
-  if (key.size() >= sizeof head) return std::byteswap(load<std::uint64_t>(key.data()));
-  for (std::size_t i = 0; i < key.size(); ++i)
-    head |= std::uint64_t{static_cast<std::uint8_t>(key[i])} << 8 * i;
-  return std::byteswap(head);
+inline std::uint64_t head_of(ByteView key) {
+  const std::size_t size = key.size();
+  // A short key is covered by pieces that may overlap.
+  const auto piece = [&]<class Word>(Word, std::size_t at) {
+    return std::uint64_t{load<Word>(key.data() + at)} << 8 * at;
+  };
+  if (size >= 8) return std::byteswap(load<std::uint64_t>(key.data()));
+  if (size >= 4) return std::byteswap(piece(std::uint32_t{}, 0) | piece(std::uint32_t{}, size - 4));
+  if (size >= 2) return std::byteswap(piece(std::uint16_t{}, 0) | piece(std::uint16_t{}, size - 2));
+  return size == 0 ? 0 : std::byteswap(piece(std::uint8_t{}, 0));
 }
 
 // Most keys differ early, and then this saves a call.
-bool before(ByteView left, ByteView right) {
+[[gnu::always_inline]] inline bool before(ByteView left, ByteView right) {
   const std::uint64_t left_head = head_of(left);
   const std::uint64_t right_head = head_of(right);
   return left_head != right_head ? left_head < right_head : left < right;
@@ -88,7 +92,7 @@ std::uint16_t Node::digest_of(ByteView key) const {
   return static_cast<std::uint16_t>(head_of(key.substr(std::min(shared, key.size()))) >> 48);
 }
 
-bool Node::covers(Target target) const {
+bool Node::covers(const Target& target) const {
   const ByteView upper = high();
   if (!target.just_before) return !before(target.key, low()) && (upper.empty() || before(target.key, upper));
   if (target.key.empty()) return upper.empty();
@@ -176,7 +180,7 @@ void NodeEditor::put_cell(std::size_t offset, Parts parts) {
   std::array<char, entry_bytes(kMaxKeyBytes, kMaxInlineBytes)> whole;  // NOLINT(*-member-init)
   CHECK(total_size(parts) <= whole.size());
   char* end = whole.data();
-  for (const ByteView part : parts) end = std::ranges::copy(part, end).out;
+  for (const ByteView part : parts) end += part.copy(end, part.size());
   put(offset, {whole.data(), end});
 }
 
@@ -340,7 +344,7 @@ void NodeEditor::compact(std::size_t size, std::size_t replaced) {
     Slot moved = slot(number);
     if (number == replaced) continue;
     top -= moved.size + slack;
-    std::ranges::copy(cell(number), image.data() + top);
+    cell(number).copy(image.data() + top, moved.size);
     moved.offset = static_cast<std::uint16_t>(top);
     store(image.data() + slot_offset(number), moved);
   }

@@ -84,7 +84,7 @@ class Node {
   [[nodiscard]] std::size_t count() const { return header().count; }
   [[nodiscard]] ByteView low() const { return cell(0); }
   [[nodiscard]] ByteView high() const { return cell(1); }
-  [[nodiscard]] bool covers(Target target) const;
+  [[nodiscard]] bool covers(const Target& target) const;
 
   [[nodiscard]] ByteView key(std::size_t index) const {
     const char* start = body_ + slot(kFenceSlots + index).offset;

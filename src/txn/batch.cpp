@@ -8,6 +8,7 @@ namespace {
 // With so many writes to a leaf, editing a copy and logging its difference is cheaper.
 constexpr std::size_t kWritesWorthACopy = 6;
 constexpr std::size_t kSlotsWorthAGuess = 3;
+constexpr std::size_t kAbsent = kMaxEntries;
 
 bool is_insertion(const BatchWrite& write) {
   return write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
@@ -65,10 +66,10 @@ class BatchWriter {
   }
 
   // Keys often come in order: past all of the leaf's, or each in a slot just after the last.
-  std::optional<std::size_t> find(Node node, ByteView key) {
+  std::size_t find(Node node, ByteView key) {
     if (greatest_key_ && *greatest_key_ < key) {
       greatest_key_ = key;
-      return std::nullopt;
+      return kAbsent;
     }
     for (const std::size_t end = std::min(next_index_ + kSlotsWorthAGuess, node.count()); next_index_ < end;
          ++next_index_) {
@@ -76,7 +77,7 @@ class BatchWriter {
     }
     const auto index = node.find(key);
     if (index) next_index_ = *index + 1;
-    return index;
+    return index.value_or(kAbsent);
   }
 
   // Whether the version is this transaction's, or is known without a wait or a read to be committed.
@@ -88,44 +89,45 @@ class BatchWriter {
     return true;
   }
 
-  bool is_plain(const BatchWrite& write, const std::optional<RowHeader>& present) {
+  bool is_plain(const BatchWrite& write, ByteView stored) {
     if (write.key.size() > kMaxKeyBytes || write.value.size() > kMaxInlineValueBytes) return false;
     const bool inserts = is_insertion(write);
-    if (!present) return inserts;
-    if (write.action == BatchWrite::kLoad || present->has(RowHeader::kLarge) || !is_free(*present))
+    if (stored.empty()) return inserts;
+    const RowHeader present = header_of(stored);
+    if (write.action == BatchWrite::kLoad || present.has(RowHeader::kLarge) || !is_free(present))
       return false;
     const bool snapshot_may_see_row = state_.isolation == Isolation::kRepeatableRead &&
-                                      present->writer >= view_.decided &&
-                                      present->writer != state_.reader.own.id;
+                                      present.writer >= view_.decided &&
+                                      present.writer != state_.reader.own.id;
     if (inserts && snapshot_may_see_row) return false;
-    return present->has(RowHeader::kErased) == inserts && write.replaces.value_or(*present) == *present;
+    return present.has(RowHeader::kErased) == inserts && (!write.replaces || *write.replaces == present);
   }
 
   Obstacle write(NodeEditor& node, const BatchWrite& write) {
     if (!node.covers({write.key})) return Obstacle::kOtherLeaf;
-    const std::optional<std::size_t> index = find(node, write.key);
-    const ByteView present = index ? node.value(*index) : ByteView();
-    if (!is_plain(write, index ? std::optional(header_of(present)) : std::nullopt))
-      return Obstacle::kNotPlain;
+    const std::size_t index = find(node, write.key);
+    const ByteView present = index != kAbsent ? node.value(index) : ByteView();
+    if (!is_plain(write, present)) return Obstacle::kNotPlain;
     if (write.action == BatchWrite::kLoad) return load_row(node, write);
 
-    NewVersion version{.operation = static_cast<Operation>(write.action), .value = write.value};
-    if (write.action == BatchWrite::kErase) version = {Operation::kErase, RowHeader::kErased};
+    const auto operation = static_cast<Operation>(write.action);
+    NewVersion version{.operation = operation, .value = write.value};
+    if (operation == Operation::kErase) version = {operation, RowHeader::kErased};
     VersionDraft& draft = state_.draft;
     Landmarks& landmarks = state_.database.primary.load()->landmarks;
     draft.compose(state_.lane, landmarks,
                   {tree_.id(), write.key, present, state_.reader.own.writes + 1, records_.size()}, version);
     if (!state_.lane.has_room(records_.size() + draft.record.size())) return Obstacle::kLaneIsFull;
-    if (index) {
+    if (index != kAbsent) {
       if (draft.leaf_room > 0 && !node.has_room(draft.leaf_room)) return Obstacle::kLeafIsFull;
-      node.replace(*index, draft.stored);
+      node.replace(index, draft.stored);
     } else if (!node.try_append(write.key, draft.stored)) {
       return Obstacle::kLeafIsFull;
     }
     records_ += draft.record;
     draft.note_written(landmarks, tree_.cache());
     ++state_.reader.own.writes;
-    state_.summary.add(tree_.id(), *version.operation, write.key);
+    state_.summary.add(tree_.id(), operation, write.key);
     return Obstacle::kNone;
   }
 

@@ -21,24 +21,31 @@ void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const P
   if (!replaces) header.flags |= RowHeader::kFirst;
   if (revives) ++header.life;
   if (!version.value) header.flags |= old_header.flags & RowHeader::kLarge;
-  stored.assign(bytes_of(header)).append(new_value);
+  stored.clear();
+  stored.resize_and_overwrite(sizeof header + new_value.size(), [&](char* bytes, std::size_t) {
+    store(bytes, header);
+    return sizeof header + new_value.copy(bytes + sizeof header, new_value.size());
+  });
   leaf_room = replaces ? room_to_replace(old_value.size(), new_value.size())
                        : entry_bytes(place.key.size(), stored.size());
 
-  RowRecord row{
-      .status = lane.status(), .write_number = place.write_number, .tree = place.tree, .key = place.key};
-  if (replaces) {
-    row.previous = version.value ? EarlierVersion::between(place.present, new_value)
-                                 : EarlierVersion{old_header, old_value.size()};
+  row_.status = lane.status();
+  row_.write_number = place.write_number;
+  row_.tree = place.tree;
+  row_.key = place.key;
+  if (!replaces) {
+    row_.previous.reset();
+  } else if (version.value) {
+    row_.previous = EarlierVersion::between(place.present, new_value);
+  } else {
+    row_.previous.emplace(EarlierVersion{header_of(place.present), old_value.size()});
   }
   const bool untidy =
       revives || header.has(RowHeader::kErased) || new_value.size() + kShrinkageToTidy <= old_value.size();
-  row.encode(untidy ? RecordType::kRowToTidy : RecordType::kRow, record);
+  row_.encode(untidy ? RecordType::kRowToTidy : RecordType::kRow, record);
 
-  tree_ = place.tree;
-  key_ = place.key;
   rank_ = replaces ? Landmarks::rank_of(header.writer, place.write_number, old_header.writer) : 0;
-  if (rank_ > 0) landmarks.append_shortcut(tree_, key_, rank_, new_value, record);
+  if (rank_ > 0) landmarks.append_shortcut(place.tree, place.key, rank_, new_value, record);
 }
 
 }  // namespace tideline::txn

@@ -33,7 +33,7 @@ class VersionDraft {
   void compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place, const NewVersion& version);
   // Call once the version is in its leaf, and before that is logged.
   void note_written(Landmarks& landmarks, const PageCache& cache) const {
-    if (rank_ > 0) landmarks.add(tree_, key_, rank_, stored, cache.applied());
+    if (rank_ > 0) landmarks.add(row_.tree, row_.key, rank_, stored, cache.applied());
   }
 
   Bytes stored;
@@ -41,8 +41,7 @@ class VersionDraft {
   std::size_t leaf_room = 0;  // What the leaf must have to spare.
 
  private:
-  TreeId tree_{};
-  ByteView key_;
+  RowRecord row_;
   unsigned rank_ = 0;
 };
 

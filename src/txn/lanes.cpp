@@ -185,10 +185,6 @@ void LaneWriter::finish(Lsn commit_or_aborted) {
   status_page_ = {};
 }
 
-VersionRef LaneWriter::next() const {
-  return {end_.page, static_cast<std::uint16_t>(end_.offset + (has_records_ ? 0 : sizeof(StatusRecord)))};
-}
-
 Result<> LaneWriter::make_room(std::size_t bytes) {
   if (has_room(bytes)) return {};
   PagePin previous = TRY(lanes_->extend(lane_of(id_), last_page_));

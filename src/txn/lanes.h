@@ -107,7 +107,9 @@ class LaneWriter {
 
   // These hold for the next record, until make_room().
   [[nodiscard]] VersionRef status() const { return has_records_ ? status_ : end_; }
-  [[nodiscard]] VersionRef next() const;
+  [[nodiscard]] VersionRef next() const {
+    return {end_.page, static_cast<std::uint16_t>(end_.offset + (has_records_ ? 0 : sizeof(StatusRecord)))};
+  }
   [[nodiscard]] const PagePin& last_page() const { return last_page_; }
   [[nodiscard]] const PagePin& status_page() const { return status_page_ ? status_page_ : last_page_; }
 

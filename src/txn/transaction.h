@@ -180,8 +180,9 @@ class Transaction {
   // than an index sees none of its entries, so use an index only if the snapshot sees its catalog row.
   [[nodiscard]] Result<Snapshot> latest_snapshot();
   // Lets this object, which is never begun, read on another thread what `snapshot` of `owner` sees.
-  // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not write;
-  // afterwards it must depend_on() this object's dependency().
+  // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not roll
+  // back, and may write only if it had already written since the snapshot. Afterwards it must
+  // depend_on() this object's dependency().
   [[nodiscard]] Snapshot share(const Transaction& owner, const Snapshot& snapshot);
   void depend_on(Lsn position);
   // That of a latest_snapshot(), cheaply. Ask after lock_table(). While changed_catalog(), this

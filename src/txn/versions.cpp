@@ -5,6 +5,52 @@
 #include "tree/space.h"
 
 namespace tideline::txn {
+namespace {
+
+// Appends one record. Every write makes one, and an Encoder's check for room at each field is much of its
+// cost.
+class RecordWriter {
+ public:
+  // `variable_bytes` is the size of its key and value together.
+  RecordWriter(Bytes& out, std::size_t variable_bytes) : out_(out), start_(out.size()) {
+    const std::size_t size = start_ + kMostFixedBytes + variable_bytes;
+    out.resize_and_overwrite(size, [size](char*, std::size_t) { return size; });
+    next_ = out.data() + start_ + sizeof(RecordHead);
+  }
+
+  template <Plain T>
+  void put(const T& value) {
+    store(next_, value);
+    next_ += sizeof value;
+  }
+  void put_varint(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) put(static_cast<char>(value | 0x80));
+    put(static_cast<char>(value));
+  }
+  void put_raw(ByteView bytes) { next_ += bytes.copy(next_, bytes.size()); }
+  void put_version(const EarlierVersion& version) {
+    put(version.header);
+    put_varint(version.same_prefix);
+    put_varint(version.same_suffix);
+    put_raw(version.middle);
+  }
+  void finish(RecordType type) {
+    const std::size_t end = next_ - out_.data();
+    store(out_.data() + start_, RecordHead{static_cast<std::uint16_t>(end - start_), type});
+    out_.erase(end);
+  }
+
+ private:
+  static constexpr std::size_t kMostVarintBytes = 10;
+  static constexpr std::size_t kMostFixedBytes =
+      sizeof(RecordHead) + sizeof(VersionRef) + sizeof(RowHeader) + 6 * kMostVarintBytes;
+
+  Bytes& out_;
+  std::size_t start_;
+  char* next_;
+};
+
+}  // namespace
 
 std::unexpected<Error> malformed_version() {
   return fail(ErrorCode::kCorrupt,
@@ -29,10 +75,6 @@ EarlierVersion EarlierVersion::between(ByteView earlier_stored, ByteView later_v
   return {header_of(earlier_stored), same_prefix, same, value.substr(0, value.size() - same)};
 }
 
-void EarlierVersion::encode(Encoder& out) const {
-  out.put(header).put_varint(same_prefix).put_varint(same_suffix).put_raw(middle);
-}
-
 EarlierVersion EarlierVersion::decode(Decoder& in) {
   return {in.get<RowHeader>(), in.get_varint(), in.get_varint(), in.rest()};
 }
@@ -47,11 +89,15 @@ Result<> EarlierVersion::restore(Bytes& stored) const {
 
 void RowRecord::encode(RecordType type, Bytes& out) const {
   out.clear();
-  Encoder fields(out);
-  fields.put(RecordHead{}).put(status).put_varint(write_number);
-  fields.put_varint(serial_of(tree)).put_varint(root_of(tree)).put_sized(key);
-  if (previous) previous->encode(fields);
-  store(out.data(), RecordHead{static_cast<std::uint16_t>(out.size()), type});
+  RecordWriter fields(out, key.size() + (previous ? previous->middle.size() : 0));
+  fields.put(status);
+  fields.put_varint(write_number);
+  fields.put_varint(serial_of(tree));
+  fields.put_varint(root_of(tree));
+  fields.put_varint(key.size());
+  fields.put_raw(key);
+  if (previous) fields.put_version(*previous);
+  fields.finish(type);
 }
 
 Result<RowRecord> RowRecord::decode(ByteView records) {
@@ -67,11 +113,10 @@ Result<RowRecord> RowRecord::decode(ByteView records) {
 }
 
 void Shortcut::append_to(Bytes& records) const {
-  const std::size_t start = records.size();
-  Encoder fields(records);
-  version.encode(fields.put(RecordHead{}).put(position));
-  store(records.data() + start,
-        RecordHead{static_cast<std::uint16_t>(records.size() - start), RecordType::kShortcut});
+  RecordWriter fields(records, version.middle.size());
+  fields.put(position);
+  fields.put_version(version);
+  fields.finish(RecordType::kShortcut);
 }
 
 std::optional<Shortcut> Shortcut::after(ByteView records) {

@@ -59,7 +59,6 @@ struct EarlierVersion {
 
   static EarlierVersion between(ByteView earlier_stored, ByteView later_value);
   // It is always the last field of its record.
-  void encode(Encoder& out) const;
   static EarlierVersion decode(Decoder& in);
   // Turns the later version's header and value into these.
   [[nodiscard]] Result<> restore(Bytes& stored) const;

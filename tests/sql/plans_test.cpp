@@ -209,5 +209,58 @@ TEST_F(HelperTest, HoldOutputForWhatOnlyTheySaw) {
   EXPECT_FALSE(other.session->release_output());
 }
 
+class HelpedDeleteTest : public HelperTest {
+ protected:
+  HelpedDeleteTest() { given("CREATE INDEX ON t (small); CREATE INDEX ON t (pad) WHERE small < 50"); }
+
+  void expect_rows(std::string_view count) {
+    EXPECT_EQ(sql("SELECT count(*) FROM t"), count);
+    EXPECT_EQ(sql("SELECT count(*), sum(id) FROM t WHERE small >= 0"),
+              sql("SELECT count(*), sum(id) FROM t"));
+    EXPECT_EQ(sql("SELECT count(*), sum(id) FROM t WHERE pad >= '' AND small < 50"),
+              sql("SELECT count(*), sum(id) FROM t WHERE small + 0 < 50"));
+  }
+};
+
+TEST_F(HelpedDeleteTest, SeesEarlierWritesAndKeepsIndexesInStep) {
+  given("BEGIN; UPDATE t SET small = 2, pad = repeat('x', 1000) WHERE id = 30001; SAVEPOINT s");
+  expect({{"DELETE FROM t WHERE small % 2 = 0", "DELETE 25001"}});
+  expect_rows("24999");
+  expect({{"ROLLBACK TO s; DELETE FROM t WHERE small >= 10", "DELETE 45000"}});
+  expect_rows("5000");
+  expect({{"ROLLBACK; DELETE FROM t WHERE id % 20000 = 0", "DELETE 2"},  // Too few for batches.
+          {"DELETE FROM t WHERE 1 / (id - 45000) < 5", "22012"},
+          {"DELETE FROM t WHERE id > 49990 OR id < 20", "DELETE 29"}});
+  expect_rows("49969");
+  EXPECT_EQ(node.database->activity().size(), 1);
+}
+
+TEST_F(HelpedDeleteTest, WaitsForRowsAndTestsThemAgain) {
+  TestSession other(node);
+  given(
+      R"(BEGIN; UPDATE t SET small = 200 WHERE id = 20001; UPDATE t SET small = 7, pad = 'new' WHERE id = 20002;
+           DELETE FROM t WHERE id = 20003)");
+  auto deletion = blocked(other, "DELETE FROM t WHERE small + 0 < 100");
+  EXPECT_EQ(node.database->activity().size(), 4);  // Two are helpers, which read ahead of the next update.
+  given("UPDATE t SET small = 300 WHERE id = 21000; COMMIT");
+  EXPECT_EQ(deletion.get(), "DELETE 49997");
+  EXPECT_EQ(sql("SELECT id FROM t"), "20001;21000");
+  expect_rows("2");
+}
+
+TEST_F(HelpedDeleteTest, EndsItsHelpersWhenItFails) {
+  TestSession other(node);
+  for (const bool cancels : {true, false}) {
+    given("BEGIN; UPDATE t SET small = 1 WHERE id = 20001");
+    auto deletion = blocked(other, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t");
+    cancels ? other.session->cancel() : given("COMMIT");
+    EXPECT_EQ(deletion.get(), cancels ? "57014" : "40001");
+    EXPECT_EQ(node.database->activity().size(), 2);
+    EXPECT_EQ(other("ROLLBACK"), "ROLLBACK");
+    given("ROLLBACK");
+    expect_rows("50000");
+  }
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

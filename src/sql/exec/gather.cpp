@@ -10,6 +10,7 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::size_t kMaxHelpers = 6;
+constexpr std::size_t kMaxHelpersOfWriter = 2;  // More would only wait for it.
 // Short stretches keep all helpers busy. Long ones share the reads of old row versions.
 constexpr std::size_t kFewestLeaves = 64;
 constexpr std::size_t kMostLeaves = 4096;
@@ -189,8 +190,11 @@ class Team {
 
 class Gather final : public Operator {
  public:
-  Gather(Slots& slots, OperatorPtr input, TableScan& driver, SlotList kept)
-      : Operator(slots, std::move(input)), driver_(driver), kept_(std::move(kept)) {
+  Gather(Slots& slots, OperatorPtr input, TableScan& driver, SlotList kept, std::uint64_t after_writes)
+      : Operator(slots, std::move(input)),
+        driver_(driver),
+        kept_(std::move(kept)),
+        after_writes_(after_writes) {
     driver.offer_rest_to([this](TreeId tree, txn::KeyRange rest) { return take_over(tree, rest); });
   }
 
@@ -225,8 +229,10 @@ class Gather final : public Operator {
 
  private:
   bool take_over(TreeId tree, txn::KeyRange rest) {
-    if (execution().is_volatile || !execution().write_action.empty()) return false;
-    HelperTokens tokens(workspace(), kMaxHelpers);
+    if (execution().is_volatile) return false;
+    const bool writes = !execution().write_action.empty();
+    if (writes && execution().rows_written < after_writes_) return false;
+    HelperTokens tokens(workspace(), writes ? kMaxHelpersOfWriter : kMaxHelpers);
     if (tokens.count() == 0) return false;
     team_ = std::make_unique<Team>(std::move(tokens), kept_, tree, rest);
     if (!team_->start(slots(), input(), driver_)) team_.reset();
@@ -242,6 +248,7 @@ class Gather final : public Operator {
 
   TableScan& driver_;
   SlotList kept_;
+  std::uint64_t after_writes_;
   bool input_has_more_ = false;
   std::unique_ptr<Team> team_;
   Chunk chunk_;
@@ -251,9 +258,10 @@ class Gather final : public Operator {
 
 }  // namespace
 
-OperatorPtr make_gather(Slots& slots, OperatorPtr input, TableScan* driver, SlotList kept) {
+OperatorPtr make_gather(Slots& slots, OperatorPtr input, TableScan* driver, SlotList kept,
+                        std::uint64_t after_writes) {
   if (driver == nullptr) return input;
-  return std::make_unique<Gather>(slots, std::move(input), *driver, std::move(kept));
+  return std::make_unique<Gather>(slots, std::move(input), *driver, std::move(kept), after_writes);
 }
 
 }  // namespace tideline::sql

@@ -9,7 +9,8 @@ namespace tideline::sql {
 // at first. If `driver`, the scan that feeds it, turns out to be long, helpers take over the rest.
 //
 // Helpers read the session's settings, so only an operator that drains this one in a single call may
-// use it.
-[[nodiscard]] OperatorPtr make_gather(Slots& slots, OperatorPtr input, TableScan* driver, SlotList kept);
+// use it. A statement that writes gets helpers only once it has written `after_writes` rows.
+[[nodiscard]] OperatorPtr make_gather(Slots& slots, OperatorPtr input, TableScan* driver, SlotList kept,
+                                      std::uint64_t after_writes = UINT64_MAX);
 
 }  // namespace tideline::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/exec/gather.h"
 #include "sql/exec/table_writer.h"
 
 namespace tideline::sql {
@@ -106,7 +107,7 @@ class RowChanger : public TargetOperator {
       return TargetOperator::next();
     }
     while (input().next()) {
-      defer(target().scan->row());
+      defer();
       ++execution().rows_written;
       if (writer_.wants_flush()) flush();
     }
@@ -121,8 +122,8 @@ class RowChanger : public TargetOperator {
   }
 
  protected:
-  [[nodiscard]] virtual bool can_defer() const { return true; }
-  virtual void defer(const txn::Row& row) = 0;
+  [[nodiscard]] virtual bool can_defer() const = 0;
+  virtual void defer() = 0;
 
   TableWriter& writer() { return writer_; }
   RowOutcome counted(RowOutcome outcome) {
@@ -156,7 +157,7 @@ class Update final : public RowChanger {
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
   [[nodiscard]] bool can_defer() const override { return can_defer_; }
-  void defer(const txn::Row& row) override { updater_.defer(row); }
+  void defer() override { updater_.defer(target().scan->row()); }
 
   RowUpdater updater_;
   bool can_defer_;
@@ -168,7 +169,13 @@ class Delete final : public RowChanger {
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(writer().erase(row, values())); }
-  void defer(const txn::Row& row) override { writer().defer_erase(row, values()); }
+  [[nodiscard]] bool can_defer() const override { return target().source.version.has_value(); }
+  // From the slots, since a helper may have read the row.
+  void defer() override {
+    const TableSlots& source = target().source;
+    const auto version = load<txn::RowHeader>(slots()[source.version.value_or(0)].as_bytes().data());
+    writer().defer_erase(slots()[source.key.value_or(0)].as_bytes(), version, values());
+  }
 };
 
 class RowLocks final : public TargetOperator {
@@ -201,6 +208,19 @@ OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
 }
 
 OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
+  if (target.scan != nullptr && !target.scan->gives_one_row_at_most() && !target.returns_rows) {
+    TableSlots& source = target.source;
+    source.version = slots.add();
+    target.scan->give_version_in(*source.version);
+    SlotList kept = {source.key.value_or(0), *source.version};
+    std::vector<bool> indexed(source.wanted.size());
+    for (const Index& index : source.table->secondary_indexes()) mark_indexed_columns(index, indexed);
+    for (Slot column = 0; column < indexed.size(); ++column) {
+      if (indexed[column]) kept.push_back(source.first + column);
+    }
+    // Only batches can do without the scan's own row.
+    input = make_gather(slots, std::move(input), target.scan, std::move(kept), kRowsBeforeBatches);
+  }
   return std::make_unique<Delete>(slots, std::move(input), std::move(target));
 }
 

@@ -227,6 +227,7 @@ bool TableScan::next() {
   while (read_row()) {
     if (!slots().passes(filter_)) continue;
     if (source_.key) slots()[*source_.key] = Value::bytes(row_->key);
+    if (source_.version) slots()[*source_.version] = Value::bytes(bytes_of(row_->header));
     return true;
   }
   return false;

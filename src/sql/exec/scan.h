@@ -34,6 +34,7 @@ struct TableSlots {
   Slot first = 0;
   std::vector<bool> wanted;
   std::optional<Slot> key;  // Gets the row's key, for a statement that will write or lock the row.
+  std::optional<Slot> version;
 };
 
 class TableScan final : public Operator {
@@ -48,6 +49,8 @@ class TableScan final : public Operator {
   // Now and then during a long forward scan, asks whether another will read the rest. If so, it ends.
   using Taker = std::function<bool(TreeId tree, txn::KeyRange rest)>;
   void offer_rest_to(Taker taker) { taker_ = std::move(taker); }
+  // While planning. The slot will get the bytes of each row's header.
+  void give_version_in(Slot slot) { source_.version = slot; }
   // From the next open() on, reads this part of its path. The keys must outlive that call.
   void confine(txn::KeyRange range) { confined_ = range; }
   // Since the last open(). See txn::Cursor.

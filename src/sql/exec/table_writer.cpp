@@ -251,14 +251,14 @@ void TableWriter::defer_update(const txn::Row& stored, const Value* before, cons
   rows.add(txn::BatchWrite::kUpdate, stored.key, value_, &stored.header);
 }
 
-void TableWriter::defer_erase(const txn::Row& stored, const Value* before) {
+void TableWriter::defer_erase(ByteView key, const txn::RowHeader& version, const Value* before) {
   auto& [rows, entries] = deferred();
   arena_.reset();
   for (const Index& index : table_.secondary_indexes()) {
-    build_entry(old_entry_, index, before, stored.key);
+    build_entry(old_entry_, index, before, key);
     entries.propose(rows.size(), index, old_entry_, txn::BatchWrite::kErase);
   }
-  rows.add(txn::BatchWrite::kErase, stored.key, {}, &stored.header);
+  rows.add(txn::BatchWrite::kErase, key, {}, &version);
 }
 
 void TableWriter::flush(const WriteBuffer::Fallback& redo) {

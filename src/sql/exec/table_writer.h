@@ -34,7 +34,7 @@ class TableWriter {
   [[nodiscard]] bool can_defer_updates() const;
   void defer_insert(const Value* row);
   void defer_update(const txn::Row& stored, const Value* before, const Value* after);
-  void defer_erase(const txn::Row& stored, const Value* before);
+  void defer_erase(ByteView key, const txn::RowHeader& version, const Value* before);
   [[nodiscard]] bool wants_flush() const { return deferred_->rows.full(); }
   // Calls `redo` for each row that it cannot write plainly. For an update or an erasure, `redo` must
   // read the row again and start over; for an insertion it must call insert_deferred().

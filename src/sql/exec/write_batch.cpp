@@ -5,10 +5,10 @@
 namespace tideline::sql {
 namespace {
 
-ByteView join(ByteView first, ByteView second, Arena& arena) {
-  char* bytes = arena.allocate(first.size() + second.size());
-  std::ranges::copy(second, std::ranges::copy(first, bytes).out);
-  return {bytes, first.size() + second.size()};
+ByteView join(std::uint8_t first, ByteView rest, Arena& arena) {
+  char* bytes = arena.allocate(1 + rest.size());
+  store(bytes, first);
+  return {bytes, 1 + rest.copy(bytes + 1, rest.size())};
 }
 
 }  // namespace
@@ -40,8 +40,10 @@ void DeferredEntries::propose(std::size_t row, const Index& index, const IndexEn
   }
   const auto position = static_cast<std::uint8_t>(&index - table_.indexes.data());
   const ByteView value = action == txn::BatchWrite::kErase ? ByteView() : entry.value;
-  proposals_.push_back(
-      {row, join(bytes_of(position), entry.key, arena_), join(bytes_of(action), value, arena_)});
+  Proposal& proposal = proposals_.emplace_back();
+  proposal.row = row;
+  proposal.key = join(position, entry.key, arena_);
+  proposal.payload = join(action, value, arena_);
 }
 
 void DeferredEntries::withdraw(std::size_t row) {

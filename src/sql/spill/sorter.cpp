@@ -195,8 +195,16 @@ bool Sorter::next() {
     return record != nullptr;
   }
   if (next_entry_ == entries_.size()) return false;
-  constexpr std::size_t kPrefetchDistance = 8;
-  __builtin_prefetch(entries_[std::min(next_entry_ + kPrefetchDistance, entries_.size() - 1)].record);
+  // In bursts, so that the waits for page tables overlap too. Even a short record often spans two lines.
+  constexpr std::size_t kBurst = 32;
+  constexpr std::size_t kUsualRecordBytes = 48;
+  if (next_entry_ % kBurst == 0) {
+    const std::size_t end = std::min(next_entry_ + 2 * kBurst, entries_.size());
+    for (std::size_t ahead = next_entry_ + kBurst; ahead < end; ++ahead) {
+      __builtin_prefetch(entries_[ahead].record);
+      __builtin_prefetch(entries_[ahead].record + kUsualRecordBytes);
+    }
+  }
   record_ = at(next_entry_++);
   return true;
 }

@@ -2,7 +2,6 @@
 // holds its sign and length, so small ones are short. A descending part has every byte inverted.
 #include "sql/types/key_codec.h"
 
-#include <array>
 #include <cmath>
 
 #include "sql/types/array.h"
@@ -30,11 +29,11 @@ void invert_from(std::size_t start, Bytes& out) {
 void append_integer(std::int64_t value, Bytes& out) {
   const auto bits = static_cast<std::uint64_t>(value);
   const auto length = static_cast<int>(std::bit_width(value < 0 ? ~bits : bits) + 7) / 8;
-  std::array<char, 9> buffer{};
-  store(&buffer[1], std::byteswap(bits));
-  char* tag = &buffer[static_cast<std::size_t>(8 - length)];
-  *tag = static_cast<char>(value < 0 ? kZeroTag - 1 - length : kZeroTag + length);
-  out.append(tag, static_cast<std::size_t>(length) + 1);
+  out += static_cast<char>(value < 0 ? kZeroTag - 1 - length : kZeroTag + length);
+  if (length == 0) return;
+  const std::size_t start = out.size();
+  out.append(bytes_of(std::byteswap(bits << 8 * (8 - length))))
+      .erase(start + static_cast<std::size_t>(length));
 }
 
 void append_float(double value, Bytes& out) {
