@@ -29,3 +29,35 @@ row versions, since only a snapshot that sees its catalog row can reach it.
 **Tried, with no gain.** The delete's million entries just overflow the sorter's 64 MiB. Reserving its table at once, so
 that they fit, gave 461 to 596 ms against 506 to 570 (six runs each, in turn, on a busy machine), and index builds did
 not change. Of the statement's time, rows take about half and the index's entries the other half.
+
+## A second pass at the delete
+
+A delete of half a table makes two writes for each row where PostgreSQL makes one, and logs about 140 bytes. Its profile was
+flat: writes 53%, the scan 19%, sorting and building entries most of the rest. These are medians in milliseconds, taken
+in turn on 12 cores of a shared machine, with the data in memory; 15 runs at 50,000 rows and 3 to 5 at 2 million.
+
+| | Delete, small | Delete, large | Index build, large | COPY in, large | Update, large | Sum, large |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 18.2 | 658 | 615 | 908 | 362 | 36 |
+| After | 12.3 | 476 | 525 | 869 | 333 | 36 |
+| PostgreSQL 18 | 11.9 | 468 | 572 | 2,298 | 7,079 | 57 |
+
+A second set, while the machine was busier, gave 19.9, 21.2 and 14.0 for the small delete, and 759, 694 and 544 for the large.
+
+- Two helpers scan ahead of a `DELETE` once it writes in batches. They only read, so waits and conflicts keep their one set of rules.
+- GCC 12 compiles `std::ranges::copy` of constant characters to a loop over single bytes. Cells and entries now use `copy` of the view.
+- Small structures were written field by field and at once read whole, which stalls the processor.
+- The sorter prefetched one cache line of records that mostly span two.
+
+**Tried and dropped.**
+
+| What | Result |
+|---|---|
+| A thread that fills the sorter, so that spills run beside the writes | Delete 446 against 461, index build 444 against 494, nothing when small. Too little for another thread's failures and lifetime |
+| Erasing in the page itself, not in a copy | 591 against 511 at best: a checksum update for each row |
+
+**Left, in the log.** `encode_record` copies every record with that same loop over bytes, 8% of the delete's time. And the
+log's buffer is first touched by whoever writes there, at some milliseconds for each huge page, which is why a small delete takes either
+about 13 or about 21 ms until the buffer has gone round once. A trial build with both changed (`ByteView::copy` in
+`log/record.cpp`, `populate` in `LogRing`'s constructor) took 13.4 ms for the small delete in that second set, and 22 ms
+instead of 39 for the small COPY. Touching the buffer at the start would make an idle node hold its 128 MiB.
