@@ -31,6 +31,25 @@ A standby, which asks nobody, serves 440,000 to 500,000.
 On an idle machine with 32 cores, `bench/sql.py` at its small size gave these latencies for a point read on the primary, in
 three runs taken in turn: 0.30 to 0.39 ms before, 0.09 to 0.15 ms now, and 0.15 to 0.16 ms for PostgreSQL.
 
+## On a busy machine
+
+One run of `make bench` beside other work had point reads on the primary at half of PostgreSQL's speed. To see why, eight
+clients, a primary and a standby shared 12 cores with endless loops. These are microseconds for a prepared read, the median of
+three runs of a second, taken in turn.
+
+| | No loops | 4 loops | 12 loops |
+|---|--:|--:|--:|
+| On the primary | 53 | 48 | 165 |
+| On the standby | 30 | 21 | 33 |
+| PostgreSQL 18 | 85 | 23 | 29 |
+| On the primary, polling without a yield | 56 | 107 | 325 |
+| On the primary, not polling for the next request (a second set) | 60 | 58 | 163 |
+| On the primary, never polling (the second set) | 232 | 225 | 386 |
+
+With a few loops we are no slower; PostgreSQL is more than three times *faster*. The likely cause is the one above: with no idle
+core to wake, each client shares a core with its server. With every core taken, the standby's thread must also wait for its turn.
+No variant came near, so nothing was changed.
+
 ## Between machines
 
 Two VMs about 1 ms apart, with TLS; reads a second in two or three runs of two seconds, taken in turn.
