@@ -56,8 +56,8 @@ A second set, while the machine was busier, gave 19.9, 21.2 and 14.0 for the sma
 | A thread that fills the sorter, so that spills run beside the writes | Delete 446 against 461, index build 444 against 494, nothing when small. Too little for another thread's failures and lifetime |
 | Erasing in the page itself, not in a copy | 591 against 511 at best: a checksum update for each row |
 
-**Left, in the log.** `encode_record` copies every record with that same loop over bytes, 8% of the delete's time. And the
-log's buffer is first touched by whoever writes there, at some milliseconds for each huge page, which is why a small delete takes either
-about 13 or about 21 ms until the buffer has gone round once. A trial build with both changed (`ByteView::copy` in
-`log/record.cpp`, `populate` in `LogRing`'s constructor) took 13.4 ms for the small delete in that second set, and 22 ms
-instead of 39 for the small COPY. Touching the buffer at the start would make an idle node hold its 128 MiB.
+**In the log.** `encode_record` copied every record with that same loop over bytes: 8% of the delete's time, and 1.4% of a
+primary's under `receipts`, which is now 0.1%. The drill's top rate did not move. The log's buffer is first touched by whoever
+writes there, at some milliseconds for each huge page, which is why a small delete takes either about 13 or about 21 ms until the
+buffer has gone round once. Touching it at the start took the small delete of that second set to 13.4 ms, and the small COPY from
+39 ms to 22. That is left out: it gains only in a node's first 128 MiB of log, and an idle node would hold all of that.

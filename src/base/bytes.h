@@ -43,6 +43,9 @@ ByteView bytes_of(const T& value) {
 
 inline ByteView view_of(std::span<const char> bytes) { return {bytes.data(), bytes.size()}; }
 
+// Gives the end of the copy. GCC 12 compiles std::ranges::copy of constant characters to a loop over bytes.
+inline char* store_raw(char* to, ByteView bytes) { return to + bytes.copy(to, bytes.size()); }
+
 // Appends to a byte string that the caller owns.
 class Encoder {
  public:

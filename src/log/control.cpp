@@ -87,7 +87,7 @@ Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
   void* aligned = room.data();
   std::size_t space = room.size();
   std::align(kDirectAlignment, size, aligned, space);
-  std::ranges::copy(sealed, static_cast<char*>(aligned));
+  store_raw(static_cast<char*>(aligned), sealed);
   TRY(file.write_at(index * kSlotBytes, {static_cast<char*>(aligned), size}));
   return file.sync();
 }

@@ -324,7 +324,7 @@ class SegmentedLog final : public Log {
     const Lsn last = block_start(to);
     const ByteView partial = ring_.view(last, to)[0];
     const ByteSpan padded = last_block_.span().first(block_end(to).bytes_since(last));
-    std::fill(std::ranges::copy(partial, padded.begin()).out, padded.end(), 0);
+    std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
     while (!TRY(segments_->write(block_start(from), parts))) TRY(keeper_.cover(block_end(to), true));

@@ -81,7 +81,7 @@ void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, Byt
     store(next, static_cast<std::uint32_t>(note.size()));
     next += sizeof(std::uint32_t);
   }
-  std::ranges::copy(edits, std::ranges::copy(note, next).out);
+  store_raw(store_raw(next, note), edits);
   store(out, checksum_of({out, size}, start, timeline));
 }
 

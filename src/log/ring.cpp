@@ -58,7 +58,7 @@ bool LogRing::copy_out(Lsn from, ByteSpan into) {
   const std::shared_lock lock(floor_latch_);
   if (from < floor_) return false;
   char* next = into.data();
-  for (const ByteView part : view(from, from + into.size())) next += part.copy(next, part.size());
+  for (const ByteView part : view(from, from + into.size())) next = store_raw(next, part);
   return true;
 }
 

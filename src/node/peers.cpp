@@ -22,7 +22,7 @@ class PeerLog final : public LogSource {
     const Bytes records =
         TRY(peers_.call(member_, Request::kReadLog, encode(range), now() + kLogReadPatience, stop_));
     if (records.size() > into.size()) return fail(ErrorCode::kCorrupt, "{} sent too much log", member_.name);
-    std::ranges::copy(records, into.begin());
+    store_raw(into.data(), records);
     return records.size();
   }
 

@@ -120,7 +120,7 @@ Result<PatchFile> PatchBatch::store(const Control& control) const {
 
   const Bytes sealed = kFormat.seal(patches_);
   const AlignedBuffer aligned(whole_blocks(sealed.size()));
-  std::ranges::copy(sealed, aligned.data());
+  store_raw(aligned.data(), sealed);
   const Path path = path_of(control, number);
   TRY(make_directories(path.parent_path()));
   const File file = TRY(File::open(path, {.create = true, .direct = true}));

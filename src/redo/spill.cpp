@@ -49,7 +49,7 @@ Result<bool> Spill::append(std::uint64_t zone, std::span<const ByteView> lists, 
 
   store(buffer.data(), length);
   char* next = buffer.data() + sizeof length;
-  for (const ByteView list : lists) next += list.copy(next, list.size());
+  for (const ByteView list : lists) next = store_raw(next, list);
   const ByteView block(buffer.data(), block_bytes(length));
   const auto written = [&]() -> Result<> {
     TRY(fault_point("replay.spill"));

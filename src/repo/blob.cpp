@@ -15,7 +15,7 @@ void Blob::reserve(std::size_t capacity) {
   if (memory_ && memory_->size() >= capacity) return;
   // Spare room costs nothing until it is touched, and saves mapping anew for a slightly larger object.
   auto larger = std::make_shared<AlignedBuffer>(round_up(capacity + capacity / 4 + 1, kDirectAlignment));
-  std::ranges::copy(view(), larger->data());
+  store_raw(larger->data(), view());
   memory_ = std::move(larger);
 }
 
@@ -26,7 +26,7 @@ void Blob::resize(std::size_t size) {
 
 void Blob::append(ByteView bytes) {
   resize(size_ + bytes.size());
-  std::ranges::copy(bytes, data() + size_ - bytes.size());
+  store_raw(data() + size_ - bytes.size(), bytes);
 }
 
 ByteSpan Blob::padded_span() const { return {data(), round_up(size_, kDirectAlignment)}; }

@@ -180,7 +180,7 @@ void NodeEditor::put_cell(std::size_t offset, Parts parts) {
   std::array<char, entry_bytes(kMaxKeyBytes, kMaxInlineBytes)> whole;  // NOLINT(*-member-init)
   CHECK(total_size(parts) <= whole.size());
   char* end = whole.data();
-  for (const ByteView part : parts) end += part.copy(end, part.size());
+  for (const ByteView part : parts) end = store_raw(end, part);
   put(offset, {whole.data(), end});
 }
 

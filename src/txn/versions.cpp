@@ -27,7 +27,7 @@ class RecordWriter {
     for (; value >= 0x80; value >>= 7) put(static_cast<char>(value | 0x80));
     put(static_cast<char>(value));
   }
-  void put_raw(ByteView bytes) { next_ += bytes.copy(next_, bytes.size()); }
+  void put_raw(ByteView bytes) { next_ = store_raw(next_, bytes); }
   void put_version(const EarlierVersion& version) {
     put(version.header);
     put_varint(version.same_prefix);

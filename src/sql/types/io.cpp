@@ -180,7 +180,7 @@ Value fit_string(Type type, std::string_view text, bool explicit_cast, Arena& ar
   const std::size_t padding = type.id == kBpchar ? limit - count_characters(kept) : 0;
   if (padding == 0) return Value::bytes(kept);
   char* padded = arena.allocate(kept.size() + padding);
-  std::fill_n(std::ranges::copy(kept, padded).out, padding, ' ');
+  std::fill_n(store_raw(padded, kept), padding, ' ');
   return Value::bytes({padded, kept.size() + padding});
 }
 

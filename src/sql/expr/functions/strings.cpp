@@ -40,7 +40,7 @@ Value concatenate(const Expr& node, EvalContext& context) {
   check_value_size(size);
   char* whole = context.arena->allocate(size);
   char* at = whole;
-  for (const ByteView piece : pieces) at += piece.copy(at, piece.size());
+  for (const ByteView piece : pieces) at = store_raw(at, piece);
   return Value::bytes({whole, size});
 }
 
