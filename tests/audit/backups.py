@@ -32,6 +32,7 @@ class Archivist:
         self.draw_cache = random.Random(f"{self.record.seed}/caches")
         self.repo = self.shard.status()["repo"]
         self.complete: list[dict] = []
+        self.ledger_made = 0  # A position. A scheduled backup may end before it, and hold no ledger.
 
     def work(self, stop: Event) -> None:
         while not stop.wait(0.5):
@@ -70,6 +71,8 @@ class Archivist:
                 self.record.counts[f"backups, {backup['kind']}"] += 1
         known, now = {backup["id"] for backup in self.complete}, time.time()
         for name in sorted(listed.keys() - known):
+            if position(listed[name]["end_lsn"]) < self.ledger_made:
+                continue
             self.complete.append(listed[name] | {"began": None, "returned": now})
             self.record.counts["backups that ended with no command waiting"] += 1
             self.restore_to_end_mark(self.complete[-1])

@@ -159,6 +159,7 @@ class Audit:
             if self.options.peak:
                 self.loads.append(loads.receipts(db, self.options.peak))
         self.shard.await_replay()
+        self.archivist.ledger_made = position(self.shard.status()["saved_lsn"])
         self.archivist.back_up()
         self.survey()
         for writer in range(ledger.WRITERS):
