@@ -44,3 +44,18 @@ Suspected, and found sound:
 - A note of position can reach the disk before its page. The page then counts as torn, and whatever it lacks is in a patch or the log.
 - The released program meets shortcut records and the flag of a first version. Its clean-up skips records of unknown
   types, and its writers copy no unknown flag. `tests/cluster/test_upgrade.py` has each version lead the other under load.
+
+## A young shard began a second repository
+
+A shard that had deleted no log took an empty place for a new repository, since it could fill that one whole. A new
+shard whose machines reboot before their backup disk is mounted is just such a case: its log went to the mount point, and
+the real archive had a gap. What was archived had been remembered only in memory. Each node now leaves the file
+`archive-begun` when it first hears of archived log.
+
+Test: `test_a_young_shard_that_restarts_without_its_repository_begins_no_other`.
+
+## Damaged log was reported as a lost connection
+
+`Stream.TakesDamagedLogFromTheArchive` failed once on a busy machine, and then 75 times in 360 on three cores. A lane
+that met a damaged record closed its connection before it reported the damage, and the primary's complaint about that
+could win. The primary was then not told to verify, so the standby needed another attempt. With the order changed, none of 360 failed.

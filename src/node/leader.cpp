@@ -62,7 +62,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   sync_keeper_ = std::make_unique<SyncKeeper>(node_, *sender_, turn_.timeline, sync_set, standbys_changed_);
   if (node_.repository) {
     // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
-    const bool is_new = node_.storage.archived() == Lsn() && (first_primary || log.start() == Lsn());
+    const bool is_new = !node_.storage.knows_of_archive() && (first_primary || log.start() == Lsn());
     using enum repo::Archiver::IfAbsent;
     archiver_ =
         repo::Archiver::start(node_.repository, log, archive_options(node_.config), is_new ? kCreate : kWait);

@@ -3,6 +3,9 @@
 #include "node/settings.h"
 
 namespace tideline {
+namespace {
+constexpr const char* kArchiveMark = "archive-begun";
+}
 
 Result<> Storage::open_log() {
   if (log_) return {};
@@ -44,8 +47,18 @@ Result<> Storage::reshaping(const std::function<Result<>()>& work) {
 }
 
 void Storage::set_archived(Lsn archived) {
+  if (!archive_marked_ && !config_.repo.empty() && archived > Lsn()) {
+    const Path mark = control_->data_dir() / kArchiveMark;
+    const Result<> marked = path_exists(mark) ? Result<>() : replace_file(mark, {});
+    if (!marked && marked.error().code != ErrorCode::kDiskFull) panic(marked.error().message);
+    archive_marked_ = marked.has_value();
+  }
   archived_.raise(archived);
   log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : archived);
+}
+
+bool Storage::knows_of_archive() const {
+  return archived() > Lsn() || path_exists(control_->data_dir() / kArchiveMark);
 }
 
 void Storage::describe(NodeReport& report) {

@@ -45,6 +45,8 @@ class Storage {
   void keep_for_shard(Lsn from) { shard_hold_.move_to(from); }
   [[nodiscard]] Lsn kept_for_shard() const { return shard_hold_.position(); }
   void set_archived(Lsn archived);
+  // Whether this node has ever heard that log was archived, also before a restart.
+  [[nodiscard]] bool knows_of_archive() const;
 
   // From any thread.
   void describe(NodeReport& report);
@@ -60,6 +62,7 @@ class Storage {
   Retention::Hold shard_hold_;
   Lender<Log> log_lender_;
   Watermark archived_;
+  std::atomic<bool> archive_marked_ = false;
 
   std::mutex mutex_;
   std::optional<NodeReport> frozen_;  // Guarded by mutex_.

@@ -236,7 +236,11 @@ class Receiver final : public LogReceiver, LogObserver {
       ByteSpan bytes = buffer.span().subspan(kMaxRecordBytes);
       const auto chunk =
           TRY(stream::decode<stream::Chunk>(TRY(connection->receive_with_bulk(bytes, kNever))));
-      TRY(assembler_->deliver(lane, chunk, bytes));
+      Result<> delivered = assembler_->deliver(lane, chunk, bytes);
+      if (delivered) continue;
+      // Before the lane closes, or the primary's complaint about that may pass for the cause.
+      give_up(delivered.error());
+      return delivered;
     }
   }
 

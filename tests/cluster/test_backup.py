@@ -159,6 +159,24 @@ def test_an_absent_repository_stalls_nothing_and_loses_nothing(new_shard, shard)
     payments.check(restored(new_shard, shard).conninfo())
 
 
+def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(new_shard, lone_node):
+    shard = lone_node
+    fill(shard, 10)
+    shard.run("backup", "create")
+    eventually("the node has noted its archive", (shard.dir / "n1/archive-begun").exists)
+    shard.kill("n1")
+    repo, messages = shard.dir / "repo", shard.dir / "n1.log"
+    repo.rename(shard.dir / "away")
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "primary")
+    shard.sql("DELETE FROM filler WHERE id > 3")
+    eventually("the archiver has looked", lambda: repo.exists() or "archive.stuck" in messages.read_text())
+    assert not repo.exists()
+    (shard.dir / "away").rename(repo)
+    shard.await_archive()
+    assert restored(new_shard, shard).sql("SELECT count(*) FROM filler") == [(3,)]
+
+
 def test_a_lost_repository_can_be_begun_anew(new_shard, shard):
     fill(shard, 1000)
     shard.await_archive()
