@@ -46,20 +46,73 @@ apart, and [both are fixed](../old-snapshots.md). Runs of 600 s with 64 clients,
 | 8af5f7d | 20417, 52290 | 71, 46 | Both failed: the disk filled. Clean-up had fallen behind, and no primary lasted long enough to finish a round of it. One node held 3.6 GB of pages, where 0.4 GB now suffice |
 | b7d3802 | 20417, 52290 | 146, 162 | Both passed, with 14 million transactions, 248 changes of primary and 209 restores |
 
+## A run was seen stuck in `lose_repository`
+
+Its machine was lost before anyone looked, with the seed and the output, so the cause cannot be proved. Eleven runs on
+the same engine (88d0a6b) lost the repository 228 times, with 64 clients or `--peak`. Nothing hung: the longest such
+fault took 25 s. Three things can look like that report.
+
+| What | Seen | At fault |
+|---|---|---|
+| The repository went just after a backup ended. `backup create --json` then gives only `id` and `state`, and the audit died on the missing `kind`. It reported `stuck or failed` | Twice, in runs of that fault alone | The audit. It now reads the rest from `backup list` |
+| Nothing was printed between the last fault's name and the verdict, up to a minute later | Once with seed 20417 and 64 clients, whose last fault was this one. The run passed | The audit. It now says when the faults are over |
+| The engine made a new repository in the absent one's place, so the fault could not put that back | In no run. Found by reading, and then shown by tests | The engine; see below |
+
+## An unmounted repository could be begun anew
+
+Log that was archived into the bare mount point counted as safe, and would have been missing from the real archive.
+There were two ways.
+
+- Connecting read the repository's identity, and then made its `incoming/` folder with any missing parents. If the disk went
+  in between, later uploads succeeded. A process's first use of the key, 100,000 rounds of PBKDF2, lies in that gap. Now only
+  creating a repository makes its folder. Test: `FolderStore.WritesNothingWhereARepositoryHasJustBeen`.
+- A primary took its shard for a new one if its log began where a timeline did. That is true of a restored shard, but also of
+  an idle one that fails over to a node just resynced. Now only the first primary, or one with the log from zero, may create, and
+  only if it has never heard of an archive.
+  Test: `test_a_primary_whose_log_begins_with_its_timeline_makes_no_repository_while_that_is_away`.
+
+The price: if a restored shard's first primary is lost before it has made the repository, `status` asks for `backup init`.
+
+## A backup from a named standby could end before the command began
+
+With seed 20417 and 64 clients, `backup create --from n4` began 0.2 s after the primary died, while etcd was away. The backup
+was consistent, but its end mark lacked the last acknowledged payments. Only a backup without `--from` was told the saved
+position that it must cover. Now each is, so each needs a primary.
+
+Test: `test_a_backup_from_a_lagging_standby_covers_what_was_saved_when_it_began`.
+
 ## The last runs
 
-Seed 77413 ran on commit 36a1e41, and the others on the engine of 92b80d2, all with four standbys.
-No record broke a promise about data or answers.
-Rewinds are those that polling `status` saw, so they are a lower bound. The load was far below the design's
-peak: caches were 16 or 32 MiB on purpose, and the one machine was busy with other work.
+All ran on 74764e0 with four standbys, and all passed. Rewinds are those that polling `status` saw, so they are a lower bound.
 
-| Where | Seed | Transactions | Faults | Changes of primary | Rewinds (copying pages) | Restores | Result |
-|---|--:|--:|--:|--:|--:|--:|---|
-| One machine | 20417 | 1,015,542 | 16 | 15 | 3 (2) | 23 | Failed: the stall above |
-| One machine | 52290 | 1,583,684 | 82 | 58 | 14 (4) | 59 | Passed |
-| One machine | 77413 | 432,074 | 34 | 25 | 6 (4) | 27 | Passed |
-| Six machines | 31001 | 1,082,875 | 42 | 20 | 12 (0) | 55 | Passed |
-| Six machines | 31002 | 535,750 | 25 | 18 | 7 (4) | 49 | Passed |
+| Where | Seed | Load | Seconds | Transactions | Faults | Changes of primary | Rewinds (copying pages) | Restores |
+|---|--:|---|--:|--:|--:|--:|--:|--:|
+| 8 cores | 75001 | 32 clients | 600 | 4,847,504 | 137 | 109 | 18 (6) | 63 |
+| 8 cores | 20417 | 64 clients | 600 | 4,309,934 | 118 | 96 | 17 (9) | 66 |
+| 8 cores | 75002 | 64 clients, scheduled backups | 600 | 6,280,242 | 129 | 101 | 17 (6) | 65 |
+| 32 cores | 75101 | 39,854 receipts a second | 100 | 3,590,550 | 24 | 24 | 6 (0) | 14 |
+| 32 cores | 75102 | 39,895 receipts a second | 90 | 3,242,761 | 15 | 16 | 2 (0) | 15 |
+| 32 cores | 75103 | 39,949 receipts a second | 180 | 6,657,597 | 33 | 29 | 4 (0) | 27 |
+| Six machines | 75201 | 6,472 receipts and 1,776 transfers a second | 400 | 2,920,080 | 38 | 17 | 12 (0) | 46 |
+| Six machines | 75202 | 6,895 receipts and 1,903 transfers a second | 400 | 3,101,746 | 39 | 11 | 5 (0) | 45 |
+| Total | | | 2,970 | 34,950,414 | 533 | 403 | 81 (21) | 341 |
 
-The six were virtual machines, with TLS and an encrypted repository in MinIO. Their faults were power losses
-that drop unsynced writes, partitions, frozen primaries, emptied disks, switchovers and a slow, lossy network.
+Rates are medians of the seconds in which the load was connected.
+
+- **8 cores:** virtual machines, with every fault and tiny caches.
+- **32 cores:** `--peak 40000` on a memory file system. Seed 75103 had every fault but `fill_log`, and the others some of them.
+  With large caches no rewind had a page to copy.
+- **Six machines:** virtual ones; five nodes of four cores, with TLS and scheduled backups. The sixth ran the clients and an
+  encrypted repository in MinIO. The load was flat out, and a link carried about 140 MB/s, varying between machines. The faults
+  were power losses of one node or all, which drop unsynced writes, partitions both ways and one way, frozen nodes, a frozen
+  repository, emptied disks and switchovers.
+
+These runs failed on the way there. Nineteen others passed; in one, the repository filled, and writes were refused for 50 s.
+
+| Engine | Seed | Where | Why it failed |
+|---|--:|---|---|
+| 88d0a6b | 20417 | 8 cores | The backup from a named standby, above. Two more runs of that seed passed |
+| 88d0a6b | 71003, 71005 | 8 cores | The audit's missing `kind`, above. Both passed after the fixes |
+| 88d0a6b | 71006, 71016 | 8 cores, `--peak 40000` | The disk of 24 GB filled, and a restore was rightly refused |
+| 88d0a6b | 71101 | Seven machines | `backup verify` could not read 19 GB over that link in the 180 s that a command gets. The repository moved to the clients' machine |
+| 7ff105a | 71101 | Six machines | The audit restored a scheduled backup that was older than its own tables; it now passes over those. A probe of its stacks then crashed it. The next run passed |
