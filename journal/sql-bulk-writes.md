@@ -61,3 +61,6 @@ primary's under `receipts`, which is now 0.1%. The drill's top rate did not move
 writes there, at some milliseconds for each huge page, which is why a small delete takes either about 13 or about 21 ms until the
 buffer has gone round once. Touching it at the start took the small delete of that second set to 13.4 ms, and the small COPY from
 39 ms to 22. That is left out: it gains only in a node's first 128 MiB of log, and an idle node would hold all of that.
+
+With only the copy changed, on an idle machine with 32 cores and a disk, three runs of `bench/sql.py` gave 11 to 14 ms against
+PostgreSQL's 15 to 26 for the small delete, and 407 to 453 against 486 to 619 for the large.
