@@ -62,3 +62,14 @@ them, because it streams under a longer name. Only a benchmark showed it; a clus
 
 The run wrote only 1.8 GB of log, so the last two differ little. Page writes compete with commits all
 day, and a rejoin is weekly, so the default is the middle one.
+
+## With data ten times the cache, at peak
+
+Three nodes of 20 GB with 2 GiB of cache rejoined in 10.4, 3.4 and 3.2 s on a memory file system. The missed log changes
+more bytes of pages than it has itself, so these went by log. We guessed that deferred edits had reached their cap, and
+that replay was waiting for reads. That was wrong. At half the size, where it took 6.3 and 8.9 s, the profile had replay using half a
+core, and one thread using a whole one for 5.5 s: it was making log segments. A memory file system clears all that it
+allocates, and the host had to back that memory first. A disk allocates without writing, so nothing was changed.
+
+In the two quick runs the primary stalled once, and kept 78 and 86% of its rate. With three nodes and one away, the sync set
+is a single standby, whose every pause is felt; we did not find which node paused. Five nodes showed no such stall.

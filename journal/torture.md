@@ -66,8 +66,9 @@ line were added. Some had other settings, or repeated a seed that had failed.
 | 869d07b to e30c9c9 | 89 | 26,893 | 7,075,725 | 32,939 | 8,310 | 3,678 (2,591) | 7,008 | Five rounds: `resume`, `compare` three times, and a false alarm |
 | The same, ASan and UBSan | 13 | 4,141 | 983,056 | 3,581 | 857 | 421 (329) | 911 | One false alarm |
 | The same, TSan | 10 | 3,481 | 726,739 | 1,197 | 295 | 140 (85) | 368 | Two false alarms |
+| a1ac5ef | 12 | 4,109 | 1,090,749 | 5,323 | | 637 (501) | 1,085 | None, nor in 603 s with ASan and 639 s with TSan |
 
-[bugs/torture.md](bugs/torture.md) explains each. The clean hour on a1ac5ef is in
+[bugs/torture.md](bugs/torture.md) explains each. The clean hour on 74764e0 is in
 [docs/guarantees.md](../docs/guarantees.md#the-torture-runs-last-results). In these later runs four of the 79 named fault
 points were never crashed at: `pages.grow`, `replay.spill`, and the two in a new shard's first start.
 
