@@ -1,9 +1,28 @@
-# The baseline against the final version
+# The baseline against later versions
 
 The tag `baseline` (`cb67008`) is the version from which the work on speed began. All runs are of the outside drill, with
 five nodes on an idle 32-core virtual machine. Such machines differ up to twofold, so compare only within a table.
 
-## Alternated
+## Version 0.2.0
+
+[The manual](../docs/performance.md#beside-postgresql) has seven alternated pairs with `74764e0`. The rejoin, the outage and the
+restore gained by more than the spread. Top rates overlap. The tail got worse:
+
+| `ledger` at 40,000 a second, pair | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Rate in the rejoin, thousands: baseline, 0.2.0 | 40, 32 | 36, 32 | 40, 40 | 40, 40 | 40, 27 | 40, 41 | 40, 27 |
+| p99 there, ms | 187, 277 | 278, 247 | 122, 102 | 87, 62 | 116, 420 | 103, 74 | 143, 376 |
+| p99 in the backup, ms | 6.4, 15 | 9.5, 8.4 | 7.2, 6.0 | 6.0, 4.8 | 6.5, 65 | 6.8, 4.6 | 7.9, 45 |
+| Seconds that the machine's processors waited for the host's | 5, 20 | 46, 182 | 2, 2 | 4, 2 | 4, 5 | 5, 13 | 6, 6 |
+
+The first three pairs looked like a busy host, so we ran four more, and that guess was wrong. Three runs on a third machine had a
+p99 of 255, 136 and 13 ms in the rejoin. In the first two, sampling found no flush that hung for 25 ms. In the third, the returning node
+read and wrote 1 GB/s each on the shared disk, whose latency rose fivefold, and took ten cores for replay and fresh memory. That is
+the likely cause: the price of [catching up in a line of its own](catching-up-under-overload.md), which version 0.1.0, below, did not pay. With a
+machine for each node the p99 was 13 ms. The stalls outside the rejoin did not show on the third machine, and are unexplained. The next
+suspect is the step that gathers [patches](patches.md), which takes fresh memory each second.
+
+## Version 0.1.0
 
 `ledger --rate 40000 --seconds 6 --clients 256 --threads 8` on the disk, in this order, on one machine. Final is
 `2139860`. These are all the runs made, and each passed its checks.
@@ -48,7 +67,7 @@ runs on the disk. They were on other machines, so this may be the disk or a regr
 | With 128 clients | Baseline | A later version, one run on another machine |
 |---|---|---|
 | `ledger`, 20 million accounts, 1 GiB of cache | Top 5,704; rejoin 20.1 s; 1.32 GiB | Top 18,304; rejoin 1.0 s; 1.36 GiB |
-| `receipts` asked for 40,000 a second, on the disk | Held 7,606; rejoin 10.4 s | Still not held: [the disk](../docs/performance.md#the-disk) |
+| `receipts` asked for 40,000 a second, on the disk | Held 7,606; rejoin 10.4 s | Still not held |
 
 ## A regression in the tail on `receipts`
 
@@ -62,6 +81,5 @@ a backup and no top-rate phase. The two versions alternated on one machine; fina
 | Disk writes, MB/s | 575 | 695 | 567 | 701 |
 | Backup, s | 0.58 | 0.89 | 0.62 | 0.67 |
 
-The final version has stalls that the baseline lacks, and writes a fifth more. The cause is not known. The suspects
-are the sweep, which starts sooner and syncs eight times a round, and new log segments, which now wait in the
-disk's queue behind bulk work.
+That version had stalls that the baseline lacked, and wrote a fifth more. The stalls did not recur on another machine, so their
+cause was never found. [Patches](patches.md) then cut the writes from 611 to 463 MB/s there.
