@@ -19,6 +19,10 @@ using Path = std::filesystem::path;
 // Offsets, sizes and addresses of direct I/O are multiples of this.
 inline constexpr std::size_t kDirectAlignment = 4096;
 
+constexpr std::uint64_t round_up_to_block(std::uint64_t bytes) {
+  return (bytes + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+}
+
 class DiskQueue;
 
 // How a file's large direct transfers share the disk; see DiskQueue.

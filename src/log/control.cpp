@@ -83,7 +83,7 @@ Result<Newest> read_newest(const File& file) {
 
 Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
   Bytes room(sealed.size() + 2 * kDirectAlignment, '\0');
-  const std::size_t size = (sealed.size() + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
+  const std::size_t size = round_up_to_block(sealed.size());
   void* aligned = room.data();
   std::size_t space = room.size();
   std::align(kDirectAlignment, size, aligned, space);

@@ -19,7 +19,7 @@ namespace tideline {
 constexpr Lsn block_start(Lsn position) {
   return Lsn(position.offset() / kDirectAlignment * kDirectAlignment);
 }
-constexpr Lsn block_end(Lsn position) { return block_start(position + (kDirectAlignment - 1)); }
+constexpr Lsn block_end(Lsn position) { return Lsn(round_up_to_block(position.offset())); }
 
 // Positions, sizes and buffers are direct-I/O aligned. Thread-safe, with one writer.
 class Segments {

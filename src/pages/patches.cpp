@@ -18,10 +18,6 @@ Path path_of(const Control& control, std::uint32_t number) {
   return control.data_dir() / "patches" / fmt::format("{:02}.patches", number);
 }
 
-std::size_t whole_blocks(std::size_t bytes) {
-  return (bytes + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
-}
-
 Result<ByteView> read_patches(const Path& path, const PatchFile& expected, ByteSpan buffer) {
   const auto file = File::open(path, {.urgency = Urgency::kCatchingUp, .direct = true});
   if (!file && file.error().code != ErrorCode::kNotFound) return fail(file.error());
@@ -119,7 +115,7 @@ Result<PatchFile> PatchBatch::store(const Control& control) const {
   while (std::ranges::count(live, number, &PatchFile::number) != 0) ++number;
 
   const Bytes sealed = kFormat.seal(patches_);
-  const AlignedBuffer aligned(whole_blocks(sealed.size()));
+  const AlignedBuffer aligned(round_up_to_block(sealed.size()));
   store_raw(aligned.data(), sealed);
   const Path path = path_of(control, number);
   TRY(make_directories(path.parent_path()));

@@ -11,9 +11,7 @@ namespace {
 
 using ListLength = std::uint64_t;
 
-std::size_t block_bytes(ListLength length) {
-  return (sizeof length + length + kDirectAlignment - 1) / kDirectAlignment * kDirectAlignment;
-}
+std::size_t block_bytes(ListLength length) { return round_up_to_block(sizeof length + length); }
 
 }  // namespace
 
