@@ -29,7 +29,7 @@ template <Plain T>
 Result<std::vector<T>> decode_all(ByteView bytes) {
   if (bytes.size() % sizeof(T) != 0) return malformed();
   std::vector<T> values(bytes.size() / sizeof(T));
-  bytes.copy(reinterpret_cast<char*>(values.data()), bytes.size());
+  store_raw(reinterpret_cast<char*>(values.data()), bytes);
   return values;
 }
 

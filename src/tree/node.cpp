@@ -344,7 +344,7 @@ void NodeEditor::compact(std::size_t size, std::size_t replaced) {
     Slot moved = slot(number);
     if (number == replaced) continue;
     top -= moved.size + slack;
-    cell(number).copy(image.data() + top, moved.size);
+    store_raw(image.data() + top, cell(number));
     moved.offset = static_cast<std::uint16_t>(top);
     store(image.data() + slot_offset(number), moved);
   }

@@ -24,7 +24,7 @@ void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const P
   stored.clear();
   stored.resize_and_overwrite(sizeof header + new_value.size(), [&](char* bytes, std::size_t) {
     store(bytes, header);
-    return sizeof header + new_value.copy(bytes + sizeof header, new_value.size());
+    return store_raw(bytes + sizeof header, new_value) - bytes;
   });
   leaf_room = replaces ? room_to_replace(old_value.size(), new_value.size())
                        : entry_bytes(place.key.size(), stored.size());

@@ -125,7 +125,7 @@ bool Rewinder::keep(Place& row, ByteView stored) {
     row.stored_at = static_cast<std::uint32_t>(bytes_.size());
     bytes_.resize(bytes_.size() + stored.size());
   }
-  stored.copy(bytes_.data() + row.stored_at, stored.size());
+  store_raw(bytes_.data() + row.stored_at, stored);
   row.stored_size = static_cast<std::uint16_t>(stored.size());
   return true;
 }

@@ -8,7 +8,7 @@ namespace {
 ByteView join(std::uint8_t first, ByteView rest, Arena& arena) {
   char* bytes = arena.allocate(1 + rest.size());
   store(bytes, first);
-  return {bytes, 1 + rest.copy(bytes + 1, rest.size())};
+  return {bytes, store_raw(bytes + 1, rest)};
 }
 
 }  // namespace

@@ -19,8 +19,7 @@ struct SpillRecord {
   void write(char* to) const {
     store(to, static_cast<std::uint32_t>(key.size()));
     store(to + sizeof(std::uint32_t), static_cast<std::uint32_t>(payload.size()));
-    key.copy(to + kHeaderBytes, key.size());
-    payload.copy(to + kHeaderBytes + key.size(), payload.size());
+    store_raw(store_raw(to + kHeaderBytes, key), payload);
   }
   [[nodiscard]] std::size_t size() const { return kHeaderBytes + key.size() + payload.size(); }
 

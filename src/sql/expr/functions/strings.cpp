@@ -87,7 +87,7 @@ Value repeat(const Call& call) {
   const std::size_t size = text.size() * static_cast<std::size_t>(std::max<std::int64_t>(call.integer(1), 0));
   if (size == 0) return Value::bytes({});
   char* whole = call.allocate(size);
-  text.copy(whole, text.size());
+  store_raw(whole, text);
   for (std::size_t done = text.size(); done < size; done *= 2)
     std::memcpy(whole + done, whole, std::min(done, size - done));
   return Value::bytes({whole, size});
