@@ -46,6 +46,13 @@ inline ByteView view_of(std::span<const char> bytes) { return {bytes.data(), byt
 // Gives the end of the copy. GCC 12 compiles std::ranges::copy of constant characters to a loop over bytes.
 inline char* store_raw(char* to, ByteView bytes) { return to + bytes.copy(to, bytes.size()); }
 
+// Calls `put` with each byte of the varint: seven bits at a time, the lowest first.
+template <class Put>
+void encode_varint(std::uint64_t value, Put put) {
+  for (; value >= 0x80; value >>= 7) put(static_cast<char>(value | 0x80));
+  put(static_cast<char>(value));
+}
+
 // Appends to a byte string that the caller owns.
 class Encoder {
  public:
@@ -60,8 +67,7 @@ class Encoder {
     return *this;
   }
   Encoder& put_varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out_.push_back(static_cast<char>(value | 0x80));
-    out_.push_back(static_cast<char>(value));
+    encode_varint(value, [this](char byte) { out_.push_back(byte); });
     return *this;
   }
   Encoder& put_sized(ByteView bytes) { return put_varint(bytes.size()).put_raw(bytes); }

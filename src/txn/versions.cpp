@@ -24,8 +24,7 @@ class RecordWriter {
     next_ += sizeof value;
   }
   void put_varint(std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) put(static_cast<char>(value | 0x80));
-    put(static_cast<char>(value));
+    encode_varint(value, [this](char byte) { put(byte); });
   }
   void put_raw(ByteView bytes) { next_ = store_raw(next_, bytes); }
   void put_version(const EarlierVersion& version) {
