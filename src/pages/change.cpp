@@ -79,7 +79,7 @@ struct Change::Draft {
       runs.clear();
       for (const Run run : page.runs) {
         const ByteView bytes(page_body(page.frame->page) + run.begin, run.end - run.begin);
-        Encoder(runs).put(run.begin).put_sized(bytes);
+        append_run(runs, run.begin, bytes);
       }
       Edit{page.frame->id, stated_body_crc(page.frame->page), page.cleared, runs}.encode(edits);
     }

@@ -26,10 +26,8 @@ class ChangedBlocks {
 
   void add(const Edit& edit) {
     if (edit.clears) return add_all();
-    for (Decoder in(edit.runs); in.ok() && !in.finished();) {
-      const std::size_t offset = in.get<std::uint16_t>();
-      add(offset, offset + in.get_sized().size());
-    }
+    // Applying a malformed edit stops at the same run.
+    for_each_run(edit, [this](std::size_t offset, ByteView bytes) { add(offset, offset + bytes.size()); });
   }
 
   [[nodiscard]] std::size_t bytes() const {
@@ -43,7 +41,7 @@ class ChangedBlocks {
       const std::size_t begin = block * kBlockBytes;
       while (block + 1 < kBlocks && has(block + 1)) ++block;
       const std::size_t end = std::min((block + 1) * kBlockBytes, kPageBodyBytes);
-      Encoder(runs).put(static_cast<std::uint16_t>(begin)).put_sized({body + begin, end - begin});
+      append_run(runs, static_cast<std::uint16_t>(begin), {body + begin, end - begin});
     }
   }
 

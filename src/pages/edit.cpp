@@ -1,21 +1,6 @@
 #include "pages/edit.h"
 
 namespace tideline {
-namespace {
-
-// False at a malformed run.
-template <class Visit>
-bool for_each_run(const Edit& edit, Visit visit) {
-  for (Decoder in(edit.runs); !in.finished();) {
-    const std::size_t offset = in.get<std::uint16_t>();
-    const ByteView bytes = in.get_sized();
-    if (!in.ok() || offset + bytes.size() > kPageBodyBytes) return false;
-    visit(offset, bytes);
-  }
-  return true;
-}
-
-}  // namespace
 
 void Edit::encode(Bytes& out) const {
   const auto length = static_cast<std::uint16_t>(runs.size() | (clears ? kClears : 0));

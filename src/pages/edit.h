@@ -50,6 +50,22 @@ template <class Visit>
   return {};
 }
 
+inline void append_run(Bytes& runs, std::uint16_t offset, ByteView bytes) {
+  Encoder(runs).put(offset).put_sized(bytes);
+}
+
+// Calls `visit` with the offset and the bytes of each run. Stops with false at a malformed one.
+template <class Visit>
+bool for_each_run(const Edit& edit, Visit visit) {
+  for (Decoder in(edit.runs); !in.finished();) {
+    const std::size_t offset = in.get<std::uint16_t>();
+    const ByteView bytes = in.get_sized();
+    if (!in.ok() || offset + bytes.size() > kPageBodyBytes) return false;
+    visit(offset, bytes);
+  }
+  return true;
+}
+
 // Applies the edit of the record that ends at `position`, unless the page has it already. A `torn`
 // page takes every edit. Gives whether the page now is exactly a version of itself.
 [[nodiscard]] bool apply_edit(char* page, bool torn, const Edit& edit, Lsn position);
