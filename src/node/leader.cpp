@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/logging.h"
 #include "node/repair.h"

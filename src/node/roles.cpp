@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/backoff.h"
 #include "base/logging.h"
 #include "node/follower.h"
 #include "node/leader.h"
@@ -59,7 +60,7 @@ class Search {
     if (turn_.stop.stop_requested()) return;
     last_heard_ = parting.last_heard.value_or(last_heard_);
     failed_to_follow_ = !parting.streamed || parting.why.code == ErrorCode::kCorrupt;
-    if (!failed_to_follow_) pause_ = fresh_pause();
+    if (!failed_to_follow_) pause_.reset();
     claimable_since_.reset();
     if (parting.streamed) looks_ = 0;
     why_ = fmt::format("{} {} ({})", parting.streamed ? "lost" : "cannot follow", turn_.leader,
@@ -120,7 +121,6 @@ class Search {
                               explained_.size() < kMostExplanations && explained_.insert(reason).second);
   }
 
-  static Backoff fresh_pause() { return {2ms, 200ms}; }
   static constexpr int kEagerLooks = 3;
   static constexpr std::size_t kMostExplanations = 100;
 
@@ -128,7 +128,7 @@ class Search {
   const Turn& turn_;
   const Duration timeout_;
   Duration patience_ = timeout_ / 5;
-  Backoff pause_ = fresh_pause();
+  Backoff pause_{2ms, 200ms};
   Instant last_heard_ = now();
   std::optional<Instant> claimable_since_;
   int looks_ = 0;

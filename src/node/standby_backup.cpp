@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "node/context.h"
 
 namespace tideline {
@@ -11,7 +12,7 @@ constexpr Duration kPatience = 5s;
 
 Result<repo::BackupProgress> follow(Peers& peers, const Member& standby, const std::string& id,
                                     const std::stop_token& stop) {
-  for (Duration pause = 10ms; sleep_for(pause, stop); pause = std::min<Duration>(2 * pause, 1s)) {
+  for (Backoff pause(10ms, 1s); sleep_for(pause.next(), stop);) {
     const Bytes reply = TRY(peers.call(standby, Request::kBackupProgress, id, now() + kPatience, stop));
     auto progress = repo::BackupProgress::from_json(reply);
     if (!progress || progress->finished()) return progress;

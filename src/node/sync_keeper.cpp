@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/logging.h"
 #include "base/thread.h"
@@ -33,9 +34,8 @@ SyncKeeper::SyncKeeper(Context& node, LogSender& sender, Timeline timeline, Name
 
 void SyncKeeper::run(const std::stop_token& stop) {
   // A standby that has just connected is usually fit a moment later.
-  const Backoff soon(2ms, kTick);
-  for (Backoff pause = soon; !stop.stop_requested();) {
-    if (!step(stop) && bell_.sleep(pause.next(), stop)) pause = soon;
+  for (Backoff pause(2ms, kTick); !stop.stop_requested();) {
+    if (!step(stop) && bell_.sleep(pause.next(), stop)) pause.reset();
   }
 }
 

@@ -53,17 +53,6 @@ class Doorbell {
   bool rung_ = false;  // Guarded by mutex_.
 };
 
-// Pauses that start short and double.
-class Backoff {
- public:
-  Backoff(Duration shortest, Duration longest) : next_(shortest), longest_(longest) {}
-  Duration next() { return std::exchange(next_, std::min(next_ * 2, longest_)); }
-
- private:
-  Duration next_;
-  Duration longest_;
-};
-
 // How long a condition has been seen to hold. Time in which the process was frozen does not count.
 class Spell {
  public:

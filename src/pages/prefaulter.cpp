@@ -1,6 +1,6 @@
 #include "pages/prefaulter.h"
 
-#include "base/clock.h"
+#include "base/backoff.h"
 #include "base/thread.h"
 
 namespace tideline {
@@ -12,8 +12,8 @@ constexpr std::size_t kThreads = 4;
 
 void keep_ahead(const FrameTable& table, const std::stop_token& stop) {
   const AlignedBuffer& memory = table.page_memory();
-  Duration pause = 10ms;
-  for (std::size_t done = 0; done + kPieceBytes <= memory.size() && sleep_for(pause, stop);) {
+  Backoff pause(10ms, 320ms);
+  for (std::size_t done = 0; done + kPieceBytes <= memory.size() && sleep_for(pause.next(), stop);) {
     const std::size_t used = table.frames().size() * kPageBytes;
     // In proportion, so that a small node stays small.
     const std::size_t wanted = std::min(memory.size(), used + std::min(used / 2, kMostAheadBytes));
@@ -24,7 +24,7 @@ void keep_ahead(const FrameTable& table, const std::stop_token& stop) {
       return {};
     });
     done += pieces * kPieceBytes;
-    pause = pieces > 0 ? 10ms : std::min<Duration>(2 * pause, 320ms);
+    if (pieces > 0) pause.reset();
   }
 }
 

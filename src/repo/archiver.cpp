@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/logging.h"
 #include "base/thread.h"
@@ -80,8 +81,8 @@ class StreamArchiver final : public Archiver {
     Result<> outcome = attempt();
     if (outcome) return true;
     note_failure(outcome.error(), 1, stop);
-    for (Duration pause = kFirstRetry; !outcome; pause = std::min(2 * pause, kSlowestRetry)) {
-      if (!sleep_for(pause, stop)) return false;
+    for (Backoff pause(kFirstRetry, kSlowestRetry); !outcome;) {
+      if (!sleep_for(pause.next(), stop)) return false;
       outcome = attempt();
       if (!outcome) note_failure(outcome.error(), 0, stop);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/logging.h"
 #include "base/thread.h"
@@ -204,7 +205,7 @@ Result<> BackupJob::await_archive(const History& history, Lsn from, Lsn to) {
   const std::jthread hurry = start_thread("backup-hurry", [this](const std::stop_token& stop) {
     if (source_.hurry_archive) source_.hurry_archive(stop);
   });
-  for (Duration pause = 2ms;; pause = std::min<Duration>(2 * pause, 200ms)) {
+  for (Backoff pause(2ms, 200ms);;) {
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history, stop_));
     const Lsn end = TRY(archive.end());
     if (end >= to) return archive.require(from, to);
@@ -213,7 +214,7 @@ Result<> BackupJob::await_archive(const History& history, Lsn from, Lsn to) {
       return fail(ErrorCode::kTimeout,
                   "the archive stays at {}, short of the end mark {}; see `tideline status`", end, to);
     }
-    if (!sleep_for(pause, stop_)) return fail(ErrorCode::kStopped, "stopped");
+    if (!sleep_for(pause.next(), stop_)) return fail(ErrorCode::kStopped, "stopped");
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/thread.h"
 #include "log/log.h"
@@ -45,9 +46,9 @@ template <class Read>
 std::invoke_result_t<Read> patiently(Duration patience, const std::stop_token& stop, Read read) {
   auto outcome = read();
   const Instant deadline = now() + patience;
-  for (Duration pause = 10ms; !outcome && outcome.error().code == ErrorCode::kUnavailable && now() < deadline;
-       pause = std::min<Duration>(2 * pause, 5s)) {
-    if (!sleep_for(pause, stop)) return fail(ErrorCode::kStopped, "stopped");
+  for (Backoff pause(10ms, 5s);
+       !outcome && outcome.error().code == ErrorCode::kUnavailable && now() < deadline;) {
+    if (!sleep_for(pause.next(), stop)) return fail(ErrorCode::kStopped, "stopped");
     outcome = read();
   }
   return outcome;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <ranges>
 
+#include "base/backoff.h"
 #include "base/logging.h"
 #include "base/thread.h"
 #include "repo/expire.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr Duration kLookEvery = 1min;
 constexpr Duration kFirstRetry = 200ms;
+constexpr Duration kLongestSilentRetry = 2500ms;
 // A backup that fails for good is taken anew this often; then it waits for its next turn.
 constexpr int kAttemptsPerTurn = 3;
 
@@ -35,12 +37,12 @@ class PrimaryScheduler final : public Scheduler {
 
  private:
   void run(const std::stop_token& stop) {
-    for (Duration retry = kFirstRetry; !stop.stop_requested();) {
+    for (Backoff retry(kFirstRetry, kLookEvery); !stop.stop_requested();) {
       const WallTime turn = current_turn();
       const auto done = take_turn(turn, stop);
-      Duration pause = done ? kLookEvery : retry;
-      retry = done ? kFirstRetry : std::min(2 * retry, kLookEvery);
-      if (!done && every_ > 0s && retry > 5s && !stop.stop_requested()) {
+      Duration pause = done ? kLookEvery : retry.next();
+      if (done) retry.reset();
+      if (!done && every_ > 0s && pause > kLongestSilentRetry && !stop.stop_requested()) {
         report_warning("schedule.delayed", "{}", done.error().message);
       }
       if (done && every_ > 0s) pause = std::min<Duration>(pause, turn + every_ - wall_now());

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/backoff.h"
+
 namespace tideline::txn {
 namespace {
 
@@ -26,8 +28,8 @@ Result<> Waits::sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, 
   const Instant start = now();
   const Instant gives_up =
       waiter.limits.lock_timeout > Duration() ? start + waiter.limits.lock_timeout : kNever;
-  Duration interval = kFirstDeadlockCheck;
-  Instant next_check = start + interval;
+  Backoff interval(kFirstDeadlockCheck, kLongestSleep);
+  Instant next_check = start + interval.next();
   for (bool overdue = false; !ready(overdue);) {
     TRY(check_interrupt(waiter));
     if (overdue && waits_for_itself(waiter, Courtesy::kNone)) {
@@ -37,10 +39,7 @@ Result<> Waits::sleep_until(std::unique_lock<std::mutex>& lock, Waiter& waiter, 
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
     waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.bars_until}));
     overdue = now() >= next_check;
-    if (overdue) {
-      interval = std::min(2 * interval, kLongestSleep);
-      next_check = now() + interval;
-    }
+    if (overdue) next_check = now() + interval.next();
   }
   return {};
 }

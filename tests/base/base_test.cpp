@@ -1,6 +1,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/backoff.h"
 #include "base/checksum.h"
 #include "base/fault.h"
 #include "base/latch.h"
@@ -11,6 +12,14 @@
 
 namespace tideline {
 namespace {
+
+TEST(Backoff, DoublesUpToItsLimitUntilItIsReset) {
+  Backoff pause(2ms, 10ms);
+  for (const Duration expected : {2ms, 4ms, 8ms, 10ms, 10ms}) EXPECT_EQ(pause.next(), expected);
+  pause.reset();
+  EXPECT_EQ(pause.next(), 2ms);
+  EXPECT_EQ(pause.next(), 4ms);
+}
 
 TEST(Checksum, MatchesTheStandardAndContinues) {
   EXPECT_EQ(crc32c("123456789"), 0xE3069283U);
