@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "base/backoff.h"
 #include "base/fault.h"
 #include "base/thread.h"
 #include "log/log.h"
 #include "redo/bulk_replay.h"
 #include "repo/archive_reader.h"
-#include "repo/manifest.h"
+#include "repo/backup_pages.h"
+#include "repo/patience.h"
 
 namespace tideline::repo {
 namespace {
@@ -40,104 +40,6 @@ Result<std::unique_ptr<Control>> claim_folder(const Path& data_dir) {
   for (const char* folder : {"pages", "log", kScratchFolder}) TRY(remove_tree(data_dir / folder));
   return control;
 }
-
-// A restore cannot resume, so it waits out a repository that is briefly away.
-template <class Read>
-std::invoke_result_t<Read> patiently(Duration patience, const std::stop_token& stop, Read read) {
-  auto outcome = read();
-  const Instant deadline = now() + patience;
-  for (Backoff pause(10ms, 5s);
-       !outcome && outcome.error().code == ErrorCode::kUnavailable && now() < deadline;) {
-    if (!sleep_for(pause.next(), stop)) return fail(ErrorCode::kStopped, "stopped");
-    outcome = read();
-  }
-  return outcome;
-}
-
-class PatientLog final : public LogSource {
- public:
-  PatientLog(std::unique_ptr<LogSource> source, Duration patience, std::stop_token stop)
-      : source_(std::move(source)), patience_(patience), stop_(std::move(stop)) {}
-
-  Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
-    return patiently(patience_, stop_, [&] { return source_->read(from, limit, into); });
-  }
-
- private:
-  const std::unique_ptr<LogSource> source_;
-  const Duration patience_;
-  const std::stop_token stop_;
-};
-
-// The pages of a full backup and its incrementals.
-class BackupPages {
- public:
-  BackupPages(Repository& repository, Duration patience, std::stop_token stop)
-      : repository_(repository), patience_(patience), stop_(std::move(stop)) {}
-
-  // Oldest first.
-  Result<> add(const std::string& id) {
-    const BackupFolder folder(repository_, id, stop_);
-    const Outcome manifest = TRY(folder.manifest());
-    if (!links_.empty() && manifest.plan.slice_pages != slice_pages_) {
-      return fail(ErrorCode::kCorrupt, "{} does not fit the backup that it builds on", folder.path());
-    }
-    slice_pages_ = manifest.plan.slice_pages;
-    page_count_ = std::max(page_count_, manifest.plan.page_count);
-    links_.push_back({folder, TRY(folder.listed_pieces(manifest))});
-    return {};
-  }
-
-  BulkReplay::Base base() const {
-    return {page_count_, slice_pages_, [this]() -> BaseReader {
-              return [this, contents = Blob(), scratch = Blob()](PageRange range, const Take& take) mutable {
-                return read(range, take, contents, scratch);
-              };
-            }};
-  }
-
- private:
-  using Take = std::function<void(const PageBuffer&)>;
-  struct Link {
-    BackupFolder folder;
-    std::vector<Piece> pieces;
-  };
-
-  Result<> read(PageRange range, const Take& take, Blob& contents, Blob& scratch) const {
-    const std::uint64_t first = number_of(range.first) / slice_pages_;
-    for (const auto& [folder, pieces] : links_) {
-      for (auto piece = std::ranges::lower_bound(pieces, first, {}, &Piece::slice);
-           piece != pieces.end() && piece->slice < first + range.count / slice_pages_; ++piece) {
-        TRY(fault_point("restore.piece"));
-        const std::string key = folder.key(*piece);
-        TRY(patiently(patience_, stop_, [&] { return repository_.get(key, contents, scratch, stop_); }));
-        if (!unpack(contents, *piece, take)) {
-          return fail(ErrorCode::kCorrupt, "{} is damaged: it holds a bad page", key);
-        }
-      }
-    }
-    return {};
-  }
-
-  bool unpack(const Blob& contents, const Piece& piece, const Take& take) const {
-    const std::size_t count = contents.size() / Piece::kBytesPerPage;
-    Decoder places(contents.view().substr(count * kPageBytes));
-    for (std::size_t i = 0; i < count; ++i) {
-      const auto place = places.get<Piece::PagePlace>();
-      const PageBuffer page{PageId{piece.slice * slice_pages_ + place}, contents.data() + i * kPageBytes};
-      if (place >= slice_pages_ || !page_is_intact(page.id, page.page)) return false;
-      take(page);
-    }
-    return places.finished();
-  }
-
-  Repository& repository_;
-  const Duration patience_;
-  const std::stop_token stop_;
-  std::uint64_t slice_pages_ = 1;
-  std::uint64_t page_count_ = 0;
-  std::vector<Link> links_;
-};
 
 // Threads wait for the disk half of the time, and each has about 64 MiB of buffers.
 std::size_t threads_for(const RestoreOptions& options) {
