@@ -118,7 +118,7 @@ class Membership {
     } else if (place.client.host.empty()) {
       fmt::print("{} is registered. Start it; it copies the data by itself.\n", member.name);
     } else {
-      const bool changed_etcd = TRY(fill_place_in_etcd(place, survey));
+      const bool changed_etcd = TRY(admit_to_etcd(place, survey));
       const bool runs_etcd = changed_etcd || link_.config().etcd_peers.contains(place.name);
       fmt::print(
           "{} is registered, and will copy the data by itself. On {}, install "
@@ -135,28 +135,21 @@ class Membership {
     return member.name;
   }
 
-  // A new node inherits the place in the shard's own etcd of one that has left, or is leaving.
-  Result<bool> fill_place_in_etcd(const NodePlace& place, const Survey& before) {
-    std::map<std::string, Address> peers = link_.config().etcd_peers;
-    const auto vacant = [&](const auto& peer) {
-      return peer.first == flags_.old_name || !before.require_member(peer.first);
+  // Whether etcd's members changed.
+  Result<bool> admit_to_etcd(const NodePlace& place, const Survey& before) {
+    const auto leaves = [&](const std::string& name) {
+      return name == flags_.old_name || !before.require_member(name);
     };
-    const auto own = peers.find(place.name);
-    const auto heir_of = own != peers.end() ? own : std::ranges::find_if(peers, vacant);
-    if (peers.size() < kEtcdMembers || heir_of == peers.end()) return false;
-    if (!vacant(*heir_of) && heir_of->second == place.etcd_peer()) return false;
-
-    if (const auto moved = move_etcd_member(link_.config(), heir_of->second, place.etcd_peer()); !moved) {
+    const Result<Settings> changes =
+        fill_place_in_etcd(link_.config(), place.name, place.etcd_peer(), leaves);
+    if (!changes) {
       return fail(
-          moved.error().code, "{} is registered, but has no place in etcd yet: {}; mend etcd, and {}",
-          place.name, moved.error().message,
+          changes.error().code, "{} is registered, but has no place in etcd yet: {}; mend etcd, and {}",
+          place.name, changes.error().message,
           before.require_member(flags_.old_name) ? "run this again" : "run `tideline node add` for it");
     }
-    peers.erase(heir_of);
-    peers[place.name] = place.etcd_peer();
-    Settings settings = etcd_settings(peers);
-    settings.push_back("etcd_newcomer=" + place.name);
-    TRY(kit_.change_settings(settings));
+    if (changes->empty()) return false;
+    TRY(kit_.change_settings(*changes));
     return true;
   }
 

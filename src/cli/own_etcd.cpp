@@ -25,6 +25,24 @@ Result<> try_to_move(Etcd& etcd, const Address& from, const Address& to) {
   return etcd.add_member(peer_url(to));
 }
 
+// Gives the place of the member at `from` to one that will start, empty, at `to`. A member that still
+// answers at `to` stays. It can be repeated until the new member has started.
+Result<> move_etcd_member(const Config& config, const Address& from, const Address& to) {
+  EtcdOptions options = etcd_options(config);
+  EtcdOptions only_new = options;
+  only_new.endpoints = {etcd_endpoint(to)};
+  if (from == to && Etcd::connect(only_new)->members()) return {};
+
+  std::erase(options.endpoints, etcd_endpoint(from));
+  const auto etcd = Etcd::connect(options);
+  ProgressLine progress;
+  for (const Instant deadline = now() + kChangePatience;; sleep_for(250ms)) {
+    const Result<> moved = try_to_move(*etcd, from, to);
+    if (moved || now() > deadline) return moved;
+    progress.show("waiting for etcd: " + moved.error().message, 0, 0);
+  }
+}
+
 }  // namespace
 
 std::string etcd_endpoint(Address peer) {
@@ -81,20 +99,22 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
   return command;
 }
 
-Result<> move_etcd_member(const Config& config, const Address& from, const Address& to) {
-  EtcdOptions options = etcd_options(config);
-  EtcdOptions only_new = options;
-  only_new.endpoints = {etcd_endpoint(to)};
-  if (from == to && Etcd::connect(only_new)->members()) return {};
+Result<std::vector<std::string>> fill_place_in_etcd(const Config& config, const std::string& name,
+                                                    const Address& peer,
+                                                    const std::function<bool(const std::string&)>& leaves) {
+  std::map<std::string, Address> peers = config.etcd_peers;
+  const auto vacant = [&](const auto& member) { return leaves(member.first); };
+  const auto own = peers.find(name);
+  const auto heir_of = own != peers.end() ? own : std::ranges::find_if(peers, vacant);
+  if (peers.size() < kEtcdMembers || heir_of == peers.end()) return Settings();
+  if (!vacant(*heir_of) && heir_of->second == peer) return Settings();
 
-  std::erase(options.endpoints, etcd_endpoint(from));
-  const auto etcd = Etcd::connect(options);
-  ProgressLine progress;
-  for (const Instant deadline = now() + kChangePatience;; sleep_for(250ms)) {
-    const Result<> moved = try_to_move(*etcd, from, to);
-    if (moved || now() > deadline) return moved;
-    progress.show("waiting for etcd: " + moved.error().message, 0, 0);
-  }
+  TRY(move_etcd_member(config, heir_of->second, peer));
+  peers.erase(heir_of);
+  peers[name] = peer;
+  Settings settings = etcd_settings(peers);
+  settings.push_back("etcd_newcomer=" + name);
+  return settings;
 }
 
 }  // namespace tideline::cli

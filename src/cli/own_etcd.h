@@ -1,6 +1,7 @@
 // The etcd that a shard runs for itself, on the members named in `etcd_peers`.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -19,8 +20,10 @@ inline constexpr std::size_t kEtcdMembers = 3;  // In a shard with that many nod
 // `etcd_peers` and `etcd_endpoints`, as KEY=VALUE.
 [[nodiscard]] std::vector<std::string> etcd_settings(const std::map<std::string, Address>& peers);
 
-// Gives the place of the member at `from` to one that will start, empty, at `to`. A member that still
-// answers at `to` stays. It can be repeated until the new member has started.
-[[nodiscard]] Result<> move_etcd_member(const Config& config, const Address& from, const Address& to);
+// The new node `name` inherits the place of a member that `leaves`, or has left. Gives the settings that
+// change, as KEY=VALUE: none if no place is free.
+[[nodiscard]] Result<std::vector<std::string>> fill_place_in_etcd(
+    const Config& config, const std::string& name, const Address& peer,
+    const std::function<bool(const std::string&)>& leaves);
 
 }  // namespace tideline::cli
