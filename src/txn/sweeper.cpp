@@ -60,8 +60,11 @@ Result<std::size_t> RowSweeper::remove_tombstones(std::span<const Chore> chores)
       const auto index = leaf.find(chore.row.key);
       if (!index) continue;
       const RowHeader header = header_of(leaf.value(*index));
-      header.writer == chore.writer&& header.has(RowHeader::kErased) ? leaf.erase(*index)
-                                                                     : note_left(chore, header);
+      if (header.writer == chore.writer && header.has(RowHeader::kErased)) {
+        leaf.erase(*index);
+      } else {
+        note_left(chore, header);
+      }
     }
   }));
   return std::max<std::size_t>(done, 1);  // None if the tree is gone.
