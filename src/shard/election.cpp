@@ -153,7 +153,9 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (record.timeline == Timeline{} && report_of(reports, record.primary) == nullptr &&
       mandate != Mandate::kAcceptDataLoss) {
-    return wait_because(fmt::format("waiting for {} to start the shard", record.primary));
+    // A standby's copy of the record may be from before the first election ended.
+    return wait_because(
+        fmt::format("waiting for {} to start the shard, or for etcd to show that it did", record.primary));
   }
   if (const Names needed = still_needed(record, reports);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss) {

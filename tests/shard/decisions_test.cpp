@@ -142,6 +142,13 @@ TEST(Candidacy, SaysForWhomItWaitsUnlessLossIsAccepted) {
   EXPECT_EQ(candidacy("n2", reports, five_nodes(), Mandate::kAcceptDataLoss).verdict, Verdict::kClaim);
 }
 
+TEST(Candidacy, ARecordFromBeforeTheFirstElectionIsNotTakenToMeanThatNoneHappened) {
+  const ShardRecord stale = ShardRecord::fresh("main", five_nodes().members);
+  const Candidacy waiting = candidacy("n2", {standby("n2", 80), standby("n3", 80)}, stale);
+  EXPECT_EQ(waiting.verdict, Verdict::kWait);
+  EXPECT_THAT(waiting.reason, HasSubstr("n1 to start the shard, or for etcd to show that it did"));
+}
+
 TEST(Candidacy, TheLastNodeLeftDoesNotClaim) {
   ShardRecord record = five_nodes();
   record.sync_set = {"n2"};
