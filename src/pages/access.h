@@ -116,4 +116,7 @@ class Change {
   bool owns_draft_ = false;
 };
 
+// Clears a page without reading it and writes `contents` at its start, as a Change of its own.
+[[nodiscard]] Result<> start_page(PageCache& cache, PageId id, ByteView contents);
+
 }  // namespace tideline

@@ -167,4 +167,14 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   return place.end;
 }
 
+Result<> start_page(PageCache& cache, PageId id, ByteView contents) {
+  const PagePin pin = TRY(cache.pin_new(id));
+  const WriteLatch page(pin);
+  Change change(cache);
+  change.clear(page);
+  change.write(page, 0, contents);
+  change.commit();
+  return {};
+}
+
 }  // namespace tideline

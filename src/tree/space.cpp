@@ -36,13 +36,7 @@ MapEntry entry_of(const char* map, std::uint32_t extent) {
 }
 
 Result<> start_map(PageCache& cache, std::uint32_t extent, const MapHeader& header) {
-  const PagePin pin = TRY(cache.pin_new(page_id(first_page(extent))));
-  const WriteLatch map(pin);
-  Change change(cache);
-  change.clear(map);
-  change.set(map, 0, header);
-  change.commit();
-  return {};
+  return start_page(cache, page_id(first_page(extent)), bytes_of(header));
 }
 
 }  // namespace

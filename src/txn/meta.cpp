@@ -15,17 +15,6 @@ static_assert(serial_of(catalog_tree(kCatalogTrees - 1)) < Meta{}.next_tree_seri
 // Such a log holds only timeline starts and unfinished attempts.
 constexpr Lsn kLongestLogBeforeFormat{kMiB};
 
-template <Plain T>
-Result<> start_page(PageCache& cache, PageId id, const T& contents) {
-  const PagePin pin = TRY(cache.pin_new(id));
-  const WriteLatch page(pin);
-  Change change(cache);
-  change.clear(page);
-  change.set(page, 0, contents);
-  change.commit();
-  return {};
-}
-
 }  // namespace
 
 Result<MetaReading> read_meta(PageCache& cache) {
@@ -51,14 +40,14 @@ Result<> format_store(PageCache& cache) {
   }
   TRY(Space::format(cache));
   for (std::size_t page = 0; page < Lanes::kDirectoryPages; ++page) {
-    TRY(start_page(cache, kFirstLanePage + page, PageKind::kLanes));
+    TRY(start_page(cache, kFirstLanePage + page, bytes_of(PageKind::kLanes)));
   }
   for (std::uint32_t index = 0; index < kCatalogTrees; ++index) {
     const TreeId tree = catalog_tree(index);
-    TRY(start_page(cache, page_id(root_of(tree)), NodeHeader{.tree_serial = serial_of(tree)}));
+    TRY(start_page(cache, page_id(root_of(tree)), bytes_of(NodeHeader{.tree_serial = serial_of(tree)})));
   }
   TRY(fault_point("txn.format.before_meta"));
-  return start_page(cache, kMetaPage, Meta{});
+  return start_page(cache, kMetaPage, bytes_of(Meta{}));
 }
 
 }  // namespace tideline::txn
