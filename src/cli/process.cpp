@@ -78,10 +78,7 @@ void send_signal(const Path& pid_file, int number) {
 }
 
 Result<pid_t> spawn(std::vector<std::string> command, std::string_view hidden_prefix, const Path& log_file) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = argv_of(command);
   std::vector<char*> environment;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     if (hidden_prefix.empty() || !std::string_view(*variable).starts_with(hidden_prefix)) {
@@ -178,6 +175,14 @@ Path own_program() {
   std::error_code unknown;
   const Path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
   return unknown ? Path("tideline") : program;
+}
+
+std::vector<char*> argv_of(std::vector<std::string>& command) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  return arguments;
 }
 
 }  // namespace tideline::cli

@@ -43,5 +43,7 @@ class DetachedProcess {
 };
 
 [[nodiscard]] Path own_program();
+// As exec() takes it. It points into `command`.
+[[nodiscard]] std::vector<char*> argv_of(std::vector<std::string>& command);
 
 }  // namespace tideline::cli

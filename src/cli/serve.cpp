@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/own_etcd.h"
+#include "cli/process.h"
 #include "node/admin/routes.h"
 
 namespace tideline::cli {
@@ -48,10 +49,7 @@ Result<> serve_etcd(Config config, bool joining) {
   if (joining) config.etcd_newcomer = config.name;
   std::vector<std::string> command =
       TRY(etcd_command(config, config.name, config.data_dir.string() + ".etcd"));
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
+  const std::vector<char*> arguments = argv_of(command);
   execvp(arguments[0], arguments.data());
   return fail(ErrorCode::kNotFound, "{}; install it with: apt-get install etcd-server",
               file_error(errno, "starting", "etcd").message);
