@@ -172,9 +172,12 @@ Error DetachedProcess::obituary() const {
 }
 
 Path own_program() {
+  const Path link = "/proc/self/exe";
   std::error_code unknown;
-  const Path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
-  return unknown ? Path("tideline") : program;
+  const Path program = std::filesystem::read_symlink(link, unknown);
+  if (unknown) return "tideline";
+  // After an upgrade only the link leads to this program. It comes second, since `top` then shows "exe".
+  return path_exists(program) ? program : link;
 }
 
 std::vector<char*> argv_of(std::vector<std::string>& command) {

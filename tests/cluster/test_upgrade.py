@@ -1,7 +1,10 @@
-"""A rolling upgrade under load, from the program that TIDELINE_RELEASED_PROGRAM names."""
+"""Replacing the program's file, and a rolling upgrade from the one that TIDELINE_RELEASED_PROGRAM names."""
 
+import fcntl
 import os
 import random
+import shutil
+import subprocess
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -113,3 +116,30 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
     copy = new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0)
     assert copy.sql(AUDIT) == sql(anywhere, AUDIT)
     payments.check(copy.conninfo())
+
+
+@pytest.mark.parametrize("installed_anew", [True, False])
+def test_nodes_and_commands_outlive_their_programs_file(folder, new_shard, monkeypatch, installed_anew):
+    built, installed = harness.PROGRAM, Path(shutil.copy(harness.PROGRAM, folder))
+    with monkeypatch.context() as earlier:
+        earlier.setattr(harness, "PROGRAM", installed)
+        shard = new_shard().up()
+    shard.sql(Payments.TABLE)
+    stopped, successor = shard.standbys()
+
+    with Payments(shard.conninfo()) as payments:
+        shard.run("cluster", "stop", stopped)
+        # The lock holds the command back, as a long restore would, until its file has gone.
+        with (shard.dir / "cluster.lock").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            starting = subprocess.Popen([installed, "cluster", "up", "--dir", shard.dir])
+            if installed_anew:
+                Path(shutil.copy(built, folder / "unpacked")).rename(installed)
+            else:
+                installed.unlink()
+        assert starting.wait(harness.PATIENCE_S) == 0
+        shard.run("switchover", "--to", successor)
+        payments.await_more()
+        shard.run("backup", "create", "--from", stopped)
+    shard.run("compare")
+    payments.check(shard.conninfo())
