@@ -25,6 +25,7 @@ def main() -> int:
     parser.add_argument("--peak", type=int, help="receipts a second to add, with default settings")
     parser.add_argument("--port", type=int, help="the first of 200 ports")
     parser.add_argument("--clock-error", type=float, help="seconds by which the nodes' clocks may differ")
+    parser.add_argument("--step-limit", type=float, help="seconds after which a step counts as stuck")
     parser.add_argument("--config", type=Path, help="audit this empty shard, and inflict no faults")
     parser.add_argument(
         "--set", dest="settings", action="append", help="for the shard; with --config, for restored copies"

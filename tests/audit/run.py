@@ -13,6 +13,7 @@ from threading import Event, Thread
 
 from bench.tools import free_ports
 from tests.support.harness import PATIENCE_S, LocalShard, Shard, eventually, position, set_flags
+from tests.support.stalls import Steps
 
 from . import clients, faults, ledger, loads
 from .backups import Archivist
@@ -37,12 +38,14 @@ class Options:
     settings: list[str] = field(default_factory=list)
     config: Path | None = None  # A running, empty shard, whose faults come from outside.
     clock_error: float = 0
+    step_limit: float = 900  # Seconds. Longer than a step's own waits, whose messages say more.
 
 
 class Audit:
     def __init__(self, options: Options, shard: Shard, restore_settings: list[str]) -> None:
         self.options, self.shard = options, shard
         self.record, self.stop = Record(options.seed), Event()
+        self.steps = Steps(options.scratch, options.step_limit)
         self.threads: list[Thread] = []
         self.conninfos = {"primary": shard.conninfo()}
         self.rejoins: set[tuple] = set()
@@ -65,7 +68,11 @@ class Audit:
         try:
             work(*arguments)
         except Exception:
-            self.record.complain("stuck or failed", traceback.format_exc()[-2000:])
+            self.give_up(traceback.format_exc()[-2000:])
+
+    def give_up(self, why: str) -> None:
+        self.record.complain("stuck or failed", why)
+        self.steps.save_evidence()
 
     def spawn(self, work: Callable, *arguments: object) -> None:
         self.threads.append(Thread(target=self.guarded, args=(work, *arguments), daemon=True))
@@ -115,6 +122,7 @@ class Audit:
         deadline = time.time() + self.options.seconds
         if not isinstance(self.shard, LocalShard):
             while time.time() < deadline:
+                self.steps.begin("a survey")
                 self.survey()
                 time.sleep(0.5)
             return
@@ -124,6 +132,7 @@ class Audit:
         while (pending or time.time() < deadline) and not self.record.complaints:
             name = pending.pop() if pending else draw.choice(names)
             print(time.strftime("%T"), name, flush=True)
+            self.steps.begin(name)
             hand.inflict(name)
             self.record.counts["faults"] += 1
             self.survey()
@@ -132,6 +141,7 @@ class Audit:
 
     def conclude(self) -> None:
         shard, record = self.shard, self.record
+        self.steps.begin("the last look")
         shard.primary()
         record.stored = [
             list(row) for row in shard.sql("SELECT writer, number, attempt, ticket FROM payments")
@@ -153,7 +163,7 @@ class Audit:
         self.archivist.restore("the archive's end", [], time.time(), None)
         shard.run("backup", "verify", "--work-dir", self.options.scratch)
 
-    def run(self) -> Record:
+    def start_load(self) -> None:
         with clients.connect(self.conninfos["primary"]) as db:
             ledger.create(db, self.options.rows)
             if self.options.peak:
@@ -169,16 +179,24 @@ class Audit:
         for load in self.loads:
             self.spawn_client(load.press)
         self.spawn(self.archivist.work, self.stop)
-        self.guarded(self.disturb)
-        print(time.strftime("%T"), "the faults are over", flush=True)
+
+    def stop_load(self) -> None:
+        self.steps.begin("stopping the load")
         self.guarded(self.await_payments)
         self.stop.set()
         deadline = time.time() + PATIENCE_S
         for thread in self.threads:
             thread.join(max(0, deadline - time.time()))
             if thread.is_alive():
-                self.record.complain("stuck or failed", "a client never got its answer")
-        self.guarded(self.conclude)
+                self.give_up("a client never got its answer")
+
+    def run(self) -> Record:
+        with self.steps:
+            self.start_load()
+            self.guarded(self.disturb)
+            print(time.strftime("%T"), "the faults are over", flush=True)
+            self.guarded(self.stop_load)
+            self.guarded(self.conclude)
         self.record.counts.update(f"payments {attempt.outcome}" for attempt in self.record.attempts)
         saved = sorted(attempt.answered for attempt in self.record.attempts if attempt.outcome == "saved")
         pause = max((b - a for a, b in pairwise(saved)), default=0)
@@ -203,4 +221,5 @@ def audit(options: Options) -> Record:
         shard.run("cluster", "up", *flags, *set_flags([*sizes, *encrypted, *options.settings]))
         return Audit(options, shard, encrypted).run()
     finally:
+        LocalShard(options.scratch / "copy").down()  # A stalled restore leaves it running.
         shard.down()

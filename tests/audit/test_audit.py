@@ -1,16 +1,20 @@
 """A short audit, and proof that the checker notices each kind of lie in its record."""
 
 import copy
+import re
+import signal
 import tempfile
 from pathlib import Path
+from threading import Event
 
 import pytest
 
 from bench.tools import SCRATCH, prepare_path
-from tests.support.harness import require_tool
+from tests.support.harness import LocalShard, eventually, require_tool
 
 from .checker import check, length
-from .run import Options, audit
+from .clients import connect
+from .run import Audit, Options, audit
 
 
 @pytest.fixture(scope="module")
@@ -26,6 +30,33 @@ def test_every_promise_holds(record):
     assert check(record) == {}
     assert record.counts["changes of primary"] >= 3
     assert record.counts["restores to the archive's end"] == 1
+
+
+def test_a_fault_that_waits_for_a_hung_archivist_is_reported_with_evidence(folder, shard):
+    options = Options(7, folder, seconds=0, faults=["lose_repository"], step_limit=3)
+    run = Audit(options, LocalShard(shard.dir), [])
+    holding = Event()
+
+    def read_a_frozen_node():
+        with run.archivist.repo_present, connect(shard.conninfo("n3")) as db:
+            shard.signal("n3", signal.SIGSTOP)
+            shard.await_state("n3", "down")
+            holding.set()
+            db.execute("SELECT 1")
+
+    run.spawn(read_a_frozen_node)
+    eventually("the lock is held", holding.is_set)
+    run.steps.begin("the faults")
+    with run.steps:
+        run.guarded(run.disturb)
+    shard.signal("n3", signal.SIGCONT)
+    run.threads[0].join()
+
+    [(rule, detail)] = run.record.complaints
+    assert rule == "stuck or failed" and "lose_repository has taken" in detail
+    evidence = (folder / "stall.txt").read_text()
+    assert "in read_a_frozen_node" in evidence
+    assert re.search(r"shard-n3: pid \d+, T", evidence)
 
 
 def saved(record):

@@ -7,7 +7,6 @@ import select
 import shutil
 import signal
 import subprocess
-import time
 import tomllib
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -156,15 +155,6 @@ class Machines:
         self.send(signal.SIGCONT, *self._processes)
         for disk in self.disks.values():
             disk.mend()
-
-    def save_stacks(self) -> None:
-        if debugger := shutil.which("gdb"):
-            for name in filter(self.lives, self.names):
-                with (self.folder / f"{name}.{time.monotonic():.0f}.stacks").open("w") as out:
-                    command = ["-p", str(self.process(name).pid), "-batch", "-ex", "thread apply all bt"]
-                    subprocess.run(
-                        [debugger, "-iex", "set debuginfod enabled off", *command], stdout=out, stderr=out
-                    )
 
     def _log(self, name: str) -> Path:
         return self.folder / f"{name}.log"

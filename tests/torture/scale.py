@@ -84,6 +84,7 @@ def orphans(plan: Plan, rewinds: int) -> Verdict:
     plan.settings = ["log_limit=1GiB"]
     with local_trial(plan) as (trial, driver), trial.clients():
         for number in range(rewinds):
+            trial.steps.begin(f"rewind {number + 1}")
             old = trial.await_whole()["primary"]
             with littering(driver.machines.disks[old].data, plan.seed + number, 6) as operations:
                 depose_while_busy(driver, old, killed=number % 2 == 1)

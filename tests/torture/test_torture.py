@@ -3,7 +3,7 @@
 import pytest
 
 from . import episodes, scale
-from .trial import Plan, torture
+from .trial import Plan, conclude, local_trial, torture
 
 STORIES = {
     "rewinds": [
@@ -32,6 +32,16 @@ def passed(verdict):
 def test_promises_hold_under_faults(plan, story):
     plan.episodes = STORIES[story]
     assert passed(torture(plan))["changes of primary"]
+
+
+def test_a_query_that_never_returns_is_reported_as_stuck_with_evidence(plan):
+    with local_trial(plan) as (trial, driver), trial.on_primary() as connection:
+        driver.pause(*driver.names)
+        trial.observer.until(lambda sample: not sample["primary"], plan.patience)
+        trial.steps.begin("a query", 1)
+        connection.execute("SELECT 1")
+    assert any(rule == "stuck" and "a query has" in why for rule, why in conclude(plan.folder).violations)
+    assert 'connection.execute("SELECT 1")' in (plan.folder / "stall.txt").read_text()
 
 
 def test_backup_beside_a_slow_checkpoint(plan):

@@ -11,6 +11,7 @@ from pathlib import Path
 import psycopg
 
 from bench.tools import free_ports
+from tests.support.stalls import Stalled, Steps
 
 from . import ledger
 from .backups import Backups, Restorer
@@ -21,6 +22,8 @@ from .machines import Machines
 from .record import Event, Recorder, load, position
 from .shard import Observer, Shard, Stuck, is_whole
 from .verdict import Verdict, judge
+
+WAITS_IN_A_STEP = 15  # More than any step has, so that a wait's own limit comes first, and says more.
 
 
 @dataclass
@@ -56,9 +59,23 @@ class Trial:
 
     def __init__(self, shard: Shard, plan: Plan) -> None:
         self.shard, self.plan = shard, plan
+        self.steps = Steps(plan.folder, WAITS_IN_A_STEP * plan.patience)
         self.observer = Observer(shard)
         self.nodes = shard.conninfos()
         self.restorer = Restorer(shard, self.observer, plan.folder / "restored", plan.port + 100)
+
+    @contextlib.contextmanager
+    def audited(self) -> Iterator[None]:
+        """Makes the ledger, and audits it after the block. If it gets stuck, that is recorded instead."""
+        try:
+            self.create_ledger()
+            self.steps.begin("the load")
+            yield
+            self.steps.begin("the last audit")
+            self.audit()
+        except (Stuck, Stalled, psycopg.Error) as error:
+            self.steps.save_evidence()
+            self.shard.recorder.add("stuck", why=str(error))
 
     def await_whole(self) -> Event:
         if sample := self.observer.until(is_whole, self.plan.patience):
@@ -131,17 +148,14 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
         cleanups.callback(machines.tear_down)
         machines.set_up(plan.port, plan.standbys, dict(each.split("=") for each in settings))
         trial = Trial(shard, plan)
+        cleanups.enter_context(trial.steps)
         cleanups.callback(trial.observer.join)
         cleanups.callback(trial.observer.stopping.set)
         driver = Driver(machines, trial.observer, plan.seed)
         cleanups.callback(driver.pool.shutdown)
         cleanups.enter_context(driver.cleanups)
-        try:
-            trial.create_ledger()
+        with trial.audited():
             yield trial, driver
-            trial.audit()
-        except (Stuck, psycopg.Error) as error:
-            recorder.add("stuck", why=str(error))
 
 
 def draw_episodes(plan: Plan) -> Iterator[Episode]:
@@ -165,15 +179,17 @@ def torture(plan: Plan, quiet: bool = False) -> Verdict:
             for number, episode in enumerate(plan.episodes or draw_episodes(plan), 1):
                 if not quiet:
                     print(f"{time.strftime('%T')} seed {plan.seed}, {number}: {episode.__name__}", flush=True)
+                trial.steps.begin(f"episode {number} ({episode.__name__})")
                 driver.rng.seed(f"{plan.seed} {number}")
                 driver.machines.recorder.add("episode", name=episode.__name__, number=number)
                 episode(driver)
                 driver.recover()
                 driver.cleanups.close()
                 driver.compare()
+            trial.steps.begin("the last backup")
             driver.disarm()
         except Stuck:
-            driver.machines.save_stacks()
+            trial.steps.save_evidence()  # Before the clients and the backups are stopped.
             raise
     return conclude(plan.folder)
 
@@ -183,15 +199,12 @@ def watch(flags: list[str], plan: Plan) -> Verdict:
     plan.port = plan.port or free_ports(200)
     plan.folder.mkdir(parents=True)
     trial = Trial(Shard(flags, Recorder(plan.folder / "record"), plan.patience), plan)
-    try:
-        trial.create_ledger()
+    with trial.steps, trial.audited():
         print("The load is running.", flush=True)
+        trial.steps.begin("the load", plan.seconds + trial.steps.limit)
         with trial.clients() as clients, trial.backups(clients):
             time.sleep(plan.seconds)
             trial.await_whole()
-        trial.audit()
-    except (Stuck, psycopg.Error) as error:
-        trial.shard.recorder.add("stuck", why=str(error))
     trial.observer.stopping.set()
     trial.observer.join()
     return conclude(plan.folder)
