@@ -72,9 +72,37 @@ line were added. Some had other settings, or repeated a seed that had failed.
 [docs/guarantees.md](../docs/guarantees.md#the-torture-runs-last-results). In these later runs four of the 79 named fault
 points were never crashed at: `pages.grow`, `replay.spill`, and the two in a new shard's first start.
 
-Seed 9100 once reported `stuck` while its program was being relinked. It passed on a copy that nothing touched, and no later
-round was stuck. That fits the relink as the cause but does not prove it, since thread timing differs each time. A run now
-copies the program and the shim first.
-
 The five-minute checkpoint reached only 35,000 of 40,000 transfers a second on the 32-core machine, whose load average was up to 90,
 and all of them on a quiet one with 8 cores.
+
+## Seed 9100 was `stuck` while its program was relinked
+
+Its output and its commit were not kept. The cause was sought by relinking with `ninja` during that seed, every 3 s until
+something broke. mold renames the old program away before it links, so the path is absent for about 0.1 s.
+
+| Harness and engine | Relinked | Runs | Result |
+|---|---|--:|---|
+| e04b549 | Yes | 3 | `stuck`: "the shard is not whole and writable", after one, one and three relinks |
+| e04b549 | Yes | 5 | No verdict: another of the run's commands met the absent path, and the run died of `FileNotFoundError` |
+| e04b549 | No | 1 | Passed: 324 s, 371 faults |
+| 45dc2b4 | Yes | 1 | No verdict: "the observer failed" |
+| 8076761, with the changes below | 85 times, the shim too | 1 | Passed: 310 s, 365 faults |
+| ee76069, with the changes below | No | 1 | Passed: 311 s, 383 faults |
+
+Two more runs on e04b549 do not count: a script's stale pid probably killed one, and the next found its ports taken.
+
+**The mechanism.** The observer thread runs `status` a few times a second. It died of `FileNotFoundError`, so no new status
+came, and recovery timed out on the last one. The shard was well. In the 63 to 76 s from the last status to the verdict, it
+acknowledged 27,611 to 35,994 writes, and all five nodes answered reads to the end.
+
+**What is inferred.** That the first failure was this one, since its record is gone. The history agrees: e04b549 is the parent
+of e6ee477, "Report a failed observer as such, not as a stuck shard", which came four minutes after the fix for the audit's seed
+9103. So the failure was not on 45dc2b4, as had been assumed; there a dead observer no longer gives `stuck`. Since 8372eed a run
+uses a copy of the program and the shim.
+
+**A bug in the product.** Nodes never open their program's file again. But a command that starts local nodes took its own path
+from `/proc/self/exe`, which ends in " (deleted)" after an upgrade. One of the stuck runs also had a restore fail that way. Such a
+command now runs the link itself. Test: `test_nodes_and_commands_outlive_their_programs_file`.
+
+**Waits without a limit.** The last audit's queries had none, and stacks were saved only inside episodes. Every step
+[now has a limit](../tests/torture/README.md). Test: `test_a_query_that_never_returns_is_reported_as_stuck_with_evidence`.

@@ -50,13 +50,40 @@ apart, and [both are fixed](../old-snapshots.md). Runs of 600 s with 64 clients,
 
 Its machine was lost before anyone looked, with the seed and the output, so the cause cannot be proved. Eleven runs on
 the same engine (88d0a6b) lost the repository 228 times, with 64 clients or `--peak`. Nothing hung: the longest such
-fault took 25 s. Three things can look like that report.
+fault took 25 s. Four things can look like that report.
 
 | What | Seen | At fault |
 |---|---|---|
+| The fault waited for ever for the audit's own restore, and printed nothing | When forced; see below | The audit. Every step now has a limit |
 | The repository went just after a backup ended. `backup create --json` then gives only `id` and `state`, and the audit died on the missing `kind`. It reported `stuck or failed` | Twice, in runs of that fault alone | The audit. It now reads the rest from `backup list` |
 | Nothing was printed between the last fault's name and the verdict, up to a minute later | Once with seed 20417 and 64 clients, whose last fault was this one. The run passed | The audit. It now says when the faults are over |
 | The engine made a new repository in the absent one's place, so the fault could not put that back | In no run. Found by reading, and then shown by tests | The engine; see below |
+
+### The wait without a limit
+
+`lose_repository` is the only fault that takes a lock. The thread that takes backups holds it while it expires, restores and
+reads the restored copy. Neither the lock nor those queries had a limit, so a slow or silent copy showed as a stall in this fault.
+
+Each suspect was forced on 88d0a6b, with its audit unchanged.
+
+| Forced | Result |
+|---|---|
+| The restored copy is frozen while it is read | **Hung.** The last line was `lose_repository`. After 233 s the fault still waited for the lock, while the shard took writes |
+| The log fills while the repository is away, so the fault's own query, also without a limit, runs | Passed; the log was full in five of eight faults |
+| The disk fills as the repository goes | No hang. etcd died and restores were refused; `status --wait` gave up after its 90 s |
+| The disk fills while the copy is read | The read ended. The run was stopped after 60 s, inside that same bounded wait |
+| The repository goes during a pause at one of 20 fault points in archiving, backup, checkpoint, storing, expiry or verify. The primary is then left alone, killed or stopped, and the repository comes back | No hang in 60 cases; the longest command took 11 s. In six, `backup verify` made the absent folder anew to store its report, which the audit does not run during faults. On 8076761 all 60 passed |
+
+Reading the archiver, backups, the schedule, expiry, admin calls and shutdown found no cycle of waits. Their waits have a deadline
+or hear a stop. Three have no deadline, and show what they wait for: `cluster up`, `backup create` while its node answers, and
+a local command behind another's lock. The audit gives any command 180 s.
+
+So it is proven that the audit could hang in this fault, silently and for good. That the lost run did so is only consistent with
+the report: nothing is known that would have silenced its copy, and a slow restore would have looked the same for a while.
+
+Now a step that lasts says each minute where it is. At its limit the run fails, with the stacks of the audit and of every node.
+With the same frozen copy, it named the lock after 60 s, and then the query and the stopped process.
+Test: `test_a_fault_that_waits_for_a_hung_archivist_is_reported_with_evidence`.
 
 ## An unmounted repository could be begun anew
 
