@@ -6,6 +6,7 @@ diverged primary, and that node's return by rewind; then restore. Prints one JSO
 """
 
 import argparse
+import copy
 import json
 import os
 import shutil
@@ -168,7 +169,8 @@ class Drill:
         load.stop()
         self.loads[1].stop()
 
-    def check(self) -> None:
+    def check_books(self) -> bool:
+        """Whether every node balances and has each acknowledged payment. The loads must have ended."""
         time.sleep(2)
         self.await_standbys()
         self.heartbeats[-1].stop()
@@ -177,12 +179,16 @@ class Drill:
         self.counts = set(map(count, nodes))
         self.result["invariants_hold"] = all(invariants_hold(self.args, node) for node in nodes)
         self.result["nothing_lost"] = len(self.counts) == 1 and min(self.counts) >= acknowledged
-        self.result["divergence_gone"] = not any(count(node, "drill_batch") for node in nodes)
-        self.result["peak_memory_gib"] = self.shard.peak_memory_gib()
-        sound = all(self.result[check] for check in CHECKS[:-1])
+        sound = bool(self.result["invariants_hold"] and self.result["nothing_lost"])
         self.screen.done(
             f"{acknowledged:,} payments acknowledged, {min(self.counts):,} stored", "✓" if sound else "✗"
         )
+        return sound
+
+    def check(self) -> None:
+        self.check_books()
+        self.result["divergence_gone"] = not any(count(node, "drill_batch") for node in self.conninfos())
+        self.result["peak_memory_gib"] = self.shard.peak_memory_gib()
 
     def restore(self) -> None:
         self.screen.step("Stopping the shard, and restoring one node from the backup and the archive")
@@ -232,6 +238,7 @@ class Drill:
 @contextmanager
 def prepared(args: argparse.Namespace, screen: Screen, accounts: int) -> Iterator[Drill]:
     """A drill with ports and a folder of its own. Whatever it starts is stopped afterwards."""
+    args = copy.copy(args)
     args.var = args.var or [f"accounts={accounts}"]
     args.port = args.port or tools.free_ports()
     with ExitStack() as afterwards:

@@ -6,6 +6,7 @@ it includes detection and that client's logins. The rejoin runs from the old pri
 under one second behind, with the load on again.
 """
 
+import argparse
 import json
 import os
 import signal
@@ -22,6 +23,7 @@ from screen import Screen
 from shards import Tideline
 
 LOSSES = {"crash": signal.SIGKILL, "silence": signal.SIGSTOP}
+ROUNDS_A_SHARD = 5  # At peak, each adds 5 GB to the archive.
 
 
 def all_but(shard: Tideline, lost: str) -> str:
@@ -55,8 +57,10 @@ def lose_once(rig: drill.Drill, shard: Tideline, loss: str) -> dict[str, float]:
     started_at = time.time()
     shard.restart(old)
     rig.wait_until("the old primary caught up", lambda: lag_s(shard.conninfo(old)) < 1)
-    figures["rejoin_s"] = round(time.time() - started_at, 2)
+    ended_at = time.time()
     later.stop()
+    figures["rejoin_s"] = round(ended_at - started_at, 2)
+    figures["rejoin_tps"] = later.window(started_at, ended_at).get("tps", 0)
     figures["tps"] = load.window(lost_at - rig.args.seconds / 2, lost_at)["tps"]
     rig.await_standbys()
     rig.screen.done(", ".join(f"{name} {value}" for name, value in figures.items()))
@@ -68,7 +72,20 @@ def summary(rounds: list[dict[str, float]]) -> dict[str, float]:
     for name in ("outage_s", "rejoin_s"):
         values = [each[name] for each in rounds]
         figures |= {f"median_{name}": round(statistics.median(values), 3), f"worst_{name}": max(values)}
-    return figures
+    return figures | {"worst_rejoin_tps": min(each["rejoin_tps"] for each in rounds)}
+
+
+def lose_often(args: argparse.Namespace, loss: str) -> dict[str, float]:
+    rounds: list[dict[str, float]] = []
+    sound = True
+    while count := min(ROUNDS_A_SHARD, args.rounds - len(rounds)):
+        with drill.prepared(args, Screen(), accounts=1_000_000) as rig:
+            assert isinstance(rig.shard, Tideline)
+            rig.start_shard()
+            rounds += [lose_once(rig, rig.shard, loss) for _ in range(count)]
+            rig.screen.step("Checking every node's books")
+            sound &= rig.check_books()
+    return summary(rounds) | {"books_right": sound}
 
 
 def main() -> int:
@@ -79,15 +96,9 @@ def main() -> int:
     parser.set_defaults(clients=min(128, 8 * tools.cores()))
     args = parser.parse_args()
     tools.prepare_path()
-    with drill.prepared(args, Screen(), accounts=1_000_000) as rig:
-        assert isinstance(rig.shard, Tideline)
-        rig.start_shard()
-        results = {
-            loss: summary([lose_once(rig, rig.shard, loss) for _ in range(args.rounds)])
-            for loss in args.loss or LOSSES
-        }
+    results = {loss: lose_often(args, loss) for loss in args.loss or LOSSES}
     print(json.dumps(results))
-    return 0
+    return 0 if all(result["books_right"] for result in results.values()) else 1
 
 
 if __name__ == "__main__":

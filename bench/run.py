@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""All benchmarks, beside PostgreSQL: the peak drill, failovers, switchovers, SQL, and backup and restore."""
+"""All benchmarks: the drill beside PostgreSQL and at peak, changes of primary, SQL, backup and restore."""
 
 import argparse
 import json
@@ -7,15 +7,17 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import drill
+import peak
 import plot
 import tools
 from screen import Result, Screen, table
 from workload import WORKLOADS
 
-PEAK_SPACE_BYTES = 60 * 10**9
-PARTS = ("drill", "peak", "failover", "switchover", "many_shards", "sql", "backup")
+ROLE_CHANGES = {"failover": {"rounds": 10}, "switchover": {"rounds": 5}}
+PARTS = ("drill", *peak.VARIANTS, *ROLE_CHANGES, "many_shards", "sql", "backup")
 
 
 def report(name: str, results: list[Result], out: Path) -> bool:
@@ -28,40 +30,67 @@ def report(name: str, results: list[Result], out: Path) -> bool:
     return all(map(drill.passed, results))
 
 
-def run_drills(args: argparse.Namespace) -> bool:
+def changed(args: argparse.Namespace, settings: dict[str, Any]) -> argparse.Namespace:
+    return argparse.Namespace(**vars(args) | settings)
+
+
+def run_beside_postgres(args: argparse.Namespace, workload: Path) -> bool:
     """PostgreSQL goes first, so that both systems hold the same fixed rate: one that it can reach."""
     results: list[Result] = []
-    for system, clients in (("postgres", args.postgres_clients), ("tideline", args.clients)):
-        print(f"\n{system}, {args.workload.name}", file=sys.stderr)
-        result = drill.run(
-            argparse.Namespace(**vars(args) | {"system": system, "clients": clients}), Screen()
-        )
-        args.rate = args.rate or result.get("rate", 0)
-        results.insert(0, result)
-    return report("drill", results, args.out)
+    rate = args.rate
+    # Its best: more clients only queue for a hot row.
+    postgres_clients = args.postgres_clients or min(
+        128 if workload.name == "uniform" else 32, 4 * tools.cores()
+    )
+    for system, clients in (("postgres", postgres_clients), ("tideline", args.clients)):
+        print(f"\n{system}, {workload.name}", file=sys.stderr)
+        settings = {"system": system, "clients": clients, "workload": workload, "rate": rate}
+        results.insert(0, drill.run(changed(args, settings), Screen()))
+        rate = rate or results[0].get("rate", 0)
+    return report(workload.name, results, args.out)
 
 
-def run_peak(args: argparse.Namespace) -> bool:
-    """The drill at the load that Tideline is built for, which PostgreSQL cannot reach."""
-    print("\ntideline, receipts at 40,000 a second", file=sys.stderr)
-    if shutil.disk_usage(args.dir.parent).free < PEAK_SPACE_BYTES or tools.cores() < 16:
-        print(f"Skipped: it needs 16 cores, and {PEAK_SPACE_BYTES // 10**9} GB free in {args.dir.parent}.")
+def run_variant(args: argparse.Namespace, name: str) -> bool:
+    variant = peak.VARIANTS[name]
+    print(f"\ntideline, receipts: {variant.title}", file=sys.stderr)
+    if needed := peak.lacks(variant, args.peak_dir):
+        print(f"Skipped {name}: it needs {needed}.")
         return True
-    peak = {"system": "tideline", "workload": WORKLOADS / "receipts", "rate": 40_000, "clients": 256}
-    return report("peak", [drill.run(argparse.Namespace(**vars(args) | peak), Screen())], args.out)
+    return report(name, [drill.run(changed(args, peak.settings(variant, args.peak_dir)), Screen())], args.out)
+
+
+def run_script(args: argparse.Namespace, name: str) -> bool:
+    command = [sys.executable, str(tools.ROOT / f"bench/{name}.py")]
+    if name in ROLE_CHANGES and not peak.lacks(peak.VARIANTS["peak"], args.peak_dir):
+        settings = peak.LOAD | ROLE_CHANGES[name] | {"dir": args.peak_dir}
+        command += [f"--{key}={value}" for key, value in settings.items()]
+    print(f"\n{name}", flush=True)
+    return subprocess.run(command).returncode == 0
+
+
+def run_part(args: argparse.Namespace, part: str) -> bool:
+    if part == "drill":
+        workloads = [args.workload] if args.workload else [WORKLOADS / "ledger", WORKLOADS / "uniform"]
+        outcomes = [run_beside_postgres(args, workload) for workload in workloads]
+        return all(outcomes)
+    return run_variant(args, part) if part in peak.VARIANTS else run_script(args, part)
 
 
 def main() -> int:
     cores = tools.cores()
     parser = drill.make_parser(__doc__)
-    parser.add_argument("--only", choices=PARTS, help="run one part")
+    parser.add_argument("--only", choices=PARTS, action="append", help="run this part; may be repeated")
+    parser.add_argument("--peak-dir", type=Path, help="a new folder for the parts at peak, in place of --dir")
     parser.add_argument(
         "--out", type=Path, default=tools.ROOT / "build/bench", help="for results and the plot"
     )
-    parser.add_argument("--postgres-clients", type=int, default=min(32, 4 * cores), help="its best is fewer")
-    parser.set_defaults(clients=min(128, 8 * cores), threads=max(1, min(cores // 4, 8)))
+    parser.add_argument("--postgres-clients", type=int, help="by default its best: 32, or 128 for uniform")
+    parser.set_defaults(
+        workload=None, seconds=10, clients=min(256, 8 * cores), threads=max(1, min(cores // 4, 8))
+    )
     parser.set_defaults(cache_mb=min(8192, tools.memory_mb() // 12))
     args = parser.parse_args()
+    args.peak_dir = args.peak_dir or args.dir
     args.var = args.var or [f"accounts={min(4_000_000, 125_000 * cores)}"]
     tools.prepare_path()
     if not shutil.which("initdb"):
@@ -69,14 +98,7 @@ def main() -> int:
     version = subprocess.run(["postgres", "--version"], capture_output=True, text=True).stdout.strip()
     print(f"{cores} cores, {tools.memory_mb() >> 10} GiB of memory, {version}", flush=True)
 
-    def run_part(part: str) -> bool:
-        if part == "drill":
-            return run_drills(args)
-        if part == "peak":
-            return run_peak(args)
-        return subprocess.run([sys.executable, tools.ROOT / f"bench/{part}.py"]).returncode == 0
-
-    failed = [part for part in ([args.only] if args.only else PARTS) if not run_part(part)]
+    failed = [part for part in args.only or PARTS if not run_part(args, part)]
     if failed:
         print(f"FAILED: {', '.join(failed)}")
     return 1 if failed else 0

@@ -66,6 +66,8 @@ ROWS: dict[str, Callable[[Result], str]] = {
     "Full backup": lambda result: f"{result['backup']['seconds']} s",
     "Write outage at failover": lambda result: f"{result['write_outage_s']} s",
     "Old primary back, under 1 s behind": lambda result: f"{result['rejoin']['seconds']} s",
+    "Rate held meanwhile": lambda result: f"{result['rejoin']['tps']:,} /s",
+    "p99 latency meanwhile": lambda result: f"{result['rejoin']['p99_ms']} ms",
     "Restore across the failover": lambda result: f"{result['restore_s']} s",
     "The books balance on every node": lambda result: verdict(result["invariants_hold"]),
     "Every acknowledged payment is there": lambda result: verdict(result["nothing_lost"]),

@@ -49,13 +49,15 @@ def main() -> int:
         assert isinstance(rig.shard, Tideline)
         rig.start_shard()
         rounds = [switch_once(rig, rig.shard) for _ in range(args.rounds)]
+        rig.screen.step("Checking every node's books")
+        sound = rig.check_books()
     pauses = [each["pause_s"] for each in rounds]
     print(
         json.dumps(
             {"median_pause_s": statistics.median(pauses), "worst_pause_s": max(pauses), "rounds": rounds}
         )
     )
-    return 1 if any(each["unsure_commits"] for each in rounds) else 0
+    return 0 if sound and not any(each["unsure_commits"] for each in rounds) else 1
 
 
 if __name__ == "__main__":
