@@ -153,13 +153,15 @@ Result<> File::lock() const {
 Result<Bytes> read_file(const Path& path) {
   const File file = TRY(File::open(path));
   Bytes contents;
-  // Pipes aside, size is a hint only: files under /proc report none.
-  for (std::size_t room = TRY(file.size()) + 4 * kKiB;; room *= 2) {
+  // The size is a hint only: pipes and files under /proc report none.
+  for (const std::size_t room = TRY(file.size()) + 4 * kKiB;;) {
     const std::size_t had = contents.size();
-    contents.resize(had + room);
-    const std::size_t got = TRY(file.read_at(had, ByteSpan(contents).subspan(had)));
+    contents.resize(had < room ? room : had + 4 * kKiB);
+    const std::size_t got = TRY(system_call("reading", path, [&] {
+      return read(file.descriptor(), contents.data() + had, contents.size() - had);
+    }));
     contents.resize(had + got);
-    if (got < room) return contents;
+    if (got == 0) return contents;
   }
 }
 

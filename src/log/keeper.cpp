@@ -18,6 +18,8 @@ constexpr Duration kBusyTick = 50ms;
 constexpr Duration kIdleTick = 500ms;
 constexpr Duration kBinTick = 20ms;
 constexpr std::uint64_t kBinSliceBytes = 4 * kMiB;
+constexpr Duration kBinPatience = 10min;
+constexpr Duration kLull = 3s;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
 constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
 // These bound what opening has to scan, and how much lost log can pass for a torn tail.
@@ -71,13 +73,16 @@ std::uint64_t LogKeeper::wanted_ahead() const {
   return std::clamp(planned_bytes() / 4, size / 2, 4 * size);
 }
 
+std::uint64_t LogKeeper::slack_bytes(Space space) const {
+  if (space.free_bytes < 2 * space.reserve_bytes) return 0;
+  const std::uint64_t by_disk = space.free_bytes / 8;
+  return options_.limit_bytes == 0 ? by_disk : std::min(by_disk, options_.limit_bytes / 4);
+}
+
 // Retention gives log up in bursts and load comes back after a lull, so recycling keeps more than is
 // wanted at once.
 std::uint64_t LogKeeper::most_ahead(Space space) const {
-  std::uint64_t extra = std::min({4 * peak_bytes_, kMostSpareBytes, space.free_bytes / 8});
-  if (options_.limit_bytes != 0) extra = std::min(extra, options_.limit_bytes / 4);
-  if (space.free_bytes < 2 * space.reserve_bytes) extra = 0;
-  return wanted_ahead() + extra;
+  return wanted_ahead() + std::min({4 * peak_bytes_, kMostSpareBytes, slack_bytes(space)});
 }
 
 Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
@@ -119,8 +124,8 @@ void LogKeeper::run(const std::stop_token& stop) {
     if (worked.value_or(false)) continue;
 
     const Lsn flushed = flushed_.get();
-    const bool busy = recent_bytes_ > kMiB || room_bytes(flushed) == 0;
-    const Duration tick = segments_.bin().bytes() > 0 ? kBinTick : busy ? kBusyTick : kIdleTick;
+    const bool watchful = busy() || room_bytes(flushed) == 0;
+    const Duration tick = segments_.bin().bytes() > 0 ? kBinTick : watchful ? kBusyTick : kIdleTick;
     std::unique_lock lock(wake_mutex_);
     wake_at_ = flushed + wanted_ahead() / 2;
     wake_.wait_for(lock, stop, tick, [&] { return wake_at_.load() == Lsn::max(); });
@@ -140,13 +145,18 @@ Result<bool> LogKeeper::step() {
   return TRY(prepare(flushed, found)) || retired;
 }
 
-// Faster as it fills, and all at once when the space is wanted.
+// Freeing even a slice can hold up every write to the disk for 30 ms. So under load, space that nobody
+// misses trickles back over minutes. It goes faster as the bin fills, and all at once when it is wanted.
 Result<> LogKeeper::empty_bin(Space space) {
   Bin& bin = segments_.bin();
   if (space.free_bytes < 4 * space.reserve_bytes) return bin.empty(bin.bytes());
-  if (now() < bin_due_) return {};
-  const Result<> emptied = bin.empty(std::max(kBinSliceBytes, bin.bytes() / 1000));
-  bin_due_ = now() + kBinTick;
+  const std::uint64_t held = bin.bytes();
+  if (held == 0) return {};
+  const bool patient = now() < busy_at_ + kLull && held <= slack_bytes(space);
+  const Duration trickle = kBinPatience / static_cast<std::int64_t>(held / kBinSliceBytes + 1);
+  if (now() < bin_emptied_at_ + (patient ? std::max(trickle, kBinTick) : kBinTick)) return {};
+  const Result<> emptied = bin.empty(std::max(kBinSliceBytes, held / 1000));
+  bin_emptied_at_ = now();
   return emptied;
 }
 
@@ -161,6 +171,7 @@ void LogKeeper::measure_rate(Lsn flushed) {
   peak_bytes_ = std::max(decayed(peak_bytes_, kPeakSeconds), recent_bytes_.load());
   measured_ = flushed;
   measured_at_ = time;
+  if (busy()) busy_at_ = time;
 }
 
 void LogKeeper::update_admission(Lsn flushed, Space space) {

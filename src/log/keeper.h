@@ -59,6 +59,9 @@ class LogKeeper {
   [[nodiscard]] std::uint64_t planned_bytes() const {
     return std::max<std::uint64_t>(recent_bytes_, demanded_bytes_);
   }
+  [[nodiscard]] bool busy() const { return recent_bytes_ > kMiB; }
+  // Space that the log may hold without needing it.
+  [[nodiscard]] std::uint64_t slack_bytes(Space space) const;
   [[nodiscard]] std::uint64_t segment_bytes() const;
   [[nodiscard]] std::uint64_t wanted_ahead() const;
   [[nodiscard]] std::uint64_t most_ahead(Space space) const;
@@ -77,9 +80,10 @@ class LogKeeper {
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
   std::mutex positions_mutex_;    // Held from choosing a position until the control file has it.
-  std::mutex step_mutex_;         // Guards the next six.
+  std::mutex step_mutex_;         // Guards the next seven.
   std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
-  Instant bin_due_;
+  Instant busy_at_ = now();       // A node that has just started is about to be busy.
+  Instant bin_emptied_at_ = now();
   Lsn measured_;
   Instant measured_at_ = now();
   Lsn reach_recorded_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/disk_queue.h"
 #include "base/fault.h"
 #include "base/futex.h"
 #include "base/logging.h"
@@ -18,6 +19,9 @@ namespace {
 // Page edits alone wait this long, or for this much company, for a commit to share a flush with.
 constexpr Duration kLazyFlushDelay = 1ms;
 constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
+constexpr std::size_t kWritePieceBytes = 2 * kMiB;
+// On a slow disk, small pieces might never outrun the primary's log.
+constexpr Duration kGentleBacklogTime = 2s;
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kScanBytes = 2 * kMiB;
 constexpr std::size_t kVerifyBytes = 2 * kMaxRecordBytes;  // Still in the processor's cache from the copy.
@@ -94,6 +98,11 @@ class SegmentedLog final : public Log {
       records.remove_prefix(intact);
     }
     return {};
+  }
+
+  void expect_backlog(Lsn end) override {
+    backlog_end_ = end;
+    gentle_until_ = now() + kGentleBacklogTime;
   }
 
   using Log::adopt;
@@ -327,7 +336,10 @@ class SegmentedLog final : public Log {
     std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
-    while (!TRY(segments_->write(block_start(from), parts))) TRY(keeper_.cover(block_end(to), true));
+    const bool gentle = from < backlog_end_.load() && now() < gentle_until_.load();
+    const std::size_t piece_bytes = gentle ? DiskQueue::kPieceBytes : kWritePieceBytes;
+    while (!TRY(segments_->write(block_start(from), parts, piece_bytes)))
+      TRY(keeper_.cover(block_end(to), true));
     return {};
   }
 
@@ -353,6 +365,8 @@ class SegmentedLog final : public Log {
 
   std::mutex flush_mutex_;  // Held through each flush, cut and restart.
   AlignedBuffer last_block_{kDirectAlignment};
+  std::atomic<Lsn> backlog_end_;
+  std::atomic<Instant> gentle_until_;
   std::atomic<bool> stalled_ = false;
   std::atomic<std::uint64_t> flushes_ = 0;
   std::atomic<Duration> flush_time_{};

@@ -14,7 +14,6 @@ namespace {
 constexpr Format kFormat{"TIDELSEG", 1};
 constexpr std::size_t kHeaderBytes = kDirectAlignment;
 constexpr std::size_t kZeroPieceBytes = 256 * kKiB;  // Small, so that flushes do not queue behind it.
-constexpr std::size_t kWritePieceBytes = 2 * kMiB;   // A node that catches up may share its disk.
 constexpr const char* kUnfinishedName = "next.new";
 
 struct alignas(kDirectAlignment) HeaderBlock {
@@ -124,7 +123,7 @@ Result<std::size_t> Segments::read(Lsn from, ByteSpan into) const {
   return done;
 }
 
-Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
+Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::size_t piece_bytes) {
   Lsn until = from;
   for (const ByteView part : parts) until = until + part.size();
   {
@@ -140,7 +139,7 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
       current_file_ = TRY(open_checked(*segment, true));
       current_ = *segment;
     }
-    const Lsn stop = std::min({until, current_.end, from + kWritePieceBytes});
+    const Lsn stop = std::min({until, current_.end, from + piece_bytes});
     pieces.clear();
     Lsn part_end = until;
     for (auto part = parts.rbegin(); part != parts.rend(); ++part) {

@@ -44,7 +44,7 @@ class Segments {
   // retired meanwhile.
   [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
   // Durable on return. False, having written nothing, if the chain is too short.
-  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts);
+  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts, std::size_t piece_bytes);
   [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;
 
   // Adds a segment of `size`, unless the chain reaches `until` by now. Writing its zeros first spares

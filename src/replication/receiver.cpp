@@ -108,6 +108,7 @@ class Receiver final : public LogReceiver, LogObserver {
       hooks_ = std::move(hooks);
       assembler_.emplace(log, options_.lanes);
     }
+    log.expect_backlog(greeting_.saved);
     const Lsn widen_at = log.end() + kSingleLaneBytes;
     TRY(stream::send(*control_, stream::Start{log.end()}, send_deadline()));
     log.observe(this);

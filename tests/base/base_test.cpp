@@ -1,3 +1,6 @@
+#include <sys/stat.h>
+
+#include <fstream>
 #include <mutex>
 #include <shared_mutex>
 
@@ -107,6 +110,15 @@ TEST(File, TransfersScatterAndReadZerosPastTheEnd) {
   must(read_all(transfers));
   EXPECT_TRUE(view_of(memory.span()) ==
               Bytes(200 * kDirectAlignment, 'a') + Bytes(100 * kDirectAlignment, 0));
+}
+
+TEST(File, ReadsAPipeToItsEnd) {
+  const ScratchDir dir;
+  const Path pipe = dir.path() / "pipe";
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+  const Bytes sent(300 * kKiB + 1, 'x');
+  const std::jthread writer([&] { std::ofstream(pipe) << sent; });
+  EXPECT_TRUE(must(read_file(pipe)) == sent);
 }
 
 TEST(File, AFailedReplaceKeepsTheOldContents) {

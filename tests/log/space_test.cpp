@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/fault.h"
+#include "log/bin.h"
 #include "log/fixture.h"
 
 namespace tideline {
@@ -140,6 +141,36 @@ TEST(Space, AShortDiskRefusesWritesButStillStartsATimeline) {
     must(node.log->start_timeline({1, 11}));
   }
   EXPECT_TRUE(eventually([&] { return node.log->admit().has_value(); }));
+}
+
+// Under load this much would take over a quarter of an hour to trickle back.
+Path reopen_with_retired_file(LogNode& node) {
+  const Path retired = node.dir.path() / "log/0123456789abcdef.retired";
+  must(must(File::open(retired, {.create = true})).truncate(64 * kMiB));
+  node.reopen();
+  return retired.parent_path();
+}
+
+bool holds_retired_files(const Path& folder) {
+  return std::ranges::any_of(must(list_directory(folder)), Bin::holds);
+}
+
+TEST(Space, RetiredFilesAreFreedInALull) {
+  LogNode node;
+  const Path folder = reopen_with_retired_file(node);
+  EXPECT_TRUE(eventually([&] { return !holds_retired_files(folder); }));
+}
+
+TEST(Space, RetiredFilesAreFreedUnderLoadOnceTheDiskIsShort) {
+  LogNode node;
+  const Path folder = reopen_with_retired_file(node);
+  std::mt19937_64 random(8);
+  node.write_random(4 * kMiB, random);
+  const ArmedFault short_disk("log.disk_space", disk_full);
+  EXPECT_TRUE(eventually([&] {
+    node.write_random(16 * kKiB, random);
+    return !holds_retired_files(folder);
+  }));
 }
 
 TEST(Space, AFailoverDoesNotWaitForASlowDeletion) {
