@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kLazyFlushDelay = 1ms;
 constexpr std::uint64_t kLazyFlushBytes = 512 * kKiB;
 constexpr std::size_t kWritePieceBytes = 2 * kMiB;
-// On a slow disk, small pieces might never outrun the primary's log.
-constexpr Duration kGentleBacklogTime = 2s;
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kScanBytes = 2 * kMiB;
 constexpr std::size_t kVerifyBytes = 2 * kMaxRecordBytes;  // Still in the processor's cache from the copy.
@@ -100,10 +98,7 @@ class SegmentedLog final : public Log {
     return {};
   }
 
-  void expect_backlog(Lsn end) override {
-    backlog_end_ = end;
-    gentle_until_ = now() + kGentleBacklogTime;
-  }
+  void flush_gently(bool gently) override { gently_ = gently; }
 
   using Log::adopt;
   Result<> adopt(const History& history, const std::function<void(ControlState&)>& also) override {
@@ -336,8 +331,7 @@ class SegmentedLog final : public Log {
     std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
-    const bool gentle = from < backlog_end_.load() && now() < gentle_until_.load();
-    const std::size_t piece_bytes = gentle ? DiskQueue::kPieceBytes : kWritePieceBytes;
+    const std::size_t piece_bytes = gently_ ? DiskQueue::kPieceBytes : kWritePieceBytes;
     while (!TRY(segments_->write(block_start(from), parts, piece_bytes)))
       TRY(keeper_.cover(block_end(to), true));
     return {};
@@ -365,8 +359,7 @@ class SegmentedLog final : public Log {
 
   std::mutex flush_mutex_;  // Held through each flush, cut and restart.
   AlignedBuffer last_block_{kDirectAlignment};
-  std::atomic<Lsn> backlog_end_;
-  std::atomic<Instant> gentle_until_;
+  std::atomic<bool> gently_ = false;
   std::atomic<bool> stalled_ = false;
   std::atomic<std::uint64_t> flushes_ = 0;
   std::atomic<Duration> flush_time_{};
