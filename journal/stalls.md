@@ -38,6 +38,8 @@ the rejoin, in ms, of every round. The second machine had other work.
 | Freeing | Flushes of a backlog | Line for catching up | An idle machine | A second machine |
 |---|---|---|---|---|
 | 200 MB/s (0.2.0) | 2 MiB | 2 to 8 pieces | 19, 37, 70, 56, 119, 53 | 106, 31, 12 |
+| The same | 2 MiB | 2 pieces | | 45, 87, 148 |
+| The same | 512 KiB | 2 pieces | | 19, 16, 16 |
 | The same | 512 KiB | 1 piece | | 10, 13, 586 |
 | Trickle | 2 MiB | 2 to 8 pieces | 11, 10, 9, 22, 11, 109 | 64, 121, 73 |
 | Trickle | 2 MiB | 2 pieces | 100, 31, 29, 13, 19, 66 | 17, 39, 62 |
