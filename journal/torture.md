@@ -67,8 +67,9 @@ line were added. Some had other settings, or repeated a seed that had failed.
 | The same, ASan and UBSan | 13 | 4,141 | 983,056 | 3,581 | 857 | 421 (329) | 911 | One false alarm |
 | The same, TSan | 10 | 3,481 | 726,739 | 1,197 | 295 | 140 (85) | 368 | Two false alarms |
 | a1ac5ef | 12 | 4,109 | 1,090,749 | 5,323 | | 637 (501) | 1,085 | None, nor in 603 s with ASan and 639 s with TSan |
+| 74764e0 | 12 | 4,147 | 920,946 | 4,935 | | 577 (456) | 983 | None, nor in 590 s with ASan and 649 s with TSan |
 
-[bugs/torture.md](bugs/torture.md) explains each. The clean hour on 74764e0 is in
+[bugs/torture.md](bugs/torture.md) explains each. The clean hour on e231229 is in
 [docs/guarantees.md](../docs/guarantees.md#the-torture-runs-last-results). In these later runs four of the 79 named fault
 points were never crashed at: `pages.grow`, `replay.spill`, and the two in a new shard's first start.
 
