@@ -49,7 +49,7 @@ shard with TLS uses eight. Loopback keeps four.
 
 ## On faster machines
 
-The same tunnel on newer hosts gave 19,400 `receipts` a second; the table is in docs/scale.md. We did not run the old
+The same tunnel on newer hosts gave 19,400 `receipts` a second. We did not run the old
 program there, so the gain is not known to be the program's.
 
 With three nodes one standby stayed at 145 MB/s while its cores and disk idled, which looked like a fault in the lanes.
@@ -59,3 +59,20 @@ All eight carried equal shares. Plain TCP to that machine gave 130 MB/s on one c
 Three nodes with the clients on the primary's machine stand for standbys that feed other standbys, without the clients'
 packets: 29,500 a second. `pgbench` then took nearly two of the 8 cores and the tunnel more than one, so that too would
 not reach peak here.
+
+## Slower machines again
+
+Later machines made 30,000 `ledger` a second, and a rejoin held commits up for a second, so we suspected the changes to the
+log in 0.2.1. Both versions then ran on the same machines, and did alike:
+
+| | 0.2.0 | 0.2.1, two runs |
+|---|---|---|
+| `ledger`, five nodes: top rate | 30,600 | 30,500 and 31,800 |
+| Its rejoin, and p99 meanwhile | 0.9 s, 1,160 ms | 1.2 s, 1,001 ms; 1.5 s, 32 ms |
+| 2 GB with 200 MiB of cache: rejoin, and p99 meanwhile | 4.4 s, 1,258 ms | 4.0 s, 929 ms; 4.5 s, 44 ms |
+
+An hour earlier, on yet other machines, 0.2.0 had made 42,100 `ledger` and 11,600 `receipts` a second. Its rejoin under
+`receipts` took 7.0 s there.
+
+One run at 20 GB failed before it began. The fill outran a standby's link, 8 GiB of log was kept for it, and the disk of 24 GB
+refused the writes, as it should. The next fill paused between batches.

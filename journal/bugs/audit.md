@@ -108,33 +108,45 @@ position that it must cover. Now each is, so each needs a primary.
 
 Test: `test_a_backup_from_a_lagging_standby_covers_what_was_saved_when_it_began`.
 
+## The manual, read again
+
+Fourteen tests in `test_operator.py` cover sentences that nothing checked. With a walk through the manual on separate
+machines, they found one flaw in the program: `backup verify --sql` could not read a pipe, and now can. The manual lacked four facts:
+
+- `init` must reach the repository.
+- Half of an S3 key is not completed from the environment.
+- A switchover gives up on a standby that stays behind. It was refused so once, over a slow link.
+- A change of primary can fail a standby's query with `40001`. All five such errors at peak came in faults that replace the primary.
+
 ## The last runs
 
-All ran on 74764e0 with four standbys, and all passed. Rewinds are those that polling `status` saw, so they are a lower bound.
+All ran on e231229 with four standbys, and all passed. Rewinds are those that polling `status` saw, so they are a lower bound.
 
 | Where | Seed | Load | Seconds | Transactions | Faults | Changes of primary | Rewinds (copying pages) | Restores |
 |---|--:|---|--:|--:|--:|--:|--:|--:|
-| 8 cores | 75001 | 32 clients | 600 | 4,847,504 | 137 | 109 | 18 (6) | 63 |
-| 8 cores | 20417 | 64 clients | 600 | 4,309,934 | 118 | 96 | 17 (9) | 66 |
-| 8 cores | 75002 | 64 clients, scheduled backups | 600 | 6,280,242 | 129 | 101 | 17 (6) | 65 |
-| 32 cores | 75101 | 39,854 receipts a second | 100 | 3,590,550 | 24 | 24 | 6 (0) | 14 |
-| 32 cores | 75102 | 39,895 receipts a second | 90 | 3,242,761 | 15 | 16 | 2 (0) | 15 |
-| 32 cores | 75103 | 39,949 receipts a second | 180 | 6,657,597 | 33 | 29 | 4 (0) | 27 |
-| Six machines | 75201 | 6,472 receipts and 1,776 transfers a second | 400 | 2,920,080 | 38 | 17 | 12 (0) | 46 |
-| Six machines | 75202 | 6,895 receipts and 1,903 transfers a second | 400 | 3,101,746 | 39 | 11 | 5 (0) | 45 |
-| Total | | | 2,970 | 34,950,414 | 533 | 403 | 81 (21) | 341 |
+| 8 cores | 86001 | 32 clients | 600 | 4,402,908 | 136 | 102 | 23 (14) | 66 |
+| 8 cores | 86002 | 64 clients | 600 | 4,032,396 | 115 | 98 | 23 (10) | 66 |
+| 8 cores | 86003 | 64 clients, scheduled backups | 600 | 4,794,632 | 107 | 74 | 18 (8) | 65 |
+| 32 cores | 86101 | 39,926 receipts a second | 100 | 4,059,713 | 11 | 10 | 2 (0) | 10 |
+| 32 cores | 86102 | 39,973 receipts a second | 90 | 3,413,390 | 10 | 5 | 0 | 12 |
+| Six machines | 86201 | 6,513 receipts and 1,910 transfers a second | 400 | 2,174,934 | 44 | 18 | 9 (0) | 31 |
+| Six machines | 86202 | 6,108 receipts and 990 transfers a second | 400 | 2,048,802 | 45 | 21 | 11 (3) | 33 |
+| Total | | | 2,790 | 24,926,775 | 468 | 328 | 86 (35) | 283 |
 
 Rates are medians of the seconds in which the load was connected.
 
-- **8 cores:** virtual machines, with every fault and tiny caches.
-- **32 cores:** `--peak 40000` on a memory file system. Seed 75103 had every fault but `fill_log`, and the others some of them.
+- **8 cores:** virtual machines, with every fault and tiny caches. They lost the repository 20 times, and nothing stalled.
+- **32 cores:** `--peak 40000` on a memory file system. Between them the two had every fault but `fill_log`.
   With large caches no rewind had a page to copy.
-- **Six machines:** virtual ones; five nodes of four cores, with TLS and scheduled backups. The sixth ran the clients and an
-  encrypted repository in MinIO. The load was flat out, and a link carried about 140 MB/s, varying between machines. The faults
-  were power losses of one node or all, which drop unsynced writes, partitions both ways and one way, frozen nodes, a frozen
-  repository, emptied disks and switchovers.
+- **Six machines:** virtual ones of eight cores; five nodes with TLS and scheduled backups, and caches of 4 GiB and 256 MiB. The
+  sixth ran the clients and an encrypted repository in MinIO. The load was flat out. Both shards got one schedule of faults at the
+  same time, aimed at different nodes: 13 power losses of one node or all, 17 partitions, nine of them one-way, four frozen primaries,
+  four killed ahead of their standbys, three emptied disks and a frozen repository twice. Of four switchovers each, one and two were
+  carried out and count as faults.
 
-These runs failed on the way there. Nineteen others passed; in one, the repository filled, and writes were refused for 50 s.
+On 74764e0, eight runs passed with 34,950,414 transactions and 533 faults. Three more passed on 1f9f749 and ee76069.
+
+These runs failed on the way to 74764e0. Nineteen others passed; in one, the repository filled, and writes were refused for 50 s.
 
 | Engine | Seed | Where | Why it failed |
 |---|--:|---|---|
