@@ -56,6 +56,20 @@ avoid both costs, but a binned file may hold diverged log, and we did not want t
 of any backlog. The chosen one uses them only while the standby also stores log four times as fast as the primary saves it.
 Five rounds of that gave 9, 16, 21, 35 and 36 ms.
 
+## Result
+
+Eight alternated pairs on an idle machine, traced as above. No stall among 0.2.1's had a slow discard in it.
+
+| p99, ms | 0.2.0 | 0.2.1 |
+|---|---|---|
+| Quiet | 7.3, 43, 7.9, 17, 89, 5.2, 5.1, 15 | 7.4, 3.9, 4.2, 5.2, 5.7, 5.8, 4.5, 6.7 |
+| In the backup | 12, 8.0, 17, 16, 15, 6.8, 8.4, 10 | 9.2, 15, 5.2, 8.4, 8.3, 6.6, 25, 7.8 |
+| In the rejoin | 214, 60, 330, 321, 90, 219, 242, 293 | 9, 14, 14, 14, 14, 30, 12, 20 |
+| Rate in the rejoin, thousands | 37, 39, 30, 33, 39, 36, 36, 33 | 39 or 40 |
+
+The rejoin took 1.0 to 1.2 s with either. In the two slow backups the disk held up the flushers for about 10 ms, beside the
+backup's and the checkpointers' writes.
+
 ## The cost
 
 Five nodes held back 1 to 2 GB of disk at peak, and up to 5 GB just after a rejoin. The disk below slows fourfold once some
