@@ -3,10 +3,16 @@
 The tag `baseline` (`cb67008`) is the version from which the work on speed began. All runs are of the outside drill, with
 five nodes on an idle 32-core virtual machine. Such machines differ up to twofold, so compare only within a table.
 
+## Version 0.2.1
+
+[The manual](../docs/performance.md#beside-the-baseline) has seven alternated pairs with `e231229`. The rejoin, its p99 and the
+restore gained by more than the spread. The tail that 0.2.0 had lost is back; [stalls](stalls.md) has the cause, which was neither
+of the two that are guessed at below. The top rate was lower in five pairs and higher in two. It followed the host's load, but a small loss is not ruled out.
+
 ## Version 0.2.0
 
-[The manual](../docs/performance.md#beside-postgresql) has seven alternated pairs with `74764e0`. The rejoin, the outage and the
-restore gained by more than the spread. Top rates overlap. The tail got worse:
+In seven alternated pairs with `74764e0`, the rejoin (1.7 to 1.0 s), the outage (0.26 to 0.13) and the
+restore (2.1 to 0.8) gained by more than the spread. Top rates overlap. The tail got worse:
 
 | `ledger` at 40,000 a second, pair | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
 |---|--:|--:|--:|--:|--:|--:|--:|

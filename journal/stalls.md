@@ -81,3 +81,16 @@ Five nodes held back 1 to 2 GB of disk at peak, and up to 5 GB just after a rejo
 | Rejoin, s | 4.0, 3.9, 4.1, 3.5 | 4.3, 4.7, 6.3, 5.0 | 4.0, 3.6 | 4.0, 6.1 |
 
 In both rejoins of 6 s the disk had fallen to 1.1 GB/s. So a disk that is already saturated, and slows as it fills, can lose by this.
+
+**On a memory file system the cost can be large,** and we found it only in the full benchmark. Seconds to rejoin at peak, with
+`bench/failover.py`, alternated:
+
+| Machine | 0.2.0's pace | 0.2.1 | 0.2.1, with the trickle taken out |
+|---|---|---|---|
+| Its host takes free memory back | 1.0, 0.9, 4.0, 3.3; 0.7, 1.0, 3.6, 6.3 | 1.0, 21, 19, 12; 1.0, 19, 23, 12 | 0.9, 1.0, 4.1, 2.3 |
+| It keeps its memory: median and two worst of 20 | 0.92; 9.8 and 9.9 | 0.92; 1.3 and 11.0 | |
+
+So the trickle is the cause. A node that catches up by pages bins its whole log, 2 to 3 GB, and makes as much anew. It probably used
+to get back memory that had just been freed; now the host must back all of it, at about the log's own rate, and the node barely gains.
+We kept the trickle, since a ledger lives on disks, where it ends stalls that every client feels. The better design, not
+built, is for that node to keep its old segments as spares. That needs the argument about diverged log to be made first.
