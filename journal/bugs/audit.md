@@ -110,7 +110,7 @@ Test: `test_a_backup_from_a_lagging_standby_covers_what_was_saved_when_it_began`
 
 ## The manual, read again
 
-Fourteen tests in `test_operator.py` cover sentences that nothing checked. With a walk through the manual on separate
+Fourteen new tests, most in `test_operator.py`, cover sentences that nothing checked. With a walk through the manual on separate
 machines, they found one flaw in the program: `backup verify --sql` could not read a pipe, and now can. The manual lacked four facts:
 
 - `init` must reach the repository.

@@ -278,13 +278,16 @@ def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_sh
     shard.run("compare")
 
 
-def test_a_query_that_holds_clean_up_back_too_long_fails_and_is_never_wrong(new_shard):
-    shard = ledger(new_shard().up(settings=["standby_hold_time=500ms"]))
+@pytest.mark.parametrize(
+    ("limit", "repeats"), [("standby_hold_time=500ms", 200), ("standby_hold_log=4MiB", 20000)]
+)
+def test_a_query_that_holds_clean_up_back_too_long_fails_and_is_never_wrong(new_shard, limit, repeats):
+    shard = ledger(new_shard().up(settings=[limit]))
     with psycopg.connect(shard.conninfo("n2"), autocommit=True) as session:
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
 
         def churn_and_read():
-            shard.sql("UPDATE t SET memo = repeat(md5(memo), 200)")
+            shard.sql(f"UPDATE t SET memo = repeat(md5(memo), {repeats})")
             assert session.execute("SELECT memo FROM t").fetchall() == [("first",)]
 
         with pytest.raises(errors.SerializationFailure):

@@ -10,7 +10,6 @@ import urllib.error
 import psycopg
 import pytest
 from harness import PROGRAM, ROOT, SMALL, Payments, eventually, position, set_flags, sql, tideline
-from psycopg import errors
 from real_shard import Machines
 
 from .test_manual import ledger
@@ -187,19 +186,6 @@ def test_s3_settings_that_are_unset_come_from_the_environment(new_shard, s3):
     environment["AWS_SECRET_ACCESS_KEY"] = "wrong"
     assert tideline("backup", "list", "--repo", url, env=environment, check=False).returncode == 1
     assert "complete" in tideline("backup", "list", "--repo", url, *set_flags(s3), env=environment).stdout
-
-
-def test_a_standbys_query_that_outlasts_standby_hold_log_fails_and_is_never_wrong(new_shard):
-    shard = ledger(new_shard().up(settings=["standby_hold_log=4MiB"]))
-    with psycopg.connect(shard.conninfo("n2"), autocommit=True) as session:
-        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
-
-        def churn_and_read():
-            shard.sql("UPDATE t SET memo = repeat(md5(memo), 20000)")
-            assert session.execute("SELECT memo FROM t").fetchall() == [("first",)]
-
-        with pytest.raises(errors.SerializationFailure):
-            eventually("the snapshot is too old", churn_and_read)
 
 
 def test_an_etcd_of_one_member_grows_as_the_manual_says(folder, spawn):
