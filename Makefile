@@ -29,7 +29,7 @@ test: build/build.ninja
 	@scripts/released.sh
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
-	$(if $(wildcard tests/*/*.py),$(PYTHON) -m pytest $(ARGS))
+	$(PYTHON) -m pytest -n auto --dist loadgroup --durations 20 $(ARGS)
 
 torture: build
 	@scripts/install.sh run
@@ -45,9 +45,10 @@ bench: build
 	@scripts/tools.sh postgres minio
 	$(PYTHON) bench/run.py $(ARGS)
 
-package: build
-	@scripts/install.sh package
-	scripts/package.sh
+package:
+	@scripts/install.sh build run package
+	scripts/optimize.sh
+	scripts/package.sh . build-package
 
 lint:
 	@scripts/install.sh build lint
@@ -58,12 +59,13 @@ lint:
 sanitize: sanitize-address sanitize-thread
 sanitize-address: SANITIZERS := address,undefined
 sanitize-thread: SANITIZERS := thread
+# ASan's memmem checks the whole text at each search, which makes one test quadratic.
 sanitize-address sanitize-thread:
 	@scripts/install.sh build run sanitize
 	@scripts/tools.sh minio
 	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_SANITIZE=$(SANITIZERS)
 	ninja -C build-$@ -j $(JOBS)
-	UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1 $(CTEST) build-$@
+	ASAN_OPTIONS=intercept_memmem=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@
 
 clean:
-	rm -rf build build-sanitize-* tideline_*.deb
+	rm -rf build build-package build-sanitize-* tideline_*.deb

@@ -126,7 +126,8 @@ def as_felt(args: argparse.Namespace, load: Generator, fault: str, at: float) ->
     return {
         "fault": fault,
         "outages": outages,
-        "away": load.window(at, back_at),
+        "away": load.spans(at, back_at),
+        "back": load.spans(back_at, back_at + args.rejoin_s),
         # Only the node knows how long its return took; the report picks that window.
         "return": [load.window(back_at, back_at + seconds + 1) for seconds in range(int(args.rejoin_s))],
     }

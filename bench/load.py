@@ -18,6 +18,7 @@ from typing import Any, NamedTuple
 from shards import sql
 
 PERCENTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p999_ms": 0.999}
+SPAN_S = 5
 
 
 class Sample(NamedTuple):
@@ -77,6 +78,14 @@ class Load:
         seconds = max(min(end, self.ended) - max(start, self.began), 1e-3)
         figures = {"acknowledged": waits.total(), "tps": round(waits.total() / seconds)}
         return figures | {name: percentile(waits, share) for name, share in PERCENTILES.items()}
+
+    def spans(self, start: float, end: float) -> dict[str, Any]:
+        """The same, with the rate and p99 of every few seconds, since a bad moment hides in a long window."""
+        starts = [start + SPAN_S * index for index in range(round((end - start) / SPAN_S))]
+        each = [self.window(at, min(at + SPAN_S, end)) for at in starts]
+        return self.window(start, end) | {
+            f"{name}_by_span": [round(span[name]) for span in each] for name in ("tps", "p99_ms")
+        }
 
 
 class Pgbench(Load):

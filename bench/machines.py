@@ -27,7 +27,7 @@ import faults
 import tools
 import workload
 from faults import Figures, Schedule, sleep_until, status
-from load import Generator, Heartbeat, lag_s, series
+from load import SPAN_S, Generator, Heartbeat, lag_s, series
 from shards import position
 
 LOGIN_S = 15
@@ -74,19 +74,25 @@ def node(args: argparse.Namespace) -> Figures:
 
 
 def delays(args: argparse.Namespace, start: float, end: float) -> Figures:
-    """The worst in that time, and the rate of log."""
+    """How far the standbys and the archive were behind, each second and at worst, and the rate of log."""
     sleep_until(start)
     reports = [(time.time(), status(args))]
-    conninfos, worst = [node["conninfo"] for node in reports[0][1]["nodes"]], 0.0
-    while time.time() < end - 2:
-        time.sleep(1)
-        worst = max(worst, *map(lag_s, conninfos))
-        reports.append((time.time(), status(args)))
+    standbys = [node["conninfo"] for node in reports[0][1]["nodes"] if node["state"] != "primary"]
+    lags: list[list[float]] = []
+    with ThreadPoolExecutor() as pool:
+        while time.time() < end - 2:
+            time.sleep(1)
+            lags.append([round(min(lag, 999), 1) for lag in pool.map(lag_s, standbys)] or [0])
+            reports.append((time.time(), status(args)))
     log_bytes = position(reports[-1][1]["saved_lsn"]) - position(reports[0][1]["saved_lsn"])
+    archive = [round(report["archive_delay_seconds"] or 0, 1) for _, report in reports]
     return {
         "log_mb_s": round(log_bytes / 1e6 / max(reports[-1][0] - reports[0][0], 1)),
-        "worst_standby_lag_s": round(min(worst, 999), 2),
-        "worst_archive_delay_s": max(report["archive_delay_seconds"] or 0 for _, report in reports),
+        "worst_standby_lag_s": max(map(max, lags), default=0),
+        "worst_successor_lag_s": max(map(min, lags), default=0),
+        "worst_archive_delay_s": max(archive),
+        "standby_lags_s": [max(each) for each in lags[::SPAN_S]],
+        "archive_delays_s": archive[::SPAN_S],
     }
 
 
@@ -110,7 +116,7 @@ def client(args: argparse.Namespace) -> Figures:
         )
         result["top"] = delays(args, *phases["top"])
         top.finish()
-        result["top"] |= top.window(*phases["top"])
+        result["top"] |= top.spans(*phases["top"])
         acknowledged = top.acknowledged
     flags = [f"--start-at={phases['quiet'][0] - faults.WARM_S}", *(["--no-check"] if args.no_check else [])]
     load = Generator(args, anywhere, faults.WARM_S + schedule.end - phases["quiet"][0], args.rate, *flags)
@@ -118,10 +124,10 @@ def client(args: argparse.Namespace) -> Figures:
         backup = pool.submit(back_up, args, phases["backup"][0]) if args.backup_s else None
         result |= {phase: delays(args, *span) for phase, span in phases.items() if phase != "top"}
         load.finish()
-    result["quiet"] |= load.window(*phases["quiet"])
+    result["quiet"] |= load.spans(*phases["quiet"])
     if backup:
         began, (ended, complete) = phases["backup"][0], backup.result()
-        result["backup"] |= load.window(began, min(ended, phases["backup"][1]))
+        result["backup"] |= load.spans(began, min(ended, phases["backup"][1]))
         result["backup"] |= {"seconds": round(ended - began, 1), "complete": complete}
     result["faults"] = [faults.as_felt(args, load, fault, at) for fault, at in schedule.faults]
     result["elections"] = status(args)["timeline"] - before["timeline"]

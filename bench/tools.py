@@ -3,11 +3,15 @@
 import os
 import random
 import socket
-from contextlib import ExitStack, suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = Path(os.environ.get("TMPDIR", "/var/tmp"))
+PORTS_A_BLOCK = 100
+
+reservations: list[ExitStack] = []  # This process's ports, the oldest first.
 
 
 def prepare_path() -> None:
@@ -18,20 +22,46 @@ def prepare_path() -> None:
     os.environ["PATH"] = os.pathsep.join(str(folder) for folder in folders if folder)
 
 
-def free_ports(count: int = 100) -> int:
-    """The first of a run of free ports, below those that the kernel gives to outgoing connections."""
+def free_ports(count: int = PORTS_A_BLOCK) -> int:
+    """The first of a run of free ports, below those that the kernel gives to outgoing connections.
+
+    No other caller gets them, even while nothing listens there, until this process ends or leaves
+    `ports_returned()`. If all are taken, its own oldest ones are used again.
+    """
     outgoing = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
-    end = min(32000, max(16000, outgoing))
-    firsts = range(end // 2, end - count, count)
-    for first in random.SystemRandom().sample(firsts, len(firsts)):
-        try:
-            with ExitStack() as sockets:
-                for port in range(first, first + count):
-                    sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            return first
-        except OSError:
-            continue
-    raise OSError(f"found no {count} free ports in a row")
+    end = min(32000, max(16000, outgoing)) // PORTS_A_BLOCK * PORTS_A_BLOCK
+    firsts = range(end // 2 // PORTS_A_BLOCK * PORTS_A_BLOCK, end - count + 1, PORTS_A_BLOCK)
+    while True:
+        for first in random.SystemRandom().sample(firsts, len(firsts)):
+            with suppress(OSError):
+                reservations.append(reserve_ports(range(first, first + count)))
+                return first
+        if not reservations:
+            raise OSError(f"found no {count} free ports in a row")
+        reservations.pop(0).close()
+
+
+def reserve_ports(ports: range) -> ExitStack:
+    """An abstract socket's name is a lock with the same scope as a port, which a crash cannot leave held."""
+    with ExitStack() as locks:
+        for block in ports[::PORTS_A_BLOCK]:
+            locks.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0tideline-ports-{block}")
+        for port in ports:
+            with socket.socket() as probe:
+                probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)  # As servers do, for TIME_WAIT.
+                probe.bind(("127.0.0.1", port))
+        return locks.pop_all()
+
+
+@contextmanager
+def ports_returned() -> Iterator[None]:
+    """On leaving, gives back the ports that were taken inside."""
+    earlier = list(reservations)
+    try:
+        yield
+    finally:
+        while reservations and reservations[-1] not in earlier:
+            reservations.pop().close()
 
 
 def cores() -> int:

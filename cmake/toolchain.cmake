@@ -1,4 +1,7 @@
 set(TIDELINE_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+# A profile saves 3 to 5% of a payment's processor time. It is off since it takes a second build and a
+# training run; `make package` turns it on. See journal/profile-guided-build.md.
+set(TIDELINE_PROFILE "" CACHE STRING "generate or use, as scripts/optimize.sh does")
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
@@ -16,6 +19,18 @@ endif()
 if(TIDELINE_SANITIZE)
   add_compile_options(-O1 -fsanitize=${TIDELINE_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TIDELINE_SANITIZE})
+endif()
+
+# What a statement or its log passes through. The rest is compiled once.
+set(TIDELINE_PROFILED_MODULES base runtime log pages tree txn redo sql pgwire)
+if(TIDELINE_PROFILE STREQUAL "generate")
+  set(TIDELINE_PROFILE_OPTIONS -fprofile-generate -Wno-error)
+  add_link_options(-fprofile-generate)
+elseif(TIDELINE_PROFILE STREQUAL "use")
+  # Whatever the training ran seldom or never is still optimized for speed. Threads lose some counts, and
+  # warnings depend on the counts, so they must not fail a build.
+  set(TIDELINE_PROFILE_OPTIONS -fprofile-use -fprofile-partial-training --param=hot-bb-count-fraction=1000000000
+                               -fprofile-correction -w)
 endif()
 
 find_program(CCACHE ccache)

@@ -66,6 +66,25 @@ against 4.5 before it in a round at a load of 30. Nor did 512 clients flat out f
 Not seen: a processor that is shared fairly with a busy neighbour, since a sleeping task still wakes on time. If all processors are
 capped alike, the role may move once.
 
+## False alarms of 0.3.0
+
+| What moved the role | Cause | Now |
+|---|---|---|
+| Busy loops on all nodes' processors | A disk's delay included the wait for a processor, and only the primary reads | A slice is slow only by more than that slice's own lateness |
+| Both standbys paused for 2 s | An unanswered probe counted in every slice, so silence passed for a lossy link | It counts for half a timeout, and once more when answered |
+| Reasoned only: writers held back by [flow control](flow-control.md) | It does less than its best, which is the sign of a limp | That counts as overload |
+
+Four bursts of 24 busy loops on three cores then moved nothing. A primary that drops a tenth of its packets still gave way, and 95% of
+3,000 a second was back after 1.1 s; a starved one after 0.6 s. One round each; capped and hung disks were not run again.
+
+## A machine too weak to lead
+
+One virtual machine lost 39% of its eight cores' time to its host. It kept up as a standby, and as primary it made 5,600 payments a
+second where its neighbours made 20,000. A standby's work says little about a primary's, so it compares its cores with the primary's
+load, reads its stolen time, and tries its page disk for half a second when that load has risen by 30%. The verdict is one bit, not a
+rank: passing the first member over costs every client another login. It orders elections, switchovers and the archiver's duty, and moves no
+sitting primary. Only the ranking has a test; no election on such machines was measured. A cgroup's quota of processor time is not seen.
+
 ## A silent loss
 
 The election ends about 1.05 s after the cut, as in 0.2.1. Clients that give up on a reply after 0.7 s and share what they

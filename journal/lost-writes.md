@@ -1,5 +1,7 @@
 # Lost writes
 
+This is the design of 0.3.0. [A later entry](bugs/single-files.md) says where it was wrong, and what replaced it.
+
 ## Problem
 
 A page that a disk gives back in an older version has a good checksum, and so do zeros. A primary served such

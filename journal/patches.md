@@ -1,5 +1,7 @@
 # Patches: checkpoints that do not write whole pages
 
+Since 0.4.0 patches are the files of [one store of pending edits](pending-edits.md).
+
 Figures are single runs of the drill with five nodes on one 32-core virtual machine, while other work took 0 to 20 of
 its cores. Its disk changes from minute to minute, so trust the byte counts more than the rates.
 

@@ -156,7 +156,7 @@ rows changed, an incremental backup read 0.25% as much and stored 0.21%.
 | Rejoin at peak in 5 s, worst of 20, with 90% of the rate kept | **Missed** | In memory the rate was kept, and [the time](#losing-a-primary) met in 25 of 40 rounds; fresh memory holds up the rest. On the disk the rate was not kept |
 | The same with 1 GB of diverged pages, and with 20 GB | **Missed** | 10.3 and 8.7 s, at the full rate, on the machine with slow memory. [The journal](rejoin.md#with-data-ten-times-the-cache-at-peak) has a profile |
 | Rejoin after 60 and 300 s down, in a tenth of that time | Met | 1.9 and 1.1 s |
-| Replay on a cold cache at 3 times peak, 900 MB/s | Met† | [0.9 to 2.7 GB/s](../docs/scale.md#2-tb-on-paper) in a restore from a disk. The rejoin of `large` fell short of it |
+| Replay on a cold cache at 3 times peak, 900 MB/s | Met† | [0.9 to 2.7 GB/s](scale-0.2.1.md#size) in a restore from a disk. The rejoin of `large` fell short of it |
 | Write outage of 0.5 s after a crash, 2 s after a silent loss | Met | See above, and [between machines](scale-0.2.1.md#losing-a-node) |
 | p99 of 10 ms at 40,000 a second | Met in memory, and in 13 of 15 runs of `ledger`. **Missed at peak on the disk** | The disk is saturated there. `ledger` had 16 and 19 ms, the second on a busy host. [The journal](stalls.md) has the trace |
 | p99 in a backup at most 1.2 times the quiet one | **Missed on one machine** | 0.9 to 1.8 times in `make bench`, and up to 5.4 on `ledger` at 40,000. The backup shares the primary's cores and disk; [the journal](backup-pace.md) has what was tried. From [a standby's own machine](scale-0.2.1.md#size) it was met |

@@ -3,6 +3,8 @@
 **Problem.** Release 0.2.1 sent the log from the primary five times: to four standbys and to the archive. At 300 MB/s that is
 1.5 GB/s, from a machine whose link carried 450 to 700. A rejoin drew its backlog over the same link as the commits.
 
+[The mesh](mesh.md) came later, and replaced asking for each stripe.
+
 ## Pull, in stripes
 
 A record's checksum covers its position and timeline, so it does not matter who brings it. The standby therefore asks for

@@ -134,3 +134,18 @@ plain sum is only 1.4 times as fast as PostgreSQL's.
 same as text 6.6 us, and the ledger's five-statement payment 8.1 us. With counting, and busy, the point read takes 0.82 us prepared, 1.27 us as an
 unnamed statement and 7.6 us as text. Reading text is cheap enough beside a round
 trip that we did not replace literals by parameters to reuse plans. It would also change which errors constant folding raises.
+
+## Two cliffs
+
+On a million rows and a busy machine, three runs of each release in turn. Each change serves only its own row.
+
+| Statement | 0.3.0 | Now | Change |
+|---|---|---|---|
+| A `date` column against `now()` or `date_trunc` | 124 to 551 ms | 0.1 to 2.1 ms | The comparison implies a range in the column's own type, which only the index uses |
+| One row through ten stacked views that each join | 370 to 655 ms; once, making the views passed 5 s | 0.6 to 6.6 ms | A query keeps its estimates by what was asked |
+
+Casting the bound to a date would have missed rows where a zone skips a day or sets its clocks back across midnight. So the range takes the
+least and the greatest offset within two days, and the comparison as written is still tested.
+
+The wrong guess for the views was that building both a probe and a hash table at each level would double the plan too. With
+kept estimates, 14 levels took under a millisecond, so that was left alone.

@@ -12,7 +12,7 @@ connection had been made by reasoning, on 32 cores, with an engine that did noth
 | Tasks (chosen) | `09dcf22` | A fiber for each session, on a worker for each processor, with one io_uring a worker |
 
 Five machines of 8 cores, cold data, TLS, 128 clients that send eight payments at once. Three alternated runs of 10 s;
-[the manual](../docs/performance.md#on-separate-machines) has the method.
+[Performance of 0.3.0](performance-0.3.0.md#on-separate-machines) has the method.
 
 | | 0.2.1 | Threads | Tasks |
 |---|--:|--:|--:|

@@ -192,3 +192,27 @@ the checks are those of the torture run. The figures are from one run each of e2
 
 In the last two, page writes are limited to 200 MB/s, and every change is found again after a kill. The
 very last needs 26 GB of disk.
+
+## The checks of 0.3.0
+
+All ran on one busy 32-core virtual machine. Torture runs are `make torture ARGS="--seed N --seconds 300"`, several side by side, with
+their seconds summed. No run lost a saved write or gave a wrong answer.
+
+| Check | Commit | Seeds | Seconds | Acknowledged writes | Faults | Rewinds (copied pages) | Restores | Failed |
+|---|---|---|--:|--:|--:|--:|--:|---|
+| Torture | 4e57f32 | 9000 to 9011 | 4,104 | 809,664 | 3,204 | 242 (172) | 573 | 9000, 9004, 9007 |
+| Torture | 819792a | Those three; 9100 for 200 s with `--draw 'repair_of*'` | 1,225 | 320,670 | 1,142 | 85 (50) | 170 | 9100 |
+| Torture | e53b0d7 | 9000 to 9007, for 450 s each | 3,990 | 661,415 | 2,814 | 253 (157) | 473 | None |
+| Witness | 4e57f32 | 9000, `WITNESS_SECONDS=240` | | 176,057 | 71, and 7 rollbacks | 12 | 14 | None |
+| Witness | 819792a | 9001, `WITNESS_SECONDS=60` | | 46,046 | 21, and 2 rollbacks | 4 | 4 | None |
+| The audit's short form | 4e57f32, 819792a | 7 | | | | | | None |
+| Simulation | 819792a | 31,854, from 100000 | | | | | | 101401, 102895, 126642 |
+
+- **9000, 9004 and 9007:** `no progress`. A primary came back empty while the repository hung. It won the election, and waited for the
+  archive until that answered, up to three minutes later. 819792a ranks such a node last, and gives its claim a deadline.
+- **9100:** `crash`. A `backup verify` command died in the C library, as it detached a thread that was just ending. Since e53b0d7 a thread detaches only itself.
+- **101401 and 102895:** `stuck`. Every standby was resynced from a primary that had a damaged page, and none could finish.
+  Since 0.4.0 such a resync fails, and the standby serves again.
+- **126642:** `stuck`. A backup stayed listed as running, as follows when a node dies while its clock is hours ahead. A lease from the future now counts only while it is renewed.
+
+0.3.0 had no torture run under sanitizers, and no audit at peak load or on separate machines.

@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=6eb3df99e4ea26542210a949f76d814792723860 # 0.2.1
+commit=d8d19d646fcd70380fe97a15fb73b90beb8ef0a3 # 0.3.0
 folder=.cache/released
 [[ -x $folder/tideline && $(cat "$folder/commit" 2>/dev/null) == "$commit" ]] && exit 0
 rm -rf "$folder"

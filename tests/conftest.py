@@ -10,17 +10,63 @@ from harness import LocalShard, eventually, require_tool, tideline
 from postgres import running_postgres
 from real_shard import Machines
 
-from bench.tools import free_ports
+from bench.tools import SCRATCH, cores, free_ports, memory_mb, ports_returned
+
+# Begun first, so that no long test is left to run alone at the end. See pytest's --durations.
+LONGEST_FIRST = (
+    "test_promises_hold_under_faults",
+    "audit/test_audit.py",
+    "test_either_version_leads_the_other",
+    "tests/witness/",
+    "test_repeatable_read_sees_its_own_writes",
+    "test_torture.py",
+    "test_machines.py",
+    "test_etcd.py",
+    "test_mending.py",
+    "test_relays.py",
+    "test_differential.py",
+    "test_alerts.py",
+    "test_model.py",
+    "tests/cluster/",
+)
+# A test may run five nodes and their load, and write a few GB.
+CORES_A_WORKER, MEMORY_MB_A_WORKER, DISK_BYTES_A_WORKER = 3, 4096, 3 * 10**9
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    room = shutil.disk_usage(SCRATCH).free // DISK_BYTES_A_WORKER
+    return max(1, min(cores() // CORES_A_WORKER, memory_mb() // MEMORY_MB_A_WORKER, room))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    def rank(item):
+        matches = (index for index, name in enumerate(LONGEST_FIRST) if name in item.nodeid)
+        return next(matches, len(LONGEST_FIRST))
+
+    items.sort(key=rank)
+
+
+@pytest.fixture(autouse=True)
+def ports():
+    """Set up first, so a test's ports stay reserved until all its programs have stopped."""
+    with ports_returned():
+        yield
 
 
 @pytest.fixture
 def folder():
     """Scratch space on a real disk. What the processes in it logged is shown if the test fails."""
-    path = Path(tempfile.mkdtemp(prefix="tideline-test-", dir=os.environ.get("TMPDIR", "/var/tmp")))
+    path = Path(tempfile.mkdtemp(prefix="tideline-test-", dir=SCRATCH))
     yield path
+    holds = []
     for log in sorted([*path.glob("*.log"), *path.glob("*/*.log")]):
-        print(f"--- {log.relative_to(path)}\n{log.read_text(errors='replace')[-4000:]}")
+        text = log.read_text(errors="replace")
+        print(f"--- {log.relative_to(path)}\n{text[-4000:]}")
+        holds += [line for line in text.splitlines() if "worker.held" in line]
     shutil.rmtree(path)
+    assert not holds, "a session kept its worker from others; see src/runtime/holds.h"
 
 
 @pytest.fixture

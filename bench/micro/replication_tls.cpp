@@ -1,4 +1,4 @@
-// The processor time that each end of a lane spends on a megabyte, over loopback.
+// The processor time that each end of a conduit spends on a megabyte, over loopback.
 #include <ctime>
 
 #include "base/certificates.h"
@@ -21,19 +21,19 @@ double thread_us_a_mb() {
 void measure(const char* name, const PeerIdentity& self) {
   const auto server = start_server(self);
   const auto service =
-      server->serve(Purpose::kFeed, [&](PeerConnection& lane, const std::stop_token&) -> Result<> {
+      server->serve(Purpose::kFeed, [&](PeerConnection& conduit, const std::stop_token&) -> Result<> {
         const Bytes chunk(kChunkBytes, 'x');
         for (std::size_t sent = 0; sent < kChunks; ++sent)
-          TRY(lane.send_with_bulk(1, "header", chunk, kNever));
+          TRY(conduit.send_with_bulk(1, "header", chunk, kNever));
         fmt::print("{}: sender {:.0f} us a MB", name, thread_us_a_mb());
-        return lane.send(1, "");
+        return conduit.send(1, "");
       });
   start_task("receiver", [&](const std::stop_token&) {
-    const auto lane = must(PeerConnection::connect(self, server->address(), Purpose::kFeed, kNever));
+    const auto conduit = must(PeerConnection::connect(self, server->address(), Purpose::kFeed, kNever));
     const AlignedBuffer buffer(kChunkBytes);
     for (std::size_t received = 0; received <= kChunks; ++received) {
       ByteSpan room = buffer.span();
-      must(lane->receive_with_bulk(room, kNever));
+      must(conduit->receive_with_bulk(room, kNever));
     }
     fmt::print(", receiver {:.0f}\n", thread_us_a_mb());
   }).join();

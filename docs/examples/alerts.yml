@@ -193,3 +193,60 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Automatic failover of {{ $labels.shard }} has been off for two hours."
+
+      - alert: TidelineOneFaultFromOutage
+        expr: >
+          max by (shard) (max by (shard, as) (tideline_rehearsal_passed) == 0)
+          and on (shard) min by (shard) (tideline_standby_connected) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "All nodes of {{ $labels.shard }} run, but it would not survive the loss of each."
+
+      - alert: TidelineLockHeld
+        expr: tideline_blocking_transaction_seconds > 5
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "A transaction on {{ $labels.shard }} that is {{ $value | humanizeDuration }} old holds others up."
+
+      # The sessions that wait are the rate of commits times their wait.
+      - alert: TidelineCommitsSlow
+        expr: >
+          avg_over_time(tideline_sessions_waiting[1m]) >= 2
+          > ignoring (cause) group_left () 0.05 * rate(tideline_commit_seconds_count[1m])
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Commits on {{ $labels.shard }} wait over 50 ms each for: {{ $labels.cause }}."
+
+      - alert: TidelineAtItsLimit
+        expr: >
+          avg_over_time(tideline_sessions_waiting{cause=~"processor|flow_control"}[1m])
+          >= ignoring (cause) group_left () 2 * tideline_cores
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} takes all that it can. The limit is: {{ $labels.cause }}."
+
+      - alert: TidelineCommitRateFell
+        expr: >
+          sum by (shard) (rate(tideline_commit_seconds_count[2m]))
+          < (sum by (shard) (rate(tideline_commit_seconds_count[1h])) > 10) / 4
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.shard }} commits under a quarter of what it did in the last hour."
+
+      - alert: TidelineManyRollbacks
+        expr: rate(tideline_rollbacks_total[5m]) > 1 > rate(tideline_commit_seconds_count[5m]) / 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over a tenth of the writing transactions on {{ $labels.shard }} fail or roll back."
+
+      - alert: TidelineOldTransaction
+        expr: tideline_oldest_transaction_seconds > 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "A transaction on {{ $labels.node }} of {{ $labels.shard }} is {{ $value | humanizeDuration }} old."

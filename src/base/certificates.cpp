@@ -149,6 +149,32 @@ Result<std::string> renew_certificate(const Identity& authority, const std::stri
   return signed_text(renewed.get(), issuer_key.get());
 }
 
+Result<> check_certificate(const std::string& chain, const std::string& authorities,
+                           const std::string& host) {
+  const openssl::Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
+  const Memory roots = memory_of(authorities);
+  while (const Certificate root = next_certificate(roots)) X509_STORE_add_cert(trusted.get(), root.get());
+  const Memory links = memory_of(chain);
+  const Certificate leaf = next_certificate(links);
+  TRY(require(leaf != nullptr, "read the certificate"));
+  const auto free_all = [](STACK_OF(X509) * all) { sk_X509_pop_free(all, X509_free); };
+  const std::unique_ptr<STACK_OF(X509), decltype(free_all)> between(sk_X509_new_null());
+  while (Certificate link = next_certificate(links)) sk_X509_push(between.get(), link.release());
+
+  const openssl::Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  TRY(require(X509_STORE_CTX_init(check.get(), trusted.get(), leaf.get(), between.get()) == 1 &&
+                  X509_STORE_CTX_set_default(check.get(), "ssl_server") == 1,
+              "check the certificate"));
+  X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
+  if (X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str()) != 1)
+    X509_VERIFY_PARAM_set1_host(wanted, host.data(), host.size());
+  const bool accepted = X509_verify_cert(check.get()) == 1;
+  ERR_clear_error();
+  if (accepted) return {};
+  return fail(ErrorCode::kInvalid, "other nodes would refuse this certificate from {}: {}", host,
+              X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
 std::vector<std::chrono::sys_seconds> certificate_ends(const std::string& text) {
   std::vector<std::chrono::sys_seconds> ends;
   const Memory memory = memory_of(text);

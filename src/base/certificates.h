@@ -25,6 +25,10 @@ struct Identity {
 [[nodiscard]] Result<std::string> renew_certificate(const Identity& authority,
                                                     const std::string& certificate);
 
+// Whether a peer that trusts `authorities` would accept `chain` from `host` now. Both are in PEM.
+[[nodiscard]] Result<> check_certificate(const std::string& chain, const std::string& authorities,
+                                         const std::string& host);
+
 // When each certificate in a PEM text stops being valid.
 [[nodiscard]] std::vector<std::chrono::sys_seconds> certificate_ends(const std::string& text);
 

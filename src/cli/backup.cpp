@@ -1,15 +1,17 @@
 // `tideline backup ...`
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "cli/backup_driver.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/restore.h"
-#include "node/repo_settings.h"
-#include "node/sql_check.h"
-#include "node/units.h"
+#include "node/config/repo_settings.h"
+#include "node/config/units.h"
+#include "node/duties/sql_check.h"
 #include "repo/claim.h"
 #include "repo/expire.h"
+#include "repo/inspection.h"
 #include "repo/verify.h"
 
 namespace tideline::cli {
@@ -17,6 +19,8 @@ namespace {
 
 using repo::BackupInfo;
 using repo::BackupState;
+
+constexpr Duration kListInspectionTime = 10s;
 
 struct BackupFlags {
   RepoChoice repo;
@@ -52,15 +56,19 @@ Json json_of(const std::vector<BackupInfo>& backups) {
   return all;
 }
 
-void print_table(const std::vector<BackupInfo>& backups) {
+void print_table(const repo::Inspection& seen) {
+  const std::vector<BackupInfo>& backups = seen.overview.backups;
   Table table({"ID", "STATE", "KIND", "STARTED", "TOOK", "TIMELINE", "START", "END", "SIZE"});
   for (const BackupInfo& backup : backups) {
     const bool complete = backup.state == BackupState::kComplete;
-    const Colour colour = complete                               ? Colour::kGreen
-                          : backup.state == BackupState::kFailed ? Colour::kRed
-                                                                 : Colour::kYellow;
-    table.add({backup.id, paint(colour, name_of(backup.state)),
-               backup.parent.empty() ? "full" : "incremental", format_time_briefly(backup.started_at),
+    const std::string state =
+        seen.why_broken(backup)                      ? paint(Colour::kRed, "broken")
+        : backup.abandoned_by(seen.overview.history) ? paint(Colour::kYellow, "abandoned")
+        : complete                                   ? paint(Colour::kGreen, "complete")
+                   : paint(backup.state == BackupState::kFailed ? Colour::kRed : Colour::kYellow,
+                           name_of(backup.state));
+    table.add({backup.id, state, backup.parent.empty() ? "full" : "incremental",
+               format_time_briefly(backup.started_at),
                backup.ended_at
                    ? format_duration(std::max(*backup.ended_at, backup.started_at) - backup.started_at)
                    : "-",
@@ -69,7 +77,12 @@ void print_table(const std::vector<BackupInfo>& backups) {
   }
   fmt::print("{}", table.to_string());
   for (const BackupInfo& backup : backups) {
-    if (!backup.failure.empty()) fmt::print("{}: {}\n", backup.id, printable(backup.failure));
+    if (const std::string why = seen.why_broken(backup).value_or(backup.failure); !why.empty()) {
+      fmt::print("{}: {}\n", backup.id, printable(why));
+    } else if (backup.abandoned_by(seen.overview.history)) {
+      fmt::print("{}: its history was given up; it restores with --timeline {}\n", backup.id,
+                 backup.timeline.number);
+    }
   }
 }
 
@@ -101,14 +114,36 @@ Result<> create(const BackupFlags& flags) {
   return {};
 }
 
+Result<> cancel(const BackupFlags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
+  const std::vector<std::string> ids = TRY(cancel_backups(link, flags.request.id));
+  for (const std::string& id : ids) fmt::print("Backup {} is cancelled, and lists as failed.\n", id);
+  return {};
+}
+
 Result<> list(const BackupFlags& flags) {
-  const std::vector<BackupInfo> backups = TRY(backups_in(TRY(flags.repo.load())));
+  const auto repository = TRY(open_repository(TRY(flags.repo.load())))->patient({});
+  const Instant began = now();
+  auto looked = repo::Inspector().look(*repository, Lsn(), std::numeric_limits<std::int32_t>::max(), {},
+                                       kListInspectionTime);
+  if (!looked && repo::is_about_contents(looked.error())) {
+    looked = repo::Inspection{.overview = {.backups = TRY(backups_in(TRY(flags.repo.load())))}};
+    note("The archive cannot be read, so none of these is known to restore; run `tideline backup verify`.");
+  }
+  const repo::Inspection seen = TRY(std::move(looked));
+  if (now() - began >= kListInspectionTime) note("Only the newer backups were searched for lost objects.");
   if (flags.json) {
-    print_json(json_of(backups));
-  } else if (backups.empty()) {
+    Json all = Json::array();
+    for (const BackupInfo& backup : seen.overview.backups) {
+      Json& json = all.emplace_back(json_of(backup));
+      json["abandoned"] = backup.abandoned_by(seen.overview.history);
+      if (const auto why = seen.why_broken(backup)) json.update({{"state", "failed"}, {"failure", *why}});
+    }
+    print_json(all);
+  } else if (seen.overview.backups.empty()) {
     fmt::print("There are no backups yet. Take one with `tideline backup create`.\n");
   } else {
-    print_table(backups);
+    print_table(seen);
   }
   return {};
 }
@@ -177,11 +212,14 @@ Result<> verify(const BackupFlags& flags) {
   const Config config = TRY(flags.repo.load());
   const auto repository = TRY(open_repository(config));
   const Path parent = flags.work_dir.empty() ? "/var/tmp" : flags.work_dir;
-  repo::VerifyRequest request{.target = TRY(flags.target.target()),
+  repo::VerifyRequest request{.shard = flags.repo.url.empty() ? config.shard : "",
+                              .target = TRY(flags.target.target()),
                               .restore = restore_options(config),
                               .work_dir = parent / ("tideline-verify-" + random_hex(4))};
   if (!flags.sql_file.empty()) {
-    request.check = [&config, sql = TRY(read_file(flags.sql_file))](const Path& data_dir) {
+    const Bytes sql = TRY(read_file(flags.sql_file));
+    request.check_checksum = crc32c(sql);
+    request.check = [&config, sql](const Path& data_dir) {
       return run_sql_checks(
           config, data_dir, sql, [](const std::string& row) { note(printable(row)); }, interruption());
     };
@@ -194,7 +232,12 @@ Result<> verify(const BackupFlags& flags) {
   print_report(report, flags);
   if (report.stored_as.empty())
     note("The report could not be stored: the repository cannot be written from here.");
-  if (report.problems.empty()) return {};
+  if (report.problems.empty()) {
+    for (const repo::Finding& finding : TRY(repo::read_findings(*repository, {})))
+      note(fmt::format("An earlier failure still stands: \"{}\", in {}.", finding.check.describe(),
+                       finding.report));
+    return {};
+  }
   std::string problems;
   for (const std::string& problem : report.problems) problems += "\n  " + printable(problem);
   return fail(ErrorCode::kCorrupt,
@@ -205,8 +248,9 @@ Result<> init(const BackupFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.repo.shard));
   const ShardRecord record = TRY(link.store().read(link.config().shard));
   TRY(keep_owners(link.config()));
-  TRY(TRY(repo::Repository::open(repository_options(link.config(), record.id)))->create({}));
-  fmt::print("{} is this shard's repository. If it is new, take a backup now.\n", link.config().repo);
+  TRY(TRY(repo::Repository::open(repository_options(link.config(), record.id)))->adopt({}));
+  fmt::print("{} is this shard's repository. If it is new or an old copy, take a backup now.\n",
+             link.config().repo);
   return {};
 }
 
@@ -239,6 +283,8 @@ void add_backup_commands(Command program) {
   auto& flags = program.flags<BackupFlags>();
   Command backup = program.add("backup", "Take, list, verify and expire backups");
 
+  // --incremental reads and stores only what changed. It is off since its restore needs the backups below;
+  // use it between full ones, as the schedule does. See journal/repository.md.
   backup
       .add("create", "Take a backup under load. Exits with 0 only when it is complete",
            {"tideline backup create --dir /var/tmp/shard",
@@ -253,6 +299,11 @@ void add_backup_commands(Command program) {
       .shard(flags.repo.shard)
       .json(flags.json)
       .run([&flags] { return create(flags); });
+
+  backup.add("cancel", "End a running backup, scheduled or not", {"tideline backup cancel"})
+      .option("[ID]", flags.request.id, "From `backup list`; by default every one that runs")
+      .shard(flags.repo.shard)
+      .run([&flags] { return cancel(flags); });
 
   Command listing =
       backup.add("list", "List backups, oldest first", {"tideline backup list --repo /mnt/backups/ledger"});
@@ -270,6 +321,8 @@ void add_backup_commands(Command program) {
   flags.repo.add_options(verifying);
   verifying.json(flags.json).run([&flags] { return verify(flags); });
 
+  add_backup_report_commands(backup);
+
   Command expiring = backup.add("expire", "Remove old backups, and the log that only they need",
                                 {"tideline backup expire --keep 7 --dry-run --dir /var/tmp/shard"});
   expiring.option("--keep N", flags.keep, "How many complete backups stay, with all that they build on")
@@ -285,7 +338,8 @@ void add_backup_commands(Command program) {
       .run([&flags] { return claim(flags); });
 
   backup
-      .add("init", "Begin an empty repository for a shard whose old one is lost or left behind",
+      .add("init",
+           "Begin an empty repository, or accept an old copy, when the last one is lost or left behind",
            {"tideline backup init"})
       .shard(flags.repo.shard)
       .run([&flags] { return init(flags); });

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/output.h"
-#include "node/standby_backup.h"
+#include "node/duties/standby_backup.h"
 
 namespace tideline::cli {
 namespace {
@@ -122,6 +122,21 @@ Result<const NodeView*> default_source(const ShardLink& link, const Survey& surv
 }
 
 }  // namespace
+
+Result<Names> cancel_backups(const ShardLink& link, const std::string& id) {
+  Names cancelled;
+  for (const NodeView& node : link.survey().nodes) {
+    if (!node.answers()) continue;
+    for (const Json& run : node.status.value("running_backups", Json::array())) {
+      if (!id.empty() && run.at("id") != id) continue;
+      TRY(link.call(node.member, "backup.cancel", {{"id", run.at("id")}}));
+      cancelled.push_back(run.at("id"));
+    }
+  }
+  if (!cancelled.empty()) return cancelled;
+  return fail(ErrorCode::kNotFound, "no node that answers runs {}; see `tideline backup list`",
+              id.empty() ? "a backup" : "that backup");
+}
 
 Result<> drive_backup(const ShardLink& link, repo::BackupRequest request,
                       const std::vector<std::string>& from) {

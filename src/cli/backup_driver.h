@@ -11,4 +11,7 @@ namespace tideline::cli {
 [[nodiscard]] Result<> drive_backup(const ShardLink& link, repo::BackupRequest request,
                                     const std::vector<std::string>& from);
 
+// Ends the running backup `id`, or all if that is empty, and gives their ids.
+[[nodiscard]] Result<Names> cancel_backups(const ShardLink& link, const std::string& id);
+
 }  // namespace tideline::cli

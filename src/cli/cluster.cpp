@@ -78,6 +78,8 @@ Result<> create(const LocalShard& shard, const UpFlags& flags) {
   if (!flags.from_repo.empty()) {
     settings.push_back("repo=" + flags.from_repo);
     TRY(restore_into(TRY(Config::from_overrides(settings)), flags.target, first_data));
+    // A lone node is a copy to read from, and should not begin with a backup.
+    if (flags.node_count() > 1) TRY(pass_on_schedule(TRY(Config::from_overrides(settings)), first_data));
     TRY(replace_file(shard.dir() / kOriginFile, flags.origin()));
   } else if (path_exists(first_data)) {
     return fail(ErrorCode::kExists, "{} is left from something else; remove it, or choose another --dir",

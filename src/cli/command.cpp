@@ -5,7 +5,7 @@
 #include <charconv>
 #include <cstdlib>
 
-#include "node/units.h"
+#include "node/config/units.h"
 #include "runtime/ownership.h"
 
 namespace tideline::cli {
@@ -100,7 +100,7 @@ Command& Command::option(const std::string& name, std::string& into, const std::
 }
 
 Command& Command::option(const std::string& name, std::vector<std::string>& into, const std::string& help) {
-  describe(*app_->add_option(flag_of(name), into, help)->allow_extra_args(false), name);
+  describe(*app_->add_option(flag_of(name), into, help)->allow_extra_args(!name.starts_with('-')), name);
   return *this;
 }
 
@@ -150,7 +150,9 @@ Command& Command::json(bool& into) { return flag("--json", into, "Report as JSON
 
 void Command::run(std::function<Result<>()> action) {
   app_->require_subcommand(0);
-  app_->callback([program = program_, action = std::move(action)] { program->chosen = action; });
+  app_->callback([program = program_, action = std::move(action)] {
+    if (!program->chosen) program->chosen = action;  // A subcommand's comes first.
+  });
 }
 
 }  // namespace tideline::cli

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "node/config.h"
+#include "node/config/config.h"
 #include "runtime/clock.h"
 
 namespace CLI {

@@ -5,8 +5,8 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
+#include "node/config/units.h"
 #include "node/node.h"
-#include "node/units.h"
 #include "repair/page_comparison.h"
 #include "replication/page_service.h"
 

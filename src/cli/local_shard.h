@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cli/process.h"
-#include "node/config.h"
+#include "node/config/config.h"
 
 namespace tideline::cli {
 

@@ -8,7 +8,9 @@
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "cli/shard_link.h"
+#include "repo/abandoned.h"
 #include "repo/commit_list.h"
+#include "sql/engine.h"
 #include "txn/summary.h"
 
 namespace tideline::cli {
@@ -16,6 +18,9 @@ namespace {
 
 using txn::CommitSummary;
 using txn::Operation;
+using Write = CommitSummary::Write;
+
+enum class Match : std::uint8_t { kNo, kPerhaps, kYes };
 
 struct LogFlags {
   RepoChoice repo;
@@ -45,34 +50,83 @@ class Describer {
 
   [[nodiscard]] bool knows_names() const { return link_.has_value(); }
 
-  [[nodiscard]] Result<Json> writes_of(const Bytes& summary) const {
-    if (summary.empty()) return Json::array();
-    if (link_) return TRY(link_->call(member_, "describe", {{"summary", to_base64(summary)}})).at("writes");
-    constexpr std::array kActions = {"insert", "update", "delete", "create", "drop"};
+  // The first writes with their keys, then each other table and action.
+  Result<Json> writes_of(const CommitSummary& summary) {
     Json writes = Json::array();
-    for (const auto& [tree, operation, key] : TRY(CommitSummary::decode(summary)).writes) {
-      const bool named = operation == Operation::kDropTree && !key.empty();
-      writes.push_back({{"action", kActions.at(std::to_underlying(operation))},
-                        {"table", named ? key : fmt::format("#{}", tree)},
-                        {"key", ""}});
+    if (link_ && !summary.writes.empty()) writes = TRY(ask(summary.writes));
+    for (const Write& write : link_ ? summary.later_kinds : all_of(summary)) {
+      const auto same_kind = [&](const Write& first) {
+        return first.tree_serial == write.tree_serial && first.operation == write.operation;
+      };
+      if (link_ && std::ranges::any_of(summary.writes, same_kind)) continue;
+      const std::optional<std::string> table = TRY(table_of(write));
+      if (link_ && (write.operation == Operation::kCreateTree || table == "" ||
+                    (write.operation == Operation::kDropTree && write.key.empty()))) {
+        continue;
+      }
+      constexpr std::array kActions = {"insert", "update", "delete", "create", "drop"};
+      const Json described = {{"action", kActions.at(std::to_underlying(write.operation))},
+                              {"table", table.value_or(fmt::format("#{}", write.tree_serial))},
+                              {"key", ""}};
+      const auto says_it = [&](const Json& other) {
+        return other.at("action") == described.at("action") && other.at("table") == described.at("table");
+      };
+      if (!link_ || std::ranges::none_of(writes, says_it)) writes.push_back(described);
     }
     return writes;
   }
 
-  // It asks once for each set of trees.
-  Result<bool> touches(const Bytes& encoded, const CommitSummary& summary, const std::string& table) {
-    std::set<std::pair<std::uint32_t, Operation>> trees;
-    for (const auto& write : summary.writes) trees.emplace(write.tree_serial, write.operation);
-    if (const auto known = touching_.find(trees); known != touching_.end()) return known->second;
-    const Json writes = TRY(writes_of(encoded));
-    return touching_[trees] =
-               std::ranges::any_of(writes, [&](const Json& write) { return write.at("table") == table; });
+  // Commits come newest first, so a dropped table's name is known before its rows are met.
+  void learn_names(const CommitSummary& summary) {
+    for (const Write& write : all_of(summary)) {
+      if (write.operation == Operation::kDropTree && !write.key.empty())
+        tables_[write.tree_serial] = write.key;
+    }
+  }
+
+  Result<Match> touches(const CommitSummary& summary, std::string_view table) {
+    if (table.starts_with(kDefaultSchema)) table.remove_prefix(kDefaultSchema.size());
+    Match match = summary.names_every_tree ? Match::kNo : Match::kPerhaps;
+    for (const Write& write : all_of(summary)) {
+      if (table == fmt::format("#{}", write.tree_serial)) return Match::kYes;
+      if (write.operation == Operation::kCreateTree ||
+          (write.operation == Operation::kDropTree && write.key.empty()))
+        continue;
+      const std::optional<std::string> name = TRY(table_of(write));
+      if (name == table) return Match::kYes;
+      // A drop records no schema.
+      if (name ? table.ends_with('.' + *name) : !table.starts_with('#')) match = Match::kPerhaps;
+    }
+    return match;
   }
 
  private:
+  static constexpr std::string_view kDefaultSchema = "public.";
+
+  static std::vector<Write> all_of(const CommitSummary& summary) {
+    std::vector<Write> all = summary.writes;
+    all.insert(all.end(), summary.later_kinds.begin(), summary.later_kinds.end());
+    return all;
+  }
+
+  [[nodiscard]] Result<Json> ask(std::span<const Write> writes) const {
+    const std::string summary = to_base64(CommitSummary::encode(writes));
+    return TRY(link_->call(member_, "describe", {{"summary", summary}})).at("writes");
+  }
+
+  // Empty for an index, and nothing for a tree whose name is not known.
+  Result<std::optional<std::string>> table_of(const Write& write) {
+    const auto [known, is_new] = tables_.try_emplace(write.tree_serial);
+    if (!is_new || !link_) return known->second;
+    const Json described = TRY(ask(std::array{Write{write.tree_serial, Operation::kUpdate, {}}}));
+    const std::string name = described.empty() ? "" : described.at(0).at("table");
+    if (name != sql::kVanishedTable) known->second = name;
+    return known->second;
+  }
+
   std::optional<ShardLink> link_;
   Member member_;
-  std::map<std::set<std::pair<std::uint32_t, Operation>>, bool> touching_;
+  std::map<std::uint32_t, std::optional<std::string>> tables_;
 };
 
 // Such as "delete orders (id)=(7) ...; insert audit".
@@ -91,18 +145,39 @@ std::string in_brief(const Json& commit) {
     parts.push_back(keys.empty() ? what
                                  : fmt::format("{} {}{}", what, keys.front(), keys.size() > 1 ? " ..." : ""));
   }
-  return printable(fmt::format("{}", fmt::join(parts, "; ")));
+  return printable(
+      fmt::format("{}{}", commit.at("certain") == true ? "" : "(perhaps) ", fmt::join(parts, "; ")));
 }
 
 void print_commits(const Json& commits, std::uint64_t limit) {
-  if (commits.empty()) return fmt::print("The archive holds no such commit.\n");
-  Table table({"COMMIT TIME", "POSITION", "TRANSACTION", "ROWS", "FIRST CHANGES"});
+  Table table({"COMMIT TIME", "POSITION", "TRANSACTION", "ROWS", "CHANGES"});
   for (const Json& commit : commits) {
     table.add({commit.at("time"), commit.at("lsn"), commit.at("transaction").dump(), commit.at("rows").dump(),
                in_brief(commit)});
   }
   fmt::print("{}", table.to_string());
+  if (std::ranges::any_of(commits, [](const Json& commit) { return commit.at("certain") == false; }))
+    note(
+        "\"(perhaps)\" marks a commit that changed a table whose name is no longer known, or is not "
+        "recorded.");
   if (commits.size() == limit) note(fmt::format("These are the newest {}; see --limit and --until.", limit));
+}
+
+// What the search could not see.
+Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const LogFlags& flags, bool none) {
+  if (none) {
+    const auto first = TRY(log.archive().at_or_after(Lsn()));
+    note(fmt::format("The archive reaches from {} to {}, whose last time is {}.",
+                     first ? first->start : Lsn(), log.end(),
+                     format_time(TRY(log.archive().time_before(log.end())))));
+  }
+  if (!flags.timeline.empty()) return {};
+  for (const repo::AbandonedHistory& other : TRY(repo::abandoned_histories(repository, log.archive(), {}))) {
+    if (other.last_time >= flags.since.value_or(WallTime()) &&
+        other.first_time <= flags.until.value_or(other.last_time))
+      note(fmt::format("Another history was not searched: {}.", other.describe()));
+  }
+  return {};
 }
 
 Result<> list_log(const LogFlags& flags) {
@@ -112,15 +187,21 @@ Result<> list_log(const LogFlags& flags) {
   Describer describer(flags.repo);
   if (!describer.knows_names()) note("No node of the shard serves, so tables are shown by number, as #N.");
 
+  std::set<Lsn> uncertain;
+  std::vector<repo::Gap> gaps;
   const auto wanted = [&](const repo::ArchivedCommit& commit) -> Result<bool> {
     if (flags.min_rows >= CommitSummary::kManyWrites && !CommitSummary::is_large(commit.summary))
       return false;
     const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
-    const auto drops = [](const CommitSummary::Write& write) {
-      return write.operation == Operation::kDropTree;
-    };
-    if (summary.total_writes < flags.min_rows && std::ranges::none_of(summary.writes, drops)) return false;
-    return flags.table.empty() ? Result<bool>(true) : describer.touches(commit.summary, summary, flags.table);
+    describer.learn_names(summary);
+    const auto drops = [](const Write& write) { return write.operation == Operation::kDropTree; };
+    if (summary.total_writes < flags.min_rows && std::ranges::none_of(summary.writes, drops) &&
+        std::ranges::none_of(summary.later_kinds, drops)) {
+      return false;
+    }
+    const Match match = flags.table.empty() ? Match::kYes : TRY(describer.touches(summary, flags.table));
+    if (match == Match::kPerhaps) uncertain.insert(commit.position);
+    return match != Match::kNo;
   };
   ProgressLine line;
   const repo::CommitQuery query{
@@ -131,22 +212,30 @@ Result<> list_log(const LogFlags& flags) {
       .only_large = flags.min_rows >= CommitSummary::kManyWrites,
       .limit = flags.limit,
       .wanted = wanted,
-      .on_progress = [&](std::uint64_t done, std::uint64_t total) { line.show("Searching", done, total); }};
+      .on_progress = [&](std::uint64_t done, std::uint64_t total) { line.show("Searching", done, total); },
+      .on_gap = [&](const repo::Gap& gap) { gaps.push_back(gap); }};
   Json commits = Json::array();
   for (const repo::ArchivedCommit& commit : TRY(repo::list_commits(*repository, log, query, {}))) {
+    const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
     commits.push_back({{"lsn", commit.position.to_string()},
                        {"time", format_time(commit.time)},
                        {"transaction", commit.transaction},
-                       {"rows", TRY(CommitSummary::decode(commit.summary)).total_writes},
-                       {"writes", TRY(describer.writes_of(commit.summary))}});
+                       {"rows", summary.total_writes},
+                       {"certain", !uncertain.contains(commit.position)},
+                       {"writes", TRY(describer.writes_of(summary))}});
   }
   line.clear();
   if (flags.json) {
     print_json(commits);
-  } else {
+  } else if (!commits.empty()) {
     print_commits(commits, flags.limit);
+  } else if (gaps.empty()) {
+    fmt::print("The archive holds no such commit.\n");
   }
-  return {};
+  TRY(note_limits(*repository, log, flags, commits.empty()));
+  if (gaps.empty()) return {};
+  return fail(ErrorCode::kCorrupt, "commits may be missing from this list, since {}",
+              gaps.front().describe());
 }
 
 }  // namespace
@@ -159,7 +248,7 @@ void add_log_command(Command program) {
   command
       .option("--min-rows N", flags.min_rows,
               "Only commits of so many rows, and drops. From 1000 on it is quick")
-      .option("--table NAME", flags.table, "Only commits with that table among their first 16 changes")
+      .option("--table NAME", flags.table, "Only commits that changed that table, or may have")
       .option("--since TIME", flags.since, "From this time on, which needs its zone")
       .option("--until TIME", flags.until, "Up to this time")
       .option("--from-lsn LSN", flags.from, "From this position on")

@@ -39,18 +39,11 @@ class Membership {
                        flags_.old_name));
       if (can_ask()) TRY(confirm("Remove it?"));
     }
-    TRY(release(leaving->member.name));
-    const auto& peers = link_.config().etcd_peers;
-    if (peers.contains(flags_.old_name)) {
-      fmt::print("Leave tideline-etcd running there if you can: it is {}.\n",
-                 peers.size() < kEtcdMembers ? "what keeps the shard's record"
-                                             : "a member of etcd until `node add` gives its place away");
-    }
-    return {};
+    return retire();
   }
 
-  Result<> bar() { return set_barred(true); }
-  Result<> unbar() { return set_barred(false); }
+  Result<> bar() { return set_barred(flags_.old_name, true); }
+  Result<> unbar() { return set_barred(flags_.old_name, false); }
 
   // A working node stays until its successor serves. Any other only pins the log, so it goes at once.
   Result<> replace() {
@@ -63,30 +56,40 @@ class Membership {
     const bool takes_its_place = place.name == flags_.old_name || place.client == old.member.client;
     if (takes_its_place) TRY(release(flags_.old_name));
     const std::string name = TRY(admit(place));
+    if (survey.record && survey.record->is_barred(flags_.old_name)) TRY(set_barred(name, true));
     if (!takes_its_place && old.serves()) {
       TRY(await(name));
-      return release(flags_.old_name);
+      return retire();
     }
-    if (!takes_its_place) TRY(release(flags_.old_name));
+    if (!takes_its_place) TRY(retire());
     return link_.local() ? await(name) : Result<>();
   }
 
  private:
-  Result<> set_barred(bool barred) {
-    const Survey survey = link_.survey();
-    TRY(survey.require_member(flags_.old_name));
-    const auto older = std::ranges::find_if(
-        survey.nodes, [](const NodeView& node) { return node.answers() && !node.status.contains("health"); });
-    if (barred && older != survey.nodes.end())
-      return fail(ErrorCode::kUnsupported, "{} would ignore a bar; upgrade it first", older->member.name);
-    const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
-    if (answering == survey.nodes.end())
-      return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
-    const NodeView* via = survey.primary() != nullptr ? survey.primary() : &*answering;
-    TRY(link_.call(via->member, "member.bar", {{"name", flags_.old_name}, {"barred", barred}}));
-    fmt::print("{} {}.\n", flags_.old_name,
-               barred ? "will neither lead nor save writes" : "may lead and save writes");
+  Result<> retire() {
+    TRY(release(flags_.old_name));
+    const auto peers = TRY(flags_.shard.load()).etcd_peers;  // A successor may have taken its place there.
+    if (peers.contains(flags_.old_name)) {
+      fmt::print("Leave tideline-etcd running there if you can: it is {}.\n",
+                 peers.size() < kEtcdMembers ? "what keeps the shard's record"
+                                             : "a member of etcd until `node add` gives its place away");
+    }
     return {};
+  }
+
+  Result<> set_barred(const std::string& name, bool barred) {
+    const Survey survey = link_.survey();
+    TRY(survey.require_member(name));
+    TRY(link_.call(TRY(best_to_ask(survey)), "member.bar", {{"name", name}, {"barred", barred}}));
+    fmt::print("{} {}.\n", name, barred ? "will neither lead nor save writes" : "may lead and save writes");
+    return {};
+  }
+
+  static Result<Member> best_to_ask(const Survey& survey) {
+    if (const NodeView* primary = survey.primary()) return primary->member;
+    const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
+    if (answering != survey.nodes.end()) return answering->member;
+    return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
   }
 
   // Checks all that can be checked before anything changes.
@@ -117,7 +120,7 @@ class Membership {
     const auto& local = link_.local();
     if (!local)
       return place.client.host.empty() ? member_of(link_.config())
-                                       : kit_.write_node(place, flags_.node_settings);
+                                       : kit_.write_node(place, flags_.node_settings, flags_.old_name);
     if (!local->check_node(place.name)) {
       Settings settings = flags_.node_settings;
       if (!place.zone.empty()) settings.push_back("zone=" + place.zone);
@@ -151,6 +154,10 @@ class Membership {
           "{}/ as /etc/tideline and run: systemctl enable --now {}tideline\n",
           member.name, member.client.host, kit_.node_folder(member.name).string(),
           runs_etcd ? "tideline-etcd " : "");
+      fmt::print(
+          "It may then lead. First give clients and load balancers its address, {}, or hold it back until "
+          "they have it with: tideline node bar {}\n",
+          member.client.to_string(), member.name);
       if (changed_etcd) {
         fmt::print(
             "It also has a place in etcd, which can lose no other member until this one runs. Then copy {} "
@@ -187,12 +194,7 @@ class Membership {
   }
 
   Result<> release(const std::string& name) {
-    const Survey survey = link_.survey();
-    const auto answering = std::ranges::find_if(survey.nodes, &NodeView::answers);
-    if (answering == survey.nodes.end())
-      return fail(ErrorCode::kUnavailable, "no node answers; start the shard first");
-    const NodeView* via = survey.primary() != nullptr ? survey.primary() : &*answering;
-    TRY(link_.call_with_progress(via->member, "member.remove", {{"name", name}}));
+    TRY(link_.call_with_progress(TRY(best_to_ask(link_.survey())), "member.remove", {{"name", name}}));
     TRY(remember_members());
     const auto& local = link_.local();
     if (!local || !local->check_node(name)) {

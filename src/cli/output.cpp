@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "node/units.h"
+#include "node/config/units.h"
 
 namespace tideline::cli {
 namespace {

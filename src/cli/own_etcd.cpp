@@ -4,7 +4,7 @@
 
 #include "cli/output.h"
 #include "cli/provision.h"
-#include "node/settings.h"
+#include "node/config/settings.h"
 
 namespace tideline::cli {
 namespace {

@@ -49,11 +49,6 @@ complete -o default -F _tideline tideline
 }
 
 void add_reference_commands(Command program, const CLI::App& app) {
-  program.add("settings", "List every setting, with its default and meaning", {"tideline settings"})
-      .run([]() -> Result<> {
-        fmt::print("{}", settings_reference());
-        return {};
-      });
   auto& shell = program.flags<std::string>();
   program
       .add("completion", "Print a script that completes commands and flags",
@@ -101,7 +96,8 @@ int run_program(std::span<char*> arguments) try {
   for (const auto add :
        {add_cluster_commands, add_init_command, add_serve_command, add_status_command, add_role_commands,
         add_backup_commands, add_restore_commands, add_log_command, add_rollback_command, add_repair_commands,
-        add_member_commands, add_certificate_commands, add_session_commands, add_compare_command}) {
+        add_member_commands, add_certificate_commands, add_session_commands, add_compare_command,
+        add_settings_commands}) {
     add(root);
   }
   add_reference_commands(root, app);

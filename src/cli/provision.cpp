@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/ids.h"
-#include "node/repo_settings.h"
+#include "node/config/repo_settings.h"
 #include "repo/repository.h"
 
 namespace tideline::cli {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/certificates.h"
-#include "node/config.h"
+#include "node/config/config.h"
 
 namespace tideline::cli {
 

@@ -3,7 +3,7 @@
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
-#include "node/units.h"
+#include "node/config/units.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
@@ -86,14 +86,14 @@ void print_discarded(const std::string& node, const Json& report) {
              node, format_size(report.at("log_bytes")), report.at("timeline").dump(),
              report.at("fork_lsn").get<std::string>(), transactions.size());
   if (transactions.empty()) return;
-  Table table({"COMMIT TIME", "TRANSACTION", "POSITION", "ACTION", "TABLE", "KEY"});
+  Table table({"COMMIT TIME", "TRANSACTION", "POSITION", "ACTION", "TABLE", "KEY", "BEFORE", "AFTER"});
   for (const Json& transaction : transactions) {
     std::vector<std::string> row = {transaction.at("time"), transaction.at("transaction").dump(),
                                     transaction.at("lsn")};
     if (transaction.at("writes").empty()) table.add(row);
     for (const Json& write : transaction.at("writes")) {
-      for (const char* field : {"action", "table", "key"})
-        row.push_back(printable(write.at(field).get<std::string>()));
+      for (const char* field : {"action", "table", "key", "before", "after"})
+        row.push_back(printable(write.value(field, "")));
       table.add(std::exchange(row, {"", "", ""}));
     }
   }

@@ -6,17 +6,26 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
-#include "node/repo_settings.h"
-#include "node/units.h"
+#include "node/config/repo_settings.h"
+#include "node/config/units.h"
+#include "node/duties/settings_keeper.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
 namespace {
 
+// Enough for a few threads, each with an object and a zone.
+constexpr std::uint64_t kLeastMemoryBytes = 256 * kMiB;
+
+// Nothing in this process waits for the disk but the restore, so none of it is held back.
+constexpr Urgency kUrgency = Urgency::kMiss;
+
 struct RestoreFlags {
   RepoChoice repo;
   TargetFlags target;
   std::string into;
+  bool reuse = false;
+  bool accept_data_loss = false;
   bool dry_run = false;
   bool json = false;
 };
@@ -75,16 +84,23 @@ Json json_of(const repo::RestorePlan& plan) {
 }
 
 Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const repo::RestorePlan& plan,
-                   const Config& config, const Path& data_dir) {
+                   repo::RestoreOptions options, const Path& data_dir) {
+  options.urgency = kUrgency;
   const Instant began = now();
+  std::uint64_t kept = 0;
   const auto restored = with_progress("Restoring", [&](repo::Progress& progress) {
-    return repo::restore(repository, plan, data_dir, restore_options(config), progress, interruption());
+    auto done = repo::restore(repository, plan, data_dir, options, progress, interruption());
+    kept = progress.kept;
+    return done;
   });
   if (interruption().stop_requested()) {
     return fail(ErrorCode::kCancelled, "interrupted; no node will serve {} until a restore into it finishes",
                 data_dir.string());
   }
   TRY(restored);
+  if (kept != 0)
+    note(fmt::format("Kept {} of the backup's {}, which the folder had.", format_size(kept),
+                     format_size(plan.page_bytes)));
   note(fmt::format("Restored to {} in {}.", plan.target, format_duration(now() - began)));
   return {};
 }
@@ -93,8 +109,10 @@ Result<> restore(const RestoreFlags& flags) {
   if (flags.into.empty() && !flags.dry_run) {
     return fail(ErrorCode::kInvalid, "name the new data folder with --into DIR, or add --dry-run");
   }
+  if (flags.accept_data_loss && !flags.reuse)
+    return fail(ErrorCode::kInvalid, "--accept-data-loss goes with --reuse");
   const Config config = TRY(flags.repo.load());
-  const auto repository = TRY(open_repository(config));
+  const auto repository = TRY(open_repository(config, kUrgency));
   const repo::RestorePlan plan =
       TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
                              flags.dry_run ? repo::Planning::kQuick : repo::Planning::kThorough));
@@ -102,10 +120,15 @@ Result<> restore(const RestoreFlags& flags) {
     fmt::print("{}", describe(plan));
     (void)std::fflush(stdout);
   }
-  if (!flags.into.empty()) TRY(repo::check_restore_folder(flags.into));
+  repo::RestoreOptions options = restore_options(config);
+  options.reuse = flags.reuse;
+  options.accept_data_loss = flags.accept_data_loss;
+  if (!flags.into.empty()) TRY(repo::check_restore_folder(flags.into, options));
   if (!flags.dry_run) {
     TRY(keep_owners(config, flags.into));
-    TRY(carry_out(repository, plan, config, flags.into));
+    TRY(carry_out(repository, plan, options, flags.into));
+    if (const Result<> passed = pass_on_schedule(config, flags.into); !passed)
+      note("The backup schedule could not be read, so set it anew: " + passed.error().message);
     note(
         fmt::format("Make {} the data_dir of the first node of a new shard, with a repository of its own; "
                     "or, if it is a member's, take its whole shard back with `tideline rollback`.",
@@ -170,12 +193,16 @@ Result<Config> RepoChoice::load() const {
   return choice.load_for_repo(url);
 }
 
-Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config) {
+Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config, Urgency urgency) {
   TRY(keep_owners(config));
-  return TRY(repo::Repository::open(repository_options(config, {})))->patient();
+  repo::RepositoryOptions options = repository_options(config, {});
+  options.read_urgency = urgency;
+  return TRY(repo::Repository::open(options))->patient();
 }
 
-repo::RestoreOptions restore_options(const Config& config) { return {.cache_bytes = config.cache_size}; }
+repo::RestoreOptions restore_options(const Config& config) {
+  return {.cache_bytes = std::max(config.cache_size, kLeastMemoryBytes)};
+}
 
 Result<> with_progress(std::string_view phase, const std::function<Result<>(repo::Progress&)>& work) {
   repo::Progress progress;
@@ -192,12 +219,21 @@ Result<> with_progress(std::string_view phase, const std::function<Result<>(repo
 }
 
 Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir) {
-  const auto repository = TRY(open_repository(source));
+  const auto repository = TRY(open_repository(source, kUrgency));
   const repo::RestorePlan plan = TRY(repo::plan_restore(*repository, TRY(target.target()), {}));
   std::string text = describe(plan);
   text.pop_back();
   note(text);
-  return carry_out(repository, plan, source, data_dir);
+  return carry_out(repository, plan, restore_options(source), data_dir);
+}
+
+Result<> pass_on_schedule(const Config& source, const Path& data_dir) {
+  SettingValues schedule = TRY(inherit_schedule(*TRY(open_repository(source)), data_dir));
+  if (!schedule["backup_at"].empty()) {
+    note(fmt::format("The new shard keeps the backup schedule, at {} UTC. See: tideline settings show",
+                     schedule["backup_at"]));
+  }
+  return {};
 }
 
 void add_restore_commands(Command program) {
@@ -206,7 +242,15 @@ void add_restore_commands(Command program) {
       "restore", "Make a data folder from a backup and the archived log",
       {"tideline restore --repo /mnt/backups/ledger --into /var/lib/tideline/data",
        "tideline restore --repo /mnt/backups/ledger --to-time '2027-01-04 21:00:00+01:00' --dry-run"});
-  command.option("--into DIR", flags.into, "The data folder to make; it must be new or empty");
+  // --reuse spares fetching the pieces that the folder already has. It is off since a mistyped path must not
+  // replace a node's data; use it to roll a node back. See journal/restore-without-barriers.md.
+  command
+      .option("--into DIR", flags.into,
+              "The data folder to make; a restore that was cut short there carries on")
+      .flag("--reuse", flags.reuse,
+            "Replace the state of the shard that the folder holds, and keep the pages that fit")
+      .flag("--accept-data-loss", flags.accept_data_loss,
+            "With --reuse: even if the archive lacks some of its commits");
   add_target_options(command, flags.target);
   flags.repo.add_options(command);
   command.flag("--dry-run", flags.dry_run, "Print the plan, and write nothing")

@@ -31,7 +31,8 @@ struct RepoChoice {
   [[nodiscard]] Result<Config> load() const;
 };
 
-[[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config);
+[[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config,
+                                                                        Urgency urgency = Urgency::kBulk);
 [[nodiscard]] repo::RestoreOptions restore_options(const Config& config);
 
 // Runs `work` while a progress line follows it.
@@ -40,5 +41,7 @@ struct RepoChoice {
 
 // Restores from the repository of `source`, and tells the plan and the progress on standard error.
 [[nodiscard]] Result<> restore_into(const Config& source, const TargetFlags& target, const Path& data_dir);
+// For a restored folder that is to replace the repository's shard.
+[[nodiscard]] Result<> pass_on_schedule(const Config& source, const Path& data_dir);
 
 }  // namespace tideline::cli

@@ -4,7 +4,8 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
-#include "node/units.h"
+#include "node/config/units.h"
+#include "shard/losses.h"
 
 namespace tideline::cli {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 struct Flags {
   ShardChoice shard;
   std::string to;
-  Names without;
+  Losses losses;
   bool accept_data_loss = false;
   bool yes = false;
   bool json = false;
@@ -64,6 +65,12 @@ Result<const NodeView*> choose_successor(const Survey& survey) {
   return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
 }
 
+Json arguments_for(const Flags& flags, const Names& lost) {
+  return {{"accept_data_loss", flags.accept_data_loss},
+          {"without", lost},
+          {"without_repository", flags.losses.repository}};
+}
+
 Result<> failover(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
@@ -71,13 +78,21 @@ Result<> failover(const Flags& flags) {
       TRY(flags.to.empty() ? choose_successor(survey) : survey.require_answering(flags.to))->member;
   const Json plan = TRY(link.call_with_progress(successor, "failover.plan"));
   const bool may_lose = plan.at("may_lose");
+  // The loss is accepted for the members that are named here, and not for one that falls silent later.
+  const Names lost = flags.losses.members.empty() ? plan.value("unheard", Names()) : flags.losses.members;
   if (may_lose) {
     const std::string silent = fmt::format("{}", fmt::join(plan.at("silent").get<Names>(), ", "));
     note(fmt::format(
         "The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
-        "Making {} the primary loses those writes for good.",
+        "Making {} the primary loses those that are not archived, for good.",
         plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(), silent,
         successor.name));
+    if (!lost.empty()) {
+      note(
+          fmt::format("It takes {} for lost. Make sure that they are stopped: what they still acknowledge is "
+                      "lost too.",
+                      fmt::join(lost, ", ")));
+    }
     if (!flags.accept_data_loss) {
       return fail(ErrorCode::kConflict, "nothing was changed; bring back {}, or add --accept-data-loss",
                   silent);
@@ -89,7 +104,7 @@ Result<> failover(const Flags& flags) {
   // A script has said all that it can by its flags.
   if (!flags.yes && can_ask()) TRY(confirm(may_lose ? "Accept the loss?" : "Fail over?"));
   const Instant began = now();
-  TRY(link.call_with_progress(successor, "failover", {{"accept_data_loss", flags.accept_data_loss}}));
+  TRY(link.call_with_progress(successor, "failover", arguments_for(flags, lost)));
   return report_new_primary(flags, link, survey, successor.name, began);
 }
 
@@ -122,23 +137,25 @@ Result<> set_paused(const Flags& flags, bool paused) {
 }
 
 Result<> recover_etcd(const Flags& flags) {
-  // Every saved write is on two nodes, so one may be missing.
-  if (flags.without.size() > 1 && !flags.accept_data_loss) {
-    return fail(ErrorCode::kConflict,
-                "the last saved writes may exist only on {}. Nothing was changed; bring back all but one "
-                "of them, or add --accept-data-loss",
-                fmt::join(flags.without, ", "));
-  }
   const ShardLink link = TRY(ShardLink::open(flags.shard));
-  const Survey survey = link.survey();
+  const Survey all{.nodes = link.roll_call()};
   // The members are taken from the node that is asked, so it must have the newest copy.
-  const auto node = std::ranges::max_element(survey.nodes, {}, &NodeView::remembered_generation);
-  if (node == survey.nodes.end() || !node->answers()) {
+  const auto node = std::ranges::max_element(all.nodes, {}, &NodeView::remembered_generation);
+  if (node == all.nodes.end() || !node->answers()) {
     return fail(ErrorCode::kUnavailable,
                 "no node answers; start the nodes, since the record is rebuilt from them");
   }
-  const Json result =
-      TRY(link.call_with_progress(node->member, "record.recover", {{"without", flags.without}}));
+  for (const std::string& name : flags.losses.members) TRY(all.require_member(name));
+  // One that the newest copy lacks may have been added since.
+  Names unheard;
+  for (const NodeView& each : all.nodes) {
+    if (!each.remembered_record()) unheard.push_back(each.member.name);
+  }
+  TRY(account_for_members(unheard, flags.losses));
+  // The node checks this too, unless it runs version 0.3.0.
+  TRY(require_second_copy(flags.losses, flags.accept_data_loss));
+  const Json result = TRY(
+      link.call_with_progress(node->member, "record.recover", arguments_for(flags, flags.losses.members)));
   if (flags.json) {
     print_json(result);
   } else {
@@ -163,6 +180,9 @@ void add_role_commands(Command program) {
       {"tideline failover", "tideline failover --accept-data-loss"})
       .option("--to NODE", flags.to, "The new primary; by default the one with the best log")
       .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if saved writes may be lost")
+      .option("--without NODE", flags.losses.members,
+              "A node that is lost; by default all that do not answer")
+      .flag("--without-repository", flags.losses.repository, "The repository is lost too; do not read it")
       .flag("--yes", flags.yes, "Do not ask")
       .run([&flags] { return failover(flags); });
   add("pause", "Turn automatic failover off", {"tideline pause"}).run([&flags] {
@@ -173,8 +193,9 @@ void add_role_commands(Command program) {
   });
   add("recover-etcd", "Rebuild the shard's record from the nodes, after etcd lost its data",
       {"tideline recover-etcd", "tideline recover-etcd --without n4"})
-      .option("--without NODE", flags.without, "A node that is gone for good")
-      .flag("--accept-data-loss", flags.accept_data_loss, "Leave out several, which may lose saved writes")
+      .option("--without NODE", flags.losses.members, "A node that is gone for good")
+      .flag("--without-repository", flags.losses.repository, "The repository is lost too; do not read it")
+      .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if saved writes may be lost")
       .run([&flags] { return recover_etcd(flags); });
 }
 

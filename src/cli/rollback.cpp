@@ -6,8 +6,10 @@
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
-#include "node/repo_settings.h"
-#include "node/settings.h"
+#include "node/config/repo_settings.h"
+#include "node/config/settings.h"
+#include "node/roles/archived_log.h"
+#include "repo/abandoned.h"
 #include "repo/archive_index.h"
 #include "repo/claim.h"
 #include "runtime/fault.h"
@@ -18,6 +20,8 @@ namespace {
 struct RollbackFlags {
   ShardChoice shard;
   std::string node;
+  Losses losses;
+  bool accept_data_loss = false;
   bool yes = false;
 };
 
@@ -46,6 +50,21 @@ Result<History> start_timeline(Control& control, const Config& config, Timeline 
   return fail(ErrorCode::kIo, "the log does not reach the disk");
 }
 
+// A member that runs on unheard would go on serving the history that is given up.
+Result<> require_all_stopped(const Survey& survey, const RollbackFlags& flags) {
+  Names unheard;
+  for (const NodeView& node : survey.nodes) {
+    if (node.answers() || node.mistrust) {
+      return fail(ErrorCode::kConflict, "{} is running; stop every node first, and leave etcd up",
+                  node.member.name);
+    }
+    if (!node.stopped) unheard.push_back(node.member.name);
+  }
+  // This command holds the folder of its own node.
+  std::erase(unheard, flags.node);
+  return account_for_members(unheard, flags.losses);
+}
+
 // The folder joins no shard until the last step, so a run that is cut short can be repeated.
 Result<> roll_back(const RollbackFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
@@ -53,11 +72,9 @@ Result<> roll_back(const RollbackFlags& flags) {
   ShardRecord record = TRY(link.store().read(config.shard));
   const Survey survey = link.survey();
   TRY(survey.require_member(flags.node));
-  if (const auto running = std::ranges::find_if(survey.nodes, &NodeView::answers);
-      running != survey.nodes.end()) {
-    return fail(ErrorCode::kConflict, "{} is running; stop every node first, and leave etcd up",
-                running->member.name);
-  }
+  if (std::ranges::count(flags.losses.members, flags.node) > 0)
+    return fail(ErrorCode::kInvalid, "{} is to lead; it cannot be left out", flags.node);
+  TRY(require_all_stopped(survey, flags));
   const std::unique_ptr<Control> control = TRY(open_restored(config));
   const Lsn target = control->state().consistency_point;
   const auto repository = TRY(repo::Repository::open(repository_options(config, record.id)))->patient();
@@ -68,7 +85,10 @@ Result<> roll_back(const RollbackFlags& flags) {
                 "{} was not restored from this shard's repository, or its target has expired",
                 config.data_dir.string());
   }
-  const Timeline abandoned = TRY(repo::ArchiveIndex::open_timeline(*repository, 0, {})).history().newest();
+  const ArchivedLog abandoned =
+      TRY(account_for_archive(repository.get(), record, control->state().history, {}, {}, {}));
+  const Result<> all_archived = require_all_archived(record, abandoned);
+  if (!flags.accept_data_loss) TRY(all_archived);
   if (!flags.yes)
     TRY(confirm(fmt::format("Shard {} will give up all that it committed after {}.", record.name, target)));
 
@@ -81,6 +101,11 @@ Result<> roll_back(const RollbackFlags& flags) {
   record.claimant = record.primary = flags.node;
   record.sync_set.clear();
   record.incarnations.clear();
+  for (const std::string& name : flags.losses.members) {
+    if (record.member(name) != nullptr) TRY(record.remove_member(name));
+  }
+  record.awaits_archive = false;
+  if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;
   TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
@@ -88,9 +113,16 @@ Result<> roll_back(const RollbackFlags& flags) {
   TRY(control->update([&](ControlState& state) { state.shard_id = record.id; }));
   fmt::print(
       "Shard {} is rolled back to {}. Start its nodes: {} leads, and takes writes once another has caught "
-      "up.\n"
-      "What was given up can be restored with --timeline {}, until it expires.\n",
-      record.name, target, flags.node, abandoned.number);
+      "up.\n",
+      record.name, target, flags.node);
+  if (!all_archived)
+    fmt::print("The archive holds the old history only as far as {}; the rest is lost.\n", abandoned.end);
+  // An earlier rollback may have given up more, and its own timeline may hold nothing.
+  const auto present = TRY(repo::ArchiveIndex::open(*repository, history, {}));
+  for (const repo::AbandonedHistory& other : TRY(repo::abandoned_histories(*repository, present, {}))) {
+    fmt::print("What was given up can be restored with --timeline {} as far as {}, until it expires.\n",
+               other.timeline, other.log.end());
+  }
   return {};
 }
 
@@ -102,6 +134,8 @@ void add_rollback_command(Command program) {
       .add("rollback", "Take the whole shard back to the state that was restored into one node's folder",
            {"tideline rollback n1"})
       .option("NODE", flags.node, "The node whose data folder was restored")
+      .option("--without NODE", flags.losses.members, "A node that is gone for good")
+      .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if the archive may lack saved writes")
       .flag("--yes", flags.yes, "Do not ask")
       .shard(flags.shard)
       .run([&flags] { return roll_back(flags); });

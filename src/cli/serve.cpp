@@ -3,11 +3,14 @@
 
 #include <csignal>
 
+#include "base/certificates.h"
 #include "base/logging.h"
 #include "cli/commands.h"
 #include "cli/own_etcd.h"
 #include "cli/process.h"
 #include "node/admin/routes.h"
+#include "node/watches/self_check.h"
+#include "runtime/background_log.h"
 
 namespace tideline::cli {
 namespace {
@@ -25,7 +28,11 @@ Result<> reload(const ShardChoice& choice, TlsContext* tls, Node& node, admin::S
   TRY(config.check_for_serving());
   if (config.uses_tls() != (tls != nullptr))
     return fail(ErrorCode::kInvalid, "turning TLS on or off needs a restart");
-  if (tls != nullptr) TRY(tls->reload(config.tls));
+  if (tls != nullptr) {
+    TRY(check_certificate(TRY(read_file(config.tls.certificate)), TRY(read_file(config.tls.authority)),
+                          config.peer_address.host));
+    TRY(tls->reload(config.tls));
+  }
   node.reload(config);
   server.set_tokens(config.admin_token.value, config.monitor_token.value);
   return {};
@@ -42,6 +49,7 @@ Result<> serve(const ShardChoice& choice) {
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));
   TRY(keep_owners(config, config.data_dir));
   raise_descriptor_limit();
+  report_in_background();
 
   report_info("node.starting", "{} of shard {}, Tideline {}, pid {}", config.name, config.shard,
               TIDELINE_VERSION, getpid());
@@ -70,6 +78,8 @@ Result<> serve_etcd(Config config, bool joining) {
   if (joining) config.etcd_newcomer = config.name;
   std::vector<std::string> command =
       TRY(etcd_command(config, config.name, config.data_dir.string() + ".etcd"));
+  TRY(make_directories(config.data_dir.parent_path()));
+  TRY(replace_file(etcd_authority_copy(config), TRY(read_file(config.etcd_tls.authority))));
   const std::vector<char*> arguments = argv_of(command);
   execvp(arguments[0], arguments.data());
   return fail(ErrorCode::kNotFound, "{}; install it with: apt-get install etcd-server",

@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
-#include "node/units.h"
+#include "node/config/units.h"
 
 namespace tideline::cli {
 namespace {

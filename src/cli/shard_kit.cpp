@@ -136,9 +136,14 @@ Result<> ShardKit::create(const std::vector<NodePlace>& nodes, const Settings& s
   return replace_file(dir_ / kFoundersFile, names);
 }
 
-Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& settings) const {
+Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& settings,
+                                    const std::string& predecessor) const {
   const Path folder = node_folder(node.name);
+  const Path inherited = node_folder(predecessor);
+  const bool inherits = !predecessor.empty() && path_exists(inherited / kNodeFile);
   TRY(make_directories(folder / kSecretsFolder));
+  for (const std::string& name : inherits ? TRY(list_directory(inherited / kSecretsFolder)) : Names{})
+    TRY(replace_file(folder / secret_path(name), TRY(read_file(inherited / secret_path(name)))));
   TRY(replace_file(folder / kShardFile, TRY(read_file(shard_file()))));
   for (const std::string& name : TRY(list_directory(dir_ / kSecretsFolder))) {
     if (name == "ca.key" || name == "tls.key") continue;
@@ -148,9 +153,11 @@ Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& setti
   TRY(write_identity(folder / secret_path("tls"),
                      TRY(issue_certificate(authority, node.name, {node.client.host}))));
 
-  SettingsFile file(fmt::format("include = \"{}\"\n", kShardFile));
+  SettingsFile file(inherits ? TRY(read_file(inherited / kNodeFile))
+                             : fmt::format("include = \"{}\"\n", kShardFile));
   TRY(file.set({"name=" + node.name, "zone=" + node.zone}));
-  if (TRY(Config::load(shard_file())).data_dir.empty()) file.set_path("data_dir", "/var/lib/tideline/data");
+  if (!inherits && TRY(Config::load(shard_file())).data_dir.empty())
+    file.set_path("data_dir", "/var/lib/tideline/data");
   for (const auto& [use, address] : {std::pair{"client", node.client},
                                      {"peer", node.address_after(kPeerOffset)},
                                      {"admin", node.address_after(kAdminOffset)}}) {

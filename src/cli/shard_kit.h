@@ -31,8 +31,9 @@ class ShardKit {
   [[nodiscard]] Result<> create(const std::vector<NodePlace>& nodes, const Settings& settings,
                                 bool make_repo_key) const;
   [[nodiscard]] bool has_authority() const;
-  // Writes the node's folder, with a new certificate.
-  [[nodiscard]] Result<Member> write_node(const NodePlace& node, const Settings& settings) const;
+  // Writes the node's folder, with a new certificate. It starts from the settings of `predecessor`, if any.
+  [[nodiscard]] Result<Member> write_node(const NodePlace& node, const Settings& settings,
+                                          const std::string& predecessor = "") const;
   // Those of the authority, the operator and each node, whose names it gives. No key changes.
   [[nodiscard]] Result<Names> renew_certificates() const;
 

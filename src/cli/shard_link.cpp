@@ -1,6 +1,7 @@
 #include "cli/shard_link.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <map>
 
@@ -45,12 +46,26 @@ class Inquiry {
   std::vector<Task> askers_;
 };
 
-void show_waiting(ProgressLine& progress, const NodeView& node, Lsn goal) {
+// Who runs this command, for the nodes' logs. Under sudo, that is who asked for it.
+const std::string& caller() {
+  static const std::string name = [] {
+    std::array<char, 256> host{};
+    gethostname(host.data(), host.size() - 1);
+    for (const char* variable : {"SUDO_USER", "USER"}) {
+      if (const char* user = secure_getenv(variable)) return fmt::format("{}@{}", user, host.data());
+    }
+    return fmt::format("user {}@{}", getuid(), host.data());
+  }();
+  return name;
+}
+
+void show_waiting(ProgressLine& progress, const NodeView& node, Lsn& first_seen, Lsn goal) {
   if (node.answers() && node.status.at("copy").is_object()) {
     const Json& copy = node.status.at("copy");
     progress.show(node.describe(), copy.at("bytes_done"), copy.at("bytes_total"));
-  } else if (const Lsn replayed = node.position("replayed_lsn"); node.answers() && replayed < goal) {
-    progress.show(node.describe(), replayed.offset(), goal.offset());
+  } else if (const Lsn replayed = node.position("replayed_lsn"); Lsn() < replayed && replayed < goal) {
+    first_seen = std::min(first_seen, replayed);
+    progress.show(node.describe(), replayed.bytes_since(first_seen), goal.bytes_since(first_seen));
   } else {
     progress.show(node.describe(), 0, 0);
   }
@@ -164,7 +179,7 @@ NodeView ShardLink::look_at(const Member& member) const {
   // A process that has only just been started does not listen yet.
   for (const Instant deadline = now() + kStartPatience;; sleep_for(5ms)) {
     if (is_local && !local_->process(member.name).pid())
-      return {.member = member, .silence = "its process is not running"};
+      return {.member = member, .silence = "its process is not running", .stopped = true};
     if (is_local && local_->process(member.name).frozen())
       return {.member = member, .silence = "its process is frozen"};
     status = call(member, "status", Json::object(), {.silence_limit = kNodePatience});
@@ -173,7 +188,9 @@ NodeView ShardLink::look_at(const Member& member) const {
   if (!status) {
     return {.member = member,
             .silence = status.error().message,
-            .mistrust = status.error().code == ErrorCode::kDenied};
+            .mistrust = status.error().code == ErrorCode::kDenied,
+            .stopped =
+                !is_local && status.error().message.ends_with(std::generic_category().message(ECONNREFUSED))};
   }
   if (status->value("name", "") != member.name)
     return {.member = member, .silence = "another node has its address"};
@@ -214,6 +231,35 @@ Survey ShardLink::survey() const {
   return survey;
 }
 
+std::vector<NodeView> ShardLink::roll_call() const {
+  Inquiry inquiry(*this);
+  std::vector<Member> called;
+  const auto call_on = [&](const std::vector<Member>& members) {
+    inquiry.ask(members);
+    for (const Member& member : members) {
+      const auto same = [&](const Member& other) {
+        return other.name == member.name && other.admin == member.admin;
+      };
+      if (std::ranges::none_of(called, same)) called.push_back(member);
+    }
+  };
+  call_on(known_members());
+  if (const auto record = read_record_briefly()) call_on(record->members);
+  std::map<std::string, NodeView> views;
+  std::uint64_t newest = 0;
+  for (std::size_t next = 0; next < called.size(); ++next) {
+    const NodeView view = inquiry.view_of(called[next]);
+    if (view.remembered_generation() > newest) {
+      newest = view.remembered_generation();
+      call_on(view.remembered_record().value_or(ShardRecord()).members);
+    }
+    if (NodeView& kept = views[view.member.name]; !kept.answers()) kept = view;
+  }
+  std::vector<NodeView> nodes;
+  for (auto& [name, view] : views) nodes.push_back(std::move(view));
+  return nodes;
+}
+
 Result<Json> ShardLink::call(const Member& node, std::string_view operation, const Json& arguments,
                              const admin::CallOptions& options) const {
   if (!credentials_.tls && !node.admin.is_loopback()) {
@@ -221,7 +267,9 @@ Result<Json> ShardLink::call(const Member& node, std::string_view operation, con
                 "{} is off loopback, so it needs TLS; set tls_ca_file, tls_cert_file and tls_key_file",
                 node.admin.to_string());
   }
-  return admin::call(node.admin, credentials_, operation, arguments, options);
+  Json named = arguments;
+  named[admin::kCallerField] = caller();
+  return admin::call(node.admin, credentials_, operation, named, options);
 }
 
 Result<Json> ShardLink::call_with_progress(const Member& node, std::string_view operation,
@@ -233,6 +281,7 @@ Result<Json> ShardLink::call_with_progress(const Member& node, std::string_view 
 Result<Survey> ShardLink::await_serving(const std::vector<std::string>& names, Instant deadline) const {
   ProgressLine progress;
   const Instant began = now();
+  std::map<std::string, Lsn> first_seen;  // How far each node had replayed.
   while (true) {
     Survey seen = survey();
     const NodeView* awaited = nullptr;
@@ -247,7 +296,7 @@ Result<Survey> ShardLink::await_serving(const std::vector<std::string>& names, I
     }
     if (awaited == nullptr) return seen;
     if (now() > deadline) return fail(ErrorCode::kTimeout, "gave up waiting: {}", awaited->describe());
-    show_waiting(progress, *awaited,
+    show_waiting(progress, *awaited, first_seen.try_emplace(awaited->member.name, Lsn::max()).first->second,
                  seen.primary() != nullptr ? seen.primary()->position("saved_lsn") : Lsn());
     sleep_for(std::clamp<Duration>((now() - began) / 20, 10ms, 500ms));
   }

@@ -21,6 +21,7 @@ struct NodeView {
   Json status;            // The node's own report; null if it gave none.
   std::string silence;    // Why it gave none.
   bool mistrust = false;  // It runs, but one side refuses the other's credentials.
+  bool stopped = false;   // Its machine says that it does not run.
 
   [[nodiscard]] bool answers() const { return !status.is_null(); }
   [[nodiscard]] std::string state() const {
@@ -66,6 +67,9 @@ class ShardLink {
 
   // Asks etcd and every node at once. It takes a few seconds at most, whoever is down or frozen.
   [[nodiscard]] Survey survey() const;
+  // Every node that etcd, these settings or any node that answers takes for a member, since each may be out
+  // of date.
+  [[nodiscard]] std::vector<NodeView> roll_call() const;
   [[nodiscard]] NodeView look_at(const Member& member) const;
 
   // Runs an operation of node/admin/operations.cpp.

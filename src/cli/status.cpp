@@ -5,9 +5,10 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/slow_commits.h"
 #include "node/admin/routes.h"
-#include "node/repo_settings.h"
-#include "node/units.h"
+#include "node/config/repo_settings.h"
+#include "node/config/units.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {
@@ -112,8 +113,10 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
   for (const Concern& concern : concerns_about(*seen, config, wall_now()))
     report["problems"].push_back(concern.text);
   if (const auto& last = seen->verification) {
-    report["verification"] = {
-        {"time", format_time(last->time)}, {"passed", last->passed}, {"report", last->key}};
+    report["verification"] = {{"time", format_time(last->time)},
+                              {"passed", last->passed},
+                              {"report", last->key},
+                              {"standing_failures", seen->findings.size()}};
   }
   const repo::Overview& overview = seen->overview;
   if (report.at("timelines").empty()) report["timelines"] = admin::json_of(overview.history);
@@ -139,7 +142,8 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
     report["backups"].push_back(
         {{"id", backup.id},
          {"state", repo::name_of(backup.state)},
-         {"broken", seen->losses.backups.contains(backup.id)},
+         {"broken", backup.damaged || seen->why_broken(backup).has_value()},
+         {"abandoned", backup.abandoned_by(overview.history)},
          {"incremental", !backup.parent.empty()},
          {"end_lsn", backup.state == repo::BackupState::kComplete ? Json(backup.end.to_string()) : Json()},
          {"age_seconds", (wall_now() - backup.ended_at.value_or(backup.started_at)) / 1s},
@@ -155,6 +159,7 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
     return most.to_string();
   };
   const ShardRecord record = survey.record.value_or(ShardRecord{});
+  const Json commits = ask_about_commits(link, survey);
   Json report = {
       {"shard", link.config().shard},
       {"primary", primary != nullptr ? Json(primary->member.name) : Json()},
@@ -170,8 +175,10 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"archive_delay_seconds", primary != nullptr ? primary->status.at("archive_delay_seconds") : Json()},
       {"etcd_error", survey.etcd_error ? Json(survey.etcd_error->message) : Json()},
       {"primary_hidden", survey.primary_is_hidden()},
-      {"problems", problems_of(survey, link.config())},
+      {"commits", commits},
+      {"problems", problems_of(link, survey)},
       {"nodes", Json::array()}};
+  if (const auto problem = problem_with(commits)) report["problems"].push_back(*problem);
   for (const NodeView& node : survey.nodes) report["nodes"].push_back(node_report(link, survey, node));
   return report;
 }
@@ -254,7 +261,11 @@ Result<> status(const Flags& flags) {
     const Instant deadline = now() + flags.wait;
     std::vector<std::string> names;
     for (const NodeView& node : link.survey().nodes) names.push_back(node.member.name);
-    TRY(TRY(link.await_serving(names, deadline)).require_primary());
+    // While an election's winner replays, all nodes serve as standbys.
+    for (Survey seen; (seen = TRY(link.await_serving(names, deadline))).primary() == nullptr;
+         sleep_for(50ms)) {
+      if (now() > deadline) TRY(seen.require_primary());
+    }
   }
   const bool redraws = flags.watch && !flags.json && isatty(STDOUT_FILENO) != 0;
   do {

@@ -10,7 +10,7 @@ namespace tideline::cli {
 // Also looks into the repository, briefly. docs/operations.md describes the fields.
 [[nodiscard]] Json status_report(const ShardLink& link, const Survey& survey);
 // What an operator should act on, each with its next step.
-[[nodiscard]] std::vector<std::string> problems_of(const Survey& survey, const Config& config);
+[[nodiscard]] std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey);
 
 [[nodiscard]] std::string draw_status(const Json& report);
 // The forks of `timelines` and the complete ones of `backups`, in log order but not to scale.

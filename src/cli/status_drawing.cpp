@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "cli/output.h"
+#include "cli/slow_commits.h"
 #include "cli/status.h"
-#include "node/units.h"
+#include "node/config/units.h"
 
 namespace tideline::cli {
 namespace {
@@ -77,14 +80,31 @@ std::string describe_log(const Json& report) {
   return line;
 }
 
+// Empty until its node knows how much there is to copy.
+std::string progress_of(const Json& backup, const Json& report) {
+  for (const Json& node : report.at("nodes")) {
+    for (const Json& run : node.value("running_backups", Json::array())) {
+      if (run.at("id") != backup.at("id") || run.at("bytes_done") == 0 || run.at("bytes_total") == 0)
+        continue;
+      const double share =
+          std::min(1.0, run.at("bytes_done").get<double>() / run.at("bytes_total").get<double>());
+      return fmt::format(" on {}, {:.0f}% done, about {} left", text_of(node.at("name")), 100 * share,
+                         time_of(std::round(backup.at("age_seconds").get<double>() * (1 - share) / share)));
+    }
+  }
+  return "";
+}
+
 std::string describe_backups(const Json& report) {
   if (!report.at("repo_error").is_null()) return "unknown: " + text_of(report.at("repo_error"));
   std::size_t complete = 0;
   std::string newest;
   std::string running;
   for (const Json& backup : report.at("backups")) {
-    if (backup.at("state") == "running") running = fmt::format("; {} is running", text_of(backup.at("id")));
-    if (backup.at("state") != "complete" || backup.at("broken") == true) continue;
+    if (backup.at("state") == "running")
+      running = fmt::format("; {} is running{}", text_of(backup.at("id")), progress_of(backup, report));
+    if (backup.at("state") != "complete" || backup.at("broken") == true || backup.at("abandoned") == true)
+      continue;
     ++complete;
     newest = fmt::format("{} ({}, {} ago)", text_of(backup.at("id")), size_of(backup.at("bytes")),
                          time_of(backup.at("age_seconds")));
@@ -102,7 +122,8 @@ std::string labelled(std::string_view label, const std::string& text) {
 std::string draw_timelines(const Json& timelines, const Json& backups) {
   std::vector<std::pair<Lsn, const char*>> marks;
   for (const Json& backup : backups) {
-    if (backup.at("state") == "complete") {
+    if (backup.at("state") == "complete" && !backup.value("broken", false) &&
+        !backup.value("abandoned", false)) {
       marks.emplace_back(position_of(backup.at("end_lsn")), backup.at("incremental") == true ? "○" : "●");
     }
   }
@@ -138,6 +159,8 @@ std::string draw_status(const Json& report) {
       fmt::format("Shard {}, timeline {}: {}\n\n{}\n", paint(Colour::kBold, text_of(report.at("shard"))),
                   text_of(report.at("timeline")), verdict, draw_nodes(report.at("nodes")));
   if (report.at("nodes").size() == 1) out += labelled("Writes", "are durable on this one node alone");
+  if (const Json& commits = report.at("commits"); !commits.is_null())
+    out += labelled("Commits", printable(describe_commits(commits)));
   out += labelled("Log", describe_log(report));
   const Json& delay = report.at("archive_delay_seconds");
   out += labelled("Archive", fmt::format("to {}{} in {}", text_of(report.at("archived_lsn")),
@@ -146,7 +169,10 @@ std::string draw_status(const Json& report) {
   out += labelled("Backups", describe_backups(report));
   if (const Json& last = report.at("verification"); !last.is_null()) {
     out += labelled("Verified", fmt::format("at {}Z, and {}", text_of(last.at("time")).substr(0, 19),
-                                            last.at("passed") == true ? "passed" : "failed"));
+                                            last.at("passed") == false ? "failed"
+                                            : last.at("standing_failures") == 0
+                                                ? "passed"
+                                                : "passed, but an earlier failure stands"));
   }
   for (const Json& range : report.at("restorable_ranges")) {
     const auto bound = [&](const std::string& side) {

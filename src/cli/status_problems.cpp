@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <set>
 
-#include "cli/own_etcd.h"
 #include "cli/status.h"
-#include "node/units.h"
+#include "cli/weak_points.h"
+#include "node/config/units.h"
+#include "shard/rehearsal.h"
 
 namespace tideline::cli {
 namespace {
@@ -59,6 +59,10 @@ void add_space_problem(std::vector<std::string>& problems, const Survey& survey)
 void add_node_problems(std::vector<std::string>& problems, const Survey& survey, const NodeView& node) {
   const std::string& name = node.member.name;
   const NodeView* primary = survey.primary();
+  // A node that is cut off advises as if the primary were lost.
+  const auto cause = [&](const std::string& reason) {
+    return primary != nullptr && reason.contains("accept-data-loss") ? std::string(cause_in(reason)) : reason;
+  };
   if (!node.answers() && !node.mistrust && primary != nullptr) {
     problems.push_back(fmt::format("{}.{} Start it, or release it with: tideline node remove {}",
                                    node.describe(), pinned_log(survey, name), name));
@@ -66,11 +70,13 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
     problems.push_back(fmt::format("{}.{} Repair it with: tideline resync {}", node.describe(),
                                    pinned_log(survey, name), name));
   } else if (!node.serves()) {
-    problems.push_back(node.describe() + ".");
+    problems.push_back(cause(node.describe()) + ".");
   } else if (node.state() == "primary" && &node != primary) {
     problems.push_back(fmt::format("{} has not yet learnt that it was replaced. It can save nothing.", name));
   } else if (node.state() == "standby" && text_at(node, "following").empty()) {
-    problems.push_back(fmt::format("{} follows no primary: {}.", name, text_at(node, "reason")));
+    problems.push_back(
+        fmt::format("{} follows no primary: {}.{}", name, cause(text_at(node, "reason")),
+                    primary != nullptr ? " Check that it can reach " + primary->member.name + "." : ""));
   }
   if (!node.answers()) return;
   if (const Json why = node.status.value("/health/limping"_json_pointer, Json()); why.is_string()) {
@@ -133,23 +139,6 @@ void add_stray_problems(std::vector<std::string>& problems, const Survey& survey
   }
 }
 
-// With fewer than three zones, some zone must have the majority.
-void add_etcd_placement(std::vector<std::string>& problems, const Config& config, const ShardRecord& record) {
-  std::set<std::string> zones;
-  std::vector<std::string> of_etcd;
-  for (const Member& member : record.members) {
-    zones.insert(member.zone);
-    if (config.etcd_peers.contains(member.name)) of_etcd.push_back(member.zone);
-  }
-  of_etcd.resize(config.etcd_peers.size());
-  const auto zone = zone_with_majority(of_etcd);
-  if (!zone || zones.size() < kEtcdMembers) return;
-  problems.push_back(
-      fmt::format("Most of etcd is in {}, so no failover can follow the loss of that zone. Move a "
-                  "member to another zone with: tideline node replace",
-                  *zone));
-}
-
 void add_primary_problems(std::vector<std::string>& problems, const NodeView& primary,
                           const ShardRecord& record) {
   const auto saves_writes = [&](const Json& standby) {
@@ -170,7 +159,7 @@ void add_primary_problems(std::vector<std::string>& problems, const NodeView& pr
 
 }  // namespace
 
-std::vector<std::string> problems_of(const Survey& survey, const Config& config) {
+std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey) {
   std::vector<std::string> problems;
   const NodeView* primary = survey.primary();
   if (primary == nullptr) {
@@ -192,7 +181,7 @@ std::vector<std::string> problems_of(const Survey& survey, const Config& config)
   for (const NodeView& node : survey.nodes) add_node_problems(problems, survey, node);
   add_stray_problems(problems, survey);
   if (!survey.etcd_error) add_etcd_problems(problems, survey);
-  if (survey.record) add_etcd_placement(problems, config, *survey.record);
+  std::ranges::move(weak_points(link, survey), std::back_inserter(problems));
   add_space_problem(problems, survey);
   add_concerns(problems, survey);
   return problems;

@@ -1,13 +1,17 @@
-// The control file has two slots, overwritten in place so that a full disk does not matter. An update
-// writes and syncs one, then the other: a crash tears at most one, and once the update has returned,
-// damage to either loses nothing, least of all a promise.
+// The state is kept twice, in `control` and `control.twin`, and the newer counts. An update writes and syncs
+// one, then the other. So once it has returned, either file may lose a block or go back in time, and nothing
+// is forgotten, least of all a promise. Each file has two slots that take turns, so that a crash tears
+// neither file's last state. They are overwritten in place, so a full disk does not matter.
 #include "log/control.h"
 
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <optional>
+#include <utility>
 
 #include "base/checksum.h"
+#include "base/logging.h"
 #include "base/memory.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
@@ -18,6 +22,10 @@ namespace {
 constexpr Format kFormat{"TIDECTRL", 2, 1};     // Version 1 names no patches.
 constexpr std::size_t kSlotBytes = 512 * kKiB;  // Room for some 25,000 timelines.
 constexpr std::size_t kLongestReason = 4 * kKiB;
+constexpr const char* kTwinName = "control.twin";
+// A sequence number's low bits count updates. The others are drawn when a state is made anew, since counts
+// from before then say nothing about which is newer.
+constexpr int kCountBits = 40;
 
 struct Slot {
   std::uint64_t sequence = 0;
@@ -94,11 +102,63 @@ Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
 }
 
 // The rename is durable once the folder is synced.
-Result<> create(const Path& data_dir, const ControlState& state) {
-  const File file = TRY(File::open(data_dir / "control.new", {.create = true, .direct = true}));
+Result<> create_copy(const Path& path, const Slot& slot) {
+  const File file = TRY(File::open(path.parent_path() / "control.new", {.create = true, .direct = true}));
   TRY(file.allocate(0, 2 * kSlotBytes));
-  for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode({.state = state})));
-  return rename_file(file.path(), data_dir / "control");
+  for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode(slot)));
+  return rename_file(file.path(), path);
+}
+
+Result<> create(const Path& data_dir, const ControlState& state) {
+  if (path_exists(data_dir / kTwinName)) {
+    TRY(remove_file(data_dir / kTwinName));
+    TRY(sync_directory(data_dir));
+  }
+  return create_copy(data_dir / "control", {random_id() << kCountBits, state});
+}
+
+Result<Slot> newer_of(Slot own, const Slot& twin, const Path& data_dir) {
+  if (own.sequence >> kCountBits != twin.sequence >> kCountBits) {
+    return fail(ErrorCode::kCorrupt, "{} and {} do not belong together", (data_dir / "control").string(),
+                kTwinName);
+  }
+  if (twin.sequence > own.sequence) return twin;
+  return own;
+}
+
+struct Copy {
+  File file;
+  std::size_t older_slot;
+
+  Result<> write(ByteView sealed) {
+    return write_slot(file, std::exchange(older_slot, 1 - older_slot), sealed);
+  }
+};
+
+// Raises `slot` to the twin's state if that is newer. Empty only if there is no room for a new twin.
+Result<std::optional<Copy>> open_twin(const Path& data_dir, Slot& slot) {
+  const Path path = data_dir / kTwinName;
+  if (path_exists(path)) {
+    File file = TRY(File::open(path, {.write = true, .direct = true}));
+    TRY(file.sync());
+    const Result<Newest> twin = read_newest(file);
+    if (twin) {
+      if (twin->slot.sequence > slot.sequence)
+        report_warning("control.outdated", "the control file is older than its twin; check this node's disk");
+      slot = TRY(newer_of(slot, twin->slot, data_dir));
+      return Copy{std::move(file), twin->other_index};
+    }
+    if (twin.error().code != ErrorCode::kCorrupt) return fail(twin.error());
+  }
+  const Result<> created = create_copy(path, slot);
+  if (!created && created.error().code == ErrorCode::kDiskFull) {
+    report_warning("control.no_twin", "until a start with more room: {}", created.error().message);
+    (void)remove_file(data_dir / "control.new");
+    return std::nullopt;
+  }
+  TRY(created);
+  TRY(sync_directory(data_dir));
+  return Copy{TRY(File::open(path, {.write = true, .direct = true})), 0};
 }
 
 Result<> create_in_empty_folder(const Path& data_dir) {
@@ -120,10 +180,11 @@ Result<> replace_with_unusable(const Path& data_dir, const Error& damage) {
 
 class ControlFile final : public Control {
  public:
-  ControlFile(Path data_dir, File lock, File file, Slot slot)
+  ControlFile(Path data_dir, File lock, Copy own, std::optional<Copy> twin, Slot slot)
       : data_dir_(std::move(data_dir)),
         lock_(std::move(lock)),
-        file_(std::move(file)),
+        own_(std::move(own)),
+        twin_(std::move(twin)),
         slot_(std::move(slot)) {}
 
   const Path& data_dir() const override { return data_dir_; }
@@ -145,9 +206,9 @@ class ControlFile final : public Control {
                   kSlotBytes);
     }
     TRY(fault_point("control.before_update"));
-    auto written = write_slot(file_, 0, sealed);
+    auto written = own_.write(sealed);
     if (written) written = fault_point("control.between_slots");
-    if (written) written = write_slot(file_, 1, sealed);
+    if (written) written = (twin_ ? *twin_ : own_).write(sealed);
     // The disk may now hold either state, and only a restart finds out which.
     if (!written) panic(written.error().message);
     const std::lock_guard lock(state_mutex_);
@@ -158,7 +219,8 @@ class ControlFile final : public Control {
  private:
   Path data_dir_;
   File lock_;
-  File file_;
+  Copy own_;
+  std::optional<Copy> twin_;
   Mutex update_mutex_;
   mutable Mutex state_mutex_;  // Never held across I/O.
   Slot slot_;                  // Changed under both mutexes.
@@ -173,8 +235,20 @@ Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, File& lock) {
   TRY(sync_directory(data_dir));
   TRY(file.sync());
   Newest newest = TRY(read_newest(file));
-  TRY(write_slot(file, newest.other_index, encode(newest.slot)));
-  return std::make_unique<ControlFile>(data_dir, std::move(lock), std::move(file), std::move(newest.slot));
+  Copy own{std::move(file), newest.other_index};
+  std::optional<Copy> twin = TRY(open_twin(data_dir, newest.slot));
+  TRY(own.write(encode(newest.slot)));
+  if (twin) TRY(twin->write(encode(newest.slot)));
+  return std::make_unique<ControlFile>(data_dir, std::move(lock), std::move(own), std::move(twin),
+                                       std::move(newest.slot));
+}
+
+Result<Slot> peek_at(const Path& path) {
+  const File file = TRY(File::open(path, {.direct = true}));
+  auto newest = read_newest(file);
+  // A running node can tear one read of each slot.
+  for (int retries = 0; !newest && retries < 3; ++retries) newest = read_newest(file);
+  return TRY(std::move(newest)).slot;
 }
 
 }  // namespace
@@ -191,11 +265,9 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged i
 }
 
 Result<ControlState> Control::peek(const Path& data_dir) {
-  const File file = TRY(File::open(data_dir / "control", {.direct = true}));
-  auto newest = read_newest(file);
-  // A running node can tear one read of each slot.
-  for (int retries = 0; !newest && retries < 3; ++retries) newest = read_newest(file);
-  return TRY(std::move(newest)).slot.state;
+  Slot slot = TRY(peek_at(data_dir / "control"));
+  if (const Result<Slot> twin = peek_at(data_dir / kTwinName)) slot = TRY(newer_of(slot, *twin, data_dir));
+  return slot.state;
 }
 
 }  // namespace tideline

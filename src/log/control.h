@@ -15,10 +15,10 @@ enum class Condition : std::uint8_t { kSound, kRewinding, kResyncing, kUnusable 
 
 // A file of patches to the page files; see pages/patches.h.
 struct PatchFile {
-  Lsn goal;   // Its pages hold all changes up to here. It counts until the redo pointer has passed that.
+  Lsn goal;   // Of the step of a checkpoint that wrote it.
   Lsn reach;  // Neither the goal nor any patch is past this.
   std::uint64_t bytes;
-  std::uint64_t cost;
+  std::uint64_t turn;  // Counts the classes of zones that were repeated.
   std::uint32_t number;
   std::uint32_t checksum;
 

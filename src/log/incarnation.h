@@ -10,7 +10,7 @@
 namespace tideline {
 
 // One run of a node's process, drawn at random when it starts. Nothing on disk could serve, as that is
-// copied with the folder. Tools and version 0.2.1 have none.
+// copied with the folder. Tools have none.
 enum class Incarnation : std::uint64_t { kNone };
 
 // A standby as a primary counts it: one incarnation under one name.

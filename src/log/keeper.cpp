@@ -26,7 +26,18 @@ constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
 constexpr std::uint64_t kReachBytes = 32 * kMiB;
 constexpr Duration kReachTime = 1s;
 
+Result<> nearly_full(const Control& control) {
+  return fail(ErrorCode::kDiskFull, "the disk of {} is nearly full", control.data_dir().string());
+}
+
 }  // namespace
+
+void ReceivingLimit::observe(Lsn flushed, std::uint64_t free_bytes, std::uint64_t reserve_bytes) {
+  const bool is_short = free_bytes < reserve_bytes / 2;
+  if (is_short && free_bytes < free_when_short_) return;
+  free_when_short_ = is_short ? free_bytes : 0;
+  until_ = is_short ? flushed + reserve_bytes / 16 : Lsn::max();
+}
 
 LogKeeper::LogKeeper(Control& control, Segments& segments, const Watermark& flushed,
                      const LogOptions& options)
@@ -42,16 +53,28 @@ LogKeeper::LogKeeper(Control& control, Segments& segments, const Watermark& flus
   thread_ = start_task("log-keeper", [this](const std::stop_token& stop) { run(stop); });
 }
 
-Result<> LogKeeper::admit(Lsn end) const {
-  if (end < admit_until_.load()) [[likely]] {
+Result<> LogKeeper::admit(Lsn end, Lsn LogRoom::* kind) const {
+  if (end < std::min(disk_room().*kind, limit_at_.load())) [[likely]] {
     return {};
   }
+  const char* const cause = end >= own_room_.load().*kind ? "the disk is nearly full"
+                            : end >= limit_at_.load()     ? "the log has reached log_limit"
+                                                      : "the disk of every connected standby is nearly full";
   const Retention::Need oldest = retention_.needs().front();
   return fail(ErrorCode::kDiskFull,
               "writes are refused because {}; the oldest {} MiB of log are kept for: {}. Writes resume by "
               "themselves once that catches up or there is more room",
-              limited_by_disk_ ? "the disk is nearly full" : "the log has reached log_limit",
-              end.bytes_since(std::max(oldest.from, start())) / kMiB, oldest.owner);
+              cause, end.bytes_since(std::max(oldest.from, start())) / kMiB, oldest.owner);
+}
+
+Result<> LogKeeper::admit_received(Lsn end) const {
+  return end <= receiving_.until() ? Result<>() : nearly_full(control_);
+}
+
+LogRoom LogKeeper::disk_room() const {
+  const LogRoom own = own_room_.load();
+  const LogRoom standbys = standbys_room_.load();
+  return {std::min(own.for_writes, standbys.for_writes), std::min(own.for_deletions, standbys.for_deletions)};
 }
 
 std::uint64_t LogKeeper::bytes_per_second() const { return recent_bytes_ / kRateSeconds; }
@@ -89,9 +112,7 @@ Result<> LogKeeper::cover(Lsn until, bool may_use_reserve) {
   while (segments_.extent().end < until) {
     const Space found = TRY(space());
     const bool roomy = found.free_bytes >= found.reserve_bytes / 2 + segment_bytes();
-    if (!roomy && !may_use_reserve) {
-      return fail(ErrorCode::kDiskFull, "the disk of {} is nearly full", control_.data_dir().string());
-    }
+    if (!roomy && !may_use_reserve) return nearly_full(control_);
     const std::uint64_t size = roomy ? segment_bytes() : std::min(segment_bytes(), 256 * kKiB);
     TRY(segments_.extend(until, size, false));
     // Making segments has held the log up, so its rate understates what is wanted.
@@ -111,6 +132,7 @@ void LogKeeper::restart_at(Lsn start) {
   start_ = start;
   retention_.restart_at(start);
   measured_ = start;
+  receiving_.forget();
   if (const auto found = space()) update_admission(start, *found);
 }
 
@@ -175,13 +197,14 @@ void LogKeeper::measure_rate(Lsn flushed) {
 }
 
 void LogKeeper::update_admission(Lsn flushed, Space space) {
-  const Lsn by_disk = space.free_bytes < space.reserve_bytes ? Lsn()
-                                                             : std::max(flushed, segments_.extent().end) +
-                                                                   (space.free_bytes - space.reserve_bytes);
+  const auto sparing = [&](std::uint64_t bytes) {
+    return space.free_bytes < bytes ? Lsn()
+                                    : std::max(flushed, segments_.extent().end) + (space.free_bytes - bytes);
+  };
+  own_room_.store({sparing(space.reserve_bytes), sparing(space.reserve_bytes / 4 * 3)});
   const Lsn needed_from = retention_.deletable(control_.state().redo);
-  const Lsn by_limit = options_.limit_bytes == 0 ? Lsn::max() : needed_from + options_.limit_bytes;
-  limited_by_disk_ = by_disk < by_limit;
-  admit_until_ = std::min(by_disk, by_limit);
+  limit_at_ = options_.limit_bytes == 0 ? Lsn::max() : needed_from + options_.limit_bytes;
+  receiving_.observe(flushed, space.free_bytes, space.reserve_bytes);
 }
 
 Result<> LogKeeper::record_reach() {

@@ -2,9 +2,10 @@
 // retires those that retention gives up, and decides when writes are refused (I12). Internal to this
 // folder.
 //
-// As the disk fills, the reserve goes in this order: below all of it, new writes are refused; below
-// half, the log stops growing ahead and a standby stops receiving, which leaves the rest to page files
-// and checkpoints; only log that is already in the ring may take the last byte.
+// As the disk fills, the reserve goes in this order: below all of it, new writes are refused, and
+// below three quarters deletions too; below half, the log stops growing ahead and a standby stops receiving,
+// which leaves the rest to page files and checkpoints; only log that is already in the ring may take the last
+// byte.
 #pragma once
 
 #include <atomic>
@@ -17,16 +18,35 @@
 
 namespace tideline {
 
+// How far a standby may take log. In recycled segments that takes no room, but its pages may. So below half
+// the reserve, it goes on only while the disk gets no fuller.
+class ReceivingLimit {
+ public:
+  void observe(Lsn flushed, std::uint64_t free_bytes, std::uint64_t reserve_bytes);
+  void forget() { free_when_short_ = 0; }
+  [[nodiscard]] Lsn until() const { return until_.load(); }  // From any thread.
+
+ private:
+  std::uint64_t free_when_short_ = 0;
+  std::atomic<Lsn> until_ = Lsn::max();
+};
+
 class LogKeeper {
  public:
   LogKeeper(Control& control, Segments& segments, const Watermark& flushed, const LogOptions& options);
 
   [[nodiscard]] Lsn start() const { return start_.load(); }
   [[nodiscard]] Retention& retention() { return retention_; }
-  [[nodiscard]] Result<> admit(Lsn end) const;
-  [[nodiscard]] std::uint64_t room_bytes(Lsn end) const { return admit_until_.load().bytes_since(end); }
+  [[nodiscard]] Result<> admit(Lsn end, Lsn LogRoom::* kind) const;
+  [[nodiscard]] std::uint64_t room_bytes(Lsn end) const {
+    return std::min(disk_room().for_writes, limit_at_.load()).bytes_since(end);
+  }
+  [[nodiscard]] LogRoom disk_room() const;
+  void limit_to(LogRoom of_standbys) { standbys_room_.store(of_standbys); }
   [[nodiscard]] std::uint64_t bytes_per_second() const;
 
+  // For a standby that is about to take log from `end` on.
+  [[nodiscard]] Result<> admit_received(Lsn end) const;
   // Makes the segments reach `until` now.
   [[nodiscard]] Result<> cover(Lsn until, bool may_use_reserve);
   // Wakes the thread early once a good part of what it prepared is used.
@@ -43,6 +63,16 @@ class LogKeeper {
   struct Space {
     std::uint64_t free_bytes;
     std::uint64_t reserve_bytes;
+  };
+
+  struct SharedRoom {
+    [[nodiscard]] LogRoom load() const { return {for_writes, for_deletions}; }
+    void store(LogRoom room) {
+      for_writes = room.for_writes;
+      for_deletions = room.for_deletions;
+    }
+    std::atomic<Lsn> for_writes = Lsn::max();
+    std::atomic<Lsn> for_deletions = Lsn::max();
   };
 
   void run(const std::stop_token& stop);
@@ -73,17 +103,19 @@ class LogKeeper {
   std::atomic<Lsn> start_;
   Retention retention_;
 
-  std::atomic<Lsn> admit_until_ = Lsn::max();
-  std::atomic<bool> limited_by_disk_ = false;
+  SharedRoom own_room_;
+  SharedRoom standbys_room_;
+  std::atomic<Lsn> limit_at_ = Lsn::max();
   std::atomic<std::uint64_t> recent_bytes_ = 0;    // The log written lately; older bytes count ever less.
   std::atomic<std::uint64_t> demanded_bytes_ = 0;  // What it might have been with segments to spare.
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
   Mutex positions_mutex_;         // Held from choosing a position until the control file has it.
-  Mutex step_mutex_;              // Guards the next seven.
+  Mutex step_mutex_;              // Guards the next eight.
   std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
   Instant busy_at_ = now();       // A node that has just started is about to be busy.
   Instant bin_emptied_at_ = now();
+  ReceivingLimit receiving_;
   Lsn measured_;
   Instant measured_at_ = now();
   Lsn reach_recorded_;

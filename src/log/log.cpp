@@ -12,6 +12,7 @@
 #include "runtime/futex.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
+#include "runtime/workers.h"
 
 namespace tideline {
 namespace {
@@ -70,7 +71,10 @@ class SegmentedLog final : public Log {
     return {};
   }
 
-  Result<> admit() const override { return keeper_.admit(written_.get()); }
+  Result<> admit() const override { return keeper_.admit(written_.get(), &LogRoom::for_writes); }
+  Result<> admit_deletion() const override { return keeper_.admit(written_.get(), &LogRoom::for_deletions); }
+  LogRoom disk_room() const override { return keeper_.disk_room(); }
+  void limit_to(LogRoom of_standbys) override { keeper_.limit_to(of_standbys); }
 
   Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) override {
     const std::size_t size = record_bytes(note_bytes, edit_bytes);
@@ -78,9 +82,9 @@ class SegmentedLog final : public Log {
     return ring_.reserve(size);
   }
 
-  void fill(Reservation place, RecordKind kind, ByteView note, ByteView edits) override {
-    CHECK(place.start + record_bytes(note.size(), edits.size()) == place.end);
-    ring_.fill(place, timeline_, kind, note, edits);
+  using Log::fill;
+  void fill(Reservation place, RecordKind kind, ByteView note, const EditWriter& write_edits) override {
+    ring_.fill(place, timeline_, kind, note, write_edits);
     if (place.start.offset() / kShippingBytes != place.end.offset() / kShippingBytes)
       written_.raise(ring_.follow_links());
   }
@@ -89,6 +93,7 @@ class SegmentedLog final : public Log {
     if (start != end()) {
       return fail(ErrorCode::kInvalid, "received log from {}, but this log ends at {}", start, end());
     }
+    TRY(keeper_.admit_received(start));
     TRY(keeper_.cover(start + records.size() + kTimelineStartRoomBytes, false));
     const auto history = shared_history();
     while (!records.empty()) {
@@ -279,10 +284,14 @@ class SegmentedLog final : public Log {
       const std::uint64_t pending = filled.bytes_since(flushed);
       if (pending > 0 && due == kNever) due = now() + kLazyFlushDelay;
       if (pending > 0 && (urgent > flushed || pending >= kLazyFlushBytes || now() >= due)) {
+        const Instant began = now();
         const bool done = flush(flushed, filled);
         lock.unlock();
         due = kNever;
-        if (!done) sleep_for(kFullDiskRetry, stop);
+        // A flush, its shipping and their wake-ups cost as much as a few transactions. While requests queue
+        // for a processor, fewer flushes shorten that queue by more than they add to a commit.
+        const Duration pause = began + std::min(queueing_delay(), kLazyFlushDelay) - now();
+        if (!done || pause > Duration()) sleep_for(done ? pause : kFullDiskRetry, stop);
         continue;
       }
       lock.unlock();

@@ -29,6 +29,12 @@ struct LogOptions {
   std::uint64_t largest_segment_bytes = 64 * kMiB;
 };
 
+// The positions up to which a disk has room for log.
+struct LogRoom {
+  Lsn for_writes = Lsn::max();
+  Lsn for_deletions = Lsn::max();  // They make room in the pages, so they may use a quarter of the reserve.
+};
+
 struct LogStatistics {
   std::uint64_t disk_bytes;  // All segments, those prepared ahead included.
   std::uint64_t room_bytes;  // How much more log until writes are refused.
@@ -63,15 +69,24 @@ class Log : public LogSource {
   // Ask before each write, outside any latch; not for commits or work that frees space. kDiskFull,
   // naming what holds the log, while space is short (I12). Two atomic loads otherwise.
   [[nodiscard]] virtual Result<> admit() const = 0;
+  [[nodiscard]] virtual Result<> admit_deletion() const = 0;
+  // On this node's disk, and within what limit_to() said.
+  [[nodiscard]] virtual LogRoom disk_room() const = 0;
+  // A primary admits no write that its standbys could not store, for that would never be saved.
+  virtual void limit_to(LogRoom of_standbys) = 0;
 
   // Takes the next place, and waits only for the local flush, when the ring is full. Callers may
   // hold latches. It cannot fail: writes are admitted beforehand, and a failed sync ends the process.
   [[nodiscard]] virtual Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) = 0;
-  virtual void fill(Reservation place, RecordKind kind, ByteView note, ByteView edits) = 0;
+  virtual void fill(Reservation place, RecordKind kind, ByteView note, const EditWriter& write_edits) = 0;
+  void fill(Reservation place, RecordKind kind, ByteView note, ByteView edits) {
+    CHECK(place.start + record_bytes(note.size(), edits.size()) == place.end);
+    fill(place, kind, note, [edits](char* out) { store_raw(out, edits); });
+  }
   // A record without page edits. Gives its end.
   Lsn append(RecordKind kind, ByteView note) {
     const Reservation place = reserve(note.size(), 0);
-    fill(place, kind, note, {});
+    fill(place, kind, note, ByteView());
     return place.end;
   }
 

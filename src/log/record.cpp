@@ -69,20 +69,20 @@ std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes) {
          edit_bytes;
 }
 
-void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, ByteView note, ByteView edits) {
-  const std::size_t size = record_bytes(note.size(), edits.size());
+void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView note,
+                   const EditWriter& write_edits) {
   RecordHeader header{};
-  header.size = size;
+  header.size = out.size();
   header.kind = static_cast<std::uint32_t>(kind);
   header.note_size = std::min(note.size(), kLongNote);
-  store(out, header);
-  char* next = out + sizeof header;
+  store(out.data(), header);
+  char* next = out.data() + sizeof header;
   if (note.size() >= kLongNote) {
     store(next, static_cast<std::uint32_t>(note.size()));
     next += sizeof(std::uint32_t);
   }
-  store_raw(store_raw(next, note), edits);
-  store(out, checksum_of({out, size}, start, timeline));
+  write_edits(store_raw(next, note));
+  store(out.data(), checksum_of(view_of(out), start, timeline));
 }
 
 std::size_t whole_prefix(ByteView records) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "base/bytes.h"
@@ -53,8 +54,11 @@ class RecordCursor {
 
 // The bytes that a record takes in the log.
 std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes);
-// Writes a record of record_bytes() to `out`, as it stands at `start` of `timeline`.
-void encode_record(char* out, Lsn start, Timeline timeline, RecordKind kind, ByteView note, ByteView edits);
+// Stores a record's edits from this address on. It must not wait.
+using EditWriter = std::function<void(char*)>;
+// Fills `out`, of record_bytes(), with a record as it stands at `start` of `timeline`.
+void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView note,
+                   const EditWriter& write_edits);
 
 // The length of the longest prefix of verified `records` that ends at a record boundary.
 std::size_t whole_prefix(ByteView records);

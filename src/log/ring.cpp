@@ -5,6 +5,7 @@
 #include <mutex>
 #include <shared_mutex>
 
+#include "base/cache_lines.h"
 #include "log/segments.h"
 #include "runtime/futex.h"
 
@@ -71,12 +72,26 @@ Reservation LogRing::reserve(std::size_t bytes) {
   return {start, start + bytes};
 }
 
-void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note, ByteView edits) {
+// The ring and its links are far larger than the processor's cache, and writers hold latches meanwhile.
+void LogRing::warm_after(Reservation place) const {
+  constexpr std::uint64_t kAheadBytes = kKiB;
+  const std::uint64_t end = place.end.offset();
+  for (std::uint64_t at = std::max(place.start.offset() + kAheadBytes, end); at < end + kAheadBytes;
+       at += kCacheLineBytes) {
+    warm_line(bytes_.data() + (at & (bytes_.size() - 1)));
+    warm_line(links_.data() + at % kLinkWindowBytes);
+  }
+}
+
+void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note,
+                   const EditWriter& write_edits) {
+  warm_after(place);
   if (const auto [first, wrapped] = view(place.start, place.end); wrapped.empty()) [[likely]] {
-    encode_record(const_cast<char*>(first.data()), place.start, timeline, kind, note, edits);
+    encode_record({const_cast<char*>(first.data()), first.size()}, place.start, timeline, kind, note,
+                  write_edits);
   } else {
     Bytes record(first.size() + wrapped.size(), '\0');
-    encode_record(record.data(), place.start, timeline, kind, note, edits);
+    encode_record(record, place.start, timeline, kind, note, write_edits);
     copy_in(place.start, record);
   }
   // The link's slot is free once its last user, a window earlier, has been followed.

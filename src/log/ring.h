@@ -27,7 +27,8 @@ class LogRing {
   void reset(Lsn end, ByteView last_block);
 
   [[nodiscard]] Reservation reserve(std::size_t bytes);
-  void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note, ByteView edits);
+  void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note,
+            const EditWriter& write_edits);
   // For a sole writer with encoded records. They count as urgent.
   void append(ByteView records);
   [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
@@ -50,6 +51,7 @@ class LogRing {
   void wake(bool urgent);
 
  private:
+  void warm_after(Reservation place) const;
   void copy_in(Lsn at, ByteView bytes);
   [[nodiscard]] std::atomic_ref<std::uint64_t> link_from(std::uint64_t start) const;
 

@@ -1,15 +1,18 @@
 #include "node/instance.h"
 
 #include "base/scram.h"
-#include "node/settings.h"
+#include "node/config/settings.h"
+#include "pages/parts.h"
+#include "repair/damaged_pages.h"
 #include "replication/page_service.h"
 #include "tree/space.h"
 
 namespace tideline {
 
 Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage) {
-  return std::make_unique<Instance>(
-      config, TRY(PageCache::open(storage.control(), storage.log(), page_options(config))));
+  auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
+  storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
+  return std::make_unique<Instance>(config, std::move(cache));
 }
 
 Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache)
@@ -27,28 +30,26 @@ void Instance::interrupt() {
   cache_->interrupt();
 }
 
-void Instance::note_damage(Error damage) {
+void Instance::note_damage(std::vector<PageId> pages) {
   const std::scoped_lock lock(mutex_);
-  noted_damage_ = std::move(damage);
+  noted_damage_ = std::move(pages);
+}
+
+std::vector<PageId> Instance::damaged_pages() const {
+  if (const std::scoped_lock lock(mutex_); !noted_damage_.empty()) return noted_damage_;
+  const std::optional<PageId> page = cache_->parts().loader.first_damaged();
+  return page ? std::vector{*page} : std::vector<PageId>();
 }
 
 std::optional<Error> Instance::failure() const {
-  if (const std::scoped_lock lock(mutex_); noted_damage_) return noted_damage_;
+  if (const std::scoped_lock lock(mutex_); !noted_damage_.empty())
+    return Error{ErrorCode::kCorrupt, describe_damage(noted_damage_)};
   if (auto damage = cache_->damage()) return damage;
   return replayer_ ? replayer_->failure() : std::nullopt;
 }
 
-// Deleting rows makes room in the pages, but costs log like any write. It may use the first half of
-// the reserve, so that an operator can clean up, and no more, so that the log can always be written.
 Result<> Instance::admit_write(bool frees_space) const {
-  Result<> admitted = cache_->log().admit();
-  if (admitted || !frees_space) return admitted;
-  const LogOptions options = log_options(config_);
-  const DiskSpace disk = TRY(disk_space(config_.data_dir));
-  const std::uint64_t kept = cache_->log().end().bytes_since(cache_->log().start());
-  const bool within_limit = options.limit_bytes == 0 || kept < options.limit_bytes;
-  if (within_limit && disk.free_bytes > std::min(options.reserve_bytes, disk.total_bytes / 8) / 2) return {};
-  return admitted;
+  return frees_space ? cache_->log().admit_deletion() : cache_->log().admit();
 }
 
 Result<> Instance::open_sql() {
@@ -63,12 +64,6 @@ Result<> Instance::open_sql() {
                             [this](std::uint64_t ticket, Instant deadline, const std::stop_token& stop) {
                               return sender_.load()->confirm_leadership(ticket, deadline, stop);
                             }};
-  options.outdated_standby = [this] {
-    for (const StandbyProgress& standby : sender_.load()->standbys()) {
-      if (standby.outdated) return standby.name;
-    }
-    return std::string();
-  };
   sql_ = TRY(sql::Engine::open(database_, std::move(options)));
   return {};
 }

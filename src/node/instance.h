@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "node/config.h"
+#include "node/config/config.h"
 #include "node/storage.h"
 #include "pgwire/server.h"
 #include "redo/replayer.h"
@@ -32,7 +32,9 @@ class Instance {
   // Set once the pages or the log turn out to be damaged, or replay has stopped for another reason.
   [[nodiscard]] std::optional<Error> failure() const;
   // From any thread: makes that so.
-  void note_damage(Error damage);
+  void note_damage(std::vector<PageId> pages);
+  // Those that failure() is about, if any.
+  [[nodiscard]] std::vector<PageId> damaged_pages() const;
 
   // Requires consistent pages. False until the first primary's catalog has been replayed.
   [[nodiscard]] Result<bool> ready_for_clients();
@@ -62,7 +64,7 @@ class Instance {
   std::atomic<LogSender*> sender_ = nullptr;
   Histogram commit_times_;
   mutable Mutex mutex_;
-  std::optional<Error> noted_damage_;  // Guarded by mutex_.
+  std::vector<PageId> noted_damage_;  // Guarded by mutex_.
   // In the order of dependence.
   const std::unique_ptr<PageCache> cache_;
   std::unique_ptr<Replayer> replayer_;

@@ -1,20 +1,23 @@
 // A node's ways to the rest of its shard: etcd, the other members and the repository. Thread-safe.
 #pragma once
 
-#include "node/peer_watch.h"
-#include "node/peers.h"
-#include "node/record_cache.h"
-#include "node/strays.h"
+#include "node/duties/settings_keeper.h"
+#include "node/peers/peers.h"
+#include "node/peers/record_cache.h"
+#include "node/roles/strays.h"
+#include "node/watches/peer_watch.h"
+#include "node/watches/tally_keeper.h"
 #include "replication/peer_server.h"
 #include "repo/repository.h"
+#include "shard/losses.h"
 
 namespace tideline {
 
 class Links {
  public:
   // See RecordCache for the last two.
-  Links(const Config& settings, std::string shard_id, std::function<void(const ShardRecord&)> on_read)
-      : config(settings), records(settings, std::move(shard_id), std::move(on_read)) {}
+  Links(const Config& given, std::string shard_id, std::function<void(const ShardRecord&)> on_read)
+      : config(given), settings(given), records(given, std::move(shard_id), std::move(on_read)) {}
 
   // For the role thread, once it knows the shard's id.
   [[nodiscard]] Result<> join(const std::string& shard_id, Incarnation incarnation);
@@ -22,16 +25,22 @@ class Links {
     return record.has(config.name, config.peer_address);
   }
 
-  const Config& config;
+  const Config& config;  // As at the start.
+  SettingsKeeper settings;
   RecordCache records;
   Strays strays;
   std::atomic<bool> address_confirmed = false;  // See identity.h.
+
+  // Archived log that the record could not account for. The repository may not show it a second time.
+  Mutex unexplained_mutex;
+  ArchivedLog unexplained;
 
   // Set by join(). Other threads must see `joined` first.
   std::shared_ptr<repo::Repository> repository;  // Null without one.
   std::unique_ptr<PeerServer> peer_server;
   std::unique_ptr<Peers> peers;
   std::unique_ptr<PeerWatch> others;
+  std::unique_ptr<TallyKeeper> tally_keeper;
   std::atomic<bool> joined = false;
 };
 

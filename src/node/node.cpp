@@ -1,21 +1,21 @@
 #include "node/node.h"
 
-#include "node/handover.h"
-#include "node/housekeeping.h"
-#include "node/leader.h"
+#include "node/config/repo_settings.h"
+#include "node/duties/housekeeping.h"
+#include "node/duties/verify_duty.h"
 #include "node/links.h"
-#include "node/manual_rewind.h"
-#include "node/page_check.h"
-#include "node/record_recovery.h"
 #include "node/repairs.h"
-#include "node/repo_settings.h"
-#include "node/repository_watch.h"
-#include "node/roles.h"
-#include "node/self_check.h"
+#include "node/roles/handover.h"
+#include "node/roles/leader.h"
+#include "node/roles/manual_rewind.h"
+#include "node/roles/record_recovery.h"
+#include "node/roles/roles.h"
 #include "node/service.h"
 #include "node/standing.h"
 #include "node/storage.h"
-#include "node/verify_duty.h"
+#include "node/watches/page_check.h"
+#include "node/watches/repository_watch.h"
+#include "node/watches/self_check.h"
 #include "repo/restore.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -42,7 +42,7 @@ class RunningNode final : public Node {
         housekeeping_(storage_, standing_, links_, service_),
         repository_watch_(storage_, standing_, links_),
         verify_duty_(start_verify_duty(standing_, links_)),
-        self_check_(config),
+        self_check_(standing_, links_),
         role_thread_(start_task(
             "role",
             [this](const std::stop_token&) { run_roles(storage_, standing_, links_, service_, repairs_); })),
@@ -54,9 +54,14 @@ class RunningNode final : public Node {
   void stop(bool hand_over) override {
     const std::scoped_lock lock(stop_mutex_);
     if (!role_thread_.joinable()) return;
-    if (!hand_over || !switchover("")) wind_down(storage_, links_, service_);
+    const bool handed_over = hand_over && switchover("");
+    // A switchover that fails lets clients in again.
+    const std::unique_lock undisturbed(switchover_mutex_, std::try_to_lock);
+    const std::optional<Lsn> drained_at =
+        handed_over ? std::nullopt : wind_down(storage_, standing_, links_, service_);
     standing_.close();
     role_thread_.join();
+    if (!handed_over) record_stop(storage_, standing_, links_, undisturbed ? drained_at : std::nullopt);
   }
 
   NodeStatus status() override {
@@ -87,18 +92,28 @@ class RunningNode final : public Node {
       status.pages = instance->cache().statistics();
       status.commit_times = instance->commit_times().counts();
     }
+    if (const auto instance = service_.serving.borrow()) describe_work(*instance, status);
     if (const auto log = storage_.borrow_log()) describe_log(*log, status);
     if (const auto leader = service_.leader.borrow()) leader->describe(status);
     repository_watch_.describe(status);
     self_check_.describe(status);
     page_check_.describe(status);
     status.mendings = repairs_.mendings;
-    status.schedules_backups = config_.backup_at.has_value();
-    status.concerns = concerns_about(status, config_, wall_now());
+    const Config settings = links_.settings.current();
+    status.schedules_backups = settings.backup_at.has_value();
+    status.concerns = concerns_about(status, settings, wall_now());
+    if (auto concern = concern_about(links_.settings.view(), status.name))
+      status.concerns.push_back(*std::move(concern));
     if (view.state == NodeState::kRewinding || view.state == NodeState::kResyncing) {
       status.copy = {repairs_.copy_progress.bytes_done, repairs_.copy_progress.bytes_total};
     }
     return status;
+  }
+
+  Result<Rehearsal> rehearse() override {
+    // A standby's copy of the record may be seconds old.
+    TRY(links_.records.refresh(standing_.stopping()));
+    return self_check_.rehearse(standing_.stopping());
   }
 
   void reload(const Config& config) override {
@@ -106,6 +121,15 @@ class RunningNode final : public Node {
     if (links_.joined && links_.repository) links_.repository->reload(repository_options(config));
     repository_watch_.reload(config);
     self_check_.note_certificates(config);
+    links_.settings.reload(config);
+  }
+
+  SettingsView settings() override { return links_.settings.view(); }
+  Result<> change_settings(const SettingChanges& changes, const std::stop_token& stop) override {
+    const auto leader = service_.leader.borrow();
+    if (!leader) return fail(not_primary(links_));
+    if (leader->settings() == nullptr) return fail(no_repository());
+    return leader->settings()->change(changes, EitherStop(stop, leader.recalled()).token());
   }
 
   Result<std::string> switchover(const std::string& to) override {
@@ -114,8 +138,8 @@ class RunningNode final : public Node {
     return hand_over(storage_, standing_, links_, service_, to);
   }
   Result<FailoverPlan> plan_failover() override { return plan_forced_failover(standing_, links_); }
-  Result<> failover(bool accept_data_loss) override {
-    return force_failover(standing_, links_, accept_data_loss);
+  Result<> failover(const std::optional<Losses>& accepted) override {
+    return force_failover(standing_, links_, accepted);
   }
 
   Result<> set_paused(bool paused) override {
@@ -135,11 +159,12 @@ class RunningNode final : public Node {
       return change_record([&](ShardRecord& record) { return record.remove_member(name); });
     };
     const auto leader = service_.leader.borrow();
+    if (!leader) TRY(check_before_removal(standing_, links_));
     if (!leader || name == config_.name) return remove();
     return leader->sync_keeper().without(name, remove, leader.recalled());
   }
-  Result<ShardRecord> recover_record(const Names& without) override {
-    return recover_shard_record(standing_, links_, without);
+  Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) override {
+    return recover_shard_record(standing_, links_, losses, accept_data_loss);
   }
 
   Result<> start_backup(const repo::BackupRequest& request) override {
@@ -194,6 +219,7 @@ class RunningNode final : public Node {
   Result<Rejoin> resync(const std::stop_token& stop) override {
     const std::unique_lock lock(resync_mutex_, std::try_to_lock);
     if (!lock) return fail(ErrorCode::kConflict, "{} is already being resynced", config_.name);
+    (void)repairs_.take_resync_failure();  // Of a request that nobody waited for.
     repairs_.resync_wanted = ResyncCause::kAsked;
     if (!standing_.end_turn_unless_leading()) {
       repairs_.resync_wanted = ResyncCause::kNone;
@@ -211,6 +237,13 @@ class RunningNode final : public Node {
       return fail(ErrorCode::kUnavailable, "{} found no primary to resync from: {}", config_.name,
                   view.reason);
     }
+    if (const std::optional<Error> why = repairs_.take_resync_failure()) {
+      return fail(
+          ErrorCode::kConflict,
+          "{} was not resynced, as it may have the last sound copy of a page. Run `tideline switchover`, "
+          "and resync the damaged node first. It found this while {}",
+          config_.name, why->message);
+    }
     TRY(outcome_of(view));
     return view.last_rejoin.value_or(Rejoin{.method = RejoinMethod::kResync});
   }
@@ -221,6 +254,7 @@ class RunningNode final : public Node {
   }
 
   Result<DiscardedReport> discarded() override {
+    storage_.discarded_rows.await_listing();
     const Discarded discarded = TRY(read_discarded(config_.data_dir));
     DiscardedReport report{
         .fork = discarded.fork, .timeline = discarded.timeline, .log_bytes = discarded.log_bytes};
@@ -236,6 +270,11 @@ class RunningNode final : public Node {
     const auto instance = service_.serving.borrow();
     return instance ? instance->sql().sessions() : std::vector<sql::SessionInfo>{};
   }
+  Result<CommitWatch> watch_commits() override {
+    const auto instance = service_.serving.borrow();
+    if (!instance) return fail(not_serving());
+    return tideline::watch_commits(instance->sql(), instance->commit_times(), instance.recalled());
+  }
   bool kill_session(std::uint32_t id) override {
     const auto instance = service_.serving.borrow();
     return instance && instance->sql().kill_session(id);
@@ -246,6 +285,15 @@ class RunningNode final : public Node {
     standing_.read_from_etcd(record);
     if (!links_.is_member(record) && standing_.view().activity != Standing::Activity::kIdle)
       standing_.end_turn();
+  }
+
+  static void describe_work(Instance& instance, NodeStatus& status) {
+    const txn::DatabaseStatistics statistics = instance.database().statistics();
+    status.rollbacks = statistics.rollbacks;
+    status.deadlocks = statistics.deadlocks;
+    if (instance.backups() == nullptr) return;
+    for (const auto& [id, progress] : instance.backups()->running())
+      status.running_backups[id] = {progress.bytes_done, progress.bytes_total};
   }
 
   static void describe_log(Log& log, NodeStatus& status) {
@@ -303,7 +351,8 @@ class RunningNode final : public Node {
 
 }  // namespace
 
-Result<std::unique_ptr<Node>> Node::start(const Config& config) {
+Result<std::unique_ptr<Node>> Node::start(const Config& from_file) {
+  const Config config = with_shard_settings(from_file);
   const PeerIdentity identity = TRY(peer_identity(config, ""));
   if (!config.repo.empty()) TRY(repo::Repository::open(repository_options(config)));
   auto control = TRY(Control::open(config.data_dir, Control::IfDamaged::kAwaitResync));

@@ -6,11 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "node/config.h"
-#include "node/settings.h"
+#include "node/config/config.h"
+#include "node/config/settings.h"
+#include "node/duties/settings_keeper.h"
 #include "node/status.h"
+#include "node/watches/holdups.h"
 #include "repair/rewind.h"
 #include "repo/backup.h"
+#include "shard/losses.h"
+#include "shard/rehearsal.h"
 #include "sql/engine.h"
 
 namespace tideline {
@@ -18,6 +22,7 @@ namespace tideline {
 // What a forced failover onto one node would do.
 struct FailoverPlan {
   Names silent;            // Recorded holders of saved writes that did not answer, or are not trusted.
+  Names unheard;           // All members that did not answer.
   bool may_lose = false;   // Whether saved writes past `log_end` may exist only on those.
   Lsn log_end;             // Of the best log that can be reached.
   std::string best_owner;  // Who has it.
@@ -50,22 +55,29 @@ struct DiscardedReport {
 class Node {
  public:
   // Takes the data folder and returns at once; the node waits for etcd and its peers by itself.
-  static Result<std::unique_ptr<Node>> start(const Config& config);
+  static Result<std::unique_ptr<Node>> start(const Config& from_file);
   virtual ~Node() = default;
 
   // Ends the node's work and fails running and later operations. A primary first hands its role over,
   // if `hand_over` and a standby can take it.
   virtual void stop(bool hand_over) = 0;
   [[nodiscard]] virtual NodeStatus status() = 0;
-  // Takes the credentials of `config` for new connections. Other settings stay.
+  // kUnavailable unless the node serves under a recorded primary.
+  [[nodiscard]] virtual Result<Rehearsal> rehearse() = 0;
+  // Takes the credentials of `config` for new connections, and notes what its file now says.
   virtual void reload(const Config& config) = 0;
+  [[nodiscard]] virtual SettingsView settings() = 0;
+  // On the primary.
+  [[nodiscard]] virtual Result<> change_settings(const SettingChanges& changes,
+                                                 const std::stop_token& stop) = 0;
 
   // On the primary. Drains, then hands over to `to`, or to the best standby when that is empty. Gives
   // the new primary's name once it is recorded.
   [[nodiscard]] virtual Result<std::string> switchover(const std::string& to) = 0;
   // On the node that is to lead. The plan changes nothing.
   [[nodiscard]] virtual Result<FailoverPlan> plan_failover() = 0;
-  [[nodiscard]] virtual Result<> failover(bool accept_data_loss) = 0;
+  // Without `accepted`, it gives up no saved write.
+  [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted) = 0;
 
   // On any node. Removing a member of the sync set needs the primary.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
@@ -73,8 +85,8 @@ class Node {
   [[nodiscard]] virtual Result<> add_member(const Member& member) = 0;
   [[nodiscard]] virtual Result<> remove_member(const std::string& name) = 0;
   // After etcd lost or rolled back its data: writes the shard record anew from what the nodes know.
-  // Every member must answer, except those in `without`.
-  [[nodiscard]] virtual Result<ShardRecord> recover_record(const Names& without) = 0;
+  // The members in `losses` leave the shard.
+  [[nodiscard]] virtual Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) = 0;
 
   // On a serving node; see repo::BackupRunner.
   [[nodiscard]] virtual Result<> start_backup(const repo::BackupRequest& request) = 0;
@@ -93,6 +105,7 @@ class Node {
   [[nodiscard]] virtual Result<DiscardedReport> discarded() = 0;
 
   [[nodiscard]] virtual std::vector<sql::SessionInfo> sessions() = 0;
+  [[nodiscard]] virtual Result<CommitWatch> watch_commits() = 0;
   virtual bool kill_session(std::uint32_t id) = 0;
 };
 

@@ -19,6 +19,17 @@ Rejoin Repairs::finish_rejoin() const {
   return {rejoin_.method, rejoin_.bytes_copied, now() - rejoin_began_};
 }
 
+void Repairs::give_up_resync(Error why) {
+  const std::scoped_lock lock(mutex_);
+  resync_failure_ = std::move(why);
+  resync_wanted = ResyncCause::kNone;
+}
+
+std::optional<Error> Repairs::take_resync_failure() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(resync_failure_, std::nullopt);
+}
+
 RewindSummary Repairs::last_rewind() const {
   const std::scoped_lock lock(mutex_);
   return last_rewind_;

@@ -18,6 +18,10 @@ class Repairs {
   void note_repair(RejoinMethod method, std::uint64_t bytes_copied);
   [[nodiscard]] Rejoin finish_rejoin() const;
 
+  // Ends a resync that was asked for, and keeps the reason for whoever asked.
+  void give_up_resync(Error why);
+  [[nodiscard]] std::optional<Error> take_resync_failure();
+
   [[nodiscard]] RewindSummary last_rewind() const;
   void set_last_rewind(RewindSummary summary);
 
@@ -26,6 +30,7 @@ class Repairs {
   Instant rejoin_began_ = now();
   Rejoin rejoin_;
   RewindSummary last_rewind_;
+  std::optional<Error> resync_failure_;
 };
 
 }  // namespace tideline

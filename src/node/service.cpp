@@ -1,10 +1,11 @@
 #include "node/service.h"
 
-#include "node/leader.h"
-#include "node/mending.h"
-#include "node/standby_backup.h"
+#include "node/duties/link_order.h"
+#include "node/duties/mending.h"
+#include "node/duties/standby_backup.h"
+#include "node/roles/leader.h"
 #include "node/waiting.h"
-#include "repair/executor.h"
+#include "repair/damaged_pages.h"
 
 namespace tideline {
 
@@ -30,9 +31,10 @@ void Service::serve_copies() {
     const auto leading = leader.borrow();
     if (leading) (void)leading->drain_archive(now() + 5s, EitherStop(stop, leading.recalled()).token());
   };
-  instance_->serve_copies(
-      *links_.peer_server, links_.repository,
-      {.hurry_archive = hurry_archive, .ask_helper = std::bind_front(ask_for_help, std::ref(links_))});
+  instance_->serve_copies(*links_.peer_server, links_.repository,
+                          {.hurry_archive = hurry_archive,
+                           .leftover = leftover_for_backups(standing_, *links_.others),
+                           .ask_helper = std::bind_front(ask_for_help, std::ref(links_))});
 }
 
 void Service::let_clients_in(NodeState state, std::string reason) {
@@ -68,9 +70,10 @@ Result<> Service::check_instance() {
 
 void Service::give_up_on(const Error& damage) {
   standing_.end_turn();
-  const bool mendable = Mending::may_help(damage.message, *links_.records.known());
+  const std::vector<PageId> pages = instance_ ? instance_->damaged_pages() : std::vector<PageId>();
+  const bool mendable = Mending::may_help(pages, *links_.records.known());
   close_instance(mendable ? NodeState::kCatchingUp : NodeState::kUnusable, damage.message);
-  mark_unusable(storage_, damage);
+  mark_unusable(storage_.control(), damage, pages);
 }
 
 }  // namespace tideline

@@ -49,14 +49,14 @@ bool Standing::end_turn_unless_leading() {
   return true;
 }
 
-Result<Promise<Result<>>> Standing::order(Mandate mandate) {
+Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses) {
   const std::scoped_lock lock(mutex_);
   if (closed_) return fail(ErrorCode::kStopped, "{} is stopping", name_);
   if (view_.state == NodeState::kPrimary)
     return fail(ErrorCode::kInvalid, "{} is already the primary", name_);
   if (is_leading(view_.activity) || order_)
     return fail(ErrorCode::kConflict, "{} is already campaigning", name_);
-  order_ = std::make_shared<Order>(mandate);
+  order_ = std::make_shared<Order>(mandate, losses);
   turn_.request_stop();
   return order_->outcome();
 }
@@ -118,6 +118,8 @@ NodeReport Standing::report() {
       .hears_primary = view_.activity == Activity::kFollowing && in_turn && now() < hears_until_.load(),
       .serving = view_.state == NodeState::kStandby,
       .starved = view_.activity == Activity::kLeading && starved_,
+      .strain_percent = steering_.strain_percent,
+      .behind = steering_.behind,
       .vitals = vitals_,
       .record_generation = record_generation_};
   describe_log_(report);
@@ -130,6 +132,7 @@ void Standing::set_activity_locked(Activity activity) {
   allegiance_.disconnected();
   view_.activity = activity;
   starved_ = false;
+  steering_ = {};
   progress_due_ = kNever;
   changed_.notify_all();
 }
@@ -154,6 +157,16 @@ Vitals Standing::set_vitals(const Vitals& vitals) {
 Vitals Standing::vitals() const {
   const std::scoped_lock lock(mutex_);
   return vitals_;
+}
+
+void Standing::set_steering(Steering steering) {
+  const std::scoped_lock lock(mutex_);
+  steering_ = std::move(steering);
+}
+
+Steering Standing::steering() const {
+  const std::scoped_lock lock(mutex_);
+  return steering_;
 }
 
 void Standing::announce_giving_way(std::string reason) {

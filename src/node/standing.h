@@ -16,21 +16,24 @@
 #include "runtime/sync.h"
 #include "runtime/watermark.h"
 #include "shard/allegiance.h"
-#include "shard/election.h"
+#include "shard/flow.h"
+#include "shard/losses.h"
 
 namespace tideline {
 
 // An operator's or a primary's request that this node lead.
 class Order {
  public:
-  explicit Order(Mandate mandate) : mandate_(mandate) {}
+  Order(Mandate mandate, Losses losses) : mandate_(mandate), losses_(std::move(losses)) {}
   [[nodiscard]] Mandate mandate() const { return mandate_; }
+  [[nodiscard]] const Losses& losses() const { return losses_; }
   [[nodiscard]] Promise<Result<>> outcome() const { return outcome_; }
   // Only the first answer counts.
   void answer(Result<> outcome) { outcome_.keep(std::move(outcome)); }
 
  private:
   Mandate mandate_;
+  Losses losses_;
   Promise<Result<>> outcome_;
 };
 
@@ -39,6 +42,13 @@ struct Turn {
   std::string leader;  // Who claimed it. Empty when nobody did.
   std::stop_token stop;
   std::shared_ptr<Order> order;
+};
+
+// What a primary concludes from its table of progress, for other threads and other nodes.
+struct Steering {
+  std::uint8_t strain_percent = 0;  // For these two, see NodeReport.
+  Names behind;
+  std::optional<FlowLimit> limit;
 };
 
 // Thread-safe.
@@ -72,7 +82,7 @@ class Standing {
   void end_turn();
   // Ends the turn, unless this node campaigns or leads.
   [[nodiscard]] bool end_turn_unless_leading();
-  [[nodiscard]] Result<Promise<Result<>>> order(Mandate mandate);
+  [[nodiscard]] Result<Promise<Result<>>> order(Mandate mandate, const Losses& losses = {});
   void close();
   // Requested by close().
   [[nodiscard]] std::stop_token stopping() const { return stopping_.get_token(); }
@@ -105,6 +115,9 @@ class Standing {
   [[nodiscard]] bool campaign_overdue() const;
   void became_primary();
   void set_starved(bool starved) { starved_ = starved; }
+  // It lapses with the activity.
+  void set_steering(Steering steering);
+  [[nodiscard]] Steering steering() const;
   void giving_up_log();
 
   // Logs a new state or reason.
@@ -140,6 +153,7 @@ class Standing {
   std::uint64_t record_generation_ = 0;
   bool closed_ = false;
   Vitals vitals_;
+  Steering steering_;
   std::string giving_way_;
   View view_;
 };

@@ -10,14 +10,16 @@
 #include "base/histogram.h"
 #include "log/history.h"
 #include "log/retention.h"
-#include "node/concerns.h"
-#include "node/strays.h"
+#include "node/roles/strays.h"
+#include "node/watches/concerns.h"
 #include "pages/pages.h"
 #include "replication/sender.h"
 #include "repo/inspection.h"
 #include "runtime/clock.h"
+#include "shard/flow.h"
 #include "shard/health.h"
 #include "shard/record.h"
+#include "shard/rehearsal.h"
 
 namespace tideline {
 
@@ -64,6 +66,7 @@ struct NodeStatus {
   std::string archiver;       // On the primary: which node archives.
   std::string archive_error;  // On the primary: why archiving fails now.
   std::vector<StandbyProgress> standbys;  // On the primary.
+  std::optional<FlowLimit> flow_limit;    // Likewise.
 
   std::vector<Retention::Need> log_needs;  // Who holds the log, the oldest need first.
   Lsn members_need;                        // See Storage::needed_by_members().
@@ -90,6 +93,11 @@ struct NodeStatus {
   std::uint64_t mendings = 0;
   std::string page_trouble;  // What the check found and nothing has mended, or empty.
   std::vector<Concern> concerns;
+  std::optional<Rehearsal> rehearsal;                   // Of a few seconds ago.
+  bool cut_off = false;                                 // It has long heard no primary.
+  std::map<std::string, WorkProgress> running_backups;  // By id.
+  std::uint64_t rollbacks = 0;
+  std::uint64_t deadlocks = 0;
 };
 
 }  // namespace tideline

@@ -1,7 +1,7 @@
 #include "node/storage.h"
 
 #include "base/checksum.h"
-#include "node/settings.h"
+#include "node/config/settings.h"
 
 namespace tideline {
 namespace {
@@ -43,6 +43,7 @@ Result<> Storage::open_log() {
 }
 
 void Storage::close_log() {
+  discarded_rows.await_listing();
   log_lender_.withdraw();
   shard_hold_ = {};
   log_.reset();

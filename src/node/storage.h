@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "log/log.h"
-#include "node/config.h"
+#include "node/config/config.h"
 #include "node/lender.h"
 #include "repair/data_folder.h"
 #include "runtime/sync.h"

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -82,8 +84,7 @@ using ReadLatch = PageLatch<false>;
 using WriteLatch = PageLatch<true>;
 
 // Edits to a few latched pages that become one log record, so they are atomic. Edits show in the
-// pages at once. Commit before releasing any of the latches. A thread has
-// one Change with uncommitted edits at a time; after commit() it can be used again.
+// pages at once. Commit before releasing any of the latches. After commit() it can be used again.
 class Change {
  public:
   static constexpr std::size_t kMaxPages = 16;
@@ -109,12 +110,31 @@ class Change {
   Lsn commit(RecordKind kind = RecordKind::kPages, ByteView note = {});
 
  private:
-  struct Draft;
-  Draft& draft();
+  struct Page {
+    Frame* frame;
+    bool cleared;
+    std::uint16_t run_count;  // These two are set by commit().
+    std::uint16_t run_bytes;
+  };
+  struct Run {
+    std::uint16_t page;  // Its index in `pages_`.
+    std::uint16_t begin;
+    std::uint16_t end;
+  };
+
+  std::uint16_t index_of(const WriteLatch& page);
+  [[nodiscard]] std::span<Page> touched() { return std::span(pages_).first(page_count_); }
+  void find_differences(std::uint16_t page, std::size_t offset, ByteView wanted);
+  void merge_runs();
+  template <class Out>
+  void encode(Out& out);
 
   PageCache& cache_;
-  Draft& draft_;
-  bool owns_draft_ = false;
+  std::size_t page_count_ = 0;
+  Frame* stamped_ = nullptr;
+  std::size_t stamp_offset_ = 0;
+  boost::container::small_vector<Run, 24> runs_;
+  std::array<Page, kMaxPages> pages_;
 };
 
 // Clears a page without reading it and writes `contents` at its start, as a Change of its own.

@@ -1,7 +1,6 @@
 // Change, of pages/access.h.
 #include <algorithm>
-#include <array>
-#include <vector>
+#include <bit>
 
 #include "pages/edit.h"
 #include "pages/parts.h"
@@ -9,157 +8,168 @@
 namespace tideline {
 namespace {
 
-struct Run {
-  std::uint16_t begin;
-  std::uint16_t end;
+// An Encoder that stores in room that was measured, or that only measures.
+template <bool kStores>
+class Placer {
+ public:
+  explicit Placer(char* start = nullptr) : start_(start) {}
+
+  template <Plain T>
+  Placer& put(const T& value) {
+    if constexpr (kStores) store(start_ + size_, value);
+    size_ += sizeof value;
+    return *this;
+  }
+  Placer& put_varint(std::uint64_t value) {
+    encode_varint(value, [this](char byte) { put(byte); });
+    return *this;
+  }
+  Placer& put_raw(ByteView bytes) {
+    if constexpr (kStores) store_raw(start_ + size_, bytes);
+    size_ += bytes.size();
+    return *this;
+  }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+ private:
+  char* start_;
+  std::size_t size_ = 0;
 };
 
-// Appends the stretches in which `wanted` differs from `present`; both start at `offset`.
-void find_differences(const char* present, ByteView wanted, std::size_t offset, std::vector<Run>& runs) {
+ByteView stretch_of(const Frame& frame, std::size_t begin, std::size_t end) {
+  return {page_body(frame.page) + begin, end - begin};
+}
+
+}  // namespace
+
+Change::Change(PageCache& cache) : cache_(cache) {}  // NOLINT(*-member-init)
+
+Change::~Change() {
+  // An edit that is in a page and not in the log would make the nodes differ.
+  if (page_count_ != 0) panic("a page was edited, and the change not committed");
+}
+
+std::uint16_t Change::index_of(const WriteLatch& page) {
+  for (std::size_t index = 0; index < page_count_; ++index) {
+    if (pages_[index].frame == &page.frame()) return index;
+  }
+  CHECK(page_count_ < kMaxPages && (page_count_ > 0 || cache_.writable()));
+  pages_[page_count_] = {.frame = &page.frame()};
+  return page_count_++;
+}
+
+// Adds the stretches in which `wanted` differs from the page at `offset`.
+void Change::find_differences(std::uint16_t page, std::size_t offset, ByteView wanted) {
+  const char* const present = page_body(pages_[page].frame->page) + offset;
   const std::size_t size = wanted.size();
-  const auto word_is_equal = [&](std::size_t at) {
-    return load<std::uint64_t>(present + at) == load<std::uint64_t>(wanted.data() + at);
+  const auto difference = [&](std::size_t at) {
+    return load<std::uint64_t>(present + at) ^ load<std::uint64_t>(wanted.data() + at);
   };
   for (std::size_t at = 0;;) {
-    while (at + 8 <= size && word_is_equal(at)) at += 8;
-    while (at < size && present[at] == wanted[at]) ++at;
+    while (at + 8 <= size && difference(at) == 0) at += 8;
+    if (at + 8 <= size) {
+      at += std::countr_zero(difference(at)) / 8;
+    } else {
+      while (at < size && present[at] == wanted[at]) ++at;
+    }
     if (at == size) return;
     const std::size_t begin = at;
-    while (at + 8 <= size && !word_is_equal(at)) at += 8;
+    while (at + 8 <= size && difference(at) != 0) at += 8;
     if (at + 8 > size) at = size;
     std::size_t end = at;
     while (present[end - 1] == wanted[end - 1]) --end;
-    runs.push_back({static_cast<std::uint16_t>(offset + begin), static_cast<std::uint16_t>(offset + end)});
+    runs_.push_back(
+        {page, static_cast<std::uint16_t>(offset + begin), static_cast<std::uint16_t>(offset + end)});
   }
 }
 
+void Change::write(const WriteLatch& page, std::size_t offset, ByteView bytes) {
+  CHECK(offset + bytes.size() <= kPageBodyBytes && page.frame().ready());
+  const std::size_t had = runs_.size();
+  find_differences(index_of(page), offset, bytes);
+  if (runs_.size() == had) return;
+  const std::size_t begin = runs_[had].begin;
+  patch_body(page.frame().page, begin, bytes.substr(begin - offset, runs_.back().end - begin));
+}
+
+void Change::clear(const WriteLatch& page) {
+  const std::uint16_t index = index_of(page);
+  pages_[index].cleared = true;
+  runs_.erase(std::ranges::remove(runs_, index, &Run::page).begin(), runs_.end());
+  cache_.parts().loader.clear(page.frame());
+}
+
+void Change::stamp_position(const WriteLatch& page, std::size_t offset) {
+  CHECK(stamped_ == nullptr && offset + sizeof(Lsn) <= kPageBodyBytes && page.frame().ready());
+  stamped_ = &page.frame();
+  stamp_offset_ = offset;
+  runs_.push_back(
+      {index_of(page), static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(offset + sizeof(Lsn))});
+}
+
 // Sorts, and joins runs that overlap or are closer than a run's own header.
-void merge(std::vector<Run>& runs) {
-  if (runs.size() < 2) return;
-  std::ranges::sort(runs, {}, &Run::begin);
+void Change::merge_runs() {
+  if (runs_.size() < 2) return;
+  const std::span runs(runs_.data(), runs_.size());
+  const auto place = [](const Run& run) { return std::uint32_t{run.page} << 16 | run.begin; };
+  if (!std::ranges::is_sorted(runs, {}, place)) std::ranges::sort(runs, {}, place);
   std::size_t last = 0;
-  for (const Run run : std::span(runs).subspan(1)) {
-    if (run.begin <= runs[last].end + 3) {
+  for (const Run run : runs.subspan(1)) {
+    if (run.page == runs[last].page && run.begin <= runs[last].end + 3) {
       runs[last].end = std::max(runs[last].end, run.end);
     } else {
       runs[++last] = run;
     }
   }
-  runs.resize(last + 1);
+  runs_.resize(last + 1);
 }
 
-}  // namespace
-
-// Kept by the task, so that a change allocates nothing.
-struct Change::Draft {
-  struct Page {
-    Frame* frame;
-    bool cleared;
-    std::vector<Run> runs;
-  };
-
-  Page& entry(Frame& frame) {
-    for (Page& page : touched()) {
-      if (page.frame == &frame) return page;
-    }
-    CHECK(count < kMaxPages);
-    Page& page = pages[count++];
-    page.frame = &frame;
-    page.cleared = false;
-    page.runs.clear();
-    return page;
+template <class Out>
+void Change::encode(Out& out) {
+  const Run* run = runs_.data();
+  for (const Page& page : touched()) {
+    if (!page.cleared && page.run_count == 0) continue;
+    const Frame& frame = *page.frame;
+    put_edit_head(out, frame.id.load(std::memory_order_relaxed), stated_body_crc(frame.page), page.cleared,
+                  page.run_bytes);
+    for (const Run* const past = run + page.run_count; run != past; ++run)
+      put_run(out, run->begin, stretch_of(frame, run->begin, run->end));
   }
-
-  std::span<Page> touched() { return std::span(pages).first(count); }
-
-  void encode() {
-    edits.clear();
-    for (const Page& page : touched()) {
-      if (!page.cleared && page.runs.empty()) continue;
-      runs.clear();
-      for (const Run run : page.runs) {
-        const ByteView bytes(page_body(page.frame->page) + run.begin, run.end - run.begin);
-        append_run(runs, run.begin, bytes);
-      }
-      Edit{page.frame->id, stated_body_crc(page.frame->page), page.cleared, runs}.encode(edits);
-    }
-  }
-
-  bool open = false;
-  std::size_t count = 0;
-  std::array<Page, kMaxPages> pages{};
-  Frame* stamped = nullptr;
-  std::size_t stamp_offset = 0;
-  Bytes runs;
-  Bytes edits;
-};
-
-Change::Change(PageCache& cache) : cache_(cache), draft_(task_local<Draft>()) {}
-
-Change::~Change() {
-  // An edit that is in a page and not in the log would make the nodes differ.
-  if (owns_draft_) panic("a page was edited, and the change not committed");
-}
-
-Change::Draft& Change::draft() {
-  if (!owns_draft_) {
-    CHECK(!draft_.open && cache_.writable());
-    owns_draft_ = draft_.open = true;
-    draft_.count = 0;
-    draft_.stamped = nullptr;
-  }
-  return draft_;
-}
-
-void Change::write(const WriteLatch& page, std::size_t offset, ByteView bytes) {
-  CHECK(offset + bytes.size() <= kPageBodyBytes && page.frame().ready());
-  std::vector<Run>& runs = draft().entry(page.frame()).runs;
-  const std::size_t had = runs.size();
-  find_differences(page.body() + offset, bytes, offset, runs);
-  if (runs.size() == had) return;
-  const std::size_t begin = runs[had].begin;
-  patch_body(page.frame().page, begin, bytes.substr(begin - offset, runs.back().end - begin));
-}
-
-void Change::clear(const WriteLatch& page) {
-  Draft::Page& entry = draft().entry(page.frame());
-  entry.cleared = true;
-  entry.runs.clear();
-  cache_.parts().loader.clear(page.frame());
-}
-
-void Change::stamp_position(const WriteLatch& page, std::size_t offset) {
-  Draft& edits = draft();
-  CHECK(edits.stamped == nullptr && offset + sizeof(Lsn) <= kPageBodyBytes && page.frame().ready());
-  edits.stamped = &page.frame();
-  edits.stamp_offset = offset;
-  edits.entry(page.frame())
-      .runs.push_back({static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(offset + sizeof(Lsn))});
 }
 
 Lsn Change::commit(RecordKind kind, ByteView note) {
-  Draft& edits = draft();
   PageCache::Parts& parts = cache_.parts();
-  for (Draft::Page& page : edits.touched()) {
-    merge(page.runs);
+  CHECK(parts.position.writable);
+  merge_runs();
+  for (const Page& page : touched()) {
     // Dirty before logged, so that a checkpoint that covers the record also finds the page (I4).
     ChangedBlocks& changed =
         page.frame->dirty() ? page.frame->changed : parts.table.begin_edit(*page.frame, parts.log.end());
     if (page.cleared) changed.add_all();
-    for (const Run run : page.runs) changed.add(run.begin, run.end);
   }
-  edits.encode();
-  const Reservation place = parts.log.reserve(note.size(), edits.edits.size());
-  if (edits.stamped != nullptr) {
-    patch_body(edits.stamped->page, edits.stamp_offset, bytes_of(place.end));
-    edits.encode();
+  for (const Run run : runs_) {
+    Page& page = pages_[run.page];
+    page.frame->changed.add(run.begin, run.end);
+    Placer<false> measured;
+    put_run(measured, run.begin, stretch_of(*page.frame, run.begin, run.end));
+    page.run_bytes += measured.size();
+    ++page.run_count;
   }
-  parts.log.fill(place, kind, note, edits.edits);
-  for (const Draft::Page& page : edits.touched()) {
-    if (page.cleared || !page.runs.empty()) store(page.frame->page, place.end);
-    if (page.cleared && edits.count == 1) parts.table.note_started(*page.frame, edits.edits.size());
+  Placer<false> measured;
+  encode(measured);
+  const Reservation place = parts.log.reserve(note.size(), measured.size());
+  if (stamped_ != nullptr) patch_body(stamped_->page, stamp_offset_, bytes_of(place.end));
+  parts.log.fill(place, kind, note, [this](char* start) {
+    Placer<true> out(start);
+    encode(out);
+  });
+  for (const Page& page : touched()) {
+    if (page.cleared || page.run_count != 0) store(page.frame->page, place.end);
+    if (page.cleared && page_count_ == 1) parts.table.note_started(*page.frame, measured.size());
   }
-  owns_draft_ = edits.open = false;
+  page_count_ = 0;
+  stamped_ = nullptr;
+  runs_.clear();
   return place.end;
 }
 

@@ -8,13 +8,10 @@
 
 namespace tideline {
 
-// A patch is stored anew each round, so a larger one soon costs more than writing its page once.
-inline constexpr std::size_t kMostPatchBytes = kPageBytes / 4;
-
-// Which 64-byte blocks of a page's body may differ from the page files.
+// Which blocks of a page's body have changed since its frame was clean.
 class ChangedBlocks {
  public:
-  static constexpr std::size_t kBlockBytes = 64;
+  static constexpr std::size_t kBlockBytes = 16;
   static constexpr std::size_t kBlocks = kPageBytes / kBlockBytes;
 
   void clear() { words_.fill(0); }
@@ -23,8 +20,11 @@ class ChangedBlocks {
   // Offsets in the body.
   void add(std::size_t begin, std::size_t end) {
     const std::size_t limit = std::min(kBlocks, (end + kBlockBytes - 1) / kBlockBytes);
-    for (std::size_t block = begin / kBlockBytes; block < limit; ++block)
-      words_[block / 64] |= std::uint64_t{1} << block % 64;
+    for (std::size_t block = begin / kBlockBytes; block < limit;) {
+      const std::size_t count = std::min(limit - block, 64 - block % 64);
+      words_[block / 64] |= ~std::uint64_t{0} >> (64 - count) << block % 64;
+      block += count;
+    }
   }
 
   void add(const Edit& edit) {
@@ -34,22 +34,31 @@ class ChangedBlocks {
   }
 
   [[nodiscard]] std::size_t bytes() const {
-    return (std::popcount(words_[0]) + std::popcount(words_[1])) * kBlockBytes;
+    std::size_t blocks = 0;
+    for (const std::uint64_t word : words_) blocks += std::popcount(word);
+    return blocks * kBlockBytes;
   }
 
   // Appends the changed stretches of `body`, as an edit's runs.
   void encode_runs(const char* body, Bytes& runs) const {
-    for (std::size_t block = 0; block < kBlocks; ++block) {
-      if (!has(block)) continue;
-      const std::size_t begin = block * kBlockBytes;
-      while (block + 1 < kBlocks && has(block + 1)) ++block;
-      const std::size_t end = std::min((block + 1) * kBlockBytes, kPageBodyBytes);
+    for (std::size_t first = next(0, true); first * kBlockBytes < kPageBodyBytes;) {
+      const std::size_t limit = next(first, false);
+      const std::size_t begin = first * kBlockBytes;
+      const std::size_t end = std::min(limit * kBlockBytes, kPageBodyBytes);
       append_run(runs, static_cast<std::uint16_t>(begin), {body + begin, end - begin});
+      first = next(limit, true);
     }
   }
 
  private:
-  [[nodiscard]] bool has(std::size_t block) const { return (words_[block / 64] >> block % 64 & 1) != 0; }
+  // The first block from `block` on that has changed, or has not. kBlocks if there is none.
+  [[nodiscard]] std::size_t next(std::size_t block, bool changed) const {
+    for (; block < kBlocks; block += 64 - block % 64) {
+      const std::uint64_t word = (changed ? words_[block / 64] : ~words_[block / 64]) >> block % 64;
+      if (word != 0) return block + std::countr_zero(word);
+    }
+    return kBlocks;
+  }
 
   std::array<std::uint64_t, kBlocks / 64> words_{};
 };

@@ -7,27 +7,24 @@
 namespace tideline {
 namespace {
 
-// Small enough that a commit's flush never queues behind more than about half a millisecond of writes.
-constexpr std::size_t kBatchPages = 128;
+// The redo pointer trails by one round and one step, which is a quarter of its distance. Steps are cheap, and
+// a node that returns must replay that much first. The rest takes bursts.
 constexpr std::size_t kStepsPerRound = 8;
+constexpr std::size_t kStepsPerDistance = 36;
+constexpr std::uint64_t kLeastLateStepBytes = 16 * kMiB;
 constexpr std::uint64_t kStripePages = 128;
 constexpr std::size_t kWriters = 3;  // One prepares a batch while the others wait for the disk.
-constexpr std::size_t kRememberedSteps = 64 * kStepsPerRound;  // No patch outlasts that many rounds.
 
 Duration share_of(Duration whole, double share) {
   return std::chrono::duration_cast<Duration>(whole * share);
 }
 
-// Sorts them, and gives each page once.
-std::span<const OwedPage> in_file_order(std::span<OwedPage> owed) {
-  std::ranges::sort(owed, {}, &OwedPage::page);
-  return {owed.begin(), std::ranges::unique(owed, {}, &OwedPage::page).begin()};
-}
+Result<> stopped() { return fail(ErrorCode::kStopped, "the checkpoint was stopped"); }
 
 }  // namespace
 
 Checkpointer::Checkpointer(Control& control, const Log& log, FrameTable& table, PageFiles& files,
-                           PageWriter& writer, Loader& loader, const CachePosition& position,
+                           PageWriter& writer, Loader& loader, Merger& merger, const CachePosition& position,
                            const PageOptions& options)
     : control_(control),
       log_(log),
@@ -35,157 +32,167 @@ Checkpointer::Checkpointer(Control& control, const Log& log, FrameTable& table, 
       files_(files),
       writer_(writer),
       loader_(loader),
+      pending_(loader.pending()),
+      merger_(merger),
       position_(position),
       options_(options),
-      inherited_(control.state().patches),
+      patches_(control, pending_, table),
       redo_(position.opened_at),
       thread_(start_task("checkpointer", [this](const std::stop_token& stop) { run_continuously(stop); })) {}
+
+Result<> Checkpointer::move_redo_pointer(const std::stop_token& stop) {
+  return step([](PageId, Lsn) { return true; }, [&](double) { return !stop.stop_requested(); }, stop);
+}
 
 Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) {
   const Instant began = now();
   const Pace pace = [&](double share) { return sleep_for(began + share_of(spread, share) - now(), stop); };
-  const Lsn goal = position_.settled().get();
-  std::vector<OwedPage> owed = loader_.owed_before(goal);
-  TRY(write(in_file_order(owed), goal, pace, stop));
-  if (!owed.empty() && !pace(1)) return fail(ErrorCode::kStopped, "the checkpoint was stopped");
-  return record(goal);
+  return write_everything(position_.settled().get(), pace, stop);
 }
 
-Result<> Checkpointer::write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace,
+Lsn Checkpointer::admit_replay(Lsn position, const std::stop_token& stop) const {
+  const Lsn needed((position + kMaxRecordBytes).bytes_since(Lsn(options_.redo_bytes)));
+  // Short of `position`, or this would wait for a step that has nothing to do.
+  while (!redo_.wait(std::min(needed, position), now() + 100ms, stop)) {
+    if (failing_ || stop.stop_requested()) return Lsn::max();
+  }
+  return std::max(redo_.get() + options_.redo_bytes, position + kMaxRecordBytes);
+}
+
+Lsn Checkpointer::late_from() const { return redo_.get() + options_.redo_bytes / 2; }
+
+// Past three quarters, giving way would only stop replay, or let the log fill the disk.
+Urgency Checkpointer::urgency() const {
+  const std::uint64_t lag = position_.settled().get().bytes_since(redo_.get());
+  if (lag < options_.redo_bytes / 2) return Urgency::kBulk;
+  return lag < options_.redo_bytes / 4 * 3 ? Urgency::kCatchingUp : Urgency::kMiss;
+}
+
+Result<> Checkpointer::write(std::vector<PageId> pages, Lsn goal, const Pace& pace,
                              const std::stop_token& stop) {
   TRY(fault_point("checkpoint.planned"));
-  const std::size_t batch_pages = std::min(kBatchPages, table_.capacity() / 32);
-  const std::size_t writers = std::min(kWriters, (owed.size() + batch_pages - 1) / batch_pages);
+  sort_and_deduplicate(pages);
+  const std::size_t batch_pages = merger_.batch_pages();
+  const std::size_t writers = std::min(kWriters, (pages.size() + batch_pages - 1) / batch_pages);
   std::atomic<std::size_t> next = 0;
   return parallel_for("checkpointer", writers, writers, [&](std::size_t) -> Result<> {
-    const AlignedBuffer staging(std::max(batch_pages * kPageBytes, 2 * kMiB));  // One huge page.
-    for (std::size_t first = 0; (first = next.fetch_add(batch_pages)) < owed.size();) {
-      Result<> done = fail(ErrorCode::kStopped, "the checkpoint was stopped");
-      if (pace(static_cast<double>(first) / static_cast<double>(owed.size()))) {
-        // Once it is late, giving way would only let the log fill the disk.
-        const bool late = position_.settled().get().bytes_since(redo_) > options_.redo_bytes / 4 * 5;
-        set_disk_urgency(late ? Urgency::kMiss : Urgency::kBulk);
-        done = write_batch(owed.subspan(first, std::min(batch_pages, owed.size() - first)), goal,
-                           staging.span(), stop);
+    for (std::size_t first = 0; (first = next.fetch_add(batch_pages)) < pages.size();) {
+      Result<> done = stopped();
+      if (pace(static_cast<double>(first) / static_cast<double>(pages.size()))) {
+        set_disk_urgency(urgency());
+        done = merger_.write(std::span(pages).subspan(first, std::min(batch_pages, pages.size() - first)),
+                             goal, Merger::Frames::kAsFound, stop);
         set_disk_urgency(Urgency::kBulk);
       }
       if (done) continue;
-      next = owed.size();
+      next = pages.size();
       return done;
     }
     return {};
   });
 }
 
-Result<> Checkpointer::write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
-                                   const std::stop_token& stop) {
-  std::vector<PagePin> batch;
-  std::vector<Frame*> borrowed;
-  for (const auto [id, since] : owed) {
-    auto [chain, pin] = loader_.locate(id);
-    if (chain && !pin) {
-      pin = TRY(table_.find_or_add(id));
-      pin.frame().referenced = false;
-      borrowed.push_back(&pin.frame());
+// It needs no patch file, and so no space: the pages have theirs.
+Result<> Checkpointer::write_everything(Lsn goal, const Pace& pace, const std::stop_token& stop) {
+  TRY(pending_.await_inherited());
+  std::vector<PageId> pages;
+  for (const Frame& frame : table_.frames()) {
+    if (frame.dirty_since.load() < goal) pages.push_back(frame.id);
+  }
+  std::ranges::copy(pending_.pages_past(Lsn()), std::back_inserter(pages));
+  const bool any = !pages.empty();
+  TRY(write(std::move(pages), goal, pace, stop));
+  if (any && !pace(1)) return stopped();
+  return record(goal, goal, Patches::kDrop, stop);
+}
+
+Result<> Checkpointer::step(const Takes& takes, const Pace& pace, const std::stop_token& stop) {
+  TRY(pending_.await_inherited());
+  const Lsn goal = position_.settled().get();
+  if (goal <= redo_.get()) return {};
+  if (!log_.admit()) return write_everything(goal, pace, stop);  // What is left is the log's reserve (I12).
+  Lsn redo = goal;
+  std::vector<PageId> to_write;
+  for (Frame& frame : table_.frames()) {
+    const Lsn since = frame.dirty_since.load();
+    if (since >= goal) continue;
+    const PageId id = frame.id;
+    if (!takes(id, since)) {
+      redo = std::min(redo, since);
+    } else if (const PagePin pin = FrameTable::pin(frame);
+               !pin || !pending_.shelve(pin, EditBudget::kMostPageBytes / 2)) {
+      to_write.push_back(id);
     }
-    if (chain || (pin && pin.frame().dirty_since.load() < goal)) batch.push_back(std::move(pin));
   }
-  TRY(writer_.write(batch, PageWriter::Unsaved::kWait, staging, stop));
-  batch.clear();
-  for (Frame* frame : borrowed) {
-    if (!frame->referenced) table_.evict(*frame);
-  }
-  return {};
+  TRY(write(std::move(to_write), goal, pace, stop));
+  const Result<> recorded = record(redo, goal, Patches::kSpill, stop);
+  if (!recorded && recorded.error().code == ErrorCode::kDiskFull) return write_everything(goal, pace, stop);
+  return recorded;
 }
 
-// The redo pointer trails by one round and one step, and so many files are kept.
-std::uint64_t Checkpointer::room_for_patches() const {
-  if (!position_.consistent()) return 0;
-  if (!log_.admit()) return 0;  // What is left of the disk is the log's reserve (I12).
-  std::uint64_t room = options_.patch_bytes;
-  for (const PatchFile& file : control_.state().patches) room -= std::min(room, file.cost);
-  return std::min(room, options_.patch_bytes / (kStepsPerRound + 1));
-}
-
-// A patch builds on the last write of its page, so it counts only once the page files are synced.
-Result<> Checkpointer::record(Lsn redo, const std::optional<PatchFile>& stored) {
+// A spill leaves out the edits of pages that were written, so it counts only once the page files are synced.
+Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::stop_token& stop) {
+  std::unique_lock lock(record_mutex_, std::defer_lock);
+  // Its holder may be waiting for a standby that never comes, and a mutex would not hear the stop.
+  while (!lock.try_lock()) {
+    if (!sleep_for(1ms, stop)) return stopped();
+  }
+  std::vector<PatchFile> files;
+  const bool drops = patches == Patches::kDrop && redo >= redo_.get();
+  if (patches == Patches::kDrop && !drops) files = control_.state().patches;
+  if (patches == Patches::kSpill) {
+    set_disk_urgency(urgency());
+    files = TRY(patches_.spill(goal));
+    if (!files.empty()) TRY(writer_.cover(files.back().reach, PageWriter::Unsaved::kWait, stop));
+  }
   TRY(fault_point("checkpoint.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
-  // Replay may have rebuilt and written a page that is older than its patch from before the restart. That
-  // patch is harmless only while the same log is replayed after it, so it goes with the first move.
-  if (!inherited_.empty() && redo < inherited_.back().goal) redo = position_.opened_at;
   auto recorded = control_.update([&](ControlState& state) {
     state.redo = std::max(state.redo, redo);
     state.page_count = std::max(state.page_count, *page_count);
-    if (stored) state.patches.push_back(*stored);
-    std::erase_if(state.patches, [&](const PatchFile& file) {
-      return file.goal < state.redo ||
-             (state.redo > position_.opened_at && std::ranges::count(inherited_, file) != 0);
-    });
+    state.patches = files;
   });
   if (!recorded) panic(recorded.error().message);
-  raise_to(redo_, redo);
+  redo_.raise(redo);
+  if (drops) patches_.note_dropped();
+  if (patches == Patches::kSpill) patches_.note_recorded();
   ++completed_;
   return fault_point("checkpoint.recorded");
 }
 
-// A step takes every eighth stripe, so that each has its share of the tables that are dear to write.
-Result<> Checkpointer::sweep(std::size_t step, const Pace& pace, const std::stop_token& stop) {
-  const Lsn goal = position_.settled().get();
-  if (goal <= redo_) return {};
-  std::vector<OwedPage> owed = loader_.owed_before(goal);
-  const auto others = std::ranges::partition(
-      owed, [&](const OwedPage& one) { return number_of(one.page) / kStripePages % kStepsPerRound == step; });
-  const std::span<const OwedPage> share = in_file_order({owed.begin(), others.begin()});
-
-  goals_.push_back(goal);
-  if (goals_.size() > kRememberedSteps) goals_.erase(goals_.begin());
-  PatchBatch patches(table_, loader_.deferred(), goal, position_.consistent_at, [this](Lsn position) {
-    return (goals_.end() - std::ranges::lower_bound(goals_, position)) / kStepsPerRound;
-  });
-  TRY(write(patches.add_cheapest(share, room_for_patches()), goal, pace, stop));
-
-  Lsn redo = goal;
-  for (const OwedPage& other : others) redo = std::min(redo, other.since);
-  if (patches.empty()) return redo > redo_ ? record(redo) : Result<>();
-  TRY(writer_.cover(patches.reach(), PageWriter::Unsaved::kWait, stop));
-  const Result<PatchFile> stored = patches.store(control_);
-  // Only a checkpoint frees log, and whole pages already have their space.
-  if (!stored && stored.error().code == ErrorCode::kDiskFull) {
-    TRY(write(share, goal, pace, stop));
-    return record(redo);
-  }
-  TRY(record(redo, TRY(stored)));
-  patches.note_recorded();  // No sooner, or a requested checkpoint might pass these pages over.
-  return {};
-}
-
-// The redo pointer trails by one round and one step, so a page is written about once in that distance.
 void Checkpointer::run_continuously(const std::stop_token& stop) {
   const Duration step_time = options_.redo_time / (kStepsPerRound + 1);
-  const double step_bytes = static_cast<double>(options_.redo_bytes) / (kStepsPerRound + 1);
+  const double step_bytes = static_cast<double>(options_.redo_bytes) / kStepsPerDistance;
   Instant began = now();
-  Lsn began_at = redo_;
+  Lsn began_at = redo_.get();
   const Pace pace = [&](double share) {
     const Instant due = began + share_of(step_time, share);
-    const Lsn due_at = began_at + static_cast<std::uint64_t>(step_bytes * share);
+    const Lsn due_at = std::min(began_at + static_cast<std::uint64_t>(step_bytes * share), late_from());
     // In slices, because a promotion changes which mark moves.
     while (now() < due && !position_.settled().wait(due_at, std::min(due, now() + 500ms), stop)) {
       if (position_.settled().closed() ? !sleep_for(100ms, stop) : stop.stop_requested()) break;
     }
     return !stop.stop_requested();
   };
-  for (std::size_t step = 0; pace(1); step = (step + 1) % kStepsPerRound) {
+  for (std::size_t turn = 0; pace(1); turn = (turn + 1) % kStepsPerRound) {
     began = now();
     began_at = position_.settled().get();
-    const Result<> swept = sweep(step, pace, stop);
-    if (swept || stop.stop_requested()) continue;
-    report_warning("checkpoint.failed", "{}", swept.error().message);
+    // A turn takes every eighth stripe, so that each has its share of the tables that are dear to write. A
+    // late step takes the oldest changes instead, and no more, since replay may be waiting for its end.
+    const Lsn oldest_until = redo_.get() + std::max(options_.redo_bytes / 16, kLeastLateStepBytes);
+    const auto takes = [&, late = began_at >= late_from()](PageId id, Lsn since) {
+      return late ? since < oldest_until : number_of(id) / kStripePages % kStepsPerRound == turn;
+    };
+    const Result<> done = step(takes, pace, stop);
+    failing_ = !done;
+    if (done || stop.stop_requested()) continue;
+    report_warning("checkpoint.failed", "{}", done.error().message);
     sleep_for(1s, stop);
   }
+  failing_ = true;
 }
 
 }  // namespace tideline

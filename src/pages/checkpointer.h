@@ -2,38 +2,45 @@
 
 #include <functional>
 
+#include "pages/merger.h"
 #include "pages/pages.h"
 #include "pages/patches.h"
-#include "pages/writer.h"
 #include "runtime/task.h"
 
 namespace tideline {
 
-// Moves the redo pointer (I4). In the background it sweeps the address space in steps. Each stores patches
-// for the dirty pages that have changed least, writes the others, syncs, and records the oldest change
-// still owed. Writers only mark their frame: nothing is queued for the checkpointer and nobody waits for
-// it (I5). A requested checkpoint runs beside the sweep, and writes whole pages.
+// Moves the redo pointer (I4). In the background it goes over the dirty frames in steps. Each shelves those
+// that have changed little, writes the others, spills the pending edits, syncs, and records the oldest change
+// that is still only in a frame. Writers only mark their frame: nothing is queued for the checkpointer and
+// nobody waits for it under a latch (I5). Requests run beside the steps.
 class Checkpointer {
  public:
   Checkpointer(Control& control, const Log& log, FrameTable& table, PageFiles& files, PageWriter& writer,
-               Loader& loader, const CachePosition& position, const PageOptions& options);
+               Loader& loader, Merger& merger, const CachePosition& position, const PageOptions& options);
 
+  // See PageCache.
+  [[nodiscard]] Result<> move_redo_pointer(const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
-  // Ends the sweep. It may be waiting for a standby.
+  // Waits until replay may go on from `position`, and gives how far. No bound holds while steps fail.
+  [[nodiscard]] Lsn admit_replay(Lsn position, const std::stop_token& stop) const;
+  // Ends the steps. One may be waiting for a standby.
   void interrupt() { thread_.request_stop(); }
-  [[nodiscard]] Lsn redo() const { return redo_; }
+  [[nodiscard]] const Watermark& redo() const { return redo_; }
   [[nodiscard]] std::uint64_t completed() const { return completed_; }
 
  private:
   // Waits until this share of the writes is due; false to give up.
   using Pace = std::function<bool(double share)>;
+  // Whether a step cleans the frame of this page, which has been dirty since then.
+  using Takes = std::function<bool(PageId, Lsn since)>;
+  enum class Patches : bool { kSpill, kDrop };
 
-  Result<> write(std::span<const OwedPage> owed, Lsn goal, const Pace& pace, const std::stop_token& stop);
-  Result<> write_batch(std::span<const OwedPage> owed, Lsn goal, ByteSpan staging,
-                       const std::stop_token& stop);
-  [[nodiscard]] std::uint64_t room_for_patches() const;
-  Result<> record(Lsn redo, const std::optional<PatchFile>& stored = std::nullopt);
-  Result<> sweep(std::size_t step, const Pace& pace, const std::stop_token& stop);
+  [[nodiscard]] Lsn late_from() const;
+  [[nodiscard]] Urgency urgency() const;
+  Result<> write(std::vector<PageId> pages, Lsn goal, const Pace& pace, const std::stop_token& stop);
+  Result<> write_everything(Lsn goal, const Pace& pace, const std::stop_token& stop);
+  Result<> step(const Takes& takes, const Pace& pace, const std::stop_token& stop);
+  Result<> record(Lsn redo, Lsn goal, Patches patches, const std::stop_token& stop);
   void run_continuously(const std::stop_token& stop);
 
   Control& control_;
@@ -42,11 +49,14 @@ class Checkpointer {
   PageFiles& files_;
   PageWriter& writer_;
   Loader& loader_;
+  PendingEdits& pending_;
+  Merger& merger_;
   const CachePosition& position_;
   const PageOptions options_;
-  const std::vector<PatchFile> inherited_;
-  std::vector<Lsn> goals_;  // Of the sweep's latest steps.
-  std::atomic<Lsn> redo_;
+  Mutex record_mutex_;
+  PatchFiles patches_;  // Guarded by record_mutex_.
+  Watermark redo_;
+  std::atomic<bool> failing_ = false;
   std::atomic<std::uint64_t> completed_ = 0;
   Task thread_;
 };

@@ -3,8 +3,9 @@
 namespace tideline {
 
 void Edit::encode(Bytes& out) const {
-  const auto length = static_cast<std::uint16_t>(runs.size() | (clears ? kClears : 0));
-  Encoder(out).put_varint(number_of(page)).put(body_crc).put(length).put_raw(runs);
+  Encoder encoder(out);
+  put_edit_head(encoder, page, body_crc, clears, runs.size());
+  encoder.put_raw(runs);
 }
 
 bool overwrite_body(char* page, const Edit& edit) {

@@ -50,8 +50,20 @@ template <class Visit>
   return {};
 }
 
+// These two write to an Encoder, or to anything with its functions.
+template <class Out>
+void put_edit_head(Out& out, PageId page, std::uint32_t body_crc, bool clears, std::size_t run_bytes) {
+  const auto length = static_cast<std::uint16_t>(run_bytes | (clears ? Edit::kClears : 0));
+  out.put_varint(number_of(page)).put(body_crc).put(length);
+}
+template <class Out>
+void put_run(Out& out, std::uint16_t offset, ByteView bytes) {
+  out.put(offset).put_varint(bytes.size()).put_raw(bytes);
+}
+
 inline void append_run(Bytes& runs, std::uint16_t offset, ByteView bytes) {
-  Encoder(runs).put(offset).put_sized(bytes);
+  Encoder out(runs);
+  put_run(out, offset, bytes);
 }
 
 // Calls `visit` with the offset and the bytes of each run. Stops with false at a malformed one.

@@ -12,8 +12,8 @@ constexpr Duration kPatience = 20ms;
 
 }  // namespace
 
-Evictor::Evictor(FrameTable& table, Loader& loader, PageWriter& writer, const CachePosition& position)
-    : table_(table), loader_(loader), writer_(writer), position_(position) {
+Evictor::Evictor(FrameTable& table, PageWriter& writer, const CachePosition& position)
+    : table_(table), writer_(writer), position_(position) {
   for (int i = 0; i < kThreads; ++i) {
     threads_.push_back(start_task("evictor", [this](const std::stop_token& stop) { run(stop); }));
   }
@@ -21,11 +21,17 @@ Evictor::Evictor(FrameTable& table, Loader& loader, PageWriter& writer, const Ca
 
 // Frames are reused in no order, but one transfer costs about the same for a page as for a run of them.
 // So a victim takes along the pages beside it that would soon be victims too.
-void Evictor::write_with_neighbours(std::span<const PagePin> victims, PageWriter::Unsaved unsaved,
+void Evictor::write_with_neighbours(std::span<Frame* const> leaving, PageWriter::Unsaved unsaved,
                                     ByteSpan staging, const std::stop_token& stop) {
+  std::vector<PagePin> victims;
+  for (Frame* frame : leaving) {
+    if (PagePin pin = FrameTable::pin(*frame); pin && frame->dirty() && !frame->referenced)
+      victims.push_back(std::move(pin));
+  }
+  std::ranges::sort(victims, {}, &PagePin::id);
   const auto cold_and_dirty = [&](std::uint64_t page) {
     PagePin pin = table_.search(PageId{page});
-    return pin && pin.frame().dirty() && !pin.frame().referenced ? std::move(pin) : PagePin();
+    return pin && pin.frame().dirty() && pin.frame().cold() ? std::move(pin) : PagePin();
   };
   std::vector<PagePin> batch;
   const auto write = [&] {
@@ -50,58 +56,29 @@ void Evictor::write_with_neighbours(std::span<const PagePin> victims, PageWriter
   write();
 }
 
-// A page that is shelved must be read again to be written. That pays where a checkpoint can do both for many
-// neighbours at once, and not for a change that is alone in its part of the files.
-bool Evictor::can_wait_for_neighbours(PageId page) const {
-  int owed = 0;
-  for (std::uint64_t other = 1; other < 8 && owed < 2; ++other)
-    owed += loader_.owes(PageId{number_of(page) ^ other}) ? 1 : 0;
-  return owed == 2;
-}
-
 void Evictor::run(const std::stop_token& stop) {
   set_disk_urgency(Urgency::kMiss);
-  const std::size_t step = std::min(PageWriter::kMaxBatchPages, table_.capacity() / 32);
-  const AlignedBuffer staging(step * kPageBytes);
+  const AlignedBuffer staging(2 * table_.clock_step() * kPageBytes);
   std::optional<Lsn> stuck_at;  // The saved position at which patience ran out.
   std::size_t looked_in_vain = 0;
   Instant last_freed = now();
 
-  while (table_.wait_until_short_of_frames(stop)) {
-    const std::span<Frame> frames = table_.frames();
-    std::vector<Frame*> victims = table_.take_spent(step / 4);
-    const bool spent = !victims.empty();
-    const std::size_t first = spent ? 0 : hand_.fetch_add(step);
-    for (std::size_t i = first; !spent && i < first + step; ++i) {
-      Frame& frame = frames[i % frames.size()];
-      if (frame.pins.load(std::memory_order_relaxed) == 0 && !frame.referenced.exchange(false))
-        victims.push_back(&frame);
-    }
-    std::size_t freed = 0;
-    std::vector<PagePin> dirty;
-    for (Frame* frame : victims) {
-      if (!frame->dirty()) {
-        freed += table_.evict(*frame) ? 1 : 0;
-      } else if (!spent && can_wait_for_neighbours(frame->id) && loader_.shelve(*frame)) {
-        ++freed;
-      } else if (PagePin pin = FrameTable::pin(*frame)) {
-        dirty.push_back(std::move(pin));
-      }
-    }
-    std::ranges::sort(dirty, {}, &PagePin::id);
+  while (const std::optional<std::vector<Frame*>> leaving = table_.await_leaving(stop)) {
+    const std::size_t frames = table_.frames().size();
     const Lsn saved = position_.settled().get();
-    const auto unsaved = stuck_at == saved ? PageWriter::Unsaved::kWrite : PageWriter::Unsaved::kSkip;
-    write_with_neighbours(dirty, unsaved, staging.span(), stop);
-    for (PagePin& pin : dirty) {
-      Frame& frame = pin.frame();
-      pin = {};
-      if (!frame.referenced) freed += table_.evict(frame) ? 1 : 0;
+    std::size_t freed = 0;
+    if (leaving->empty()) {
+      freed = table_.make_room(looked_in_vain >= frames);
+    } else {
+      const auto unsaved = stuck_at == saved ? PageWriter::Unsaved::kWrite : PageWriter::Unsaved::kSkip;
+      write_with_neighbours(*leaving, unsaved, staging.span(), stop);
+      freed = table_.finish_leaving(*leaving);
     }
 
     if (freed > 0 || looked_in_vain == 0) last_freed = now();
-    looked_in_vain = freed > 0 ? 0 : looked_in_vain + step;
-    if (looked_in_vain < 2 * frames.size()) continue;
-    if (table_.starving() && now() - last_freed > kPatience) stuck_at = saved;
+    looked_in_vain = freed > 0 ? 0 : looked_in_vain + table_.clock_step();
+    if (looked_in_vain < 4 * frames || !table_.starving()) continue;
+    if (now() - last_freed > kPatience) stuck_at = saved;
     sleep_for(1ms, stop);
   }
 }

@@ -7,23 +7,19 @@
 
 namespace tideline {
 
-// Keeps some frames free, by the clock rule, once the cache has filled.
+// Writes the dirty pages that are leaving the cache. Whoever needs a frame chooses them, and frees the rest.
 class Evictor {
  public:
-  Evictor(FrameTable& table, Loader& loader, PageWriter& writer, const CachePosition& position);
+  Evictor(FrameTable& table, PageWriter& writer, const CachePosition& position);
 
  private:
-  // `victims` are sorted.
-  void write_with_neighbours(std::span<const PagePin> victims, PageWriter::Unsaved unsaved, ByteSpan staging,
+  void write_with_neighbours(std::span<Frame* const> leaving, PageWriter::Unsaved unsaved, ByteSpan staging,
                              const std::stop_token& stop);
-  [[nodiscard]] bool can_wait_for_neighbours(PageId page) const;
   void run(const std::stop_token& stop);
 
   FrameTable& table_;
-  Loader& loader_;
   PageWriter& writer_;
   const CachePosition& position_;
-  std::atomic<std::size_t> hand_ = 0;
   std::vector<Task> threads_;
 };
 

@@ -4,8 +4,12 @@
 
 #include "base/memory.h"
 #include "pages/edit.h"
+#include "pages/peek.h"
+#include "pages/vacant.h"
 #include "runtime/fault.h"
+#include "runtime/holes.h"
 #include "runtime/task_local.h"
+#include "runtime/wait_times.h"
 
 namespace tideline {
 namespace {
@@ -14,6 +18,7 @@ constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
 constexpr std::size_t kMaxTransferPages = 32;
 
 constexpr std::uint64_t kMostSkippedPages = 3;
+constexpr std::uint64_t kRefillPages = 512;  // Taking space holds up the file's other users, so it is rare.
 
 // Takes the pages that a read passes over. No two share a place, as a file system may verify what it reads.
 struct Skipped {
@@ -33,7 +38,22 @@ Path segment_path(const Path& folder, std::uint64_t index) {
 
 }  // namespace
 
-PageFiles::PageFiles(Path folder, File positions, Urgency urgency)
+Result<> peek_at_pages(const Path& data_dir, std::span<const PageBuffer> pages) {
+  Path opened;
+  std::optional<File> file;
+  for (const auto& [id, page] : pages) {
+    const Path path = segment_path(data_dir / "pages", number_of(id) / kSegmentPages);
+    if (path != opened) {
+      if (!path_exists(path)) break;
+      file = TRY(File::open(path, {.urgency = Urgency::kCatchingUp, .direct = true}));
+      opened = path;
+    }
+    TRY(file->read_at(number_of(id) % kSegmentPages * kPageBytes, {page, kPageBytes}));
+  }
+  return {};
+}
+
+PageFiles::PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgency urgency)
     : folder_(std::move(folder)),
       urgency_(urgency),
       positions_(std::move(positions)),
@@ -42,7 +62,7 @@ PageFiles::PageFiles(Path folder, File positions, Urgency urgency)
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count,
                                                    Urgency urgency) {
   TRY(make_directories(data_dir / "pages"));
-  File positions = TRY(PositionFile::open(data_dir));
+  auto positions = TRY(PositionFile::open(data_dir));
   std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions), urgency));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
@@ -59,34 +79,46 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
                 files->folder_.string(), files->page_count(), synced_page_count);
   }
-  TRY(files->positions_.shrink(files->page_count()));
-  (void)files->positions_.grow(files->page_count());  // On a full disk, writes take the space later.
+  TRY(files->positions_->shrink(files->page_count()));
+  (void)files->positions_->grow(files->page_count());  // On a full disk, the next growth takes the space.
   return files;
 }
 
-// A position is noted after its page is written, and looked up before the page is read.
-Result<std::vector<Lsn>> PageFiles::read_against_positions(std::span<const PageBuffer> pages) {
-  std::vector<Lsn> noted = TRY(positions_.read(pages));
+// A position is noted after its page is written, and looked up before the page is read. It takes both the
+// zeros and the note to make a vacant page, so neither a lost write nor a stale note passes for one.
+Result<std::vector<PositionFile::Note>> PageFiles::read_with_notes(std::span<const PageBuffer> pages) {
+  const std::uint64_t limit = page_count();
+  std::vector<PositionFile::Note> notes(pages.size());
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&notes[i], 1}));
+  }
   TRY(transfer(pages, false));
   for (std::size_t i = 0; i < pages.size(); ++i) {
-    if (page_position(pages[i].page) < noted[i]) break_seal(pages[i].page);
+    const auto [id, page] = pages[i];
+    if (notes[i].hole && page_position(page) == Lsn() && page_is_intact(id, page))
+      make_vacant(id, page, notes[i].position);
   }
-  return noted;
+  return notes;
 }
 
-Result<> PageFiles::read(std::span<const PageBuffer> pages) {
-  TRY(read_against_positions(pages));
+Result<> PageFiles::read_as_stored(std::span<const PageBuffer> pages) {
+  TRY(read_with_notes(pages));
   return {};
 }
 
-Result<> PageFiles::read_alone(std::span<const PageBuffer> pages) {
-  const std::vector<Lsn> noted = TRY(read_against_positions(pages));
-  std::vector<PageBuffer> ahead;
+// A page that is past an exact note is no better than one that is behind it: a rewind may have replaced it.
+Result<> PageFiles::read(std::span<const PageBuffer> pages) {
+  const std::uint64_t limit = page_count();
+  const std::vector<PositionFile::Note> notes = TRY(read_with_notes(pages));
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const auto [id, page] = pages[i];
-    if (page_position(page) > noted[i] && page_is_intact(id, page)) ahead.push_back(pages[i]);
+    const Lsn position = page_position(page);
+    if (notes[i].exact ? position != notes[i].position : position < notes[i].position) {
+      break_seal(page);
+    } else if (!notes[i].exact && number_of(id) < limit && page_is_intact(id, page)) {
+      TRY(positions_->learn(id, position));
+    }
   }
-  (void)positions_.write(ahead);  // A full disk must not fail a read.
   return {};
 }
 
@@ -94,10 +126,63 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   if (pages.empty()) return {};
   TRY(grow(number_of(std::ranges::max(pages, {}, &PageBuffer::id).id) + 1));
   TRY(fault_point("pages.write"));
-  const Result<> written = transfer(pages, true);
+  std::vector<PageBuffer> filled;
+  filled.reserve(pages.size());
+  for (std::size_t first = 0, end = 0; first < pages.size(); first = end) {
+    const auto joins = [&](std::size_t at) {
+      return at < pages.size() && pages[at].id == pages[first].id + (at - first) &&
+             (at == first || number_of(pages[at].id) % kSegmentPages != 0) &&
+             is_vacant(pages[at].id, pages[at].page);
+    };
+    while (joins(end)) ++end;
+    if (end > first && TRY(punch(pages.subspan(first, end - first)))) continue;
+    end = std::max(end, first + 1);
+    std::ranges::copy(pages.subspan(first, end - first), std::back_inserter(filled));
+  }
+  const Result<> written = transfer(filled, true);
   // After the write, so that a sync that clears the flag has this write behind it.
-  for (const PageBuffer& page : pages) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
-  return written ? positions_.write(pages) : written;
+  for (const PageBuffer& page : filled) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
+  TRY(written);
+  for (const auto [id, page] : filled) TRY(positions_->note(id, page_position(page)));
+  return {};
+}
+
+Result<bool> PageFiles::punch(std::span<const PageBuffer> run) {
+  const std::uint64_t first = number_of(run.front().id);
+  Segment& segment = *segments_[first / kSegmentPages];
+  const auto punched = punch_hole(segment.file, first % kSegmentPages * kPageBytes, run.size() * kPageBytes);
+  segment.unsynced = true;
+  if (!TRY(punched)) return false;
+  for (const auto [id, page] : run) TRY(positions_->note_hole(id, page_position(page)));
+  const std::lock_guard lock(grow_mutex_);
+  for (const PageBuffer& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
+  return true;
+}
+
+Result<bool> PageFiles::is_hole(PageId page) {
+  PositionFile::Note note;
+  if (number_of(page) < page_count()) TRY(positions_->read(page, {&note, 1}));
+  return note.hole;
+}
+
+Result<> PageFiles::take_room(PageId page) {
+  TRY(grow(number_of(page) + 1));
+  if (!TRY(is_hole(page))) return {};
+  const std::uint64_t stretch = number_of(page) / kRefillPages;
+  const std::lock_guard lock(grow_mutex_);
+  if (refilled_.contains(stretch)) return {};
+  const std::uint64_t first = stretch * kRefillPages;
+  TRY(segments_[first / kSegmentPages]->file.allocate(
+      first % kSegmentPages * kPageBytes, std::min(kRefillPages, page_count_ - first) * kPageBytes));
+  refilled_.insert(stretch);
+  return {};
+}
+
+std::uint64_t PageFiles::occupied_bytes() const {
+  std::uint64_t bytes = 0;
+  for (std::uint64_t index = 0; index * kSegmentPages < page_count(); ++index)
+    bytes += tideline::occupied_bytes(segments_[index]->file);
+  return bytes;
 }
 
 Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
@@ -127,7 +212,9 @@ Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
     transfers.back().parts = {transfers.back().parts.data(), parts.data() + parts.size()};
     end = offset + kPageBytes;
   }
-  return writing ? write_all(transfers) : read_all(transfers);
+  if (writing) return write_all(transfers);
+  const Waiting waiting(Wait::kRead);
+  return read_all(transfers);
 }
 
 Result<> PageFiles::grow(std::uint64_t page_count) {
@@ -138,7 +225,7 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
     const std::uint64_t index = page_count_ / kSegmentPages;
     const std::uint64_t goal = std::min(with_slack(page_count), (index + 1) * kSegmentPages);
     TRY(fault_point("pages.grow"));
-    TRY(positions_.grow(goal));
+    TRY(positions_->grow(goal));
     if (!segments_[index]) {
       File file = TRY(
           File::open(segment_path(folder_, index), {.create = true, .urgency = urgency_, .direct = true}));
@@ -158,7 +245,7 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
 Result<> PageFiles::shrink(std::uint64_t page_count) {
   if (page_count >= page_count_) return {};
   page_count_ = page_count;
-  TRY(positions_.shrink(page_count));
+  TRY(positions_->shrink(page_count));
   for (std::uint64_t index = segments_.size(); index-- > page_count / kSegmentPages;) {
     if (!segments_[index]) continue;
     TRY(segments_[index]->file.truncate((page_count - std::min(page_count, index * kSegmentPages)) *
@@ -174,7 +261,7 @@ Result<std::uint64_t> PageFiles::sync() {
   for (std::uint64_t index = 0; index * kSegmentPages < count; ++index) {
     if (segments_[index]->unsynced.exchange(false)) TRY(segments_[index]->file.sync());
   }
-  TRY(positions_.sync());
+  TRY(positions_->sync());
   if (folder_unsynced_.exchange(false)) TRY(sync_directory(folder_));
   return count;
 }

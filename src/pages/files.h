@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <span>
+#include <unordered_set>
 #include <vector>
 
 #include "pages/position_file.h"
@@ -20,20 +21,25 @@ class PageFiles {
                                                  Urgency urgency = Urgency::kBulk);
 
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
-  // were never written read as zeros. Callers check and seal pages. A page that comes back older than
-  // it was written fails that check, like a torn one.
+  // were never written read as zeros. Callers check and seal pages. A page that comes back at another
+  // position than it was written at fails that check, like a torn one.
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
-  // For pages that nobody writes meanwhile. It also notes positions that a crash or an upgrade left out.
-  [[nodiscard]] Result<> read_alone(std::span<const PageBuffer> pages);
+  // Without that check, for a caller that compares them with another node's.
+  [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
+  // Vacant pages become holes.
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
   // Takes disk space for all pages below `page_count`.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
+  // Takes disk space for a page that is about to be used, be it past the end or a hole.
+  [[nodiscard]] Result<> take_room(PageId page);
+  [[nodiscard]] Result<bool> is_hole(PageId page);
+  [[nodiscard]] std::uint64_t occupied_bytes() const;
   // Drops all pages from `page_count` on. Nothing else may use the files meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
   // Makes earlier writes and growth durable, and gives the page count that is now safe to record.
   [[nodiscard]] Result<std::uint64_t> sync();
 
-  [[nodiscard]] const PositionFile& positions() const { return positions_; }
+  [[nodiscard]] PositionFile& positions() { return *positions_; }
   [[nodiscard]] std::uint64_t page_count() const { return page_count_.load(); }
 
  private:
@@ -43,15 +49,17 @@ class PageFiles {
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
   };
 
-  PageFiles(Path folder, File positions, Urgency urgency);
-  // Gives the positions that the pages should have reached.
-  Result<std::vector<Lsn>> read_against_positions(std::span<const PageBuffer> pages);
+  PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgency urgency);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
+  Result<std::vector<PositionFile::Note>> read_with_notes(std::span<const PageBuffer> pages);
+  // For neighbours in one file. False where the file system has no holes.
+  Result<bool> punch(std::span<const PageBuffer> run);
 
   Path folder_;
   Urgency urgency_;
-  PositionFile positions_;
+  std::unique_ptr<PositionFile> positions_;
   Mutex grow_mutex_;
+  std::unordered_set<std::uint64_t> refilled_;  // Stretches without holes. Guarded by grow_mutex_.
   Mutex sync_mutex_;
   std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.
   std::atomic<std::uint64_t> page_count_ = 0;

@@ -8,6 +8,7 @@
 #include "runtime/futex.h"
 #include "runtime/latch.h"
 #include "runtime/task_local.h"
+#include "runtime/wait_times.h"
 
 namespace tideline {
 
@@ -25,11 +26,20 @@ struct alignas(64) Frame {
   [[nodiscard]] bool ready() const { return state.load(std::memory_order_acquire) == kReady; }
   [[nodiscard]] bool dirty() const { return dirty_since.load() != Lsn::max(); }
   void await_loading() const {
-    while (state.load() == kLoading) futex_wait(state, kLoading);
+    while (state.load() == kLoading) {
+      const Waiting waiting(Wait::kRead);
+      futex_wait(state, kLoading);
+    }
   }
   // Saves the frame from the clock's next pass.
   void touch() {
     if (!referenced.load(std::memory_order_relaxed)) referenced.store(true, std::memory_order_relaxed);
+  }
+  // Whether the clock's next pass would take it.
+  [[nodiscard]] bool cold() const { return !referenced.load() && heat.load() == 0; }
+  void chill() {
+    referenced.store(false, std::memory_order_relaxed);
+    heat.store(0, std::memory_order_relaxed);
   }
 
   std::atomic<std::uint32_t> pins = kUnowned;
@@ -38,13 +48,15 @@ struct alignas(64) Frame {
   char* page = nullptr;
   // At or before the start of the first record that the page files and patches lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
-  ChangedBlocks changed;  // While it is dirty. Guarded like the page.
-  Latch write_latch;      // Held from copying the page until that copy is written.
+  Latch write_latch;  // Held from copying the page until that copy is written.
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;
   std::atomic<bool> referenced = false;
+  std::atomic<std::uint8_t> heat = 0;  // The passes of the clock that it may outlast unused.
+  std::atomic<bool> leaving = false;   // In line to be written and freed.
+  alignas(64) ChangedBlocks changed;   // While it is dirty. Guarded like the page.
 };
-static_assert(sizeof(Frame) == 64);
+static_assert(sizeof(Frame) == 128);
 
 // What one task has done with the cache.
 struct Reading {

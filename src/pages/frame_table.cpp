@@ -15,8 +15,10 @@ std::size_t FrameTable::capacity_within(std::uint64_t bytes) {
   return bytes / (kPageBytes + sizeof(Frame) + kBucketBytes + kCheckpointBytes + kSpentBytes);
 }
 
-FrameTable::FrameTable(std::size_t capacity)
+FrameTable::FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve)
     : capacity_(capacity),
+      set_aside_(std::move(set_aside)),
+      shelve_(std::move(shelve)),
       mask_(std::bit_ceil(2 * capacity) - 1),
       page_memory_(capacity * kPageBytes),
       frame_memory_(capacity * sizeof(Frame)),
@@ -36,6 +38,8 @@ PagePin FrameTable::pin(Frame& frame) {
 PagePin FrameTable::search(PageId id) const {
   for (std::uint32_t link = bucket_of(id).load(std::memory_order_acquire); link != 0;) {
     Frame& frame = frames_[link - 1];
+    // So that the trips to memory for the frame and for its page overlap.
+    __builtin_prefetch(page_of(link - 1));
     if (frame.id.load(std::memory_order_relaxed) == id) {
       PagePin pinned = pin(frame);
       return pinned && pinned.id() == id ? std::move(pinned) : PagePin();
@@ -52,23 +56,25 @@ void FrameTable::warm(std::span<const PageId> pages) const {
   for (const PageId id : pages) {
     const std::uint32_t link = bucket_of(id).load(std::memory_order_acquire);
     if (link == 0) continue;
-    const char* page = frames_[link - 1].page;
+    __builtin_prefetch(&frames_[link - 1], 1);
+    const char* page = page_of(link - 1);
     for (std::size_t at = 0; at < kHeadBytes; at += kLineBytes) __builtin_prefetch(page + at);
   }
 }
 
 PagePin FrameTable::find(PageId id) {
+  if (bucket_of(id).load(std::memory_order_acquire) == 0) return {};
   if (PagePin found = search(id)) return found;
   const std::shared_lock lock(latch_of(id));
   return search(id);
 }
 
-Result<PagePin> FrameTable::find_or_add(PageId id, Frame* spare) {
-  if (PagePin found = spare == nullptr ? search(id) : PagePin()) {
+Result<PagePin> FrameTable::find_or_add(PageId id, Need need) {
+  if (PagePin found = search(id)) {
     found.frame().touch();
     return found;
   }
-  Frame& frame = spare != nullptr ? *spare : *TRY(take_free_frame());
+  Frame& frame = *TRY(take_free_frame(need));
   std::unique_lock lock(latch_of(id));
   if (PagePin found = search(id)) {
     lock.unlock();
@@ -77,7 +83,8 @@ Result<PagePin> FrameTable::find_or_add(PageId id, Frame* spare) {
   }
   frame.id.store(id, std::memory_order_relaxed);
   frame.state.store(Frame::kEmpty, std::memory_order_relaxed);
-  frame.referenced.store(true, std::memory_order_relaxed);
+  frame.chill();
+  frame.touch();
   frame.next_in_bucket.store(bucket_of(id).load(std::memory_order_relaxed), std::memory_order_release);
   frame.pins.fetch_sub(Frame::kUnowned - 1, std::memory_order_release);
   bucket_of(id).store(static_cast<std::uint32_t>(&frame - frames_) + 1, std::memory_order_release);
@@ -97,26 +104,6 @@ ChangedBlocks& FrameTable::begin_edit(Frame& frame, Lsn since) {
   return frame.changed;
 }
 
-void FrameTable::note_started(Frame& frame, std::size_t bytes) {
-  if (bytes < kPageBytes / 4 * 3) return;
-  frame.referenced.store(false, std::memory_order_relaxed);
-  const std::lock_guard lock(spent_mutex_);
-  if (spent_.size() == capacity_) spent_.pop_front();
-  spent_.emplace_back(&frame, frame.id.load());
-}
-
-// The newest are left, since their log is not saved yet, and a client may read back what it has just written.
-std::vector<Frame*> FrameTable::take_spent(std::size_t count) {
-  std::vector<Frame*> taken;
-  const std::lock_guard lock(spent_mutex_);
-  if (spent_.size() < count + reserve()) return taken;
-  for (; count > 0; --count, spent_.pop_front()) {
-    const auto [frame, id] = spent_.front();
-    if (frame->id.load() == id && !frame->referenced.load()) taken.push_back(frame);
-  }
-  return taken;
-}
-
 void FrameTable::note_changed(PageId id) { raise_to(dirtied_page_count_, number_of(id) + 1); }
 
 bool FrameTable::evict(Frame& frame) {
@@ -125,20 +112,16 @@ bool FrameTable::evict(Frame& frame) {
   return true;
 }
 
-bool FrameTable::detach(Frame& frame) {
-  return detach(pin(frame), [&] { return !frame.dirty(); });
-}
-
 // The pin keeps the id, and so the stripe, from changing.
-bool FrameTable::detach(PagePin pin, const std::function<bool()>& may_go) {
-  if (!pin) return false;
-  Frame& frame = pin.frame();
-  const PageId id = pin.id();
+bool FrameTable::detach(Frame& frame) {
+  const PagePin pinned = pin(frame);
+  if (!pinned) return false;
+  const PageId id = pinned.id();
   {
     const std::lock_guard lock(latch_of(id));
     std::uint32_t only_ours = 1;
     if (!frame.pins.compare_exchange_strong(only_ours, Frame::kUnowned + 1)) return false;
-    if (!may_go()) {
+    if (frame.dirty()) {
       frame.pins.fetch_sub(Frame::kUnowned);
       return false;
     }
@@ -147,46 +130,6 @@ bool FrameTable::detach(PagePin pin, const std::function<bool()>& may_go) {
     link->store(frame.next_in_bucket);
   }
   return true;
-}
-
-Result<Frame*> FrameTable::take_free_frame() {
-  std::unique_lock lock(free_mutex_);
-  // Not at the first frame below the reserve, so that the evictor is woken for a batch.
-  if (capacity_ - used_ + free_.size() <= reserve() / 4 * 3) frames_short_.notify_all();
-  if (free_.empty() && used_ < capacity_) {
-    Frame* frame = std::construct_at(frames_ + used_);
-    frame->page = page_memory_.data() + used_ * kPageBytes;
-    ++used_;
-    return frame;
-  }
-  if (free_.empty()) {
-    ++waiting_for_frames_;
-    frame_freed_.wait(lock, [&] { return !free_.empty() || interrupted_; });
-    --waiting_for_frames_;
-    if (free_.empty()) return fail(ErrorCode::kStopped, "the page cache is closing");
-  }
-  Frame* frame = free_.back();
-  free_.pop_back();
-  return frame;
-}
-
-void FrameTable::give_back(Frame& frame) {
-  {
-    const std::lock_guard lock(free_mutex_);
-    free_.push_back(&frame);
-  }
-  frame_freed_.notify_one();
-}
-
-bool FrameTable::wait_until_short_of_frames(const std::stop_token& stop) {
-  std::unique_lock lock(free_mutex_);
-  return frames_short_.wait(lock, stop, [&] { return short_of_frames(); }) && !stop.stop_requested();
-}
-
-void FrameTable::interrupt() {
-  const std::lock_guard lock(free_mutex_);
-  interrupted_ = true;
-  frame_freed_.notify_all();
 }
 
 }  // namespace tideline

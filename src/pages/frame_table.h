@@ -1,9 +1,12 @@
 #pragma once
 
 #include <array>
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <functional>
 #include <mutex>
+#include <optional>
+#include <queue>
 #include <stop_token>
 #include <vector>
 
@@ -20,7 +23,12 @@ class FrameTable {
   // How many frames fit in this memory, with all that grows with their number.
   [[nodiscard]] static std::size_t capacity_within(std::uint64_t bytes);
 
-  explicit FrameTable(std::size_t capacity);
+  // The bytes of the table's memory that others use at present. It gives up as much, up to seven eighths.
+  using SetAside = std::function<std::size_t()>;
+  // Makes a dirty frame clean without a write, if it can. It must wait for no transfer and no frame.
+  using Shelve = std::function<bool(const PagePin&)>;
+
+  FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve);
   FrameTable(const FrameTable&) = delete;
   FrameTable& operator=(const FrameTable&) = delete;
   ~FrameTable();
@@ -29,17 +37,24 @@ class FrameTable {
   [[nodiscard]] PagePin find(PageId id);
   // The same, but faster, and it may miss a page while the evictor is at work.
   [[nodiscard]] PagePin search(PageId id) const;
-  // Gives the page an empty frame if it has none, and may wait for the evictor. With a `spare` from
-  // detach(), it does not wait.
-  [[nodiscard]] Result<PagePin> find_or_add(PageId id, Frame* spare = nullptr);
-  // Takes a frame from its page if it is clean and unpinned. It must then go to find_or_add().
-  [[nodiscard]] bool detach(Frame& frame);
-  // The same for a frame that only `pin` holds, if `may_go`, which is asked once nobody else can reach it.
-  [[nodiscard]] bool detach(PagePin pin, const std::function<bool()>& may_go);
-  // Frees a detached frame.
-  void give_back(Frame& frame);
+  enum class Need : std::uint8_t { kNow, kAhead };
+  // Gives the page an empty frame if it has none. It may free others, or wait for the evictor.
+  [[nodiscard]] Result<PagePin> find_or_add(PageId id, Need need = Need::kNow);
   // Starts loading, into the processor's cache, what finding these pages and reading their start needs.
   void warm(std::span<const PageId> pages) const;
+  // The same in steps, for a caller that knows which bytes it needs. guess() takes no pin, and may be wrong.
+  void warm_bucket(PageId id) const { __builtin_prefetch(&bucket_of(id)); }
+  void warm_frame(PageId id) const {
+    if (const std::uint32_t link = bucket_of(id).load(std::memory_order_acquire); link != 0) {
+      __builtin_prefetch(&frames_[link - 1], 1);
+      __builtin_prefetch(&frames_[link - 1].changed, 1);
+    }
+  }
+  [[nodiscard]] const Frame* guess(PageId id) const {
+    const std::uint32_t link = bucket_of(id).load(std::memory_order_acquire);
+    return link != 0 && frames_[link - 1].id.load(std::memory_order_relaxed) == id ? &frames_[link - 1]
+                                                                                   : nullptr;
+  }
   // Empty when the frame is free.
   [[nodiscard]] static PagePin pin(Frame& frame);
 
@@ -54,12 +69,21 @@ class FrameTable {
   // One more than the highest page that was ever changed here.
   [[nodiscard]] std::uint64_t dirtied_page_count() const { return dirtied_page_count_.load(); }
 
-  // For the evictor. evict() frees a frame if it is clean and unpinned.
+  // Frees a frame if it is clean and unpinned.
   bool evict(Frame& frame);
-  // The oldest of the frames that note_started() chose, once there are `count` of them to spare.
-  [[nodiscard]] std::vector<Frame*> take_spent(std::size_t count);
-  [[nodiscard]] bool wait_until_short_of_frames(const std::stop_token& stop);
-  [[nodiscard]] bool starving() const { return waiting_for_frames_.load() > 0; }
+  // Moves the clock on by a step, and gives how many frames that freed. Victims that need a write are then
+  // *leaving*. With `any`, all that are not pinned are victims.
+  std::size_t make_room(bool any = false);
+  [[nodiscard]] std::size_t clock_step() const { return std::min<std::size_t>(capacity_ / 32, 64); }
+  // For the evictor: frames to write. None if users wait, and it should make room. Nothing at a stop.
+  [[nodiscard]] std::optional<std::vector<Frame*>> await_leaving(const std::stop_token& stop);
+  // Frees those of them that are clean and still unused, and gives their number.
+  std::size_t finish_leaving(std::span<Frame* const> frames);
+  [[nodiscard]] bool starving() const { return lines_[0].waiting > 0 || lines_[1].waiting > 0; }
+
+  // Gives up the frames past usable() without waiting for the clock, and the pages that need a write for
+  // that.
+  [[nodiscard]] std::vector<PageId> retire_surplus();
 
   void interrupt();
 
@@ -68,9 +92,17 @@ class FrameTable {
   [[nodiscard]] const AlignedBuffer& page_memory() const { return page_memory_; }
   [[nodiscard]] std::size_t capacity() const { return capacity_; }
   // Whether a page can come in without pushing another out.
-  [[nodiscard]] bool has_room() const { return used_ + reserve() < capacity_; }
+  [[nodiscard]] bool has_room() const { return used_ + reserve() < usable(); }
+  [[nodiscard]] std::size_t usable() const {
+    return capacity_ - std::min(capacity_ / 8 * 7, set_aside_() / kPageBytes);
+  }
 
  private:
+  using Victims = boost::container::small_vector<Frame*, 64>;
+  struct Line {
+    std::atomic<std::size_t> waiting = 0;
+    CondVar frame_freed;
+  };
   struct alignas(64) Stripe {
     Latch latch;
   };
@@ -78,13 +110,32 @@ class FrameTable {
   [[nodiscard]] std::atomic<std::uint32_t>& bucket_of(PageId id) const {
     return buckets_[number_of(id) & mask_];
   }
+  [[nodiscard]] char* page_of(std::size_t frame) const { return page_memory_.data() + frame * kPageBytes; }
   Latch& latch_of(PageId id) { return stripes_[number_of(id) & mask_ & (stripes_.size() - 1)].latch; }
-  Result<Frame*> take_free_frame();
-  // How many frames the evictor keeps free.
-  [[nodiscard]] std::size_t reserve() const { return std::min<std::size_t>(capacity_ / 16, 2048); }
-  [[nodiscard]] bool short_of_frames() const { return capacity_ - used_ + free_.size() < reserve(); }
+  // Takes a frame from its page if it is clean and unpinned.
+  [[nodiscard]] bool detach(Frame& frame);
+  void give_back(Frame& frame);
+  Result<Frame*> take_free_frame(Need need);
+  void note_spent(Frame& frame);
+  Victims take_spent();
+  Victims turn_clock(bool any);
+  // So many frames are kept free or leaving.
+  [[nodiscard]] std::size_t reserve() const { return std::min<std::size_t>(usable() / 16, 2048); }
+  // Past this the disk is behind, and to go on would only push out the clean pages.
+  [[nodiscard]] std::size_t most_leaving() const { return 2 * reserve(); }
+  [[nodiscard]] std::size_t write_batch() const { return std::min<std::size_t>(capacity_ / 64, 64); }
+  // These need free_mutex_.
+  Frame* pop_free_frame();
+  void retire(Frame& frame);
+  void note_newcomer(Frame& frame);
+  [[nodiscard]] std::size_t free_count() const;
+  [[nodiscard]] bool has_frame_for(Need need) const;
+  void wake_whoever_can_go_on();
+  [[nodiscard]] bool evictor_has_work() const;
 
   const std::size_t capacity_;
+  const SetAside set_aside_;
+  const Shelve shelve_;
   const std::size_t mask_;
   AlignedBuffer page_memory_;
   AlignedBuffer frame_memory_;
@@ -95,12 +146,19 @@ class FrameTable {
 
   std::atomic<std::uint64_t> dirtied_page_count_ = 0;
   std::atomic<std::size_t> used_ = 0;
-  std::atomic<std::size_t> waiting_for_frames_ = 0;
   Mutex free_mutex_;
   std::vector<Frame*> free_;  // Guarded by free_mutex_.
-  bool interrupted_ = false;  // Guarded by free_mutex_.
-  CondVar frame_freed_;
-  CondVar frames_short_;
+  std::priority_queue<Frame*, std::vector<Frame*>, std::greater<>>
+      retired_;  // Guarded by free_mutex_. Without memory.
+  std::atomic<std::size_t> retired_count_ = 0;
+  std::deque<Frame*> newcomers_;   // Guarded by free_mutex_.
+  std::deque<Frame*> leaving_;     // Guarded by free_mutex_. Dirty victims.
+  std::size_t leaving_count_ = 0;  // Guarded by free_mutex_. With those that are being written.
+  std::size_t leaving_due_ = 0;    // Guarded by free_mutex_. A pass of the clock after the first of them.
+  bool interrupted_ = false;       // Guarded by free_mutex_.
+  std::array<Line, 2> lines_;      // By need.
+  CondVar evictor_needed_;
+  std::atomic<std::size_t> hand_ = 0;
   Mutex spent_mutex_;
   std::deque<std::pair<Frame*, PageId>> spent_;  // Guarded by spent_mutex_.
 };

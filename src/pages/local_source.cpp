@@ -8,11 +8,12 @@ namespace {
 // Past this, the reader is better off asking another node.
 constexpr Duration kSavedTimeout = 10s;
 constexpr std::uint64_t kDigestBatchPages = 256;
+constexpr std::uint64_t kNoteBatchPages = 8192;
 
-// For a whole page that was read from the files after `chain` was copied. This spares it a frame.
-bool bring_up_to_date(PageId id, char* page, const std::optional<EditChain>& chain) {
-  if (!chain) return true;
-  if (!chain->apply(page, false)) return false;
+// For a whole page that was read from the files after its `edits` were copied. This spares it a frame.
+bool bring_up_to_date(PageId id, char* page, ByteView edits) {
+  if (edits.empty()) return true;
+  if (!PendingEdits::apply(edits, page, false)) return false;
   seal_page(id, page);
   return true;
 }
@@ -40,6 +41,7 @@ Result<> LocalSource::wait_until_settled(Lsn position) {
 }
 
 Result<CopyStart> LocalSource::begin(Lsn at_least) {
+  TRY(parts_.pending.await_inherited());
   TRY(wait_until_settled(std::max(at_least, parts_.position.consistent_at)));
   while (true) {
     // A timeline is recorded once its first record is saved. Nobody may learn of one before that.
@@ -51,40 +53,41 @@ Result<CopyStart> LocalSource::begin(Lsn at_least) {
 }
 
 Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
+  TRY(parts_.pending.await_inherited());
   const std::uint64_t count = page_count();
-  constexpr std::uint64_t kGroup = ChangeMap::kGroupPages;
-  std::vector<bool> changed((count + kGroup - 1) / kGroup);
-  // First, since a page is noted in the map before it turns clean.
-  for (const auto [page, first_edit] : parts_.loader.owed_before(Lsn::max())) {
-    if (number_of(page) >= count) continue;
-    const auto [chain, pin] = parts_.loader.locate(page);
-    if ((chain && chain->end() > since) || (pin && pin.frame().loaded() && ReadLatch(pin).position() > since))
-      changed[number_of(page) / kGroup] = true;
+  std::vector<bool> changed(count);
+  std::vector<bool> unchanged(count);  // By a frame's word.
+  const auto add = [&](PageId page) {
+    if (number_of(page) < count) changed[number_of(page)] = true;
+  };
+  // In the order in which a change moves: frames, pending edits, files.
+  for (Frame& frame : parts_.table.frames()) {
+    if (!frame.dirty()) continue;
+    // By its page, since the frame cannot be pinned while somebody tries to evict it, even in vain.
+    const PagePin pin = parts_.table.find(frame.id);
+    if (!pin || !pin.frame().loaded() || number_of(pin.id()) >= count) continue;
+    const ReadLatch latch(pin);
+    if (latch.position() > since) add(pin.id());
+    if (latch.position() <= since && pin.frame().ready()) unchanged[number_of(pin.id())] = true;
   }
-  // Pages that were already on disk when the cache opened are in no map, even if replay passed over them.
-  if (since < parts_.position.consistent_at) TRY(mark_written_since(since, changed));
+  std::ranges::for_each(parts_.pending.pages_past(since), add);
   std::vector<PageRange> ranges;
-  for (std::uint64_t group = 0; group < changed.size(); ++group) {
-    if (!changed[group] && parts_.changes.newest_in_group(group) <= since) continue;
-    const PageId first{group * kGroup};
-    if (ranges.empty() || ranges.back().first + ranges.back().count != first) ranges.push_back({first, 0});
-    ranges.back().count += std::min(kGroup, count - number_of(first));
-  }
-  return ranges;
-}
-
-Result<> LocalSource::mark_written_since(Lsn since, std::vector<bool>& groups) const {
-  constexpr std::uint64_t kGroup = ChangeMap::kGroupPages;
-  std::vector<Lsn> positions(kMiB / sizeof(Lsn));
-  const std::uint64_t count = std::min(groups.size() * kGroup, parts_.files->page_count());
-  for (std::uint64_t first = 0; first < count; first += positions.size()) {
-    TRY(parts_.files->positions().read_run(PageId{first}, positions));
-    for (std::uint64_t page = first; page < std::min(first + positions.size(), count); ++page) {
-      if (const Lsn written = positions[page - first]; written > since || written == Lsn())
-        groups[page / kGroup] = true;
+  std::vector<PositionFile::Note> notes;
+  for (std::uint64_t first = 0; first < count; first += notes.size()) {
+    notes.resize(std::min(kNoteBatchPages, count - first));
+    TRY(parts_.files->positions().read(PageId{first}, notes));
+    for (std::uint64_t page = first; page < first + notes.size(); ++page) {
+      const PositionFile::Note note = notes[page - first];
+      // Without an exact note, all that is known is that the page was on disk when the cache opened.
+      const bool old =
+          note.exact ? note.position <= since : unchanged[page] || parts_.position.consistent_at <= since;
+      if (old && !changed[page]) continue;
+      if (ranges.empty() || ranges.back().first + ranges.back().count != PageId{page})
+        ranges.push_back({PageId{page}, 0});
+      ++ranges.back().count;
     }
   }
-  return {};
+  return ranges;
 }
 
 Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
@@ -98,21 +101,22 @@ Result<> LocalSource::copy_from_cache(const PagePin& pin, char* into) {
 
 Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
   CHECK(pages.size() * kPageBytes <= into.size());
+  TRY(parts_.pending.await_inherited());
   std::vector<PageBuffer> uncached;
-  std::vector<std::optional<EditChain>> chains;
+  std::vector<Bytes> edits;
   for (std::size_t i = 0; i < pages.size(); ++i) {
     char* const page = into.data() + i * kPageBytes;
-    if (auto [chain, pin] = parts_.loader.locate(pages[i]); pin) {
+    if (const PagePin pin = parts_.table.find(pages[i])) {
       TRY(copy_from_cache(pin, page));
     } else {
       uncached.push_back({pages[i], page});
-      chains.push_back(std::move(chain));
+      edits.push_back(PendingEdits::Slot(parts_.pending, pages[i]).copy());
     }
   }
   TRY(parts_.files->read(uncached));
   for (std::size_t i = 0; i < uncached.size(); ++i) {
     const auto [id, page] = uncached[i];
-    if (page_is_intact(id, page) && bring_up_to_date(id, page, chains[i])) continue;
+    if (page_is_intact(id, page) && bring_up_to_date(id, page, edits[i])) continue;
     // It may have come into the cache and been written meanwhile.
     TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
   }
@@ -129,34 +133,36 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   const std::lock_guard turn(pin.frame().write_latch);
   const PageBuffer again{id, page};
   TRY(parts_.files->read({&again, 1}));
-  const bool changed = parts_.loader.deferred().holds(id) || pin.frame().dirty();
-  // Patches mend pages too, and are owed even if the redo pointer is there from the start.
-  const bool torn_by_crash = changed && parts_.checkpointer.redo() <= parts_.position.consistent_at;
-  if (page_is_intact(id, page) || torn_by_crash) return {};
+  if (page_is_intact(id, page)) return {};
+  // A crash tore it, if its pending edits mend it, or if replay did so in its frame.
+  if (pin.frame().dirty() && parts_.checkpointer.redo().get() <= parts_.position.consistent_at) return {};
+  store(page, Lsn());
+  if (PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true)) return {};
   return fail(Loader::damaged_page(id));
 }
 
 // Reads the files even where the cache has the page, since they are what a restart would find.
 Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
+  TRY(parts_.pending.await_inherited());
   std::vector<Digest> digests;
   const AlignedBuffer buffer(kDigestBatchPages * kPageBytes);
   Lsn newest;
   while (digests.size() < range.count) {
     std::vector<PageBuffer> reads;
-    std::vector<std::optional<EditChain>> chains;
+    std::vector<Bytes> edits;
     std::vector<bool> was_dirty;
     for (std::uint64_t i = 0; i < std::min(kDigestBatchPages, range.count - digests.size()); ++i) {
       reads.push_back({range.first + (digests.size() + i), buffer.data() + i * kPageBytes});
-      auto [chain, pin] = parts_.loader.locate(reads.back().id);
-      chains.push_back(std::move(chain));
+      const PagePin pin = parts_.table.find(reads.back().id);
       was_dirty.push_back(pin && pin.frame().dirty());
+      edits.push_back(PendingEdits::Slot(parts_.pending, reads.back().id).copy());
     }
     TRY(parts_.files->read(reads));
     for (std::size_t i = 0; i < reads.size(); ++i) {
       const auto [id, page] = reads[i];
       const bool intact = page_is_intact(id, page);
       if (!intact) TRY(check_on_disk(id, page));
-      if (!intact || was_dirty[i] || !bring_up_to_date(id, page, chains[i]))
+      if (!intact || was_dirty[i] || !bring_up_to_date(id, page, edits[i]))
         TRY(copy_from_cache(TRY(parts_.table.find_or_add(id)), page));
       digests.push_back(Digest::of(page));
       newest = std::max(newest, page_position(page));

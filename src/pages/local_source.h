@@ -20,7 +20,6 @@ class LocalSource final : public PageSource {
 
  private:
   [[nodiscard]] std::uint64_t page_count() const;
-  Result<> mark_written_since(Lsn since, std::vector<bool>& groups) const;
   Result<> wait_until_settled(Lsn position);
   Result<> copy_from_cache(const PagePin& pin, char* into);
   Result<> check_on_disk(PageId id, char* page);

@@ -4,8 +4,13 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/checksum.h"
+
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 namespace tideline {
 namespace {
@@ -49,6 +54,41 @@ std::uint32_t append_zeros(std::uint32_t crc, std::size_t count) {
          linear_crc(bytes_of(static_cast<std::uint32_t>(product)));
 }
 
+#ifdef __x86_64__
+// The library takes longer to set up than this takes for so many bytes.
+constexpr std::size_t kMostShortPatchBytes = 256;
+
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t effect_of_short_patch(const char* present, ByteView bytes,
+                                                                     std::size_t bytes_after) {
+  const auto difference = [&]<class Word>(Word, std::size_t at) -> Word {
+    return load<Word>(present + at) ^ load<Word>(bytes.data() + at);
+  };
+  const __m128i zeros = _mm_cvtsi32_si128(static_cast<int>(kZeroRuns[bytes_after]));
+  std::uint64_t crc = 0;
+  std::size_t at = 0;
+  for (; at + 8 <= bytes.size(); at += 8) crc = _mm_crc32_u64(crc, difference(std::uint64_t{}, at));
+  if ((bytes.size() & 4) != 0)
+    crc = _mm_crc32_u32(crc, difference(std::uint32_t{}, std::exchange(at, at + 4)));
+  if ((bytes.size() & 2) != 0)
+    crc = _mm_crc32_u16(crc, difference(std::uint16_t{}, std::exchange(at, at + 2)));
+  if ((bytes.size() & 1) != 0) crc = _mm_crc32_u8(crc, difference(std::uint8_t{}, at));
+  const auto product = static_cast<std::uint64_t>(_mm_cvtsi128_si64(
+                           _mm_clmulepi64_si128(_mm_cvtsi32_si128(static_cast<int>(crc)), zeros, 0)))
+                       << 1;
+  return static_cast<std::uint32_t>(product >> 32) ^ _mm_crc32_u32(0, static_cast<std::uint32_t>(product));
+}
+#endif
+
+// How the body's checksum changes when `bytes` replace those at `present`.
+std::uint32_t effect_of_patch(const char* present, ByteView bytes, std::size_t bytes_after) {
+#ifdef __x86_64__
+  if (bytes.size() <= kMostShortPatchBytes && __builtin_cpu_supports("sse4.2") &&
+      __builtin_cpu_supports("pclmul"))
+    return effect_of_short_patch(present, bytes, bytes_after);
+#endif
+  return append_zeros(linear_crc({present, bytes.size()}) ^ linear_crc(bytes), bytes_after);
+}
+
 // Values that end in their own CRC32C all leave the same CRC32C behind, so the body's checksum cannot
 // tell a stale one in a torn page from its successor. A digest with another polynomial can.
 std::uint32_t compute_header_crc(const char* page) {
@@ -73,9 +113,8 @@ void state_body_crc(char* page, std::uint32_t crc) { store(page + offsetof(PageH
 
 void patch_body(char* page, std::size_t offset, ByteView bytes) {
   char* const target = page_body(page) + offset;
-  const std::uint32_t difference = linear_crc({target, bytes.size()}) ^ linear_crc(bytes);
-  state_body_crc(page,
-                 stated_body_crc(page) ^ append_zeros(difference, kPageBodyBytes - offset - bytes.size()));
+  state_body_crc(
+      page, stated_body_crc(page) ^ effect_of_patch(target, bytes, kPageBodyBytes - offset - bytes.size()));
   std::memmove(target, bytes.data(), bytes.size());
 }
 

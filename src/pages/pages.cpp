@@ -1,7 +1,8 @@
 #include "pages/pages.h"
 
 #include "pages/parts.h"
-#include "runtime/sync.h"
+#include "runtime/either_stop.h"
+#include "runtime/task.h"
 
 namespace tideline {
 namespace {
@@ -19,13 +20,8 @@ Result<std::unique_ptr<PageCache>> PageCache::open(Control& control, Log& log, c
   if (options.cache_bytes < kMinCacheBytes)
     return fail(ErrorCode::kInvalid, "the page cache needs 1MiB or more");
   auto files = TRY(PageFiles::open(control.data_dir(), control.state().page_count));
-  std::unique_ptr<PageCache> cache(
+  return std::unique_ptr<PageCache>(
       new PageCache(std::make_unique<Parts>(control, log, std::move(files), options)));
-  Parts& parts = cache->parts();
-  // A page may have last changed long before the redo pointer.
-  TRY(for_each_patch(
-      control, [&](const Edit& edit, Lsn position) { return parts.loader.replay(edit, Lsn(), position); }));
-  return cache;
 }
 
 PageCache::PageCache(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
@@ -33,6 +29,7 @@ PageCache::PageCache(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 PageCache::~PageCache() { interrupt(); }
 
 Result<PagePin> PageCache::pin(PageId id) {
+  count_step();
   if (const CachePosition& position = parts_->position; !position.writable) {
     const Lsn seen =
         std::min(std::exchange(Reading::of_this_task().newest_position, Lsn()), position.dispatched.load());
@@ -55,7 +52,7 @@ Result<PagePin> PageCache::pin_written(PageId id) {
 }
 
 Result<PagePin> PageCache::pin_new(PageId id) {
-  TRY(parts_->files->grow(number_of(id) + 1));
+  TRY(parts_->files->take_room(id));
   return parts_->table.find_or_add(id);
 }
 
@@ -74,22 +71,23 @@ std::optional<Error> PageCache::damage() const { return parts_->loader.damage();
 void PageCache::start_writing() {
   CHECK(parts_->position.consistent());
   parts_->position.writable = true;
-  parts_->loader.read_deferred_pages(true);
+  parts_->note_caught_up(EditBudget::Role::kPrimary);
 }
 
 void PageCache::interrupt() {
   parts_->interruption.request_stop();
   parts_->position.replayed.close();
   parts_->table.interrupt();
+  parts_->merger.interrupt();
   parts_->checkpointer.interrupt();
 }
 
+Result<> PageCache::move_redo_pointer(const std::stop_token& stop) {
+  return parts_->checkpointer.move_redo_pointer(EitherStop(stop, parts_->interruption.get_token()).token());
+}
+
 Result<> PageCache::checkpoint(Duration spread, const std::stop_token& stop) {
-  std::stop_source either;
-  const auto forward = [&] { either.request_stop(); };
-  const OnStop on_stop(stop, forward);
-  const OnStop on_interruption(parts_->interruption.get_token(), forward);
-  return parts_->checkpointer.checkpoint(spread, either.get_token());
+  return parts_->checkpointer.checkpoint(spread, EitherStop(stop, parts_->interruption.get_token()).token());
 }
 
 PageStatistics PageCache::statistics() const {
@@ -99,7 +97,9 @@ PageStatistics PageCache::statistics() const {
           .pages_read = parts_->loader.pages_read(),
           .pages_written = parts_->writer.pages_written(),
           .checkpoints = parts_->checkpointer.completed(),
-          .page_count = parts_->files->page_count()};
+          .page_count = parts_->files->page_count(),
+          .disk_bytes = parts_->files->occupied_bytes(),
+          .pending_bytes = parts_->pending.memory()};
 }
 
 }  // namespace tideline

@@ -18,12 +18,19 @@ struct PageOptions {
   // The checkpointer keeps the redo pointer within about this much log, and this much time.
   std::uint64_t redo_bytes = 2 * kGiB;
   Duration redo_time = 10s;
-  // It may keep this much in patches instead of writing pages.
-  std::uint64_t patch_bytes = 0;
+  // The most of `cache_bytes` that pending edits may take. 0, and the limit, is three quarters.
+  std::uint64_t edit_bytes = 0;
+
+  [[nodiscard]] std::uint64_t pending_bytes() const {
+    constexpr std::uint64_t kLeastFrameBytes = 4 * kMiB;  // Only tests go below it.
+    const std::uint64_t frames = std::max(cache_bytes / 4, std::min(kLeastFrameBytes, cache_bytes / 4 * 3));
+    return std::min(edit_bytes != 0 ? edit_bytes : cache_bytes, cache_bytes - frames);
+  }
 };
 
 struct PageStatistics {
-  std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count;
+  std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count, disk_bytes;
+  std::uint64_t pending_bytes;
 };
 
 // Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction
@@ -41,7 +48,7 @@ class PageCache {
   // a failing disk gives; here they count as damage.
   [[nodiscard]] Result<PagePin> pin_written(PageId id);
   // For a page whose first edit will be Change::clear(): skips the read. Past the end of the files
-  // it takes disk space first, or fails with kDiskFull.
+  // or in a hole, it takes disk space first, or fails with kDiskFull.
   [[nodiscard]] Result<PagePin> pin_new(PageId id);
   // Whether the page is in memory. Only a hint. Never waits, so it is allowed under a latch.
   [[nodiscard]] bool holds(PageId id);
@@ -61,7 +68,9 @@ class PageCache {
   // Fails waits for frames and for replay with kStopped, now and later, so that users can be joined.
   void interrupt();
 
-  // Moves the redo pointer to what is applied and saved now, taking `spread` over the writes.
+  // Moves the redo pointer to what is applied and saved now, with as few writes as will do.
+  [[nodiscard]] Result<> move_redo_pointer(const std::stop_token& stop = {});
+  // The same, but it brings the page files themselves that far, taking `spread` over the writes.
   [[nodiscard]] Result<> checkpoint(Duration spread = {}, const std::stop_token& stop = {});
 
   // This node's pages for backups, rewinds and comparisons. Use it only past the consistency point.

@@ -5,6 +5,8 @@
 #include "pages/evictor.h"
 #include "pages/local_source.h"
 #include "pages/prefaulter.h"
+#include "pages/warmer.h"
+#include "runtime/allowance.h"
 
 namespace tideline {
 
@@ -13,25 +15,41 @@ struct PageCache::Parts {
       : log(the_log),
         files(std::move(the_files)),
         position(log, control.state()),
-        table(FrameTable::capacity_within(options.cache_bytes)),
+        pending(options.pending_bytes()),
+        table(
+            FrameTable::capacity_within(options.cache_bytes),
+            [this, quarter = options.cache_bytes / 4,
+             most = PageOptions{options.cache_bytes}.pending_bytes()] {
+              return std::min(std::min(files->positions().memory(), quarter) + pending.reserved(), most);
+            },
+            [this](const PagePin& pin) { return pending.shelve(pin); }),
         prefaulter(table),
-        loader(table, *files, changes, position),
-        writer(control, log, *files, loader, changes, position),
-        evictor(table, loader, writer, position),
-        checkpointer(control, log, table, *files, writer, loader, position, options),
+        loader(*files, pending, position),
+        writer(control, log, *files, loader, position),
+        evictor(table, writer, position),
+        merger(table, pending, loader, writer, position),
+        warmer(table, pending, loader),
+        checkpointer(control, log, table, *files, writer, loader, merger, position, options),
         source(*this) {}
+
+  void note_caught_up(EditBudget::Role role) {
+    pending.assume(role);
+    warmer.start();
+  }
 
   Log& log;
   std::unique_ptr<PageFiles> files;
   std::stop_source interruption;
   CachePosition position;
-  std::atomic<std::size_t> prefetch_pins = 0;
-  ChangeMap changes;
+  PendingEdits pending;
   FrameTable table;
+  Allowance prefetch_pins{table.capacity() / 8};
   Prefaulter prefaulter;
   Loader loader;
   PageWriter writer;
   Evictor evictor;
+  Merger merger;
+  Warmer warmer;
   Checkpointer checkpointer;
   LocalSource source;
 };

@@ -1,65 +1,57 @@
-// A patch is what a checkpoint stores in place of writing a whole page: the changed blocks of a page in
-// memory, or the deferred edits of one that is not. Either is edits, so opening the cache just replays them.
+// Patch files keep the pending edits through a restart. Each step of a checkpoint *spills* into the last.
 //
-//   file  = entries, in a `TLPATCHS` envelope
-//   entry = the position that the page reaches (8), edit
+//   file  = `TLPATCHS` envelopes of pieces, each padded to 4 KiB
+//   piece = zone (4), a bit for each page whose earlier entries no longer count (4), length (4), entries
 //
-// The files are `patches/NUMBER.patches`. The control file says which of them count.
+// For entries, see zone_edits.h. In version 1 a file is one envelope of edits, each after its position (8).
+// The files are `patches/NUMBER.patches`. The control file says which of them count, and in what order.
 #pragma once
 
-#include <functional>
 #include <vector>
 
 #include "log/control.h"
-#include "pages/deferred.h"
 #include "pages/frame_table.h"
+#include "pages/pending.h"
+#include "runtime/task.h"
 
 namespace tideline {
 
-// The patches of one step of the sweep.
-class PatchBatch {
+// A spill holds what is new, and repeats some classes of zones in full. A file counts until every class has
+// been repeated after it. One caller at a time, once the edits are inherited.
+class PatchFiles {
  public:
-  // How many rounds ago the log was at a position.
-  using Age = std::function<std::size_t(Lsn)>;
+  static constexpr std::size_t kUsualFiles = 32;
 
-  // The pages must hold all changes up to `goal`. A crash tore no page by a change past `consistent_at`.
-  PatchBatch(FrameTable& table, DeferredEdits& deferred, Lsn goal, Lsn consistent_at, Age age);
+  // Reads the files that count into `pending`, in the background.
+  PatchFiles(const Control& control, PendingEdits& pending, FrameTable& table);
 
-  // Patches the least changed of these pages while their cost fits `room`, and gives the others.
-  [[nodiscard]] std::vector<OwedPage> add_cheapest(std::span<const OwedPage> owed, std::uint64_t room);
-
-  [[nodiscard]] bool empty() const { return pages_.empty(); }
-  [[nodiscard]] Lsn reach() const { return reach_; }
-
-  // Writes and syncs a file that the control state does not name. One caller at a time.
-  [[nodiscard]] Result<PatchFile> store(const Control& control) const;
-  // Once the control state names that file: the pages are owed only from the goal on.
-  void note_recorded() const;
+  // Writes and syncs what is new, past all that the control state names. Gives the files that count from then
+  // on.
+  [[nodiscard]] Result<std::vector<PatchFile>> spill(Lsn goal);
+  // Once the control state names those.
+  void note_recorded();
+  // Once it names none.
+  void note_dropped();
 
  private:
-  // Gives the page's cost, and adds its patch if that is at most `limit`.
-  std::uint64_t offer(PageId page, std::uint64_t limit);
-  [[nodiscard]] std::uint64_t cost_of(std::size_t bytes, Lsn last_change) const;
-  void add(const Edit& edit, Lsn position);
+  Result<> append(PatchFile& written, std::uint64_t classes);
+  void remove_unused();
 
-  FrameTable& table_;
-  DeferredEdits& deferred_;
-  const Lsn goal_;
-  const Lsn consistent_at_;
-  const Age age_;
-  Lsn reach_;
-  std::vector<PageId> pages_;
-  std::uint64_t cost_ = 0;
-  Bytes patches_;
-  Bytes runs_;
+  const Control& control_;
+  PendingEdits& pending_;
+  bool start_over_ = false;  // The files lack something that `pending_` takes for spilled.
+  bool folder_synced_ = false;
+  std::size_t most_files_ = SIZE_MAX;
+  AlignedBuffer staging_;
+  Task reader_;
 };
 
-// Files are read side by side, since each builds on the page files and not on another.
-// kCorrupt if a file is missing, damaged, or not the one that the control state names.
-[[nodiscard]] Result<> for_each_patch(const Control& control,
-                                      const std::function<Result<>(const Edit&, Lsn position)>& visit);
+// Calls `visit` with the stored edits of these pages, each page's in order. Fails like the next.
+[[nodiscard]] Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
+                                      const std::function<void(const Edit&, Lsn position)>& visit);
 
 // Adds every page that has a patch to `pages`, and leaves those sorted and distinct.
+// kCorrupt if a file is missing, damaged, or not the one that the control state names.
 [[nodiscard]] Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages);
 
 }  // namespace tideline

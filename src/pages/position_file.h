@@ -1,41 +1,103 @@
 #pragma once
 
-#include <atomic>
+#include <array>
+#include <map>
+#include <memory>
 #include <span>
-#include <vector>
 
-#include "pages/page.h"
+#include "pages/position_journal.h"
 #include "runtime/file.h"
+#include "runtime/sync.h"
 
 namespace tideline {
 
-// The position at which each page was last written: 8 bytes a page, or zero where it is not known.
-// No checksum shows that a disk lost a write, but the page then comes back older than its entry.
+// The position at which each page was last written. No checksum shows that a disk lost a write, but the page
+// then comes back at another position than its note. The notes also tell which pages changed.
 //
-// An entry that is not zero falls short of its page only by changes past the redo pointer, so it also tells
-// an incremental backup what to read. A file that is lost or short costs vigilance and time. The kernel
-// caches it, and gives that memory back when it is needed. Thread-safe.
+//   positions.1      = 8 bytes for each page: its position, or zero. The top bit says that it is a hole
+//   position-seals.1 = 16 bytes for each sector of that: which notes are exact (8), and a checksum of both
+//   holes.1          = positions.1 again, but only for holes, which have no header to say where they are
+//
+// A note is exact only if the first two files agree, so neither can go back in time unnoticed. Notes are read
+// once, when first needed, and then stay in memory: a thousandth of the pages' size. Only sync() stores them:
+// in the journal, which overrules these files, and from there in a slow pass over them.
+// Thread-safe.
 class PositionFile {
  public:
-  // Creates the file where there is none.
-  static Result<File> open(const Path& data_dir);
-  explicit PositionFile(File file) : file_(std::move(file)) {}
+  struct Note {
+    Lsn position;
+    // The page is at this position, unless a crash left it with other changes past the redo pointer.
+    // Otherwise the note is just a lower bound, and the page was not written since the files were opened.
+    bool exact = false;
+    bool hole = false;  // Zeros in its place stand for a vacant page at this position.
+    bool operator==(const Note&) const = default;
+  };
 
-  // One for each of `pages`. Neighbours share a system call, so sort them.
-  [[nodiscard]] Result<std::vector<Lsn>> read(std::span<const PageBuffer> pages) const;
+  // Creates the files where there are none.
+  static Result<std::unique_ptr<PositionFile>> open(const Path& data_dir);
+  PositionFile(File positions, File seals, File holes, PositionJournal journal);
+
   // Those from `first` on.
-  [[nodiscard]] Result<> read_run(PageId first, std::span<Lsn> positions) const;
-  // Notes the positions that these pages state.
-  [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
-  // Takes disk space for the entries below `page_count`.
+  [[nodiscard]] Result<> read(PageId first, std::span<Note> notes);
+  // After the page was written.
+  [[nodiscard]] Result<> note(PageId page, Lsn position) { return set(page, position, true); }
+  [[nodiscard]] Result<> note_hole(PageId page, Lsn position);
+  // After it was read. A write may have overtaken that read, so an exact note stays.
+  [[nodiscard]] Result<> learn(PageId page, Lsn position) { return set(page, position, false); }
+  // Takes disk space for the notes below `page_count`. Those without any are not stored.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
-  // Forgets the entries from `page_count` on.
+  // Forgets the notes from `page_count` on. Nothing else may run meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
+  // One caller at a time.
   [[nodiscard]] Result<> sync();
+  [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
 
  private:
-  const File file_;
-  std::atomic<bool> unsynced_ = true;
+  static constexpr std::uint64_t kSectorNotes = 64;   // A power cut keeps or loses these together.
+  static constexpr std::uint64_t kBlockNotes = 512;   // Written together.
+  static constexpr std::uint64_t kChunkNotes = 8192;  // Read together.
+
+  using Change = PositionJournal::Change;
+  struct Chunk {
+    void set(std::uint64_t at, Lsn note);
+
+    std::array<Lsn, kChunkNotes> positions{};
+    std::array<std::uint64_t, kChunkNotes / kSectorNotes> exact{};  // A bit for each note.
+    std::array<bool, kChunkNotes / kBlockNotes> unstored{};
+    std::array<bool, kChunkNotes / kBlockNotes> holed{};  // Has a hole, here or as stored.
+  };
+  struct Stripe {
+    Mutex mutex;
+    std::map<std::uint64_t, std::unique_ptr<Chunk>> chunks;  // Guarded by mutex, like the rest.
+    std::map<std::uint64_t, std::vector<Change>> journaled;  // For chunks that are not loaded yet.
+    std::vector<Change> unjournaled;
+  };
+
+  Stripe& stripe_of(std::uint64_t index) { return stripes_.at(index % stripes_.size()); }
+  // The caller holds the stripe's mutex.
+  Result<Chunk*> load(std::uint64_t index);
+  Result<> set(PageId page, Lsn position, bool overrule);
+  Result<> store(std::uint64_t index, const Chunk& chunk) const;
+  // Makes the files hold these chunks, durably.
+  Result<> store_chunks(std::uint64_t first, std::uint64_t end);
+  Result<> store_all();
+  Result<> continue_pass();
+  // For each generation of the journal.
+  [[nodiscard]] std::uint64_t journal_room() const;
+  [[nodiscard]] std::uint64_t chunk_count() const { return page_count_ / kChunkNotes + 1; }
+
+  const File positions_;
+  const File seals_;
+  const File holes_;
+  std::array<Stripe, 64> stripes_;
+  std::atomic<std::size_t> memory_ = 0;
+  std::atomic<std::uint64_t> page_count_ = 0;  // Those that have disk space.
+  std::atomic<std::uint64_t> unsynced_ =
+      0;  // Changes; past what the journal would take, they are not listed.
+  std::atomic<bool> unlisted_ = false;
+  PositionJournal journal_;
+  std::uint64_t passed_chunks_ = 0;  // These lack nothing of the journal's older generation.
+  std::uint64_t pass_began_at_;      // In the newer one.
 };
 
 }  // namespace tideline

@@ -16,7 +16,8 @@ void keep_ahead(const FrameTable& table, const std::stop_token& stop) {
   for (std::size_t done = 0; done + kPieceBytes <= memory.size() && sleep_for(pause.next(), stop);) {
     const std::size_t used = table.frames().size() * kPageBytes;
     // In proportion, so that a small node stays small.
-    const std::size_t wanted = std::min(memory.size(), used + std::min(used / 2, kMostAheadBytes));
+    const std::size_t wanted =
+        std::min(table.usable() * kPageBytes, used + std::min(used / 2, kMostAheadBytes));
     done = std::max(done, used / kPieceBytes * kPieceBytes);
     const std::size_t pieces = wanted > done ? (wanted - done) / kPieceBytes : 0;
     (void)parallel_for("prefault", kThreads, pieces, [&](std::size_t piece) -> Result<> {

@@ -4,13 +4,12 @@
 
 namespace tideline {
 
-PageWriter::PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, ChangeMap& changes,
+PageWriter::PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader,
                        const CachePosition& position)
     : control_(control),
       log_(log),
       files_(files),
       loader_(loader),
-      changes_(changes),
       position_(position),
       covered_(position.consistent_at) {}
 
@@ -20,7 +19,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   TRY(loader_.load(pins));
   const Lsn settled = position_.settled().get();  // Every copy holds all changes up to here.
   std::vector<std::unique_lock<Latch>> turns;
-  std::vector<const PagePin*> copied;
+  std::vector<std::pair<const PagePin*, bool>> copied;  // And whether it was whole.
   std::vector<PageBuffer> copies;
   Lsn newest;
   for (const PagePin& pin : pins) {
@@ -47,7 +46,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     }
     newest = std::max(newest, page_position(copy));
     turns.push_back(std::move(turn));
-    copied.push_back(&pin);
+    copied.emplace_back(&pin, whole);
     copies.push_back({pin.id(), copy});
   }
 
@@ -60,9 +59,17 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
 
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const Lsn written = page_position(copies[i].page);
-    changes_.note(copies[i].id, written);
-    const ReadLatch latch(*copied[i]);
-    latch.frame().dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
+    loader_.pending().forget(copies[i].id);
+    const auto [pin, whole] = copied[i];
+    const ReadLatch latch(*pin);
+    Frame& frame = latch.frame();
+    if (whole && written > position_.consistent_at) {
+      frame.dirty_since = latch.position() == written ? Lsn::max() : std::max(written, settled);
+    } else {  // Replay may have mended or rebuilt it, so its position does not tell which edits it has.
+      const bool same = frame.ready() == whole && latch.position() == written &&
+                        std::memcmp(page_body(copies[i].page), latch.body(), kPageBodyBytes) == 0;
+      frame.dirty_since = same ? Lsn::max() : settled;
+    }
   }
   return {};
 }
@@ -76,7 +83,8 @@ Result<> PageWriter::cover(Lsn position, Unsaved unsaved, const std::stop_token&
   const std::lock_guard lock(cover_mutex_);
   if (position <= covered_) return {};
   // As far as is free of cost to a rewind, so that the next batches need no update.
-  const Lsn goal = std::max(position, position_.settled().get());
+  const Lsn saved = std::min(log_.saved().get(), log_.flushed().get());
+  const Lsn goal = std::max({position, position_.settled().get(), saved});
   const bool in_local_log = goal <= log_.flushed().get();  // Not so if replay reads another source.
   auto raised = control_.update([&](ControlState& state) {
     Lsn& bound = in_local_log ? state.ceiling : state.consistency_point;

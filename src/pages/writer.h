@@ -20,8 +20,7 @@ class PageWriter {
     kWrite,  // A rewind may have to copy it back.
   };
 
-  PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, ChangeMap& changes,
-             const CachePosition& position);
+  PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, const CachePosition& position);
 
   // Writes the dirty ones of these pages, which are sorted, without syncing. Only with kWait does it
   // wait for another writer of a page. `staging` holds a copy of each, so no latch is held for long.
@@ -38,7 +37,6 @@ class PageWriter {
   Log& log_;
   PageFiles& files_;
   Loader& loader_;
-  ChangeMap& changes_;
   const CachePosition& position_;
   Mutex cover_mutex_;
   std::atomic<Lsn> covered_;  // The control file admits pages up to here.

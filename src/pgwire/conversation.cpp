@@ -108,7 +108,6 @@ void Conversation::serve(const Message& request) {
   if (type == kCopyData || type == kCopyDone || type == kCopyFail) return;
 
   if (type == kQuery || type == kBind || type == kParse) begin_request(session_->holds_row_locks());
-  if (owed_) request_began_ = now();
   if (type != kFlush) at_rest_ = false;
   const Outcome<> outcome = dispatch(request);
   if (!outcome) report(outcome.error());
@@ -135,8 +134,7 @@ Outcome<> Conversation::dispatch(const Message& request) {
       replies_.parse_complete();
       return {};
     case kBind:
-      if (anticipated_ == 0 && link_.inbox().has_message() && session_->anticipation_pays())
-        look_ahead(request.body);
+      if (anticipated_ == 0) look_ahead(request.body);
       TRY(abort_on_error(bind_.decode(request.body)));
       TRY(session_->bind(bind_.portal, bind_.statement, bind_.parameters, bind_.result_formats));
       replies_.bind_complete();
@@ -166,13 +164,22 @@ Outcome<> Conversation::dispatch(const Message& request) {
 
 // Tells the session of this statement, and of those that have already arrived behind it.
 void Conversation::look_ahead(ByteView bind) {
-  std::size_t offset = 0;
-  for (std::optional<Message> next = Message{kBind, bind}; next && anticipated_ < kMostAnticipated;
-       next = link_.inbox().peek(offset)) {
-    if (next->type != kBind) continue;
+  const auto tell = [this](ByteView body, bool alone = false) {
     ++anticipated_;
-    if (bind_.decode(next->body)) session_->anticipate(bind_.statement, bind_.parameters);
+    if (bind_.decode(body)) session_->anticipate(bind_.statement, bind_.parameters, alone);
+  };
+  std::size_t offset = 0;
+  while (const std::optional<Message> next = link_.inbox().peek(offset)) {
+    if (next->type != kBind && next->type != kParse) continue;
+    if (anticipated_ == 0) tell(bind);
+    if (next->type == kBind) {
+      tell(next->body);
+    } else if (parse_.decode(next->body) && parse_.statement.empty()) {
+      session_->anticipate_unnamed(parse_.text, parse_.parameter_types);
+    }
+    if (anticipated_ == kMostAnticipated) break;
   }
+  if (anticipated_ == 0) tell(bind, true);
   session_->read_anticipated();
 }
 
@@ -227,8 +234,8 @@ void Conversation::ready() {
   std::ignore = flush_if_full();
 }
 
-void Conversation::send_overdue() {
-  if (owed_ && now() - request_began_ >= kSlowRequest) send_owed();
+void Conversation::send_overdue(Instant working_since) {
+  if (owed_ && now() - working_since >= kSlowRequest) send_owed();
 }
 
 void Conversation::send_owed() {
@@ -242,7 +249,7 @@ Result<> Conversation::flush() {
   link_.set_activity(Activity::kSending);
   // Link::cut_off() may have seen an earlier activity, and left writes open.
   const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
-  ended_ = !release_replies() || !link_.send(deadline);
+  ended_ = !release_replies() || !link_.send(std::min(deadline, session_->stall_deadline()));
   link_.set_activity(Activity::kWorking);
   if (ended_) return session_over();
   return {};
@@ -253,7 +260,7 @@ Result<> Conversation::flush_if_full() {
 }
 
 bool Conversation::release_replies() {
-  const Outcome<> released = session_->release_output();
+  const Outcome<> released = session_->release_output(replies_.content());
   if (!released) {
     replies_.clear();
     link_.send_farewell(released.error());
@@ -315,7 +322,7 @@ Result<> Conversation::copy_in_start(sql::WireFormat format, std::size_t columns
 
 Result<std::optional<ByteView>> Conversation::copy_in_read() {
   while (!ended_) {
-    const auto message = link_.inbox().read(kNever);
+    const auto message = link_.inbox().read(session_->stall_deadline());
     if (!message) {
       end_for_read_failure(message.error());
       break;

@@ -32,7 +32,7 @@ class Conversation final : public sql::Client {
   Result<> copy_out_data(ByteView data) override;
   Result<> copy_out_done() override;
   [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
-  void send_overdue() override;
+  void send_overdue(Instant working_since) override;
   void disconnect() override { link_.cut_off(); }
 
  private:
@@ -68,9 +68,8 @@ class Conversation final : public sql::Client {
   bool at_rest_ = false;
   int anticipated_ = 0;  // Binds that the session was told of, counting the present one.
   bool skipping_to_sync_ = false;
-  bool owed_ = false;      // The client may be waiting for the buffered replies.
-  Instant request_began_;  // Kept only while replies are owed.
-  bool ended_ = false;     // Nothing more is sent.
+  bool owed_ = false;   // The client may be waiting for the buffered replies.
+  bool ended_ = false;  // Nothing more is sent.
 };
 
 }  // namespace tideline::pgwire

@@ -7,11 +7,8 @@ namespace {
 
 // Only the part that is used takes memory.
 constexpr std::size_t kOrdinaryBytes = 128 * kKiB;
-constexpr std::size_t kLengthBytes = 4;
 // PostgreSQL's limit. A longer message is taken for garbage, and not skipped.
 constexpr std::size_t kMaxSkippedBytes = kGiB;
-
-std::size_t length_at(const char* at) { return std::byteswap(load<std::uint32_t>(at)); }
 
 }  // namespace
 
@@ -41,7 +38,7 @@ Result<Message> Inbox::read_login_message(Instant deadline) {
   return Message{type, body};
 }
 
-Result<Message> Inbox::read(Instant deadline) {
+Result<Message> Inbox::await_message(Instant deadline) {
   // A large buffer holds exactly one message, so nothing in it is unread.
   if (buffer_->budget != nullptr) replace_buffer(kOrdinaryBytes);
   Message message{.type = TRY(take(1, deadline)).front()};
@@ -57,20 +54,6 @@ Result<Message> Inbox::read(Instant deadline) {
     TRY(skip(size, deadline));
   }
   return message;
-}
-
-bool Inbox::has_message() const {
-  const std::size_t unread = end_ - begin_;
-  return unread > kLengthBytes && unread > length_at(&buffer_->bytes[begin_ + 1]);
-}
-
-std::optional<Message> Inbox::peek(std::size_t& offset) const {
-  const ByteView rest = ByteView(buffer_->bytes.get(), end_).substr(begin_ + offset);
-  if (rest.size() <= kLengthBytes) return std::nullopt;
-  const std::size_t length = length_at(&rest[1]);
-  if (length < kLengthBytes || length >= rest.size()) return std::nullopt;
-  offset += 1 + length;
-  return Message{rest.front(), rest.substr(1 + kLengthBytes, length - kLengthBytes)};
 }
 
 bool Inbox::top_up() {

@@ -36,16 +36,33 @@ class Inbox {
   // A connection's opening packets have no type.
   [[nodiscard]] Result<ByteView> read_opening(Instant deadline);
   [[nodiscard]] Result<Message> read_login_message(Instant deadline);
-  [[nodiscard]] Result<Message> read(Instant deadline);
+  [[nodiscard]] Result<Message> read(Instant deadline) {
+    std::size_t size = 0;
+    const std::optional<Message> arrived = peek(size);
+    if (!arrived) return await_message(deadline);
+    begin_ += size;
+    return *arrived;
+  }
 
   [[nodiscard]] bool empty() const { return begin_ == end_; }
   // How often bytes have come in.
   [[nodiscard]] std::uint64_t arrivals() const { return arrivals_; }
   // Whether read() would return without asking the stream.
-  [[nodiscard]] bool has_message() const;
+  [[nodiscard]] bool has_message() const {
+    const std::size_t unread = end_ - begin_;
+    return unread > kLengthBytes && unread > length_at(&buffer_->bytes[begin_ + 1]);
+  }
   // The whole message, if one has arrived, that starts `offset` bytes into what is unread. Moves `offset`
   // past it.
-  [[nodiscard]] std::optional<Message> peek(std::size_t& offset) const;
+  [[nodiscard]] std::optional<Message> peek(std::size_t& offset) const {
+    const std::size_t rest = end_ - begin_ - offset;
+    if (rest <= kLengthBytes) return std::nullopt;
+    const char* at = &buffer_->bytes[begin_ + offset];
+    const std::size_t length = length_at(at + 1);
+    if (length < kLengthBytes || length >= rest) return std::nullopt;
+    offset += 1 + length;
+    return Message{*at, {at + 1 + kLengthBytes, length - kLengthBytes}};
+  }
 
   // Takes in what has arrived meanwhile, without waiting. True if there now is a message. For a client that
   // has not been sending ahead of its answers, it looks only now and then.
@@ -71,6 +88,10 @@ class Inbox {
   };
   using OwnedBuffer = std::unique_ptr<Buffer>;
 
+  static constexpr std::size_t kLengthBytes = 4;
+  static std::size_t length_at(const char* at) { return std::byteswap(load<std::uint32_t>(at)); }
+
+  [[nodiscard]] Result<Message> await_message(Instant deadline);
   // Makes the next `size` bytes readable; they must fit the buffer.
   [[nodiscard]] Result<> fill(std::size_t size, Instant deadline);
   // Consumes a length, and gives the size of the body that follows it.

@@ -128,12 +128,14 @@ Outcome<sql::Role> authenticate(Link& link, sql::Engine& engine, const std::stri
   const ByteView client_final = TRY(ask(link, AuthenticationStep::kChallenge, challenge, deadline));
   const auto verdict = exchange.verify(client_final);
   if (!verdict && verdict.error().code == ErrorCode::kDenied) {
+    TRY(engine.prove_refusal());
     return fatal(kInvalidPassword, fmt::format("password authentication failed for user \"{}\"", user));
   }
   const std::string proof = TRY(in_login(verdict));
   link.replies().authentication(AuthenticationStep::kProof, proof);
   link.replies().authentication(AuthenticationStep::kOk);
   if (!role.can_login) {
+    TRY(engine.prove_refusal());
     return fatal(kInvalidAuthorization, fmt::format("role \"{}\" is not permitted to log in", user));
   }
   return role;

@@ -69,8 +69,7 @@ std::unexpected<Diagnostic> fatal(std::string_view sqlstate, std::string message
   return failure;
 }
 
-Outcome<> Fields::finish() const {
-  if (in_.finished()) return {};
+std::unexpected<Diagnostic> Fields::malformed() const {
   return error(kProtocolViolation, in_.ok() ? "invalid message format" : "insufficient data left in message");
 }
 

@@ -29,15 +29,22 @@ class Fields {
   }
   ByteView bytes(std::uint64_t size) { return in_.get_raw(size); }
   std::string_view text() {
-    const std::string_view value = in_.get_raw(in_.rest().find('\0'));
+    // The names of portals and statements are mostly empty.
+    const ByteView rest = in_.rest();
+    const std::string_view value = in_.get_raw(rest.starts_with('\0') ? 0 : rest.find('\0'));
     in_.get_raw(1);
     return value;
   }
 
   [[nodiscard]] bool ok() const { return in_.ok(); }
-  [[nodiscard]] Outcome<> finish() const;
+  [[nodiscard]] Outcome<> finish() const {
+    if (in_.finished()) return {};
+    return malformed();
+  }
 
  private:
+  [[nodiscard]] std::unexpected<Diagnostic> malformed() const;
+
   Decoder in_;
 };
 

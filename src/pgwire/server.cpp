@@ -122,10 +122,12 @@ class ClientServer final : public Server {
       const bool has_room = visits_.size() < most_links_ || displace_stranger();
       const auto visit = visits_.emplace(visits_.end(), *std::move(stream), budget_);
       lock.unlock();
-      if (has_room && start_light_task([this, visit] { serve(visit); })) continue;
+      const Result<> started = has_room ? start_light_task([this, visit] { serve(visit); }) : Result<>();
+      if (has_room && started) continue;
       lock.lock();
       if (has_room) displace_stranger();
-      const Diagnostic why = too_many_clients().error();
+      Diagnostic why = too_many_clients().error();
+      if (!started) why.detail = started.error().message;
       lock.unlock();
       visit->link.send_farewell(why);
       leave(visit);

@@ -4,6 +4,8 @@
 #include <mutex>
 
 #include "pages/parts.h"
+#include "pages/vacant.h"
+#include "redo/applier.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -11,18 +13,12 @@
 namespace tideline {
 namespace {
 
-constexpr std::size_t kBatchBytes = 4 * kMiB;
+constexpr std::size_t kBatchBytes = 2 * kMiB;
 constexpr std::size_t kBatchesInFlight = 8;
 // A node that keeps up gathers log for this long, and applies a small batch without waking anybody.
 constexpr Duration kGatherTime = 2ms;
 constexpr std::size_t kSmallBatchEdits = 1000;
 constexpr int kShortBatchesWhenCaughtUp = 10;  // In a row.
-
-struct LoggedEdit {
-  Edit edit;
-  Lsn record_start;
-  Lsn record_end;
-};
 
 struct Batch {
   AlignedBuffer records{kBatchBytes};
@@ -31,12 +27,12 @@ struct Batch {
   std::size_t unfinished_shares = 0;
 };
 
-// One thread reads the log and deals each batch's edits out by page. Every worker takes the batches
+// One thread reads the log and deals each batch's edits out by zone. Every worker takes the batches
 // in order, so a page's edits stay in order, and the last to finish a batch publishes its end.
 class ParallelReplayer final : public Replayer {
  public:
   ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads)
-      : parts_(cache.parts()), source_(source), limit_(limit) {
+      : parts_(cache.parts()), source_(source), limit_(limit), appliers_(threads, Applier(cache)) {
     for (Batch& batch : batches_) batch.shares.resize(threads);
     for (std::size_t share = 0; share < threads; ++share) {
       workers_.push_back(
@@ -62,11 +58,12 @@ class ParallelReplayer final : public Replayer {
     int short_batches = 0;
     for (Lsn awaited = next + 1; limit_.wait(awaited, kNever, stop) && !stop.stop_requested();) {
       const Instant began = now();
+      const Lsn admitted = parts_.checkpointer.admit_replay(next, stop);
       const Lsn limit = limit_.get();
       Batch* batch = free_batch();
       if (batch == nullptr) return {};
       TRY(fault_point("replay.batch"));
-      const std::size_t size = TRY(source_.read(next, limit, batch->records.span()));
+      const std::size_t size = TRY(source_.read(next, std::min(limit, admitted), batch->records.span()));
       if (size == 0) {  // The limit is inside a record, or ahead of the source.
         if (!sleep_for(kGatherTime, stop)) break;
         continue;
@@ -75,9 +72,9 @@ class ParallelReplayer final : public Replayer {
       next = batch->end;
       awaited = next + 1;
       parts_.position.dispatched = next;
-      short_batches = next == limit && size < kBatchBytes / 4 ? short_batches + 1 : 0;
-      if (short_batches == kShortBatchesWhenCaughtUp) caught_up_ = true;
-      TRY(run(*batch, edits));
+      short_batches = next == limit && size < kBatchBytes / 2 ? short_batches + 1 : 0;
+      if (short_batches == kShortBatchesWhenCaughtUp) parts_.note_caught_up(EditBudget::Role::kStandby);
+      TRY(run(*batch, edits, next == limit));
       if (next == limit) sleep_for(began + kGatherTime - now(), stop);
     }
     return {};
@@ -91,26 +88,32 @@ class ParallelReplayer final : public Replayer {
     return &*std::ranges::find(batches_, std::size_t{0}, &Batch::unfinished_shares);
   }
 
-  static Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
+  // New pages take their disk space at once, as on the primary, or the log would take it and no checkpoint
+  // could then free that log. Replay goes on without: the pages' writer tries again.
+  Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
+    bool has_room = true;
     for (auto& share : batch.shares) share.clear();
     std::size_t edits = 0;
     RecordCursor cursor(records, start);
     while (const std::optional<Record> record = cursor.next()) {
       TRY(for_each_edit(record->edits, [&](const Edit& edit) {
-        const std::uint64_t mixed = number_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
+        const std::uint64_t mixed = zone_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
         batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
         ++edits;
+        if (edit.clears && has_room && !vacates(edit))
+          has_room = parts_.files->take_room(edit.page).has_value();
       }));
     }
     batch.end = cursor.position();
     return edits;
   }
 
-  Result<> run(Batch& batch, std::size_t edits) {
+  Result<> run(Batch& batch, std::size_t edits, bool at_limit) {
     std::unique_lock lock(mutex_);
-    if (queued_ == finished_ && edits < kSmallBatchEdits && batch.end == limit_.get()) {
+    if (queued_ == finished_ && edits < kSmallBatchEdits && at_limit) {
       lock.unlock();
-      for (const auto& share : batch.shares) TRY(apply(share));
+      for (std::size_t share = 0; share < appliers_.size(); ++share)
+        TRY(appliers_[share].apply(batch.shares[share]));
       publish(batch.end);
       return {};
     }
@@ -128,7 +131,7 @@ class ParallelReplayer final : public Replayer {
       if (!batch_queued_.wait(lock, stop, [&] { return turn < queued_; })) return;
       Batch& batch = *queue_[turn % queue_.size()];
       lock.unlock();
-      if (auto applied = apply(batch.shares[share]); !applied) {
+      if (auto applied = appliers_[share].apply(batch.shares[share]); !applied) {
         give_up(applied.error());
         return;
       }
@@ -142,16 +145,8 @@ class ParallelReplayer final : public Replayer {
     }
   }
 
-  Result<> apply(const std::vector<LoggedEdit>& share) {
-    for (const LoggedEdit& logged : share) {
-      TRY(parts_.loader.replay(logged.edit, logged.record_start, logged.record_end));
-    }
-    return {};
-  }
-
   void publish(Lsn end) {
     parts_.position.replayed.raise(end);
-    parts_.loader.read_deferred_pages(caught_up_);
     if (auto damage = parts_.loader.damage()) give_up(*damage);
   }
 
@@ -164,7 +159,7 @@ class ParallelReplayer final : public Replayer {
   PageCache::Parts& parts_;
   LogSource& source_;
   const Watermark& limit_;
-  std::atomic<bool> caught_up_ = false;
+  std::vector<Applier> appliers_;  // One for each share.
 
   mutable Mutex mutex_;  // Guards what follows, and each batch's unfinished_shares.
   std::array<Batch, kBatchesInFlight> batches_;
@@ -184,7 +179,7 @@ class ParallelReplayer final : public Replayer {
 std::unique_ptr<Replayer> Replayer::start(PageCache& cache, LogSource& source, const Watermark& limit,
                                           std::size_t threads) {
   CHECK(!cache.writable());
-  if (threads == 0) threads = std::clamp<std::size_t>(cpu_count() / 2, 2, 8);
+  if (threads == 0) threads = std::clamp<std::size_t>(cpu_count() * 3 / 4, 2, 8);
   return std::make_unique<ParallelReplayer>(cache, source, limit, threads);
 }
 

@@ -15,23 +15,19 @@ std::size_t block_bytes(ListLength length) { return round_up_to_block(sizeof len
 
 }  // namespace
 
-Result<> Spill::prepare(std::uint64_t zone_count, std::uint64_t max_bytes) {
-  zones_.resize(zone_count);
+Result<> Spill::prepare(std::uint64_t max_bytes) {
   TRY(make_directories(folder_));
   max_bytes_ = std::min(max_bytes, (TRY(disk_space(folder_)).free_bytes + file_bytes_) / 2);
   return {};
 }
 
 Result<> Spill::release() {
-  CHECK(std::ranges::all_of(zones_, [](const Zone& zone) { return zone.bytes == 0; }));
-  std::ranges::fill(zones_, Zone());
   file_bytes_ = 0;
   TRY(remove_tree(folder_));
   return sync_directory(folder_.parent_path());  // Some file systems reuse the space only after this.
 }
 
-Result<bool> Spill::append(std::uint64_t zone, std::span<const ByteView> lists, ByteSpan buffer) {
-  Zone& waiting = zones_[zone];
+Result<bool> Spill::append(Account& waiting, std::span<const ByteView> lists, ByteSpan buffer) {
   ListLength length = 0;
   for (const ByteView list : lists) length += list.size();
   const std::size_t end = waiting.bytes + block_bytes(length);
@@ -51,7 +47,7 @@ Result<bool> Spill::append(std::uint64_t zone, std::span<const ByteView> lists, 
   const ByteView block(buffer.data(), block_bytes(length));
   const auto written = [&]() -> Result<> {
     TRY(fault_point("replay.spill"));
-    return TRY(File::open(path_of(zone), {.create = true, .direct = true})).write_at(waiting.bytes, block);
+    return TRY(File::open(path_of(waiting), {.create = true, .direct = true})).write_at(waiting.bytes, block);
   }();
   if (!written && written.error().code == ErrorCode::kDiskFull) return false;
   TRY(written);
@@ -60,12 +56,11 @@ Result<bool> Spill::append(std::uint64_t zone, std::span<const ByteView> lists, 
   return true;
 }
 
-Result<std::vector<ByteView>> Spill::take(std::uint64_t zone, ByteSpan buffer) {
+Result<std::vector<ByteView>> Spill::take(Account& waiting, ByteSpan buffer) {
   std::vector<ByteView> lists;
-  Zone& waiting = zones_[zone];
   if (waiting.bytes == 0) return lists;
   const ByteSpan blocks = buffer.first(std::exchange(waiting.bytes, 0));
-  const File file = TRY(File::open(path_of(zone), {.direct = true}));
+  const File file = TRY(File::open(path_of(waiting), {.direct = true}));
   if (TRY(file.read_at(0, blocks)) != blocks.size() ||
       crc32c(view_of(blocks)) != std::exchange(waiting.crc, 0)) {
     return fail(ErrorCode::kIo, "{} does not hold what was written to it; check the disk",

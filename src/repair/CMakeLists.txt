@@ -1,1 +1,1 @@
-tideline_module(repair USES pages TEST_USES redo)
+tideline_module(repair USES txn pages TEST_USES redo)

@@ -1,42 +1,59 @@
 #include "repair/damaged_pages.h"
 
-#include <charconv>
-
+#include "base/checksum.h"
+#include "base/logging.h"
 #include "base/memory.h"
 #include "pages/files.h"
 
 namespace tideline {
 namespace {
 
-constexpr std::string_view kBefore = "page ";
-constexpr std::string_view kAfter = " is damaged";
+constexpr const char* kFileName = "damaged-pages";
+constexpr Format kFormat{"TLDAMAGE", 1};
 constexpr std::uint64_t kNeighbourhoodPages = 512;
+
+Result<> store_pages(const Control& control, std::string_view reason, std::span<const PageId> pages) {
+  Bytes payload;
+  Encoder out(payload);
+  out.put_sized(reason);
+  for (const PageId page : pages) out.put(page);
+  return replace_file(control.data_dir() / kFileName, kFormat.seal(payload));
+}
 
 }  // namespace
 
-std::string describe_damage(const std::vector<PageId>& pages) {
+std::string describe_damage(std::span<const PageId> pages) {
   std::string text;
   for (const PageId page : pages)
-    text += fmt::format("{}{}{}{}", text.empty() ? "" : ", ", kBefore, number_of(page), kAfter);
+    text += fmt::format("{}page {} is damaged", text.empty() ? "" : ", ", number_of(page));
   return text;
 }
 
-std::vector<PageId> damaged_pages_in(std::string_view text) {
+void mark_unusable(Control& control, const Error& damage, std::span<const PageId> pages) {
+  const auto report = [](const Result<>& stored) {
+    if (!stored) report_error("node.unusable", "{}", stored.error().message);
+  };
+  if (!pages.empty()) report(store_pages(control, damage.message, pages));
+  report(control.update([&](ControlState& state) {
+    state.condition = Condition::kUnusable;
+    state.unusable_because = damage.message;
+  }));
+}
+
+std::vector<PageId> damaged_pages(const Control& control) {
+  const std::string reason = control.state().unusable_because;
+  if (reason.empty()) return {};
+  const Bytes sealed = read_file(control.data_dir() / kFileName).value_or(Bytes());
+  Decoder in(kFormat.open(sealed).value_or(ByteView()));
   std::vector<PageId> pages;
-  for (std::size_t at = 0; (at = text.find(kBefore)) != std::string_view::npos;) {
-    text.remove_prefix(at + kBefore.size());
-    std::uint64_t number = 0;
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-    if (error == std::errc() && std::string_view(end, text.end()).starts_with(kAfter))
-      pages.push_back(PageId{number});
-  }
-  sort_and_deduplicate(pages);
+  if (in.get_sized() != reason) return pages;
+  while (in.rest().size() >= sizeof(PageId)) pages.push_back(in.get<PageId>());
   return pages;
 }
 
 Result<std::vector<PageId>> survey_damage(const Control& control) {
   const ControlState state = control.state();
-  std::vector<PageId> pages = damaged_pages_in(state.unusable_because);
+  std::vector<PageId> pages = damaged_pages(control);
   if (pages.empty()) return pages;
   const std::uint64_t first =
       number_of(pages.front()) - std::min(number_of(pages.front()), kNeighbourhoodPages / 2);
@@ -46,17 +63,19 @@ Result<std::vector<PageId>> survey_damage(const Control& control) {
     reads.push_back({PageId{first + i}, buffer.data() + i * kPageBytes});
   TRY(TRY(PageFiles::open(control.data_dir(), state.page_count))->read(reads));
   for (const auto [id, page] : reads) {
-    if (!page_is_intact(id, page)) pages.push_back(id);
+    // One that was written after the last checkpoint is ahead of its note, and replay mends it.
+    const bool recent = state.redo < page_position(page) && page_position(page) <= state.ceiling;
+    if (!page_is_intact(id, page) && !recent) pages.push_back(id);
   }
   sort_and_deduplicate(pages);
   return pages;
 }
 
-Result<> begin_mending(Control& control, const std::vector<PageId>& pages) {
+Result<> begin_mending(Control& control, std::span<const PageId> pages) {
+  TRY(store_pages(control, control.state().unusable_because, pages));
   return control.update([&](ControlState& state) {
     state.condition = Condition::kRewinding;
     state.rewind_from = Lsn::max();
-    state.unusable_because = describe_damage(pages);
   });
 }
 

@@ -1,7 +1,9 @@
-// The pages that a node is unusable for. They are kept where the reason is, as its text, so a mending that is
-// cut short still knows them, and an older program reads the same control file.
+// The pages that a node is unusable for. They are kept in the file `damaged-pages`, with the reason that the
+// control file gives, so a mending that is cut short still knows them. Should that file be lost or old, the
+// node waits for a resync.
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,14 +14,17 @@ namespace tideline {
 // More in one place are a sign of a disk that needs an operator, and a resync.
 inline constexpr std::size_t kMostPagesMended = 8;
 
-[[nodiscard]] std::string describe_damage(const std::vector<PageId>& pages);
-// Also from the cache's own error. Sorted.
-[[nodiscard]] std::vector<PageId> damaged_pages_in(std::string_view text);
+// For people.
+[[nodiscard]] std::string describe_damage(std::span<const PageId> pages);
 
-// Those that the control file names, and their neighbours that fail their checksums. The cache must be
-// closed.
+// I14. Best effort: damage that cannot be recorded is found again after a restart. `pages` is empty where the
+// damage is not of pages.
+void mark_unusable(Control& control, const Error& damage, std::span<const PageId> pages = {});
+[[nodiscard]] std::vector<PageId> damaged_pages(const Control& control);
+
+// Those, and their neighbours that fail their checksums. The cache must be closed.
 [[nodiscard]] Result<std::vector<PageId>> survey_damage(const Control& control);
 // Turns an unusable folder into one whose rewind is unfinished, and will copy these pages too.
-[[nodiscard]] Result<> begin_mending(Control& control, const std::vector<PageId>& pages);
+[[nodiscard]] Result<> begin_mending(Control& control, std::span<const PageId> pages);
 
 }  // namespace tideline

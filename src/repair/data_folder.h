@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "log/log.h"
+#include "repair/discarded_rows.h"
 
 namespace tideline {
 
@@ -16,9 +17,12 @@ class DataFolder {
   [[nodiscard]] virtual Log& log() const = 0;
   // Does nothing if it is open.
   [[nodiscard]] virtual Result<> open_log() = 0;
+  // Waits for `discarded_rows`.
   virtual void close_log() = 0;
   // Runs something that cuts or replaces the log, whose history and end do not change in one step.
   [[nodiscard]] virtual Result<> reshaping(const std::function<Result<>()>& work) = 0;
+
+  DiscardedRows discarded_rows;
 };
 
 }  // namespace tideline

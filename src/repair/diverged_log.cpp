@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "pages/edit.h"
+#include "repair/data_folder.h"
 
 namespace tideline {
 namespace {
@@ -15,33 +16,44 @@ constexpr std::string_view kSuffix = ".commits";
 
 Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
 
+Path file_of(const Path& data_dir, const Discarded& discarded) {
+  return discarded_folder(data_dir) /
+         fmt::format("{:010}-{:016X}{}", discarded.timeline.number, discarded.fork.offset(), kSuffix);
+}
+
 }  // namespace
+
+Result<> for_each_record(Log& log, Lsn from, Lsn end, const std::function<Result<>(const Record&)>& visit) {
+  const AlignedBuffer buffer(4 * kMiB);
+  for (Lsn at = from; at < end;) {
+    const std::size_t size = TRY(log.read(at, end, buffer.span()));
+    if (size == 0) return fail(ErrorCode::kCorrupt, "the log has no record at {}", at);
+    RecordCursor cursor({buffer.data(), size}, at);
+    while (const std::optional<Record> record = cursor.next()) TRY(visit(*record));
+    at = cursor.position();
+  }
+  return {};
+}
 
 Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
   const Lsn end = log.end();
   if (!log.flushed().wait(end)) return fail(ErrorCode::kStopped, "the log is closing");
   DivergedLog found{.discarded = {fork, log.history().timeline_until(end), end.bytes_since(fork)}};
-  const AlignedBuffer buffer(4 * kMiB);
   std::size_t distinct_pages = 0;
-  for (Lsn at = fork; at < end;) {
-    const std::size_t size = TRY(log.read(at, end, buffer.span()));
-    if (size == 0) return fail(ErrorCode::kCorrupt, "the log has no record at {}", at);
-    RecordCursor cursor({buffer.data(), size}, at);
-    while (const std::optional<Record> record = cursor.next()) {
-      if (record->end <= ceiling) {
-        TRY(for_each_edit(record->edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
-      }
-      if (record->kind != RecordKind::kCommit) continue;
-      const CommitNote note = TRY(CommitNote::decode(record->note));
-      found.discarded.commits.push_back({record->end, note.time, note.transaction, Bytes(note.summary)});
+  TRY(for_each_record(log, fork, end, [&](const Record& record) -> Result<> {
+    if (record.end <= ceiling)
+      TRY(for_each_edit(record.edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
+    if (record.kind == RecordKind::kCommit) {
+      const CommitNote note = TRY(CommitNote::decode(record.note));
+      found.discarded.commits.push_back({record.end, note.time, note.transaction, Bytes(note.summary)});
     }
-    at = cursor.position();
     // Memory follows the pages, not the edits.
     if (found.pages.size() > 2 * distinct_pages) {
       sort_and_deduplicate(found.pages);
       distinct_pages = found.pages.size();
     }
-  }
+    return {};
+  }));
   sort_and_deduplicate(found.pages);
   return found;
 }
@@ -54,11 +66,8 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
   for (const DiscardedCommit& commit : discarded.commits) {
     out.put(commit.position).put(commit.time).put(commit.transaction).put_sized(commit.summary);
   }
-  const Path folder = discarded_folder(data_dir);
-  const std::string name =
-      fmt::format("{:010}-{:016X}{}", discarded.timeline.number, discarded.fork.offset(), kSuffix);
-  auto written = make_directories(folder);
-  if (written) written = replace_file(folder / name, kDiscardedFormat.seal(payload));
+  auto written = make_directories(discarded_folder(data_dir));
+  if (written) written = replace_file(file_of(data_dir, discarded), kDiscardedFormat.seal(payload));
   // None of it was acknowledged, and a node that cannot rejoin cannot free its disk either.
   if (!written && written.error().code == ErrorCode::kDiskFull) {
     report_warning("rewind.discarded_not_kept", "{} discarded commits are not listed: {}",
@@ -68,9 +77,22 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
   return written;
 }
 
-Result<> keep_discarded_log(Control& control, Log& log, Lsn fork) {
-  if (fork >= log.end()) return {};
-  return write_discarded(control.data_dir(), TRY(DivergedLog::scan(log, fork, fork)).discarded);
+Result<> keep_discarded(DataFolder& folder, Discarded discarded) {
+  const Control& control = folder.control();
+  const auto kept = read_discarded(control.data_dir());
+  if (kept && kept->fork == discarded.fork && kept->timeline == discarded.timeline &&
+      kept->log_bytes >= discarded.log_bytes) {
+    return {};
+  }
+  folder.discarded_rows.await_listing();  // It may be about to write the same file.
+  TRY(write_discarded(control.data_dir(), discarded));
+  folder.discarded_rows.begin(control, folder.log(), std::move(discarded));
+  return {};
+}
+
+Result<> keep_discarded_log(DataFolder& folder, Lsn fork) {
+  if (fork >= folder.log().end()) return {};
+  return keep_discarded(folder, TRY(DivergedLog::scan(folder.log(), fork, fork)).discarded);
 }
 
 Result<Discarded> read_discarded(const Path& data_dir) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+
+#include "log/record.h"
 #include "repair/rewind.h"
 
 namespace tideline {
@@ -12,6 +15,12 @@ struct DivergedLog {
   static Result<DivergedLog> scan(Log& log, Lsn fork, Lsn ceiling);
 };
 
+[[nodiscard]] Result<> for_each_record(Log& log, Lsn from, Lsn end,
+                                       const std::function<Result<>(const Record&)>& visit);
+
+// Writes them and begins to list their rows, unless an earlier attempt did, when the pages were still the
+// node's own.
+[[nodiscard]] Result<> keep_discarded(DataFolder& folder, Discarded discarded);
 [[nodiscard]] Result<> write_discarded(const Path& data_dir, const Discarded& discarded);
 
 }  // namespace tideline

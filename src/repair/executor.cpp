@@ -38,13 +38,6 @@ Result<RewindPlan> missing_is_damage(Result<RewindPlan> outcome) {
 
 }  // namespace
 
-RepairFacts facts_of(const DataFolder& folder, PrimaryFacts primary, std::uint64_t lossy_timeline) {
-  return {.state = folder.control().state(),
-          .log_end = folder.has_log() ? std::optional(folder.log().end()) : std::nullopt,
-          .primary = std::move(primary),
-          .lossy_timeline = lossy_timeline};
-}
-
 Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, const std::stop_token& stop) {
   Control& control = folder_.control();
   if (plan_.pages == PagesToCopy::kDiverged) {
@@ -54,7 +47,7 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
     }
     RewindPlan rewind = TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history)));
     diverged_ = std::move(rewind.pages);
-    if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(control, folder_.log(), rewind.fork));
+    if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(folder_, rewind.fork));
     return set_log_aside(Stretch{folder_.log().start(), rewind.fork});
   }
   if (plan_.pages != PagesToCopy::kDiffering) return cut_log(folder_, primary_.history, true);
@@ -107,33 +100,33 @@ Result<> Repair::set_log_aside(std::optional<Stretch> kept) {
   });
 }
 
-Result<> Repair::copy_pages(PageSource& source, const std::stop_token& stop) {
-  if (plan_.log_first) return copy_beside_log(source, stop);
-  Control& control = folder_.control();
+Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
+  if (plan_.log_first) return copy_beside_log(sources, stop);
   if (plan_.pages == PagesToCopy::kChanged) {
     return folder_.reshaping([&]() -> Result<> {
-      if (!TRY(catch_up_by_pages(control, folder_.log(), source, plan_.log_from, progress_, stop))) return {};
+      if (!TRY(catch_up_by_pages(folder_, sources, plan_, progress_, stop))) return {};
       report_info("follow.copied_pages", "copied {} bytes of changed pages in place of the log before {}",
-                  progress_.bytes_copied.load(), folder_.log().start());
-      folder_.close_log();  // Its holds are on the old log.
+                  progress_.bytes_copied.load(), folder_.control().state().redo);
+      folder_.close_log();  // Its holds and its saved mark are of the old redo pointer.
       return folder_.open_log();
     });
   }
   RewindPlan done;
   TRY(folder_.reshaping([&]() -> Result<> {
-    done = TRY(missing_is_damage(rewind(control, folder_.log(), source, progress_, stop)));
+    done = TRY(missing_is_damage(rewind(folder_, sources, progress_, stop)));
     return {};
   }));
   diverged_ = std::move(done.pages);
   return reopen_log_saved_past(folder_, done.fork);
 }
 
-Result<> Repair::copy_beside_log(PageSource& source, const std::stop_token& stop) {
+Result<> Repair::copy_beside_log(Sources sources, const std::stop_token& stop) {
   Control& control = folder_.control();
   const ControlState before = control.state();
+  folder_.discarded_rows.await_pages();
   const bool resyncs = plan_.pages == PagesToCopy::kDiffering;
   const CopyStart start =
-      TRY(from_source(source.begin(std::max({primary_.saved, before.redo, before.log_start}))));
+      TRY(from_source(sources.pages.begin(std::max({primary_.saved, before.redo, before.log_start}))));
   const auto files =
       TRY(PageFiles::open(control.data_dir(), resyncs ? 0 : before.page_count, Urgency::kCatchingUp));
   const bool sound = before.condition == Condition::kSound && files->page_count() >= before.page_count;
@@ -145,8 +138,8 @@ Result<> Repair::copy_beside_log(PageSource& source, const std::stop_token& stop
     TRY(fault_point("resync.marked"));
     TRY(files->shrink(start.page_count));
   }
-  PageCopier copier(*files, source, progress_, stop,
-                    sound ? raising_consistency_point(control, source) : PageCopier::BeforeWrite());
+  PageCopier copier(*files, sources, progress_, stop,
+                    sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
   if (resyncs) TRY(files->grow(start.page_count));
   TRY(resyncs ? copier.copy_differing(start.page_count) : copier.copy(diverged_));
   const PageCopier::Outcome copied = TRY(copier.finish());
@@ -177,17 +170,9 @@ Result<> Repair::finish() {
 Result<> cut_log(DataFolder& folder, const History& history, bool keep_discarded) {
   Log& log = folder.log();
   const Lsn fork = log.history().fork_from(history);
-  if (keep_discarded && fork < log.end()) TRY(keep_discarded_log(folder.control(), log, fork));
+  if (keep_discarded && fork < log.end()) TRY(keep_discarded_log(folder, fork));
   TRY(folder.reshaping([&] { return log.adopt(history); }));
   return reopen_log_saved_past(folder, fork);
-}
-
-void mark_unusable(DataFolder& folder, const Error& damage) {
-  const auto marked = folder.control().update([&](ControlState& state) {
-    state.condition = Condition::kUnusable;
-    state.unusable_because = damage.message;
-  });
-  if (!marked) report_error("node.unusable", "{}", marked.error().message);
 }
 
 }  // namespace tideline

@@ -8,10 +8,6 @@
 
 namespace tideline {
 
-// The folder's own facts; the caller adds the rest.
-[[nodiscard]] RepairFacts facts_of(const DataFolder& folder, PrimaryFacts primary,
-                                   std::uint64_t lossy_timeline);
-
 // Call its three steps in order, with the cache closed. Where the plan says `log_first`, the log may
 // receive during the second. kCorrupt means that this node is damaged.
 class Repair {
@@ -22,8 +18,8 @@ class Repair {
   // `before_dropping_log` runs if log that the node shares with the primary cannot be kept.
   [[nodiscard]] Result<> prepare_log(const std::function<void()>& before_dropping_log,
                                      const std::stop_token& stop);
-  // `source` follows a recorded timeline. It may be tried again.
-  [[nodiscard]] Result<> copy_pages(PageSource& source, const std::stop_token& stop);
+  // The sources follow a recorded timeline. It may be tried again.
+  [[nodiscard]] Result<> copy_pages(Sources sources, const std::stop_token& stop);
   // The node is then sound, and serves once replay is consistent.
   [[nodiscard]] Result<> finish();
 
@@ -42,7 +38,7 @@ class Repair {
 
   [[nodiscard]] Result<std::optional<Stretch>> log_to_keep(const std::stop_token& stop) const;
   [[nodiscard]] Result<> set_log_aside(std::optional<Stretch> kept);
-  [[nodiscard]] Result<> copy_beside_log(PageSource& source, const std::stop_token& stop);
+  [[nodiscard]] Result<> copy_beside_log(Sources sources, const std::stop_token& stop);
 
   DataFolder& folder_;
   const PrimaryFacts primary_;
@@ -54,8 +50,5 @@ class Repair {
 
 // The whole of a plan that copies no pages. Requires that no cache holds anything past the fork.
 [[nodiscard]] Result<> cut_log(DataFolder& folder, const History& history, bool keep_discarded);
-
-// I14. Best effort: damage that cannot be recorded is found again after a restart.
-void mark_unusable(DataFolder& folder, const Error& damage);
 
 }  // namespace tideline

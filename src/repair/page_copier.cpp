@@ -9,10 +9,10 @@ namespace {
 constexpr std::size_t kThreads = 8;
 }
 
-PageCopier::PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop,
+PageCopier::PageCopier(PageFiles& files, Sources sources, CopyProgress& progress, std::stop_token stop,
                        BeforeWrite before_write)
     : files_(files),
-      source_(source),
+      sources_(sources),
       progress_(progress),
       stop_(std::move(stop)),
       before_write_(std::move(before_write)),
@@ -53,7 +53,7 @@ Result<> PageCopier::copy_differing(std::uint64_t page_count) {
 
 Result<> PageCopier::copy_batch(std::span<const PageId> pages, ByteSpan buffer) {
   if (pages.empty()) return {};
-  const Lsn newest = TRY(from_source(source_.read(pages, buffer.first(pages.size() * kPageBytes))));
+  const Lsn newest = TRY(from_source(sources_.pages.read(pages, buffer.first(pages.size() * kPageBytes))));
   raise_to(newest_, newest);
   if (before_write_) TRY(before_write_(newest));
   std::vector<PageBuffer> writes;
@@ -78,15 +78,19 @@ Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpa
     own.push_back({range.first + i, &buffer[i * kPageBytes]});
   }
   // What cannot be read is copied; writing it may even heal the disk.
-  if (number_of(range.first) >= own_page_count_ || !files_.read_alone(own)) return pages;
-  const auto theirs = TRY(from_source(source_.digest(range)));
+  if (number_of(range.first) >= own_page_count_ || !files_.read_as_stored(own)) return pages;
+  const auto theirs = TRY(from_source(sources_.pages.digest(range)));
   if (theirs.size() != own.size()) return fail(ErrorCode::kUnavailable, "the source sent too few checksums");
   pages.clear();
   for (std::size_t i = 0; i < own.size(); ++i) {
     raise_to(newest_, theirs[i].position);
     const bool same =
         page_is_intact(own[i].id, own[i].page) && PageSource::Digest::of(own[i].page) == theirs[i];
-    if (!same) pages.push_back(own[i].id);
+    if (same) {
+      TRY(files_.positions().note(own[i].id, theirs[i].position));
+    } else {
+      pages.push_back(own[i].id);
+    }
   }
   return pages;
 }
@@ -95,7 +99,7 @@ Result<PageCopier::Outcome> PageCopier::finish() {
   TRY(fault_point("rewind.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
-  return Outcome{newest_, TRY(from_source(source_.begin(newest_))).history, *page_count};
+  return Outcome{newest_, TRY(from_source(sources_.witness.begin(newest_))).history, *page_count};
 }
 
 PageCopier::BeforeWrite raising_consistency_point(Control& control, PageSource& source) {

@@ -23,7 +23,7 @@ class PageCopier {
   // Called with a batch's newest position, before the batch is written.
   using BeforeWrite = std::function<Result<>(Lsn)>;
 
-  PageCopier(PageFiles& files, PageSource& source, CopyProgress& progress, std::stop_token stop,
+  PageCopier(PageFiles& files, Sources sources, CopyProgress& progress, std::stop_token stop,
              BeforeWrite before_write = {});
 
   [[nodiscard]] Result<> copy(std::span<const PageId> pages);
@@ -45,7 +45,7 @@ class PageCopier {
   Result<std::vector<PageId>> differing_pages(PageRange range, ByteSpan buffer);
 
   PageFiles& files_;
-  PageSource& source_;
+  const Sources sources_;
   CopyProgress& progress_;
   const std::stop_token stop_;
   const BeforeWrite before_write_;

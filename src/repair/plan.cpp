@@ -8,6 +8,23 @@ namespace {
 // An empty folder replays this much log from the beginning, and clones when there is more.
 constexpr Lsn kLongestReplayFromNothing{256 * kMiB};
 
+// Less log than this is replayed without a thought, unless the cache or the redo distance is smaller still.
+constexpr std::uint64_t kFarBehindBytes = 256 * kMiB;
+// The primary reads a note for each page to tell which changed. With this much missed log for each, that is a
+// few hundredths of the catch-up, whatever the size of the database.
+constexpr std::uint64_t kMissedBytesForEachPage = 64;
+
+Lsn fork_of(const RepairFacts& facts) {
+  return std::min(facts.log_end.value_or(Lsn()), facts.state.history.fork_from(facts.primary.history));
+}
+
+// What a catch-up by pages need not fetch. Zero where it must not run.
+std::uint64_t skippable_bytes(const RepairFacts& facts) {
+  const PrimaryFacts& primary = facts.primary;
+  if (!primary.recorded() || primary.starved) return 0;
+  return std::min(primary.saved, primary.needed_by_others).bytes_since(fork_of(facts));
+}
+
 bool needs_resync(const RepairFacts& facts) {
   const ControlState& state = facts.state;
   const PrimaryFacts& primary = facts.primary;
@@ -34,17 +51,10 @@ Lsn new_log_start(const RepairFacts& facts, bool from_nothing) {
   return std::min(primary.saved, std::max(needed, primary.log_start));
 }
 
-}  // namespace
-
-bool needs_rewind(const ControlState& state, const History& target) {
-  return state.condition == Condition::kRewinding ||
-         std::max({state.ceiling, state.redo, state.consistency_point}) > state.history.fork_from(target);
-}
-
-RepairPlan plan_repair(const RepairFacts& facts) {
+RepairPlan plan_at_once(const RepairFacts& facts) {
   const PrimaryFacts& primary = facts.primary;
   const Lsn end = facts.log_end.value_or(Lsn());
-  const Lsn fork = std::min(end, facts.state.history.fork_from(primary.history));
+  const Lsn fork = fork_of(facts);
   RepairPlan plan{.fork = fork, .cuts = end > fork};
   plan.predates_restore = facts.state.history.newest().number < facts.restored_timeline;
   if (plan.predates_restore || needs_resync(facts)) {
@@ -61,12 +71,39 @@ RepairPlan plan_repair(const RepairFacts& facts) {
     plan.pages = PagesToCopy::kDiverged;
     plan.log_first = primary.starved;
     plan.waits_for_record = !primary.recorded();
-  } else if (facts.far_behind_bytes && primary.recorded() && !primary.starved &&
-             std::min(primary.saved, primary.needed_by_others).bytes_since(fork) >= *facts.far_behind_bytes) {
-    plan.pages = PagesToCopy::kChanged;
+  } else if (const std::uint64_t missed = skippable_bytes(facts); facts.absence && missed > 0) {
+    plan.costs = costs_of(*facts.absence, missed, fork.bytes_since(facts.state.redo), facts.cache_bytes);
+    if (plan.costs.by_pages < plan.costs.by_log) plan.pages = PagesToCopy::kChanged;
     plan.log_from = primary.needed_by_others;
   }
   return plan;
+}
+
+}  // namespace
+
+bool needs_rewind(const ControlState& state, const History& target) {
+  return state.condition == Condition::kRewinding ||
+         std::max({state.ceiling, state.redo, state.consistency_point}) > state.history.fork_from(target);
+}
+
+// A resync that was asked for follows a rewind that is due, since the node is sound after that, and stays so
+// if the resync cannot finish.
+RepairPlan plan_repair(const RepairFacts& facts) {
+  if (facts.resync == ResyncCause::kAsked) {
+    RepairFacts unasked = facts;
+    unasked.resync = ResyncCause::kNone;
+    const RepairPlan plan = plan_at_once(unasked);
+    if (plan.pages == PagesToCopy::kDiverged && !plan.log_first) return plan;
+  }
+  return plan_at_once(facts);
+}
+
+bool worth_surveying(const RepairFacts& facts) {
+  const std::uint64_t far_behind =
+      std::max(std::min({kFarBehindBytes, facts.cache_bytes, facts.redo_distance}),
+               facts.state.page_count * kMissedBytesForEachPage);
+  return !facts.absence && skippable_bytes(facts) > far_behind &&
+         plan_repair(facts).pages == PagesToCopy::kNone;
 }
 
 }  // namespace tideline

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "log/control.h"
+#include "repair/absence.h"
 
 namespace tideline {
 
@@ -35,14 +36,15 @@ struct RepairFacts {
   std::uint64_t lossy_timeline = 0;  // These two are the shard record's.
   std::uint64_t restored_timeline = 0;
   ResyncCause resync = ResyncCause::kNone;
-  // Who missed this much log weighs copying pages against replay. Empty where a cache is worth keeping.
-  std::optional<std::uint64_t> far_behind_bytes;
+  std::uint64_t cache_bytes = 0;
+  std::uint64_t redo_distance = 0;
+  std::optional<Absence> absence;  // See worth_surveying(). Without it, the missed log is replayed.
 };
 
 // Which pages are copied. In the order of cost.
 enum class PagesToCopy : std::uint8_t {
   kNone,
-  kChanged,    // Catching up: those that the missed log changed, if that proves less work.
+  kChanged,    // Catching up: those that changed since its redo pointer.
   kDiverged,   // A rewind: those that its own log changed past the fork.
   kDiffering,  // A resync or a clone: there is no log to go by.
 };
@@ -58,9 +60,14 @@ struct RepairPlan {
   bool predates_restore = false;
   bool waits_for_record = false;  // Nothing may be done before the primary's timeline is recorded.
   Lsn log_from;                   // Where a new log starts at the latest.
+  CatchUpCosts costs;             // Where both were weighed.
 };
 
+// Plan again after each repair, until no pages are to be copied.
 [[nodiscard]] RepairPlan plan_repair(const RepairFacts& facts);
+
+// Whether the node is so far behind that it should find out `absence`, and plan again.
+[[nodiscard]] bool worth_surveying(const RepairFacts& facts);
 
 // Whether pages on disk may lie past the fork from `target`, or a rewind is unfinished.
 [[nodiscard]] bool needs_rewind(const ControlState& state, const History& target);

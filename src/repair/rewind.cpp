@@ -2,6 +2,7 @@
 
 #include "pages/patches.h"
 #include "repair/damaged_pages.h"
+#include "repair/data_folder.h"
 #include "repair/diverged_log.h"
 #include "repair/page_copier.h"
 #include "runtime/fault.h"
@@ -23,7 +24,10 @@ Result<DivergedLog> find_divergence(const Control& control, Log& log, const Hist
   }
   DivergedLog diverged = TRY(DivergedLog::scan(log, fork, state.ceiling));
   if (patches_diverged(state, fork)) TRY(add_patched_pages(control, diverged.pages));
-  std::ranges::copy(damaged_pages_in(state.unusable_because), std::back_inserter(diverged.pages));
+  const std::vector<PageId> damaged = damaged_pages(control);
+  if (damaged.empty() && !state.unusable_because.empty())
+    return fail(ErrorCode::kNotFound, "{}, and the list of pages to fetch is lost", state.unusable_because);
+  std::ranges::copy(damaged, std::back_inserter(diverged.pages));
   sort_and_deduplicate(diverged.pages);
   return diverged;
 }
@@ -43,18 +47,20 @@ Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target
 }
 
 // The diverged log stays until the last step, so the plan needs no file: a second attempt makes it anew.
-Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyProgress& progress,
+Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& progress,
                           const std::stop_token& stop) {
+  Control& control = folder.control();
+  Log& log = folder.log();
   const ControlState before = control.state();
-  const History target = TRY(from_source(source.begin({}))).history;
+  const History target = TRY(from_source(sources.pages.begin({}))).history;
   if (target.newest() < before.history.timeline_until(before.ceiling)) {
     return fail(ErrorCode::kUnavailable, "the source is on an older timeline than this node's pages");
   }
   const DivergedLog diverged = TRY(find_divergence(control, log, target));
   const Lsn fork = diverged.discarded.fork;
-  TRY(from_source(source.begin(fork)));
+  TRY(from_source(sources.pages.begin(fork)));
+  if (diverged.discarded.log_bytes > 0) TRY(keep_discarded(folder, diverged.discarded));
   const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count, Urgency::kCatchingUp));
-  if (diverged.discarded.log_bytes > 0) TRY(write_discarded(control.data_dir(), diverged.discarded));
 
   TRY(fault_point("rewind.planned"));
   TRY(control.update([&](ControlState& state) {
@@ -63,13 +69,17 @@ Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source, CopyPr
   }));
   TRY(fault_point("rewind.marked"));
 
-  PageCopier copier(*files, source, progress, stop);
+  PageCopier copier(*files, sources, progress, stop, [&](Lsn) -> Result<> {
+    folder.discarded_rows.await_pages();
+    return {};
+  });
   TRY(copier.copy(diverged.pages));
   const PageCopier::Outcome copied = TRY(copier.finish());
   if (before.history.fork_from(copied.history) != before.history.fork_from(target)) {
     return fail(ErrorCode::kUnavailable, "the source changed its history during the rewind");
   }
 
+  folder.discarded_rows.await_pages();
   TRY(fault_point("rewind.before_cut"));
   TRY(log.adopt(copied.history, [&](ControlState& state) {
     state.condition = Condition::kSound;

@@ -7,13 +7,25 @@
 
 #include "log/log.h"
 #include "pages/source.h"
+#include "repair/plan.h"
 
 namespace tideline {
+
+class DataFolder;
 
 struct CopyProgress {
   std::atomic<std::uint64_t> bytes_total = 0;
   std::atomic<std::uint64_t> bytes_done = 0;
   std::atomic<std::uint64_t> bytes_copied = 0;  // A resync copies only what differs.
+};
+
+// Where a repair gets pages, and who confirms that positions are saved, and under which history. Standbys are
+// asked that only at the start, since the slowest would hold up every batch.
+struct Sources {
+  Sources(PageSource& one) : pages(one), witness(one) {}  // NOLINT(google-explicit-constructor)
+  Sources(PageSource& standbys, PageSource& primary) : pages(standbys), witness(primary) {}
+  PageSource& pages;
+  PageSource& witness;
 };
 
 struct RewindPlan {
@@ -28,20 +40,21 @@ struct RewindPlan {
 // Changes nothing.
 [[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target);
 
-// `source` must follow a recorded timeline. On success the log has adopted the source's history and
+// The sources must follow a recorded timeline. On success the log has adopted the source's history and
 // the condition is sound; the node serves once replay is consistent. kCorrupt: the node is damaged.
 // kNotFound: it lacks the log to tell what differs. Either way only resync can help.
-[[nodiscard]] Result<RewindPlan> rewind(Control& control, Log& log, PageSource& source,
-                                        CopyProgress& progress, const std::stop_token& stop);
+[[nodiscard]] Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& progress,
+                                        const std::stop_token& stop);
 
-// For a sound node under the source's history that is far behind: copies the pages that changed since
-// its redo pointer, and restarts its log no later than `log_from`. It does so only if that is less work than
-// replay, and gives whether it did. If interrupted, the node is still sound, and replay will do.
-[[nodiscard]] Result<bool> catch_up_by_pages(Control& control, Log& log, PageSource& source, Lsn log_from,
+// For a sound node under the source's history that is far behind: copies the pages that changed since its
+// redo pointer, and moves that pointer on. A log that ends before the plan's `log_from` starts anew, there at
+// the latest. Gives false, and does nothing, if the plan proves wrong. If interrupted, the node is still
+// sound, and replay will do.
+[[nodiscard]] Result<bool> catch_up_by_pages(DataFolder& folder, Sources sources, const RepairPlan& plan,
                                              CopyProgress& progress, const std::stop_token& stop);
 
 // Sets aside the commits past `fork`, for `tideline discarded`. rewind() does this itself.
-[[nodiscard]] Result<> keep_discarded_log(Control& control, Log& log, Lsn fork);
+[[nodiscard]] Result<> keep_discarded_log(DataFolder& folder, Lsn fork);
 
 struct DiscardedCommit {
   Lsn position;

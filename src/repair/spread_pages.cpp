@@ -6,9 +6,8 @@
 
 namespace tideline {
 
-SpreadPages::SpreadPages(std::span<PageSource* const> standbys, PageSource& primary, History history,
-                         Lsn at_least)
-    : primary_(primary), history_(std::move(history)), promised_(at_least) {
+SpreadPages::SpreadPages(std::span<PageSource* const> standbys, PageSource& primary, History history)
+    : primary_(primary), history_(std::move(history)) {
   for (PageSource* pages : standbys) standbys_.emplace_back().pages = pages;
 }
 
@@ -61,7 +60,9 @@ auto SpreadPages::from_any(const Ask& ask) {
     idlest->dropped = true;
   }
   if (const Result<> begun = begin_primary(); !begun) return Answer(fail(begun.error()));
-  return ask(primary_);
+  Answer answer = ask(primary_);
+  if (!answer && answer.error().code == ErrorCode::kCorrupt) primary_is_damaged_ = true;
+  return answer;
 }
 
 // The answer is small, and the primary's memory usually reaches back furthest.

@@ -14,13 +14,16 @@ namespace tideline {
 // fails, or has another history, is dropped; the primary serves when none is left.
 class SpreadPages final : public PageSource {
  public:
-  // Every page holds all changes up to `at_least`. The sources must outlive this.
-  SpreadPages(std::span<PageSource* const> standbys, PageSource& primary, History history, Lsn at_least);
+  // The sources must outlive this.
+  SpreadPages(std::span<PageSource* const> standbys, PageSource& primary, History history);
 
   Result<CopyStart> begin(Lsn at_least) override;
   Result<std::vector<PageRange>> changed_since(Lsn since) override;
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override;
   Result<std::vector<Digest>> digest(PageRange range) override;
+
+  // No standby had a page, and the primary gave kCorrupt.
+  [[nodiscard]] bool primary_is_damaged() const { return primary_is_damaged_; }
 
  private:
   struct Standby {
@@ -38,6 +41,7 @@ class SpreadPages final : public PageSource {
   const History history_;
   std::atomic<Lsn> promised_;  // The latest replay start that begin() gave.
   std::atomic<bool> primary_begun_ = false;
+  std::atomic<bool> primary_is_damaged_ = false;
   Mutex begin_mutex_;
   std::optional<CopyStart> start_;  // Guarded by begin_mutex_.
 };

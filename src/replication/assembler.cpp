@@ -1,58 +1,124 @@
 #include "replication/assembler.h"
 
+#include <algorithm>
+
 namespace tideline {
 namespace {
 
 constexpr Duration kFullDiskRetry = 50ms;
+constexpr std::uint64_t kBytesForEachMoved = 8;
 
 }  // namespace
 
-Result<> Assembler::deliver(stream::Chunk chunk, ByteSpan bytes, const std::stop_token& stop) {
+Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop) {
+  const Lsn end = chunk.start + bytes.size();
   std::unique_lock lock(mutex_);
-  if (busy_ || chunk.start > next_) {
+  CHECK(end <= window_end());
+  const Lsn before = next_;
+  for (LogRange gap = find_gap(chunk.start); gap.from < end; gap = find_gap(gap.until)) {
+    gap.until = std::min(gap.until, end);
+    store(gap.from, bytes.substr(gap.from.bytes_since(chunk.start), gap.until.bytes_since(gap.from)));
+    note_arrival(gap);
+  }
+  if (chunk.ends_at_record != 0) record_end_ = std::max(record_end_, end);
+  for (Waiter* waiter : waiters_) {
+    if (chunk.start <= waiter->position && waiter->position < end) waiter->arrived.notify_one();
+  }
+  if (std::exchange(appending_, true)) return {};
+  for (Lsn until = before; until < next_;) {
+    until = next_;
+    const Lsn record_end = record_end_;
     lock.unlock();
-    Early early{chunk, bytes.size(), std::make_unique_for_overwrite<char[]>(kMaxRecordBytes + bytes.size())};
-    store_raw(early.memory.get() + kMaxRecordBytes, view_of(bytes));
-    lock.lock();
-    early_.emplace(chunk.start, std::move(early));
-    if (busy_.exchange(true)) return {};
-  } else {
-    busy_ = true;
-    lock.unlock();
-    TRY(append(chunk, bytes, stop));
+    TRY(append(until, record_end, stop));
     lock.lock();
   }
-  while (!early_.empty() && early_.begin()->first <= next_) {
-    {
-      const Early early = std::move(early_.extract(early_.begin()).mapped());
-      lock.unlock();
-      TRY(append(early.chunk, {early.memory.get() + kMaxRecordBytes, early.size}, stop));
-    }
-    lock.lock();
-  }
-  busy_ = false;
+  start_over();
+  appending_ = false;
   return {};
 }
 
-Result<> Assembler::append(stream::Chunk chunk, ByteSpan bytes, const std::stop_token& stop) {
-  const Lsn end = chunk.start + bytes.size();
-  if (end <= next_) return {};
-  bytes = bytes.last(end.bytes_since(next_));
-  char* const first = bytes.data() - partial_.size();
-  const ByteView joined(first, partial_.copy(first, partial_.size()) + bytes.size());
-  const ByteView records = joined.substr(0, chunk.ends_at_record != 0 ? joined.size() : whole_prefix(joined));
-  for (const Lsn start = log_.end();; sleep_for(kFullDiskRetry, stop)) {
-    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the stream was closed");
-    const auto taken = log_.receive(log_.end(), records.substr(log_.end().bytes_since(start)));
-    if (taken) break;
-    if (taken.error().code != ErrorCode::kDiskFull) return taken;
+LogRange Assembler::gap_from(Lsn position) const {
+  const std::lock_guard lock(mutex_);
+  return find_gap(position);
+}
+
+bool Assembler::await(Lsn position, Instant deadline, const std::stop_token& stop) {
+  Waiter self{position};
+  std::unique_lock lock(mutex_);
+  waiters_.push_back(&self);
+  const bool came =
+      self.arrived.wait_until(lock, stop, deadline, [&] { return find_gap(position).from > position; });
+  std::erase(waiters_, &self);
+  return came;
+}
+
+std::size_t Assembler::copy_out(Lsn from, ByteSpan into) const {
+  const std::lock_guard lock(mutex_);
+  return from < appended_ ? 0 : view(from, find_gap(from).from).copy(into.data(), into.size());
+}
+
+LogRange Assembler::find_gap(Lsn position) const {
+  position = std::max(position, next_.load());
+  auto after = early_.upper_bound(position);
+  if (after != early_.end() && after->second <= position) position = (after++)->first;
+  return {position, after != early_.end() ? after->second : Lsn::max()};
+}
+
+void Assembler::store(Lsn start, ByteView bytes) {
+  while (!bytes.empty()) {
+    const std::size_t offset = start.bytes_since(base_) % kWindowBytes;
+    const std::size_t size = bytes.copy(window_.data() + offset, kWindowBytes - offset);
+    if (offset < kMaxRecordBytes)
+      bytes.copy(window_.data() + kWindowBytes + offset, kMaxRecordBytes - offset);
+    bytes.remove_prefix(size);
+    start = start + size;
   }
-  if (joined.size() - records.size() >= kMaxRecordBytes) {
-    return fail(ErrorCode::kCorrupt, "received a damaged log record at {}", log_.end());
+}
+
+void Assembler::note_arrival(LogRange range) {
+  if (const auto before = early_.extract(range.from)) range.from = before.mapped();
+  const auto after = early_.upper_bound(range.until);
+  if (after != early_.end() && after->second == range.until) range.until = early_.extract(after).key();
+  if (range.from == next_) {
+    next_ = range.until;
+  } else {
+    early_.emplace(range.until, range.from);
   }
-  partial_ = joined.substr(records.size());
-  next_ = end;
-  return {};
+}
+
+// While little waits, that is moved to the window's start. The rest of the window is then never touched, and
+// the start stays in the processor's cache.
+void Assembler::start_over() {
+  const Lsn from = appended_;
+  const std::uint64_t waiting = (early_.empty() ? next_.load() : early_.rbegin()->first).bytes_since(from);
+  const std::uint64_t offset = from.bytes_since(base_) % kWindowBytes;
+  if (offset < std::max(kMaxRecordBytes, kBytesForEachMoved * waiting) || offset + waiting > kWindowBytes)
+    return;
+  const ByteView bytes = view(from, from + waiting);
+  base_ = from;
+  store(from, bytes);
+}
+
+ByteView Assembler::view(Lsn from, Lsn until) const {
+  return view_of(window_.span()).substr(from.bytes_since(base_) % kWindowBytes, until.bytes_since(from));
+}
+
+Result<> Assembler::append(Lsn until, Lsn record_end, const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    const Lsn from = log_.end();
+    const ByteView bytes = view(from, std::min(until, from + stream::kChunkBytes));
+    // Else a damaged length would look like a record of which more is to come.
+    const bool all_whole = from + bytes.size() == record_end;
+    const ByteView records = all_whole ? bytes : bytes.substr(0, whole_prefix(bytes));
+    if (records.empty() && bytes.size() < kMaxRecordBytes) return {};
+    if (records.empty()) return fail(ErrorCode::kCorrupt, "received a damaged log record at {}", from);
+    const Result<> taken = log_.receive(from, records);
+    if (!taken && taken.error().code != ErrorCode::kDiskFull) return taken;
+    if (!taken) sleep_for(kFullDiskRetry, stop);
+    const std::lock_guard lock(mutex_);
+    appended_ = log_.end();
+  }
+  return fail(ErrorCode::kStopped, "the stream was closed");
 }
 
 }  // namespace tideline

@@ -1,45 +1,75 @@
 // Puts chunks back in order, and hands whole records to the log. Internal to this folder. Thread-safe.
 //
-// Chunks may overlap or come twice. One that is early is copied and kept, and whoever brings the chunk
-// before it appends both. So nobody waits for another's network, and only one caller for the disk.
+// Chunks may overlap or come twice. They wait in a window ahead of the log, from where they can be passed on
+// at once. Whoever closes the first gap appends, so nobody waits for another's network, and only one for the
+// disk.
 #pragma once
 
 #include <map>
-#include <memory>
+#include <vector>
 
+#include "base/memory.h"
 #include "log/log.h"
 #include "replication/stream_messages.h"
 #include "runtime/sync.h"
 
 namespace tideline {
 
+struct LogRange {
+  Lsn from;
+  Lsn until;
+
+  [[nodiscard]] bool empty() const { return until <= from; }
+};
+
 class Assembler {
  public:
-  explicit Assembler(Log& log) : log_(log), next_(log.end()) {}
+  static constexpr std::uint64_t kWindowBytes = 64 * kMiB;
 
-  // The kMaxRecordBytes before `bytes` are scratch space. After an error the assembler is of no use.
-  [[nodiscard]] Result<> deliver(stream::Chunk chunk, ByteSpan bytes, const std::stop_token& stop);
+  explicit Assembler(Log& log) : log_(log), base_(log.end()), appended_(log.end()), next_(log.end()) {}
 
-  // The first byte that is missing, unless it is busy.
+  // The chunk must end by window_end(). After an error nothing more is appended.
+  [[nodiscard]] Result<> deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop);
+
+  // The first byte that is missing.
   [[nodiscard]] Lsn next() const { return next_; }
-  [[nodiscard]] bool busy() const { return busy_; }
+  [[nodiscard]] Lsn window_end() const { return appended_.load() + kWindowBytes; }
+  // The first missing stretch from `position` on. The last one ends at Lsn::max().
+  [[nodiscard]] LogRange gap_from(Lsn position) const;
+
+  // Whether the byte at `position` came before the deadline or a stop request.
+  [[nodiscard]] bool await(Lsn position, Instant deadline, const std::stop_token& stop);
+  // As many bytes as have come without a gap, unverified. None if the log has them by now.
+  [[nodiscard]] std::size_t copy_out(Lsn from, ByteSpan into) const;
 
  private:
-  struct Early {
-    stream::Chunk chunk;
-    std::size_t size;
-    std::unique_ptr<char[]> memory;
+  struct Waiter {
+    Lsn position;
+    CondVar arrived;
   };
 
-  Result<> append(stream::Chunk chunk, ByteSpan bytes, const std::stop_token& stop);
+  // These four require mutex_.
+  [[nodiscard]] LogRange find_gap(Lsn position) const;
+  void store(Lsn start, ByteView bytes);
+  void note_arrival(LogRange range);
+  void start_over();
+
+  Result<> append(Lsn until, Lsn record_end, const std::stop_token& stop);
+  [[nodiscard]] ByteView view(Lsn from, Lsn until) const;
 
   Log& log_;
-  std::atomic<Lsn> next_;  // These two belong to whoever set busy_.
-  Bytes partial_;          // The beginning of a record, up to next_.
+  // A ring, followed by a copy of its beginning, so that every record lies somewhere in one piece.
+  const AlignedBuffer window_{kWindowBytes + kMaxRecordBytes};
 
-  Mutex mutex_;  // Guards the next two.
-  std::atomic<bool> busy_ = false;
-  std::multimap<Lsn, Early> early_;
+  mutable Mutex
+      mutex_;  // Guards changes to all below, and to the window. Bytes that have come do not change.
+  Lsn base_;   // What lies at the start of the window, or did some laps ago.
+  std::atomic<Lsn> appended_;
+  std::atomic<Lsn> next_;
+  std::map<Lsn, Lsn> early_;  // What has come beyond next_: until, from.
+  Lsn record_end_;            // Where a record is said to end.
+  bool appending_ = false;
+  std::vector<Waiter*> waiters_;
 };
 
 }  // namespace tideline

@@ -1,6 +1,7 @@
 #include "replication/feed.h"
 
 #include "base/memory.h"
+#include "replication/routes.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -13,6 +14,11 @@ constexpr Duration kHangUpCheckGap = 10s;
 // A standby with a full disk stops reading. It asks again once it has room.
 constexpr Duration kLongestSend = 5min;
 
+Result<> send_chunk(PeerConnection& conduit, stream::Chunk chunk, ByteView bytes) {
+  TRY(fault_point("stream.before_send"));
+  return stream::send(conduit, chunk, now() + kLongestSend, bytes);
+}
+
 }  // namespace
 
 Feed::Feed(PeerServer& server, Log& log, FeedOptions options)
@@ -21,51 +27,92 @@ Feed::Feed(PeerServer& server, Log& log, FeedOptions options)
       timeline_(log.history().newest()),
       service_(server.serve(Purpose::kFeed, std::bind_front(&Feed::serve, this))) {}
 
-Result<> Feed::serve(PeerConnection& lane, const std::stop_token& stop) {
-  const AlignedBuffer buffer(stream::kChunkBytes);
+Result<> Feed::serve(PeerConnection& conduit, const std::stop_token& stop) {
+  const AlignedBuffer buffer(stream::kChunkBytes, AlignedBuffer::Pages::kSmall);
   while (true) {
-    const auto want = TRY(stream::decode<stream::Want>(TRY(lane.receive())));
-    if (want.timeline != timeline_) {
-      return fail(ErrorCode::kUnavailable, "this node's log is of timeline {}, not {}", timeline_.number,
-                  want.timeline.number);
-    }
-    TRY(send(lane, want, buffer.span(), stop));
+    const Message request = TRY(conduit.receive());
+    if (request.type == stream::Subscribe::kType)
+      return send_share({conduit, buffer.span(), stop}, TRY(stream::decode<stream::Subscribe>(request)));
+    TRY(send(conduit, TRY(stream::decode<stream::Want>(request)), buffer.span(), stop));
   }
 }
 
-Result<> Feed::send(PeerConnection& lane, const stream::Want& want, ByteSpan buffer,
+Result<> Feed::check(Timeline timeline) const {
+  if (timeline == timeline_) return {};
+  return fail(ErrorCode::kUnavailable, "this node's log is of timeline {}, not {}", timeline_.number,
+              timeline.number);
+}
+
+Result<> Feed::send(PeerConnection& conduit, const stream::Want& want, ByteSpan buffer,
                     const std::stop_token& stop) {
-  std::unique_ptr<LogSource> archive;
-  Instant group_due;
-  for (Lsn from = want.from; from < want.until;) {
-    TRY(await_log(lane, from, stop));
-    if (!options_.is_awaited || !options_.is_awaited(lane)) {
-      (void)log_.written().wait(std::min(want.until, from + kPieceBytes), group_due, stop);
-      group_due = now() + kBystanderGap;
+  TRY(check(want.timeline));
+  TRY(fault_point(options_.arrivals != nullptr ? "stream.relay.fetch" : "stream.fetch"));
+  Outlet outlet{conduit, buffer, stop, options_.arrivals != nullptr};
+  return want.verified != 0 ? send_verified(outlet, {want.from, want.until})
+                            : send_raw(outlet, {want.from, want.until});
+}
+
+Result<> Feed::send_share(Outlet outlet, const stream::Subscribe& subscription) {
+  TRY(check(subscription.timeline));
+  const stream::Share share = subscription.share;
+  if (share.stripe_bytes == 0 || share.stripe_bytes > stream::kChunkBytes || share.index >= share.count)
+    return fail(ErrorCode::kInvalid, "no such share of the log");
+  outlet.holds_back = subscription.awaited == 0;
+  for (Lsn from = subscription.from;; from = share.stripe_end(from)) {
+    from = share.first_from(from);
+    TRY(send_raw(outlet, {from, share.stripe_end(from)}));
+  }
+}
+
+Result<> Feed::send_raw(Outlet& outlet, LogRange range) {
+  while (!range.empty()) {
+    TRY(await_log(outlet, range.from));
+    // Old log comes from the disk, which gives more in large reads.
+    const bool old = log_.written().get().bytes_since(range.from) >= kOldBytes;
+    ByteSpan piece = outlet.buffer.first(
+        std::min(range.until.bytes_since(range.from), old ? stream::kChunkBytes : kPieceBytes));
+    if (outlet.holds_back) {
+      (void)await(range.from + (piece.size() - 1), outlet.held_until, outlet.stop);
+      outlet.held_until = now() + kBystanderGap;
     }
+    const std::size_t early =
+        options_.arrivals != nullptr ? options_.arrivals->copy_out(range.from, piece) : 0;
+    if (early > 0) TRY(fault_point("stream.relay.early"));
     const Lsn written = log_.written().get();
-    std::size_t size = std::min(std::min(written, want.until).bytes_since(from), kPieceBytes);
-    if (want.verified != 0) {
-      size = TRY(read_records(from, std::min(written, want.until), buffer, archive, stop));
-    } else if (const Result<> read = log_.read_raw(from, buffer.first(size)); !read) {
-      // The next stream starts at a record, from where the archive can serve it.
+    piece = piece.first(early > 0 ? early : std::min(piece.size(), written.bytes_since(range.from)));
+    // The next stream starts at a record, from where the archive can serve it.
+    if (const Result<> read = early > 0 ? Result<>() : log_.read_raw(range.from, piece); !read)
       return fail(ErrorCode::kUnavailable, "{}", read.error().message);
-    }
-    TRY(fault_point("stream.before_send"));
-    const stream::Chunk chunk{from, want.verified != 0 || from + size == written};
-    TRY(stream::send(lane, chunk, now() + kLongestSend, {buffer.data(), size}));
-    from = from + size;
+    TRY(send_chunk(outlet.conduit, {range.from, range.from + piece.size() == written}, view_of(piece)));
+    range.from = range.from + piece.size();
   }
   return {};
 }
 
-Result<> Feed::await_log(PeerConnection& lane, Lsn from, const std::stop_token& stop) {
-  while (!log_.written().wait(from + 1, now() + kHangUpCheckGap, stop) && !stop.stop_requested()) {
-    const auto heard = lane.receive(now());
-    if (heard) return fail(ErrorCode::kInvalid, "a lane has one request at a time");
+Result<> Feed::send_verified(Outlet& outlet, LogRange range) {
+  std::unique_ptr<LogSource> archive;
+  while (!range.empty()) {
+    TRY(await_log(outlet, range.from));
+    const Lsn until = std::min(log_.written().get(), range.until);
+    const std::size_t size = TRY(read_records(range.from, until, outlet.buffer, archive, outlet.stop));
+    TRY(send_chunk(outlet.conduit, {range.from, 1}, {outlet.buffer.data(), size}));
+    range.from = range.from + size;
+  }
+  return {};
+}
+
+bool Feed::await(Lsn position, Instant deadline, const std::stop_token& stop) {
+  if (options_.arrivals != nullptr) return options_.arrivals->await(position, deadline, stop);
+  return log_.written().wait(position + 1, deadline, stop);
+}
+
+Result<> Feed::await_log(Outlet& outlet, Lsn position) {
+  while (!await(position, now() + kHangUpCheckGap, outlet.stop) && !outlet.stop.stop_requested()) {
+    const auto heard = outlet.conduit.receive(now());
+    if (heard) return fail(ErrorCode::kInvalid, "a conduit has one request at a time");
     if (heard.error().code != ErrorCode::kTimeout) return fail(heard.error());
   }
-  if (stop.stop_requested()) return fail(ErrorCode::kUnavailable, "the feed was closed");
+  if (outlet.stop.stop_requested()) return fail(ErrorCode::kUnavailable, "the feed was closed");
   return {};
 }
 
@@ -76,10 +123,18 @@ Result<std::size_t> Feed::read_records(Lsn from, Lsn until, ByteSpan buffer,
   if (local || !options_.open_archive) return local;
   const bool deleted = local.error().code == ErrorCode::kNotFound;
   if (!archive) archive = options_.open_archive(stop);
-  const auto archived = archive->read(from, until, buffer);
+  auto archived = archive->read(from, until, buffer);
+  const auto absent = [&] {
+    return archived ? *archived == 0 : archived.error().code == ErrorCode::kNotFound;
+  };
+  // That verdict costs a resync. It may rest on a listing of an old copy, whose mount was put right just
+  // then.
+  if (absent()) {
+    archive = options_.open_archive(stop);
+    archived = archive->read(from, until, buffer);
+  }
   if (archived && *archived > 0) return archived;
-  const bool absent = archived || archived.error().code == ErrorCode::kNotFound;
-  return fail(deleted && absent ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "{}; the archive: {}",
+  return fail(deleted && absent() ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "{}; the archive: {}",
               local.error().message, archived ? "it ends there" : archived.error().message);
 }
 

@@ -6,14 +6,15 @@
 #include <functional>
 
 #include "log/log.h"
+#include "replication/assembler.h"
 #include "replication/peer_server.h"
 #include "replication/stream_messages.h"
 
 namespace tideline {
 
 struct FeedOptions {
-  // Whether commits may be waiting for this peer. Optional.
-  std::function<bool(const PeerConnection&)> is_awaited;
+  // On a standby, which passes on what it gets without waiting for the log before it. Optional.
+  Assembler* arrivals = nullptr;
   // Opens the archive, for verified log that the node no longer has. Optional.
   std::function<std::unique_ptr<LogSource>(std::stop_token)> open_archive;
 };
@@ -24,12 +25,25 @@ class Feed {
   Feed(PeerServer& server, Log& log, FeedOptions options);
 
   // Sends that range as it is written.
-  [[nodiscard]] Result<> send(PeerConnection& lane, const stream::Want& want, ByteSpan buffer,
+  [[nodiscard]] Result<> send(PeerConnection& conduit, const stream::Want& want, ByteSpan buffer,
                               const std::stop_token& stop);
 
  private:
-  Result<> serve(PeerConnection& lane, const std::stop_token& stop);
-  Result<> await_log(PeerConnection& lane, Lsn from, const std::stop_token& stop);
+  struct Outlet {
+    PeerConnection& conduit;
+    ByteSpan buffer;
+    const std::stop_token& stop;
+    bool holds_back = false;  // To send fewer, larger chunks.
+    Instant held_until;
+  };
+
+  Result<> serve(PeerConnection& conduit, const std::stop_token& stop);
+  Result<> check(Timeline timeline) const;
+  Result<> send_share(Outlet outlet, const stream::Subscribe& subscription);
+  Result<> send_raw(Outlet& outlet, LogRange range);
+  Result<> send_verified(Outlet& outlet, LogRange range);
+  bool await(Lsn position, Instant deadline, const std::stop_token& stop);
+  Result<> await_log(Outlet& outlet, Lsn position);
   Result<std::size_t> read_records(Lsn from, Lsn until, ByteSpan buffer, std::unique_ptr<LogSource>& archive,
                                    const std::stop_token& stop);
 

@@ -15,7 +15,6 @@ Bytes proof_of(ByteView side, const PeerIdentity& self, ByteView hello, ByteView
   return hmac_sha256(self.secret, text);
 }
 
-// Version 0.2.1 sends only the random part, and reads none of it.
 Bytes nonce_of(const PeerIdentity& self) {
   Bytes nonce = random_hex(kNonceBytes);
   Encoder(nonce).put(self.incarnation).put(self.features);
@@ -27,13 +26,29 @@ Result<> check_proof(ByteView given, ByteView expected) {
   return fail(ErrorCode::kDenied, "the two ends have different shard secrets; give both the shard's secret");
 }
 
+// Late log is fetched over another conduit, which is better than cutting a busy one's window at each hiccup.
+// Probes keep the usual pace too, so that they still show a lossy link as clients feel it.
+bool holds_commits_up(Purpose purpose) {
+  return purpose == Purpose::kStream || purpose == Purpose::kStreamEcho;
+}
+
 }  // namespace
 
-void Handshake::read_nonce(ByteView nonce, const PeerIdentity& self, PeerConnection& connection) {
+Result<> Handshake::read_nonce(ByteView nonce, const PeerIdentity& self, PeerConnection& connection) {
   Decoder in(nonce);
   in.get_raw(2 * kNonceBytes);
   connection.peer_incarnation_ = in.get<Incarnation>();
   connection.features_ = self.features & in.get<std::uint64_t>();
+  if (connection.both_have(Feature::kFeeds)) return {};
+  return fail(ErrorCode::kUnsupported, "{} runs a release before 0.3.0; upgrade through 0.3.0",
+              connection.peer_name_.empty() ? "this tool" : connection.peer_name_);
+}
+
+Result<Bytes> Handshake::timed_call(PeerConnection& connection, ByteView payload, Instant deadline) {
+  const Instant began = now();
+  auto answer = connection.call(kHandshake, payload, deadline);
+  connection.round_trip_ = now() - began;
+  return answer;
 }
 
 Result<> Handshake::as_client(PeerConnection& connection, const PeerIdentity& self, Purpose purpose,
@@ -41,12 +56,13 @@ Result<> Handshake::as_client(PeerConnection& connection, const PeerIdentity& se
   Bytes hello;
   Encoder(hello).put(purpose).put_sized(self.shard_id).put_sized(self.name).put_sized(nonce_of(self));
   const Bytes challenge = TRY(connection.call(kHandshake, hello, deadline));
-  const Bytes proof = TRY(connection.call(kHandshake, proof_of("client", self, hello, challenge), deadline));
+  const Bytes proof = TRY(timed_call(connection, proof_of("client", self, hello, challenge), deadline));
   TRY(check_proof(proof, proof_of("server", self, hello, challenge)));
   Decoder in(challenge);
   connection.peer_name_ = in.get_sized();
-  read_nonce(in.get_sized(), self, connection);
+  TRY(read_nonce(in.get_sized(), self, connection));
   connection.payload_limit_ = kMaxMessageBytes;
+  if (holds_commits_up(purpose)) connection.stream_->resend_soon();
   return {};
 }
 
@@ -66,12 +82,13 @@ Result<> Handshake::as_server(PeerConnection& connection, const PeerIdentity& se
 
   Bytes challenge;
   Encoder(challenge).put_sized(self.name).put_sized(nonce_of(self));
-  const Bytes proof = TRY(connection.call(kHandshake, challenge, deadline));
+  const Bytes proof = TRY(timed_call(connection, challenge, deadline));
   TRY(check_proof(proof, proof_of("client", self, hello.payload, challenge)));
   connection.peer_name_ = name;
-  read_nonce(nonce, self, connection);
+  TRY(read_nonce(nonce, self, connection));
   connection.payload_limit_ = kMaxMessageBytes;
   TRY(admit(purpose));
+  if (holds_commits_up(purpose)) connection.stream_->resend_soon();
   return connection.send(kHandshake, proof_of("server", self, hello.payload, challenge), deadline);
 }
 

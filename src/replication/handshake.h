@@ -23,7 +23,8 @@ class Handshake {
                                           const std::function<Result<>(Purpose)>& admit, Instant deadline);
 
  private:
-  static void read_nonce(ByteView nonce, const PeerIdentity& self, PeerConnection& connection);
+  static Result<Bytes> timed_call(PeerConnection& connection, ByteView payload, Instant deadline);
+  static Result<> read_nonce(ByteView nonce, const PeerIdentity& self, PeerConnection& connection);
 };
 
 }  // namespace tideline

@@ -3,73 +3,69 @@
 #include <algorithm>
 
 #include "base/logging.h"
-#include "base/memory.h"
 
 namespace tideline {
 namespace {
 
-// Stripes grow with the backlog, which lets a distant standby keep up.
-constexpr std::uint64_t kSmallestStripeBytes = kMiB;
-constexpr std::uint64_t kLargestStripeBytes = 2 * kMiB;
-constexpr std::uint64_t kWindowBytes = 64 * kMiB;  // Claims, and so early chunks, reach no further ahead.
-// Catching up fills every queue on its way, by as much as was asked for. Commits wait in those of the
-// primary and the sync set.
-constexpr std::size_t kPoliteStripes = 2;
-constexpr Duration kHandshakeTimeAStripe = 20ms;  // A long way holds more.
-// One lane serves until this much log has come, so that no election waits behind the others' handshakes.
-constexpr std::uint64_t kSingleLaneBytes = 256 * kKiB;
-constexpr int kPrimaryPatiences = 4;     // For a lane to open. There is nobody else to turn to.
+// Parts of the patience with a feeder, after which what it owes is fetched elsewhere too.
+constexpr int kHasteIfAwaited = 25;
+constexpr int kHasteOtherwise = 4;
+// Until then one conduit serves, so that no election waits behind the others' handshakes.
+constexpr std::uint64_t kBusyBytesASecond = kMiB;
+constexpr int kLagsToBeLate = 3;
+constexpr int kForgiveness = 10;  // A relay may hold commits up for one part in so many of the time.
+constexpr Duration kMemoryOfLag = 1s;
 constexpr Duration kGoodConduct = 1min;  // After which a source's earlier failures are forgotten.
 
 }  // namespace
 
-bool Intake::Source::is_connected() const {
-  return std::ranges::any_of(lanes, [](const Lane& lane) { return lane.connection && !lane.dismissed; });
-}
-
-bool Intake::Source::has_claim() const {
-  return std::ranges::any_of(lanes, [](const Lane& lane) { return lane.claim.has_value(); });
-}
-
-Intake::Intake(Log& log, Origin origin, const ReceiverOptions& options, const std::stop_token& stop,
-               std::function<void(const Error&)> on_failure)
-    : origin_(std::move(origin)),
+Intake::Intake(Assembler& assembler, Origin origin, const ReceiverOptions& options,
+               const std::stop_token& stop, std::function<void(const Error&)> on_failure)
+    : assembler_(assembler),
+      origin_(std::move(origin)),
       options_(options),
-      timeline_(log.history().newest()),
       on_failure_(std::move(on_failure)),
-      assembler_(log),
       primary_(source_named({})),
-      frontier_(log.end()),
-      forward_stop_(stop, [this] { closing_.request_stop(); }) {
-  const std::lock_guard lock(mutex_);
-  if (origin_.pushed_stream) {
-    route_.emplace();
-    returned_[std::exchange(frontier_, Lsn::max())] = Lsn::max();
-  }
-  add_lanes(primary_, 1);
-}
+      written_(origin_.written),
+      forward_stop_(stop, [this] { closing_.request_stop(); }) {}
 
 Intake::~Intake() {
   closing_.request_stop();
-  mutex_.lock();  // No lane is added after this.
+  mutex_.lock();  // No conduit is added or removed after this.
   mutex_.unlock();
-  for (auto& [name, source] : sources_) {
-    for (Lane& lane : source.lanes) lane.task.join();
-  }
+  for (Conduit& conduit : conduits_) conduit.task.join();
 }
 
 void Intake::follow(Route route, Lsn verified_until) {
   const std::lock_guard lock(mutex_);
-  if (!std::exchange(route_, std::move(route)) && frontier_ < verified_until) {
-    returned_[std::exchange(frontier_, verified_until)] = verified_until_ = verified_until;
-  }
+  if (!std::exchange(route_, std::move(route))) verified_until_ = verified_until;
+  written_ = std::max(written_, verified_until_);
+  for (const std::string& name : route_->helpers) source_named(name);
   steer();
 }
 
-void Intake::note_written(Lsn written) {
+void Intake::note(const stream::Tip& tip) {
   const std::lock_guard lock(mutex_);
-  judge();
-  written_ = written;
+  const Instant at = now();
+  // A pause of this process is nobody else's fault.
+  const Duration elapsed =
+      std::min<Duration>(at - std::exchange(judged_at_, at), options_.feeder_patience / 2);
+  clock_ += elapsed;
+  for (auto& [name, source] : sources_)
+    source.hindrance -= std::min(source.hindrance, elapsed / kForgiveness);
+  const Duration lag = median_lag();
+  usual_lag_ += std::chrono::duration_cast<Duration>(
+      (lag - usual_lag_) * std::min(to_seconds(elapsed) / to_seconds(kMemoryOfLag), 1.0));
+  for (Conduit& conduit : conduits_) {
+    if (conduit.active()) judge(conduit, elapsed, lag);
+  }
+  if (tip.written > written_ || announced_.empty()) announced_.emplace_back(tip.written, clock_);
+  const Lsn needed_from = subscribed_from_ == Lsn::max() ? tip.written : assembler_.next();
+  while (!announced_.empty() && announced_.front().first <= needed_from) announced_.pop_front();
+  written_ = std::max(written_, tip.written);
+  saved_ = tip.saved;
+  writing_.note(at, written_);
+  busy_ = busy_ || written_.bytes_since(writing_.since({})) >= kBusyBytesASecond;
   steer();
 }
 
@@ -79,38 +75,56 @@ Intake::Source& Intake::source_named(const std::string& name) {
   return found->second;
 }
 
-void Intake::steer() {
-  if (!route_ || closing_.stop_requested()) return;
-  preferred_ = &source_named(route_->feeder);
-  if (preferred_->resting() || assembler_.next() < verified_until_) preferred_ = &primary_;
-  if (feeder_ != preferred_ && preferred_->is_connected()) {
-    if (feeder_ != nullptr) dismiss(*feeder_);
-    feeder_ = preferred_;
-  }
-  for (const std::string& name : route_->helpers) source_named(name);
-  for (auto& [name, source] : sources_) {
-    if (!is_wanted(source)) continue;
-    add_lanes(source, 1);
-    if (!source.is_connected()) source.work.notify_all();
-  }
-  wake_lanes();
+// For how long the log that it is to bring next has been known to be written.
+Duration Intake::lag_of(const Conduit& conduit) const {
+  const auto first =
+      std::ranges::upper_bound(announced_, conduit.owed.from, {}, &std::pair<Lsn, Duration>::first);
+  return first != announced_.end() ? clock_ - first->second : Duration();
 }
 
-// The primary is never blamed: it is the last resort, and the control connection knows whether it lives.
-void Intake::judge() {
-  const Lsn next = assembler_.next();
-  if (std::exchange(stuck_at_, next) != next || next >= written_ || assembler_.busy()) stuck_since_ = now();
-  for (auto& [name, source] : sources_) {
-    const Instant late_before = now() - options_.feeder_patience - 2 * source.handshake_time;
-    const auto late = std::ranges::find_if(source.lanes, [&](const Lane& lane) {
-      return lane.claim && lane.claim->from <= next && std::max(stuck_since_, lane.claimed_at) < late_before;
-    });
-    if (&source == &primary_ || late == source.lanes.end()) continue;
-    if (source.last_heard < late_before) {
-      put_to_rest(source, {ErrorCode::kTimeout, fmt::format("it has not sent the log at {}", next)});
-    } else if (late->claim->until <= written_ && late->heard_at < late_before) {
-      dismiss(source, *late);  // A slow link still brings its share.
-    }
+Duration Intake::median_lag() const {
+  std::vector<Duration> lags;
+  for (const Conduit& conduit : conduits_) {
+    if (conduit.subscription && conduit.active()) lags.push_back(lag_of(conduit));
+  }
+  std::ranges::sort(lags);
+  return lags.empty() ? Duration() : lags[(lags.size() - 1) / 2];
+}
+
+// To be slow is no fault. When links are full all subscriptions lag, and to fetch log twice would make that
+// worse. So one is late only if it lags far more than is usual, and is silent or far behind the others.
+void Intake::judge(Conduit& conduit, Duration elapsed, Duration median_lag) {
+  Source& source = conduit.source;
+  if (conduit.owed.empty() || conduit.owed.from >= written_ || conduit.delivering) {
+    conduit.silence = conduit.lateness = {};
+    return;
+  }
+  conduit.silence += elapsed;
+  const bool holds_commits_up = route_->awaited && conduit.subscription && assembler_.next() >= saved_;
+  const bool hasty = holds_commits_up || !conduit.subscription;
+  const Duration leeway =
+      options_.feeder_patience / (hasty ? kHasteIfAwaited : kHasteOtherwise) + 2 * source.round_trip;
+  const bool silent = conduit.silence > leeway + 2 * source.usual_silence;
+  const bool lags =
+      lag_of(conduit) > leeway + kLagsToBeLate * std::max(usual_lag_, silent ? Duration() : median_lag);
+  const bool late = conduit.subscription
+                        ? lags || (silent && conduit.silence > options_.feeder_patience)
+                        : silent && (conduit.asked_at < newest_answered_ || &source != &primary_);
+  conduit.lateness = late ? conduit.lateness + elapsed : Duration();
+  if (late && holds_commits_up && &source != &primary_) source.hindrance += elapsed;
+  // Better than fetching its share twice again and again. With one at a time, the primary sends two copies at
+  // most.
+  const auto rests = [](const auto& other) { return other.second.resting(); };
+  if (source.hindrance > options_.feeder_patience && std::ranges::none_of(sources_, rests))
+    return put_to_rest(source, {ErrorCode::kTimeout, "commits keep waiting for it"});
+  if (conduit.lateness < options_.feeder_patience) return;
+
+  // The primary is never blamed: it is the last resort, and the control connection knows whether it lives.
+  if (&source != &primary_ && judged_at_ - source.last_heard >= options_.feeder_patience) {
+    put_to_rest(source,
+                {ErrorCode::kTimeout, fmt::format("it has not sent the log at {}", conduit.owed.from)});
+  } else if (conduit.connected && (conduit.subscription || &source != &primary_)) {
+    conduit.dismissal.request_stop();  // The next one skips what has come meanwhile.
   }
 }
 
@@ -119,180 +133,166 @@ void Intake::put_to_rest(Source& source, const Error& why) {
   if (now() > source.rests_until + kGoodConduct) source.rests.reset();
   const Duration rest = source.rests.next();
   source.rests_until = now() + rest;
+  source.hindrance = {};
   report_info("stream.passed_over", "taking no log from {} for {:.0f} s: {}", source.name, to_seconds(rest),
               why.message);
-  dismiss(source);
-  if (feeder_ == &source) feeder_ = nullptr;
-}
-
-void Intake::dismiss(Source& source) {
-  for (Lane& lane : source.lanes) dismiss(source, lane);
-}
-
-void Intake::dismiss(Source& source, Lane& lane) {
-  if (lane.connection == nullptr) return;
-  if (lane.claim) give_back(*lane.claim);
-  lane.claim.reset();
-  lane.dismissed = true;
-  lane.connection->shutdown();
-  source.work.notify_all();
-}
-
-void Intake::give_back(Range stripe) {
-  Lsn& until = returned_[stripe.from];
-  until = std::max(until, stripe.until);
-}
-
-void Intake::add_lanes(Source& source, std::size_t count) {
-  while (source.lanes.size() < count && !closing_.stop_requested()) {
-    Lane& lane = source.lanes.emplace_back();
-    lane.task =
-        start_task("stream-lane", [this, &source, &lane](const std::stop_token&) { run_lane(source, lane); });
+  for (Conduit& conduit : conduits_) {
+    if (&conduit.source == &source) conduit.dismissal.request_stop();
   }
 }
 
-Intake::Range Intake::first_unclaimed() const {
-  if (!returned_.empty()) return {returned_.begin()->first, returned_.begin()->second};
-  const std::uint64_t share = written_.bytes_since(assembler_.next()) / (2 * options_.lanes);
-  return {frontier_, frontier_ + std::clamp(share, kSmallestStripeBytes, kLargestStripeBytes)};
-}
-
-bool Intake::is_old(Range stripe) const {
-  return written_.bytes_since(stripe.until) >= kOldBytes && assembler_.next() >= verified_until_;
-}
-
-bool Intake::helps(const Source& source) const {
-  return !source.resting() && std::ranges::count(route_->helpers, source.name) > 0;
-}
-
-bool Intake::is_wanted(const Source& source) const {
-  return &source == preferred_ || &source == feeder_ ||
-         (route_ && helps(source) && is_old(first_unclaimed()));
-}
-
-bool Intake::may_claim(const Source& source) const {
-  if (!route_ || (returned_.empty() && frontier_ == Lsn::max())) return false;
-  const Range stripe = first_unclaimed();
-  if (stripe.from.bytes_since(assembler_.next()) >= kWindowBytes) return false;
-  const auto any_other = [&](auto holds) {
-    return std::ranges::any_of(
-        sources_, [&](const auto& other) { return &other.second != &source && holds(other.second); });
-  };
-  const bool crowds_commits = &source == &primary_
-                                  ? !route_->awaited && stripe.until <= written_
-                                  : is_old(stripe) && std::ranges::count(route_->sync_set, source.name) > 0;
-  if (crowds_commits) {
-    const std::size_t claims =
-        std::ranges::count_if(source.lanes, [](const Lane& lane) { return lane.claim.has_value(); });
-    if (claims >= kPoliteStripes + source.handshake_time / kHandshakeTimeAStripe) return false;
+void Intake::steer() {
+  if (!route_ || closing_.stop_requested()) return;
+  conduits_.remove_if([](const Conduit& conduit) { return conduit.ended; });
+  const Lsn next = assembler_.next();
+  const std::uint64_t backlog = written_.bytes_since(next);
+  if (next < verified_until_ || backlog >= Assembler::kWindowBytes) {
+    subscribed_from_ = Lsn::max();
+  } else if (subscribed_from_ == Lsn::max() && backlog < kOldBytes) {
+    subscribed_from_ = backlog < kSmallestClaimBytes ? next : written_;
   }
-  if (is_old(stripe) && &source == &primary_)
-    return feeder_ == &primary_ && !any_other([&](const Source& other) { return helps(other); });
-  if (is_old(stripe) && helps(source)) return true;
-  return &source == feeder_ && (stripe.until <= written_ || !any_other(std::mem_fn(&Source::has_claim)));
+  steer_subscriptions();
+  steer_fetchers(primary_);
+  for (const std::string& name : route_->helpers) steer_fetchers(source_named(name));
 }
 
-void Intake::wake_lanes() {
-  for (auto& [name, source] : sources_) {
-    const auto idle = [](const Lane& lane) { return !lane.claim; };
-    if (std::ranges::any_of(source.lanes, idle) && may_claim(source)) source.work.notify_all();
+std::vector<Intake::Subscription> Intake::wanted_subscriptions() {
+  std::vector<Subscription> wanted;
+  if (subscribed_from_ == Lsn::max()) return wanted;
+  const bool meshed = !route_->shares.empty();
+  const auto count = static_cast<std::uint32_t>(meshed  ? route_->shares.size()
+                                                : busy_ ? options_.conduits
+                                                        : 1);
+  for (std::uint32_t index = 0; index < count; ++index) {
+    Source* source = &source_named(meshed ? route_->shares[index] : route_->feeder);
+    if (source->resting()) source = &primary_;
+    // What the primary sends may be on its way to a member that commits wait for.
+    wanted.push_back({source,
+                      {meshed ? route_->stripe_bytes : stream::kChunkBytes, index, count},
+                      route_->awaited || source == &primary_});
   }
+  return wanted;
 }
 
-void Intake::run_lane(Source& source, Lane& lane) {
-  const std::stop_token stop = closing_.get_token();
-  Lock lock(mutex_);
-  // The primary may be needed at any moment.
-  const bool stands_by = &source == &primary_ && &lane == &source.lanes.front();
-  while (source.work.wait(lock, stop, [&] { return stands_by || is_wanted(source); }) &&
-         !stop.stop_requested()) {
-    lock.unlock();
-    const Instant began = now();
-    const auto connection = connect(source);
-    lock.lock();
-    Result<> outcome;
-    if (connection) {
-      source.handshake_time = now() - began;
-      lane.connection = connection->get();
-      steer();
-      outcome = draw(lock, source, lane, **connection);
-    } else if (source.is_connected()) {
-      // Such as a new primary amid all its clients' logins. The other lanes will do meanwhile.
-      source.work.wait_for(lock, stop, options_.silence_limit, [] { return false; });
-      continue;
-    } else {
-      outcome = fail(connection.error());
-    }
-    const bool failed = !lane.dismissed && !stop.stop_requested();
-    if (failed && &source != &primary_) {
-      put_to_rest(source, outcome.error());
-      steer();
-    } else if (failed) {
-      lock.unlock();
-      on_failure_(outcome.error());
-      lock.lock();
-    }
-    lane.connection = nullptr;
-    lane.dismissed = false;
+// The old ones go on until the new ones are there.
+void Intake::steer_subscriptions() {
+  const std::vector<Subscription> wanted = wanted_subscriptions();
+  bool complete = true;
+  for (const Subscription& subscription : wanted) {
+    const auto found = std::ranges::find_if(conduits_, [&](const Conduit& conduit) {
+      return conduit.active() && conduit.subscription == subscription;
+    });
+    complete = complete && found != conduits_.end() && found->connected;
+    if (found == conduits_.end() && !subscription.source->resting()) open(*subscription.source, subscription);
+  }
+  for (Conduit& conduit : conduits_) {
+    if (conduit.subscription && (complete || !conduit.connected) &&
+        std::ranges::count(wanted, *conduit.subscription) == 0)
+      conduit.dismissal.request_stop();
   }
 }
 
-Result<std::unique_ptr<PeerConnection>> Intake::connect(const Source& source) {
-  Address address = origin_.primary;
+void Intake::steer_fetchers(Source& source) {
+  if (source.resting()) return;
+  std::size_t count = 0;
+  std::size_t idle = 0;
+  for (const Conduit& conduit : conduits_) {
+    if (&conduit.source != &source || conduit.subscription || !conduit.active()) continue;
+    ++count;
+    idle += conduit.owed.empty() ? 1 : 0;
+  }
+  const bool has_work = !next_claim(source).empty();
+  if (has_work && idle > 0) work_for_fetchers_.notify_all();
+  const std::size_t most = most_fetchers();
+  const bool far_behind = subscribed_from_ == Lsn::max();
+  const std::size_t needed = has_work && far_behind  ? most
+                             : has_work && idle == 0 ? count + 1
+                             : keeps_spares(source)  ? 2
+                                                     : 0;
+  for (; count < std::min(needed, most); ++count) open(source, {});
+}
+
+void Intake::open(Source& source, std::optional<Subscription> subscription) {
+  Conduit& conduit = conduits_.emplace_back(source, subscription);
+  if (subscription) conduit.owed = {first_missing(subscription->share), Lsn::max()};
+  conduit.task = start_task("stream-conduit", [this, &conduit](const std::stop_token&) { run(conduit); });
+}
+
+bool Intake::is_connected(const Source& source) const {
+  return std::ranges::any_of(conduits_, [&](const Conduit& conduit) {
+    return &conduit.source == &source && conduit.active() && conduit.connected;
+  });
+}
+
+// A commit cannot wait for a handshake when its log is late.
+bool Intake::keeps_spares(const Source& source) const {
+  return &source == &primary_ && route_->awaited && busy_;
+}
+
+Lsn Intake::first_missing(const stream::Share& share) const {
+  for (Lsn position = subscribed_from_;;) {
+    const Lsn missing = assembler_.gap_from(position).from;
+    position = share.first_from(missing);
+    if (position == missing) return position;
+  }
+}
+
+std::size_t Intake::most_fetchers() const {
+  return route_->helpers.empty() ? options_.conduits : (options_.conduits + 1) / 2;
+}
+
+// Saved log is on some standby. So the primary is asked only for what commits wait for, unless a mesh leaves
+// it room to help catch up, or the standbys do not suffice.
+LogRange Intake::offer_of(const Source& source) const {
   if (&source != &primary_) {
-    if (!options_.locate) return fail(ErrorCode::kNotFound, "its address is not known");
-    address = TRY(options_.locate(source.name));
+    const bool fails = std::ranges::any_of(conduits_, [&](const Conduit& conduit) {
+      return &conduit.source == &source && conduit.subscription && conduit.active() && !conduit.reliable();
+    });
+    if (fails || std::ranges::count(route_->helpers, source.name) == 0) return {};
+    // Commits may be waiting for this standby to catch up and join the sync set.
+    return {{}, std::max(saved_, std::min(written_, subscribed_from_))};
   }
-  return PeerConnection::connect(
-      origin_.self, address, origin_.pushed_stream ? Purpose::kStreamLane : Purpose::kFeed,
-      now() + options_.silence_limit * (&source == &primary_ ? kPrimaryPatiences : 1), closing_.get_token());
+  const bool helps = (route_->starved() || !route_->shares.empty()) && assembler_.next() < subscribed_from_;
+  const auto can_help = [&](const std::string& name) {
+    return !name.empty() && !sources_.at(name).resting();
+  };
+  if (helps || std::ranges::none_of(route_->helpers, can_help)) return {{}, written_};
+  return route_->awaited ? LogRange{saved_, written_} : LogRange{};
 }
 
-// Ends only in an error.
-Result<> Intake::draw(Lock& lock, Source& source, Lane& lane, PeerConnection& connection) {
-  const std::stop_token stop = closing_.get_token();
-  const OnStop on_close(stop, [&] { connection.shutdown(); });
-  const AlignedBuffer buffer(kMaxRecordBytes + stream::kChunkBytes);
-  while (source.work.wait(lock, stop, [&] { return lane.dismissed || may_claim(source); }) &&
-         !lane.dismissed) {
-    const Range stripe = first_unclaimed();
-    if (returned_.erase(stripe.from) == 0) frontier_ = stripe.until;
-    if (stripe.until <= assembler_.next()) continue;  // It came after all.
-    lane.claim = stripe;
-    lane.claimed_at = now();
-    wake_lanes();
-    const stream::Want want{timeline_, stripe.from, stripe.until, stripe.from < verified_until_};
-    lock.unlock();
-    Result<> outcome = origin_.pushed_stream
-                           ? stream::send(connection, stream::JoinLane{*origin_.pushed_stream}, kNever)
-                           : stream::send(connection, want, kNever);
-    if (outcome)
-      outcome = receive_stripe(source, lane, connection, stripe, buffer.span().subspan(kMaxRecordBytes));
-    lock.lock();
-    TRY(std::move(outcome));
-  }
-  return fail(ErrorCode::kStopped, "the lane was closed");
+LogRange Intake::next_claim(const Source& source) const {
+  const auto claims =
+      static_cast<std::uint64_t>(std::ranges::count_if(conduits_, [&](const Conduit& conduit) {
+        return &conduit.source == &source && !conduit.subscription && conduit.active() &&
+               !conduit.owed.empty();
+      }));
+  if (const Lsn next = assembler_.next(); next < verified_until_)
+    return &source == &primary_ && claims == 0 ? LogRange{next, verified_until_} : LogRange{};
+  const auto allowance = static_cast<std::uint64_t>(source.allowance);
+  if (claims * kSmallestClaimBytes >= allowance + (route_->awaited ? kSmallestClaimBytes : 0)) return {};
+  const LogRange offer = offer_of(source);
+  const LogRange gap = first_unpromised({offer.from, std::min(offer.until, assembler_.window_end())});
+  return {gap.from,
+          std::min(gap.until, gap.from + std::max(allowance / most_fetchers(), kSmallestClaimBytes))};
 }
 
-Result<> Intake::receive_stripe(Source& source, Lane& lane, PeerConnection& connection, Range stripe,
-                                ByteSpan buffer) {
-  while (stripe.from < stripe.until) {
-    ByteSpan bytes = buffer;
-    const auto chunk = TRY(stream::decode<stream::Chunk>(TRY(connection.receive_with_bulk(bytes, kNever))));
-    if (chunk.start != stripe.from || bytes.size() > stripe.until.bytes_since(stripe.from))
-      return fail(ErrorCode::kCorrupt, "{} sent log that was not asked for", connection.peer_name());
-    stripe.from = stripe.from + bytes.size();
-    if (const Result<> delivered = assembler_.deliver(chunk, bytes, closing_.get_token()); !delivered) {
-      // Before the lane closes, or the primary's complaint about that may pass for the cause.
-      on_failure_(delivered.error());
-      return delivered;
+LogRange Intake::first_unpromised(LogRange within) const {
+  for (LogRange gap = assembler_.gap_from(within.from); gap.from < within.until;) {
+    Lsn promised_until = gap.from;
+    for (const Conduit& conduit : conduits_) {
+      if (!conduit.reliable() || conduit.owed.until <= gap.from) continue;
+      LogRange promised = conduit.owed;
+      if (conduit.subscription) {
+        const stream::Share& share = conduit.subscription->share;
+        promised.from = share.first_from(std::max(promised.from, gap.from));
+        promised.until = share.stripe_end(promised.from);
+      }
+      if (promised.empty()) continue;
+      if (promised.from <= gap.from) promised_until = std::max(promised_until, promised.until);
+      gap.until = std::min(gap.until, promised.from);
     }
-    const std::lock_guard lock(mutex_);
-    if (lane.claim) lane.claim = stripe.from < stripe.until ? std::optional(stripe) : std::nullopt;
-    source.bytes_brought += bytes.size();
-    source.last_heard = lane.heard_at = now();
-    if (source.bytes_brought >= kSingleLaneBytes && !origin_.pushed_stream) add_lanes(source, options_.lanes);
-    wake_lanes();
+    if (promised_until == gap.from) return {gap.from, std::min(gap.until, within.until)};
+    gap = assembler_.gap_from(promised_until);
   }
   return {};
 }

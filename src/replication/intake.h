@@ -1,16 +1,17 @@
 // Draws a standby's log from other nodes' feeds. Internal to this folder. Thread-safe.
 //
-// The log ahead is cut into stripes. A lane is one connection to one source: it claims the first stripe that
-// nobody has, asks for it, and gets it piece by piece as it is written. So lanes overlap, and a faster source
-// brings more.
+// A conduit is one connection to one source, and is of one of two kinds.
 //
-// - Recent stripes come from the feeder alone. Old ones come from the helpers too, and then not from the
-// primary.
-// - A source that fails, or falls silent, is left alone for a while, and others claim what it had.
-// - A stripe that is not yet written may keep its lane for ever. It is claimed only while no other source
-//   has a claim, which could come back and find no free lane.
+// - A subscription brings one share of the log as it is written, from the source that the route names.
+// - A fetcher claims the first missing range that nobody is bringing in time, and asks for it. So it stands
+// in
+//   for a late subscription, and catches up: far behind there are no subscriptions, and all helpers have
+//   fetchers.
+//
+// A source that fails, or stays late, is left alone for a while, and the primary takes over its shares.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -18,6 +19,7 @@
 #include "replication/receiver.h"
 #include "replication/routes.h"
 #include "runtime/backoff.h"
+#include "runtime/position_trail.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -27,91 +29,115 @@ class Intake {
   struct Origin {
     PeerIdentity self;
     Address primary;
-    // For a primary of 0.2.1, which sends all the log unasked to whoever joins this stream.
-    std::optional<std::uint64_t> pushed_stream;
+    Timeline timeline;
+    Lsn written;
   };
 
   // `on_failure` hears why the stream cannot go on. No log is appended after destruction.
-  Intake(Log& log, Origin origin, const ReceiverOptions& options, const std::stop_token& stop,
+  Intake(Assembler& assembler, Origin origin, const ReceiverOptions& options, const std::stop_token& stop,
          std::function<void(const Error&)> on_failure);
   ~Intake();
 
   // Nothing is asked for before the first. The log before `verified_until` is to come from the primary, which
   // then checks it and can turn to the archive.
   void follow(Route route, Lsn verified_until);
-  // How far the primary has written. This is also when sources are judged.
-  void note_written(Lsn written);
+  // This is also when sources are judged.
+  void note(const stream::Tip& tip);
 
  private:
-  struct Range {
-    Lsn from;
-    Lsn until;
-  };
-  struct Lane {
-    PeerConnection* connection = nullptr;
-    bool dismissed = false;  // Its connection was closed on purpose.
-    std::optional<Range> claim;
-    Instant claimed_at;
-    Instant heard_at;
-    Task task;
-  };
+  static constexpr std::uint64_t kSmallestClaimBytes = 256 * kKiB;
+  static constexpr std::uint64_t kLargestAllowanceBytes = Assembler::kWindowBytes / 4;
+
   struct Source {
     std::string name;
-    std::list<Lane> lanes;
-    CondVar work;
-    std::uint64_t bytes_brought = 0;
+    Duration round_trip{};
+    Duration usual_silence{};                    // Of a conduit that owes log.
+    double allowance = 4 * kSmallestClaimBytes;  // What its fetchers may have claimed at once.
+    Duration hindrance{};                        // For how long it has lately held commits up.
     Instant last_heard;
-    Duration handshake_time{};
     Instant rests_until;
     Backoff rests{1s, 30s};
 
     [[nodiscard]] bool resting() const { return now() < rests_until; }
-    [[nodiscard]] bool is_connected() const;
-    [[nodiscard]] bool has_claim() const;
+  };
+  struct Subscription {
+    Source* source;
+    stream::Share share;
+    bool awaited;
+
+    bool operator==(const Subscription&) const = default;
+  };
+  struct Conduit {
+    Source& source;
+    const std::optional<Subscription> subscription;  // Or it is a fetcher.
+    LogRange owed;                                   // Of a subscription, only its share of that.
+    Instant asked_at;
+    Instant heard_at;
+    Duration silence{};  // These two count only while it owes log that is written.
+    Duration lateness{};
+    bool connected = false;
+    bool delivering = false;
+    bool ended = false;
+    std::stop_source dismissal;
+    Task task;
+
+    [[nodiscard]] bool active() const { return !dismissal.stop_requested(); }
+    [[nodiscard]] bool reliable() const { return active() && lateness == Duration(); }
   };
   using Lock = std::unique_lock<Mutex>;
 
-  void run_lane(Source& source, Lane& lane);
-  Result<std::unique_ptr<PeerConnection>> connect(const Source& source);
-  Result<> draw(Lock& lock, Source& source, Lane& lane, PeerConnection& connection);
-  Result<> receive_stripe(Source& source, Lane& lane, PeerConnection& connection, Range stripe,
-                          ByteSpan buffer);
+  // The conduits' own work is in intake_conduits.cpp.
+  void run(Conduit& conduit);
+  Result<> connect_and_draw(Conduit& conduit);
+  Result<> subscribe(Lock& lock, Conduit& conduit, PeerConnection& connection, ByteSpan buffer);
+  Result<> fetch(Lock& lock, Conduit& conduit, PeerConnection& connection, ByteSpan buffer);
+  Result<> ask(Lock& lock, PeerConnection& connection, const auto& request);
+  Result<> receive_until(Lock& lock, Conduit& conduit, PeerConnection& connection, Lsn until,
+                         ByteSpan buffer);
 
   // All below require mutex_.
   Source& source_named(const std::string& name);
-  void steer();
-  void judge();
+  void judge(Conduit& conduit, Duration elapsed, Duration median_lag);
   void put_to_rest(Source& source, const Error& why);
-  void dismiss(Source& source);
-  void dismiss(Source& source, Lane& lane);
-  void give_back(Range stripe);
-  void add_lanes(Source& source, std::size_t count);
-  [[nodiscard]] Range first_unclaimed() const;
-  [[nodiscard]] bool is_old(Range stripe) const;
-  [[nodiscard]] bool helps(const Source& source) const;
-  [[nodiscard]] bool is_wanted(const Source& source) const;
-  [[nodiscard]] bool may_claim(const Source& source) const;
-  void wake_lanes();
+  void steer();
+  void steer_subscriptions();
+  void steer_fetchers(Source& source);
+  void open(Source& source, std::optional<Subscription> subscription);
+  [[nodiscard]] std::vector<Subscription> wanted_subscriptions();
+  [[nodiscard]] Duration lag_of(const Conduit& conduit) const;
+  [[nodiscard]] Duration median_lag() const;
+  [[nodiscard]] bool is_connected(const Source& source) const;
+  [[nodiscard]] bool keeps_spares(const Source& source) const;
+  [[nodiscard]] Lsn first_missing(const stream::Share& share) const;
+  [[nodiscard]] std::size_t most_fetchers() const;
+  [[nodiscard]] LogRange offer_of(const Source& source) const;
+  [[nodiscard]] LogRange first_unpromised(LogRange within) const;
+  [[nodiscard]] LogRange next_claim(const Source& source) const;
 
+  Assembler& assembler_;
   const Origin origin_;
   const ReceiverOptions& options_;
-  const Timeline timeline_;
   const std::function<void(const Error&)> on_failure_;
   std::stop_source closing_;
-  Assembler assembler_;
 
   Mutex mutex_;  // Guards all below.
+  CondVar work_for_fetchers_;
   std::map<std::string, Source> sources_;
   Source& primary_;
+  std::list<Conduit> conduits_;
   std::optional<Route> route_;
-  Source* preferred_ = nullptr;
-  Source* feeder_ = nullptr;  // The preferred one, once it is connected.
   Lsn verified_until_;
   Lsn written_;
-  Lsn frontier_;                 // Nothing from here on was ever claimed.
-  std::map<Lsn, Lsn> returned_;  // What was given back: from, until.
-  Lsn stuck_at_;
-  Instant stuck_since_;
+  Lsn saved_;
+  PositionTrail writing_{1s};
+  std::deque<std::pair<Lsn, Duration>>
+      announced_;     // Of log that is still missing: how far, and when by clock_.
+  Duration clock_{};  // Leaves out pauses of this process.
+  Duration usual_lag_{};
+  bool busy_ = false;                 // The log has come fast enough to need several conduits.
+  Lsn subscribed_from_ = Lsn::max();  // That, while it catches up.
+  Instant judged_at_ = now();
+  Instant newest_answered_;  // When the newest claim that has been met was made.
 
   OnStop<std::function<void()>> forward_stop_;
 };

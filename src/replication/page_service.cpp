@@ -12,11 +12,11 @@
 namespace tideline {
 namespace {
 
-enum Request : MessageType { kBegin = 1, kChangedSince = 2, kRead = 3, kDigest = 4 };
+// Only 0.3.0 asks kChangedSince.
+enum Request : MessageType { kBegin = 1, kChangedSince = 2, kRead = 3, kDigest = 4, kChangedInBrief = 5 };
 
 constexpr std::size_t kPagesPerRead = 1024;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
-constexpr std::size_t kMostRanges = kMaxMessageBytes / sizeof(PageRange);
 constexpr Duration kAnswerTime = 60s;
 
 template <Plain T>
@@ -34,9 +34,35 @@ Result<std::vector<T>> decode_all(ByteView bytes) {
   return values;
 }
 
+// Scattered pages take two or three bytes each, so one message holds a tenth of those of 2 TB.
+Bytes encode_in_brief(std::span<const PageRange> ranges) {
+  Bytes bytes;
+  Encoder out(bytes);
+  std::uint64_t end = 0;
+  for (const auto [first, count] : ranges) {
+    out.put_varint(number_of(first) - end).put_varint(count);
+    end = number_of(first) + count;
+  }
+  return bytes;
+}
+
+Result<std::vector<PageRange>> decode_in_brief(ByteView bytes) {
+  std::vector<PageRange> ranges;
+  std::uint64_t end = 0;
+  for (Decoder in(bytes); !in.finished();) {
+    const std::uint64_t first = end + in.get_varint();
+    ranges.push_back({PageId{first}, in.get_varint()});
+    if (!in.ok()) return malformed();
+    end = first + ranges.back().count;
+  }
+  return ranges;
+}
+
 // The ranges may cover more than changed, so too many for one message are joined in pairs.
-void shorten(std::vector<PageRange>& ranges) {
-  while (ranges.size() > kMostRanges) {
+Bytes encode_ranges(std::vector<PageRange> ranges, bool in_brief) {
+  while (true) {
+    Bytes bytes = in_brief ? encode_in_brief(ranges) : Bytes(bytes_of_all<PageRange>(ranges));
+    if (bytes.size() <= kMaxMessageBytes) return bytes;
     for (std::size_t i = 0; i < ranges.size(); i += 2) {
       const PageRange last = ranges[std::min(i + 1, ranges.size() - 1)];
       ranges[i / 2] = {ranges[i].first, number_of(last.first) + last.count - number_of(ranges[i].first)};
@@ -60,10 +86,9 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
         .put(start.replay_start)
         .put(start.page_count)
         .put_raw(start.history.encode());
-  } else if (request.type == kChangedSince && in.rest().size() == sizeof(Lsn)) {
-    auto ranges = TRY(source.changed_since(in.get<Lsn>()));
-    shorten(ranges);
-    reply = bytes_of_all<PageRange>(ranges);
+  } else if ((request.type == kChangedSince || request.type == kChangedInBrief) &&
+             in.rest().size() == sizeof(Lsn)) {
+    reply = encode_ranges(TRY(source.changed_since(in.get<Lsn>())), request.type == kChangedInBrief);
   } else if (request.type == kRead && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
     const auto pages = TRY(decode_all<PageId>(in.rest()));
     bulk = buffer.first(pages.size() * kPageBytes);
@@ -100,8 +125,9 @@ class PooledPages final : public RemotePages {
     return start;
   }
 
+  // It fails with a node of 0.3.0, whose answer rests on one file and may leave pages out.
   Result<std::vector<PageRange>> changed_since(Lsn since) override {
-    return decode_all<PageRange>(TRY(call(kChangedSince, bytes_of(since))));
+    return decode_in_brief(TRY(call(kChangedInBrief, bytes_of(since))));
   }
 
   Result<Lsn> read(std::span<const PageId> pages, ByteSpan into) override {

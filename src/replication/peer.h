@@ -15,10 +15,10 @@ namespace tideline {
 
 inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 
-// What a version can do beyond 0.2.1. Each end names its own in the handshake, and uses one only if both have
-// it.
-enum class Feature : std::uint64_t { kFeeds = 1 };
-inline constexpr std::uint64_t kAllFeatures = 1;
+// What a version can do. Each end names its own in the handshake, and uses one only if both have it. An end
+// without kFeeds is older than 0.3.0, and is refused.
+enum class Feature : std::uint64_t { kFeeds = 1, kRoom = 2, kShares = 4 };
+inline constexpr std::uint64_t kAllFeatures = 7;
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
 struct PeerIdentity {
@@ -30,10 +30,9 @@ struct PeerIdentity {
   std::uint64_t features = kAllFeatures;
 };
 
-// What a connection is for. It picks the handler, which defines the message types.
+// What a connection is for. It picks the handler, which defines the message types. 2 is retired.
 enum class Purpose : std::uint8_t {
   kStream = 1,
-  kStreamLane = 2,
   kPages = 3,
   kNode = 4,
   kStreamEcho = 5,
@@ -81,6 +80,8 @@ class PeerConnection {
   [[nodiscard]] bool both_have(Feature feature) const {
     return (features_ & std::to_underlying(feature)) != 0;
   }
+  // As it was during the handshake.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] Address peer_address() const { return stream_->peer(); }
 
  private:
@@ -94,6 +95,7 @@ class PeerConnection {
   std::string peer_name_;
   Incarnation peer_incarnation_{};
   std::uint64_t features_ = 0;
+  Duration round_trip_{};
   std::size_t payload_limit_ = kHandshakeMessageBytes;  // Raised once the peer is authenticated.
   Mutex send_mutex_;
   Bytes inbox_ = Bytes(kKiB, '\0');  // Lets one system call fetch a whole small message.

@@ -34,6 +34,7 @@ bool Quorum::awaits(const std::string& seat) const {
 void Quorum::close() {
   const std::lock_guard lock(mutex_);
   confirmed_.close();
+  limit_log();
   heard_.notify_all();
 }
 
@@ -45,6 +46,7 @@ void Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_
   standby = {
       {.name = name, .incarnation = incarnation, .connected = true}, stream_id, seat_of(name, incarnation)};
   record(standby, first);
+  limit_log();
 }
 
 bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack) {
@@ -55,10 +57,29 @@ bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream
   return true;
 }
 
+void Quorum::hear_room(const std::string& name, std::uint64_t stream_id, LogRoom room) {
+  const std::lock_guard lock(mutex_);
+  if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id) standby.progress.room = room;
+  limit_log();
+}
+
+// One standby with room is enough, counted or not: it takes the place of a member that stops flushing.
+void Quorum::limit_log() {
+  std::optional<LogRoom> best;
+  for (const auto& [name, standby] : standbys_) {
+    if (!standby.progress.connected) continue;
+    const LogRoom room = standby.progress.room;
+    best = {std::max(room.for_writes, best.value_or(room).for_writes),
+            std::max(room.for_deletions, best.value_or(room).for_deletions)};
+  }
+  log_.limit_to(only_self_ || confirmed_.closed() ? LogRoom{} : best.value_or(LogRoom{}));
+}
+
 void Quorum::leave(const std::string& name, std::uint64_t stream_id) {
   const std::lock_guard lock(mutex_);
   if (Standby& standby = standbys_.at(name); standby.stream_id == stream_id)
     standby.progress.connected = false;
+  limit_log();
 }
 
 void Quorum::record(Standby& standby, const stream::Ack& ack) {

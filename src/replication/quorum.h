@@ -26,6 +26,7 @@ class Quorum {
             const stream::Ack& first);
   // False once a newer stream has joined under that name.
   [[nodiscard]] bool hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack);
+  void hear_room(const std::string& name, std::uint64_t stream_id, LogRoom room);
   void leave(const std::string& name, std::uint64_t stream_id);
   void on_local_flush();
 
@@ -57,6 +58,7 @@ class Quorum {
   [[nodiscard]] Lsn best_flush(const std::vector<std::string>& members) const;
   [[nodiscard]] bool is_counted(const std::string& name, std::uint64_t stream_id) const;
   void raise_saved();
+  void limit_log();
 
   Log& log_;
   const Lsn timeline_start_;

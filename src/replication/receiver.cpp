@@ -52,20 +52,19 @@ class Receiver final : public LogReceiver, LogObserver {
       log_ = &log;
       hooks_ = std::move(hooks);
     }
-    Intake::Origin origin{self_, address_, stream_id_};
-    if (control_->both_have(Feature::kFeeds)) {
-      origin.pushed_stream.reset();
-      if (options_.server != nullptr) feed_.emplace(*options_.server, log, FeedOptions{});
-      TRY(control_->send(stream::kZoneType, options_.zone, send_deadline()));
-    }
+    assembler_.emplace(log);
+    if (options_.server != nullptr)
+      feed_.emplace(*options_.server, log, FeedOptions{.arrivals = &*assembler_});
+    TRY(control_->send(stream::kZoneType, options_.zone, send_deadline()));
     TRY(stream::send(*control_, stream::Start{log.end()}, send_deadline()));
     log.observe(this);
     report();
-    intake_.emplace(log, std::move(origin), options_, closing_.get_token(),
-                    std::bind_front(&Receiver::give_up, this));
+    intake_.emplace(*assembler_,
+                    Intake::Origin{self_, address_, greeting_.history.newest(), greeting_.log_end}, options_,
+                    closing_.get_token(), std::bind_front(&Receiver::give_up, this));
     threads_.push_back(
         start_task("stream-control", [this](const std::stop_token&) { give_up(listen().error()); }));
-    // The stream does without it, and an older primary does not offer it.
+    // The stream does without it.
     threads_.push_back(start_task("stream-echo", [this](const std::stop_token&) {
       do {
         (void)run_echo();
@@ -130,6 +129,16 @@ class Receiver final : public LogReceiver, LogObserver {
     ack_.oldest_snapshot = state.oldest_snapshot;
     ack_.serving = static_cast<std::uint64_t>(state.serving);
     acknowledge();
+    if (!fenced_ && control_->both_have(Feature::kRoom)) report_room(state);
+  }
+
+  // Log that is not replayed yet may take as much again in pages.
+  void report_room(const StandbyReport& state) {
+    const std::uint64_t owed = state.serving ? log_->saved().get().bytes_since(state.replayed) : 0;
+    const auto less_owed = [&](Lsn until) { return Lsn(until.bytes_since(Lsn(owed))); };
+    const LogRoom room = log_->disk_room();
+    (void)stream::send(*control_, stream::Room{less_owed(room.for_writes), less_owed(room.for_deletions)},
+                       send_deadline());
   }
 
   Result<> listen() {
@@ -148,8 +157,9 @@ class Receiver final : public LogReceiver, LogObserver {
         intake_->follow(TRY(Route::decode(in.rest())), verified_until);
         continue;
       }
-      const stream::Heartbeat beat = TRY(read_heartbeat(message));
-      const PrimaryProgress progress{now(), beat.saved, beat.archived, beat.retention_floor};
+      const auto tip = TRY(stream::decode<stream::Tip>(message));
+      intake_->note(tip);
+      const PrimaryProgress progress{now(), tip.saved, tip.archived, tip.retention_floor};
       {
         const std::lock_guard lock(mutex_);
         primary_ = progress;
@@ -161,18 +171,11 @@ class Receiver final : public LogReceiver, LogObserver {
     }
   }
 
-  Result<stream::Heartbeat> read_heartbeat(const Message& message) {
-    if (message.type != stream::Tip::kType) return stream::decode<stream::Heartbeat>(message);
-    const auto tip = TRY(stream::decode<stream::Tip>(message));
-    intake_->note_written(tip.written);
-    return tip.beat;
-  }
-
   Result<> run_echo() {
     const auto connection = TRY(PeerConnection::connect(self_, address_, Purpose::kStreamEcho,
                                                         send_deadline(), closing_.get_token()));
     const OnStop on_close(closing_.get_token(), [&] { connection->shutdown(); });
-    TRY(stream::send(*connection, stream::JoinLane{stream_id_}, send_deadline()));
+    TRY(stream::send(*connection, stream::JoinEcho{stream_id_}, send_deadline()));
     return echo_probes(*connection, fenced_);
   }
 
@@ -183,8 +186,9 @@ class Receiver final : public LogReceiver, LogObserver {
   const std::uint64_t stream_id_;
   const PrimaryGreeting greeting_;
 
-  Log* log_ = nullptr;  // These four are set once, by start().
+  Log* log_ = nullptr;  // These five are set once, by start().
   ReceiverHooks hooks_;
+  std::optional<Assembler> assembler_;
   std::optional<Feed> feed_;
   std::optional<Intake> intake_;
   Instant next_report_;
@@ -203,8 +207,9 @@ class Receiver final : public LogReceiver, LogObserver {
 
 Result<std::unique_ptr<LogReceiver>> LogReceiver::connect(const PeerIdentity& self, const Address& primary,
                                                           const ReceiverOptions& options, Instant deadline) {
-  if (options.lanes < 1 || options.lanes > stream::kMostLanes) {
-    return fail(ErrorCode::kInvalid, "a stream has 1 to {} lanes, not {}", stream::kMostLanes, options.lanes);
+  if (options.conduits < 1 || options.conduits > stream::kMostConduits) {
+    return fail(ErrorCode::kInvalid, "a stream has 1 to {} conduits, not {}", stream::kMostConduits,
+                options.conduits);
   }
   auto control = TRY(PeerConnection::connect(self, primary, Purpose::kStream, deadline));
   const Message message = TRY(control->receive(deadline));

@@ -42,8 +42,9 @@ struct ReceiverHooks {
 
 struct ReceiverOptions {
   Duration silence_limit = 1s;
-  std::size_t lanes = 4;  // Connections to each source that the log is striped over, 1 to 16.
-  // Another standby that owes log and is silent for so long is passed over. It outlasts one lost packet.
+  std::size_t conduits = 4;  // Connections that much log is striped over, 1 to 16.
+  // Another standby that is late with log for so long is passed over. It outlasts one lost packet. What it
+  // owes is fetched elsewhere after a fraction of that.
   Duration feeder_patience = 250ms;
   std::string zone;
   // Where other standbys may draw log from this one. Optional.

@@ -4,6 +4,19 @@
 #include <tuple>
 
 namespace tideline {
+namespace {
+
+constexpr std::size_t kFewestRelays = 2;  // A single one would send more than a tree's primary.
+constexpr std::size_t kFewestShares = 6;  // One connection carries only a part of what a link does.
+// More than a standby asks for beyond what it has, and than it gains between two plans.
+constexpr std::uint64_t kLeadToHelp = 4 * kOldBytes;
+
+bool can_help(const Place& helper, const Place& place) {
+  if (helper.fit && helper.has_old_log) return &helper != &place;
+  return place.starved && helper.sound && helper.flushed >= place.flushed + kLeadToHelp;
+}
+
+}  // namespace
 
 Bytes Route::encode() const {
   Bytes bytes;
@@ -13,6 +26,9 @@ Bytes Route::encode() const {
     out.put(static_cast<std::uint16_t>(names->size()));
     for (const std::string& name : *names) out.put_sized(name);
   }
+  if (shares.empty()) return bytes;
+  out.put(stripe_bytes);
+  for (const std::string& name : shares) out.put_sized(name);
   return bytes;
 }
 
@@ -24,6 +40,8 @@ Result<Route> Route::decode(ByteView bytes) {
     for (auto left = in.get<std::uint16_t>(); left > 0 && in.ok(); --left)
       names->emplace_back(in.get_sized());
   }
+  if (in.ok() && !in.finished()) route.stripe_bytes = in.get<std::uint64_t>();
+  while (route.stripe_bytes > 0 && in.ok() && !in.finished()) route.shares.emplace_back(in.get_sized());
   if (!in.finished()) return fail(ErrorCode::kCorrupt, "the primary sent a malformed route");
   return route;
 }
@@ -41,10 +59,10 @@ std::map<std::string, Route> plan_routes(const std::string& primary_zone, std::s
   const auto feed_directly = [&](const Place& place) {
     routes[place.name] = {.awaited = place.awaited};
     copies += place.fit ? 1 : 0;
-    if (place.fit && place.relays) feeders.push_back({&place});
+    if (place.fit) feeders.push_back({&place});
   };
   for (const Place& place : standbys) {
-    if (place.awaited || !place.relays) {
+    if (place.awaited) {
       feed_directly(place);
     } else {
       waiting.push_back(&place);
@@ -79,22 +97,34 @@ std::map<std::string, Route> plan_routes(const std::string& primary_zone, std::s
     if (place->fit) feeders.push_back({place, best->depth + 1});
   }
 
-  // The sync set helps only those that are far behind, and then one member is left to the commits if others
-  // can help.
-  std::erase_if(feeders, [](const Feeder& feeder) { return !feeder.place->has_old_log; });
-  const auto spared = std::ranges::max_element(
-      feeders, {}, [](const Feeder& feeder) { return std::pair(feeder.place->awaited, feeder.feeds); });
-  if (feeders.size() > kDirectCopies && spared->place->awaited) feeders.erase(spared);
   for (const Place& place : standbys) {
+    Route& route = routes[place.name];
     for (const Place& other : standbys) {
-      if (other.awaited) routes[place.name].sync_set.push_back(other.name);
+      if (other.awaited) route.sync_set.push_back(other.name);
+      if (can_help(other, place)) route.helpers.push_back(other.name);
     }
-    for (const Feeder& feeder : feeders) {
-      if (!place.awaited && place.relays && feeder.place != &place && !(place.fit && feeder.place->awaited))
-        routes[place.name].helpers.push_back(feeder.place->name);
-    }
+    if (place.starved && place.takes_shares) route.helpers.emplace_back();
   }
   return routes;
+}
+
+void weave_mesh(std::map<std::string, Route>& routes, std::span<const Place> standbys,
+                std::uint64_t stripe_bytes) {
+  if (!std::ranges::all_of(standbys, &Place::takes_shares)) return;
+  std::vector<const Place*> relays;
+  for (const Place& place : standbys) {
+    if (place.may_relay) relays.push_back(&place);
+  }
+  if (relays.size() < kFewestRelays) return;
+  const std::size_t count = (kFewestShares + relays.size() - 1) / relays.size() * relays.size();
+  for (const Place& place : standbys) {
+    Route& route = routes.at(place.name);
+    route.stripe_bytes = stripe_bytes;
+    for (std::size_t share = 0; share < count; ++share) {
+      const Place* relay = relays[share % relays.size()];
+      route.shares.push_back(relay == &place ? "" : relay->name);
+    }
+  }
 }
 
 }  // namespace tideline

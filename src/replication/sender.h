@@ -9,34 +9,21 @@
 
 #include "log/log.h"
 #include "replication/peer_server.h"
+#include "replication/progress.h"
 
 namespace tideline {
-
-// What a standby last said. It is kept after the standby disconnects.
-struct StandbyProgress {
-  std::string name;
-  Incarnation incarnation{};
-  bool connected = false;
-  Instant last_heard;
-  Lsn flushed;  // Under this primary's history. It can fall, if the standby returns on an older disk.
-  Lsn replayed;
-  Lsn oldest_snapshot;
-  bool serving = false;
-  bool keeps_up = false;
-  bool relays = false;    // It is newer than 0.2.1, so it can feed others and archive.
-  bool outdated = false;  // It is connected, and known not to be.
-  std::string feeder;     // The standby that it is told to draw its log from; empty for the primary.
-  std::size_t feeds = 0;  // How many are told to draw from it.
-};
 
 struct SenderOptions {
   Duration heartbeat = 100ms;
   Duration silence_limit = 3s;  // A standby that says nothing for this long is disconnected.
+  Duration lag_limit = 1s;      // See Lag.
   std::string zone;
   // Opens the archive for one standby that needs log which the node no longer has. Optional.
   std::function<std::unique_ptr<LogSource>(std::stop_token)> open_archive;
   // A standby connected or left. Runs on the sender's threads, and must only wake someone.
   std::function<void()> on_change;
+  // See StandbyProgress::limps. It must not wait. Optional.
+  std::function<bool(const std::string& name)> limps;
   // Asked before a standby is greeted; an error turns it away. It may wait. Optional.
   std::function<Result<>(const PeerConnection&, const std::stop_token&)> admit;
 };
@@ -70,6 +57,8 @@ class LogSender {
 
   // For the standbys' retention: the archive's end, and the oldest log that anyone in the shard needs.
   virtual void announce(Lsn archived, Lsn retention_floor) = 0;
+  // Who uploads the archive. It is asked to pass no log on, if the others can.
+  virtual void set_archiver(std::string name) = 0;
   // The oldest log that each member, and under the empty name the archive, still needs.
   virtual void set_needs(std::map<std::string, Lsn> needs) = 0;
   // Every standby that has streamed from this sender.

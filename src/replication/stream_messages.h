@@ -1,14 +1,11 @@
 // What primary and standby say to each other. Internal to this folder.
 //
-// A stream is one control connection to the primary, and lanes to any nodes' feeds. Lanes carry only log, so
-// heartbeats, acknowledgements and probes never queue behind it.
+// A stream is one control connection to the primary, and conduits to any nodes' feeds. Conduits carry only
+// log, so heartbeats, acknowledgements and probes never queue behind it.
 //
-//   control: Greeting ->, <- Zone, <- Start, then Route ->, Tip ->, Probe -> and <- Ack in any order
-//   lane:    <- Want, then Chunk -> until that range is sent, and again
-//   echo:    <- JoinLane, then Probe -> and the same Probe back; see echo.h
-//
-// Without Feature::kFeeds there is no Zone or Route, and a Heartbeat for each Tip. A lane then goes to the
-// primary and says JoinLane, which asks for all the log from the Start on.
+//   control: Greeting ->, <- Zone, <- Start, then Route ->, Tip ->, Probe ->, <- Room and <- Ack in any order
+//   conduit: <- Want, then Chunk -> until that range is sent, and again; or <- Subscribe, then Chunk -> for
+//   ever echo:    <- JoinEcho, then Probe -> and the same Probe back; see echo.h
 #pragma once
 
 #include <type_traits>
@@ -19,7 +16,7 @@
 
 namespace tideline::stream {
 
-inline constexpr std::size_t kMostLanes = 16;
+inline constexpr std::size_t kMostConduits = 16;
 inline constexpr std::size_t kChunkBytes = kMiB;
 
 inline constexpr MessageType kGreetingType = 1;  // A Greeting, then the encoded history.
@@ -34,13 +31,6 @@ struct Greeting {
 struct Start {
   static constexpr MessageType kType = 2;
   Lsn from;
-};
-
-struct Heartbeat {
-  static constexpr MessageType kType = 3;
-  Lsn saved;
-  Lsn archived;
-  Lsn retention_floor;
 };
 
 // Asks whether the standby still follows. The answer is an Ack with the same number.
@@ -58,7 +48,7 @@ struct Ack {
   std::uint64_t serving;
 };
 
-struct JoinLane {
+struct JoinEcho {
   static constexpr MessageType kType = 6;
   std::uint64_t stream_id;
 };
@@ -73,9 +63,12 @@ struct Chunk {
 inline constexpr MessageType kZoneType = 8;   // The standby's zone.
 inline constexpr MessageType kRouteType = 9;  // The end of the log to be verified, then the encoded Route.
 
+// The heartbeat.
 struct Tip {
   static constexpr MessageType kType = 10;
-  Heartbeat beat;
+  Lsn saved;
+  Lsn archived;
+  Lsn retention_floor;
   Lsn written;
 };
 
@@ -85,6 +78,39 @@ struct Want {
   Lsn from;
   Lsn until;
   std::uint64_t verified;  // Then both positions are record boundaries.
+};
+
+// Follows each report, between ends that have Feature::kRoom. See LogRoom.
+struct Room {
+  static constexpr MessageType kType = 12;
+  Lsn for_writes;
+  Lsn for_deletions;
+};
+
+// The log is cut into stripes from position 0. A share is one in every `count` of them.
+struct Share {
+  std::uint64_t stripe_bytes;
+  std::uint32_t index;
+  std::uint32_t count;
+
+  [[nodiscard]] Lsn first_from(Lsn position) const {
+    const std::uint64_t stripe = position.offset() / stripe_bytes;
+    const std::uint64_t others = (count - stripe % count + index) % count;
+    return others == 0 ? position : Lsn((stripe + others) * stripe_bytes);
+  }
+  [[nodiscard]] Lsn stripe_end(Lsn position) const {
+    return Lsn((position.offset() / stripe_bytes + 1) * stripe_bytes);
+  }
+  bool operator==(const Share&) const = default;
+};
+
+// Needs Feature::kShares.
+struct Subscribe {
+  static constexpr MessageType kType = 13;
+  Timeline timeline;
+  Lsn from;
+  Share share;
+  std::uint64_t awaited;  // By commits, so nothing is held back to make larger chunks.
 };
 
 template <class Body>

@@ -1,1 +1,1 @@
-tideline_module(repo USES redo pages log base PACKAGES libzstd libcrypto libcurl pugixml re2)
+tideline_module(repo USES redo pages log base PACKAGES libzstd libcrypto libcurl pugixml LIBRARIES libre2.a)

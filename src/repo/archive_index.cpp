@@ -70,7 +70,10 @@ bool Claim::allows(const History& other) const {
 }
 
 std::string Gap::describe() const {
-  return fmt::format("the archive has a gap from {} to {}: {} is missing", from, to, object);
+  // The whole name is known only of an object that is there.
+  const bool is_there = ChunkName::parse(object.substr(object.rfind('/') + 1)).has_value();
+  return fmt::format("the archive has a gap from {} to {}: {} is {}", from, to, object,
+                     is_there ? "damaged" : "missing");
 }
 
 Result<ArchiveIndex> ArchiveIndex::open(Repository& repository, History history,
@@ -136,6 +139,7 @@ Result<> ArchiveIndex::record_claim(Repository& repository, const Claim& claim, 
 ArchiveIndex ArchiveIndex::copy_for_another_thread() const {
   ArchiveIndex copy(*repository_, history_, stop_);
   copy.streams_ = streams_;
+  copy.damaged_ = damaged_;
   return copy;
 }
 
@@ -190,10 +194,32 @@ Result<std::optional<Chunk>> ArchiveIndex::first_past(Stream& stream, Lsn positi
   return std::nullopt;
 }
 
-Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
+Result<std::optional<Chunk>> ArchiveIndex::first_sound_past(Stream& stream, Lsn position) {
+  auto chunk = TRY(first_past(stream, position));
+  while (chunk && is_damaged(*chunk)) chunk = TRY(first_past(stream, chunk->end));
+  return chunk;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::damaged_at(Lsn position) {
   for (Stream& stream : streams_) {
     if (stream.name.first > position) continue;
     auto chunk = TRY(first_past(stream, position));
+    if (chunk && chunk->start <= position && is_damaged(*chunk)) return chunk;
+  }
+  return std::nullopt;
+}
+
+// A damaged chunk was once uploaded whole, so it is a gap and not the end.
+Result<Lsn> ArchiveIndex::end() {
+  Lsn end = TRY(reach(TRY(confirmed())));
+  while (const auto chunk = TRY(damaged_at(end))) end = TRY(reach(chunk->usable_end));
+  return end;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
+  for (Stream& stream : streams_) {
+    if (stream.name.first > position) continue;
+    auto chunk = TRY(first_sound_past(stream, position));
     if (chunk && chunk->start <= position) return chunk;
   }
   return std::nullopt;
@@ -204,7 +230,7 @@ Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position) {
   if (best) return best;
   for (Stream& stream : std::views::reverse(streams_)) {
     if (best && stream.name.first >= best->start) continue;
-    auto chunk = TRY(first_past(stream, position));
+    auto chunk = TRY(first_sound_past(stream, position));
     if (chunk && (!best || chunk->start < best->start)) best = std::move(chunk);
   }
   return best;
@@ -326,6 +352,7 @@ Result<std::vector<Gap>> ArchiveIndex::gaps(Lsn from, Lsn to) {
 }
 
 Result<Gap> ArchiveIndex::gap_between(Lsn from, Lsn to) {
+  if (const auto chunk = TRY(damaged_at(from))) return Gap{from, to, chunk->key};
   const auto writer = std::ranges::find_if(
       streams_, [&](const Stream& stream) { return stream.name.first <= from && from < stream.usable_end; });
   if (writer == streams_.end()) return Gap{from, to, "an object"};

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "repo/chunk.h"
@@ -54,6 +55,9 @@ class ArchiveIndex {
   // Newest first.
   [[nodiscard]] const std::vector<Stream>& streams() const { return streams_; }
 
+  // From now on these objects count as missing, as an empty one always does.
+  void distrust(std::set<std::string> keys) { damaged_ = std::move(keys); }
+
   // A chunk that holds the byte at `position`.
   [[nodiscard]] Result<std::optional<Chunk>> covering(Lsn position);
   // That, or else the first chunk past a hole.
@@ -63,7 +67,7 @@ class ArchiveIndex {
   // Where the unbroken log from `from` ends, looking no further than `until`.
   [[nodiscard]] Result<Lsn> reach(Lsn from, Lsn until = Lsn::max());
   // Zero for an empty archive. Chunks past it belong to uploads that never finished.
-  [[nodiscard]] Result<Lsn> end() { return reach(TRY(confirmed())); }
+  [[nodiscard]] Result<Lsn> end();
   // kCorrupt, naming the gap, unless all log from `from` to `to` is there.
   [[nodiscard]] Result<> require(Lsn from, Lsn to);
   // The same, with many listings at once. If there are more than `most_batches`, it looks at the first and
@@ -97,6 +101,11 @@ class ArchiveIndex {
   Result<const std::vector<Chunk>*> chunks(const StreamName& stream, Lsn batch);
   // The first chunk of the stream that ends past `position`.
   Result<std::optional<Chunk>> first_past(Stream& stream, Lsn position);
+  Result<std::optional<Chunk>> first_sound_past(Stream& stream, Lsn position);
+  Result<std::optional<Chunk>> damaged_at(Lsn position);
+  [[nodiscard]] bool is_damaged(const Chunk& chunk) const {
+    return chunk.stored_bytes == 0 || damaged_.contains(chunk.key);
+  }
   Result<Gap> gap_between(Lsn from, Lsn to);
 
   Repository* repository_;
@@ -104,6 +113,7 @@ class ArchiveIndex {
   Claim claim_;
   std::stop_token stop_;
   std::vector<Stream> streams_;
+  std::set<std::string> damaged_;
   std::map<std::string, std::vector<Chunk>> listed_;  // By batch folder.
 };
 

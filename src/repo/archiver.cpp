@@ -21,15 +21,17 @@ constexpr Duration kFirstRetry = 50ms;
 constexpr Duration kSlowestRetry = 2s;
 constexpr std::size_t kUploadsWhileFailing = 4;
 constexpr Duration kSpareMemoryStays = 10s;
+constexpr std::uint64_t kMostHiddenMarkers = 2000;  // See Repository::keeps_removed().
 
 class StreamArchiver final : public Archiver {
  public:
   StreamArchiver(std::shared_ptr<Repository> repository, Log& log, const ArchiveOptions& options,
-                 IfAbsent if_absent)
+                 IfAbsent if_absent, std::shared_ptr<Leftover> leftover)
       : repository_(std::move(repository)),
         log_(log),
         options_(options),
         history_(log.history()),
+        leftover_(std::move(leftover)),
         if_absent_(if_absent),
         thread_(start_task("archiver", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -89,6 +91,7 @@ class StreamArchiver final : public Archiver {
       Slot* slot = take_slot(slots, stop);
       auto cut = slot != nullptr ? cut_chunk(slot->records, stop) : std::nullopt;
       if (!cut) return;
+      if (leftover_) leftover_->wait_to_send(slot->records.size(), stop);
       slot->upload = start_task("archive-put", [this, slot, cut = *std::move(cut),
                                                 stop](const std::stop_token&) { upload(cut, *slot, stop); });
     }
@@ -149,6 +152,7 @@ class StreamArchiver final : public Archiver {
       connected.error().message += ", or begin a new one with `tideline backup init`";
     }
     TRY(std::move(connected));
+    if_absent_ = IfAbsent::kWait;
     TRY(require_admitted(*repository_, history_, stop));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, stop));
     const Lsn end = TRY(archive.end());
@@ -197,9 +201,11 @@ class StreamArchiver final : public Archiver {
     if (!persist(stop, [&] { return read_chunk(log_, next_, saved, options_, records); }))
       return std::nullopt;
 
-    const bool stream_is_full =
-        chunks_cut_ != 0 && chunks_cut_ % (options_.chunks_in_batch * options_.batches_in_stream) == 0;
-    if (stream_is_full && !persist(stop, [&] { return begin_stream(stop); })) return std::nullopt;
+    if (chunks_cut_ == options_.chunks_in_batch * options_.batches_in_stream ||
+        hidden_markers_ >= kMostHiddenMarkers) {
+      if (!persist(stop, [&] { return begin_stream(stop); })) return std::nullopt;
+      chunks_cut_ = hidden_markers_ = 0;
+    }
     if (chunks_cut_++ % options_.chunks_in_batch == 0) batch_ = next_;
     Cut cut{next_, archived_.get(), stream_.batch_folder(batch_), finder_->keys_for(records.view(), next_)};
     next_ = next_ + records.size();
@@ -239,7 +245,8 @@ class StreamArchiver final : public Archiver {
       const std::string key = stream_.end_key(seen);
       lock.unlock();
       if (!persist(stop, [&] { return repository_->put(key, {}, stop); })) return;
-      if (!previous.empty()) (void)repository_->remove(previous, stop);
+      if (!previous.empty() && repository_->remove_all({&previous, 1}, stop).value_or(0) > 0)
+        ++hidden_markers_;
       previous = key;
       marked_.raise(seen);
     }
@@ -271,16 +278,18 @@ class StreamArchiver final : public Archiver {
   Log& log_;
   const ArchiveOptions options_;
   const History history_;
-  const IfAbsent if_absent_;
+  const std::shared_ptr<Leftover> leftover_;
   Watermark archived_;
-  Watermark marked_;  // By an end marker.
+  Watermark marked_;                               // By an end marker.
+  std::atomic<std::uint64_t> hidden_markers_ = 0;  // Removed from this stream, but kept by the bucket.
 
   // Only the task that cuts uses these.
+  IfAbsent if_absent_;
   const std::uint64_t nonce_ = StreamName::new_nonce();
   std::optional<LandmarkFinder> finder_;
   Lsn next_;
   Lsn batch_;
-  std::uint64_t chunks_cut_ = 0;
+  std::uint64_t chunks_cut_ = 0;  // In this stream.
 
   mutable Mutex mutex_;  // Guards the rest.
   StreamName stream_;
@@ -300,8 +309,10 @@ class StreamArchiver final : public Archiver {
 }  // namespace
 
 std::unique_ptr<Archiver> Archiver::start(std::shared_ptr<Repository> repository, Log& log,
-                                          const ArchiveOptions& options, IfAbsent if_absent) {
-  return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent);
+                                          const ArchiveOptions& options, IfAbsent if_absent,
+                                          std::shared_ptr<Leftover> leftover) {
+  return std::make_unique<StreamArchiver>(std::move(repository), log, options, if_absent,
+                                          std::move(leftover));
 }
 
 }  // namespace tideline::repo

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "log/log.h"
+#include "repo/leftover.h"
 #include "repo/repository.h"
 
 namespace tideline::repo {
@@ -22,10 +23,12 @@ class Archiver {
   // What to do about a place without a repository, which may be an unmounted disk.
   enum class IfAbsent : bool { kCreate, kWait };
 
-  // Start it after Log::start_timeline(); it waits until that record is saved.
+  // Start it after Log::start_timeline(); it waits until that record is saved. `leftover` paces it while it
+  // has a backlog.
   static std::unique_ptr<Archiver> start(std::shared_ptr<Repository> repository, Log& log,
                                          const ArchiveOptions& options,
-                                         IfAbsent if_absent = IfAbsent::kCreate);
+                                         IfAbsent if_absent = IfAbsent::kCreate,
+                                         std::shared_ptr<Leftover> leftover = nullptr);
   virtual ~Archiver() = default;
 
   // The repository durably holds the log up to here. Zero until the archive's end has been found.

@@ -45,6 +45,15 @@ class Runner final : public BackupRunner {
 
   Result<BackupProgress> progress(const std::string& id) const override { return TRY(find(id))->progress(); }
 
+  std::map<std::string, BackupProgress> running() const override {
+    std::map<std::string, BackupProgress> all;
+    const std::lock_guard lock(mutex_);
+    for (const auto& [id, job] : jobs_) {
+      if (BackupProgress progress = job->progress(); !progress.finished()) all[id] = std::move(progress);
+    }
+    return all;
+  }
+
   void cancel(const std::string& id) override {
     if (const auto job = find(id)) (*job)->cancel();
   }

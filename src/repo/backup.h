@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 
 #include "pages/source.h"
 #include "repo/backup_list.h"
+#include "repo/leftover.h"
 
 namespace tideline::repo {
 
@@ -59,7 +61,9 @@ struct BackupSource {
   std::function<void(const std::stop_token&)> hurry_archive;
   // Optional: whether the node is the primary. While it is, the backup gives way to commits.
   std::function<bool()> takes_commits;
-  // Optional: Space::free_pages(), which are then left out.
+  // Optional: paces uploads while the log moves.
+  std::shared_ptr<Leftover> leftover;
+  // Optional: Space::free_pages(), which a full backup then leaves out.
   std::function<Result<FreePages>(PageSource&, std::uint64_t page_count)> free_pages;
   // Optional: calls BackupRunner::help() on that node.
   std::function<Result<Bytes>(const std::string& node, ByteView share, const std::stop_token&)> ask_helper;
@@ -79,6 +83,8 @@ class BackupRunner {
   [[nodiscard]] virtual Result<Bytes> help(ByteView share, const std::stop_token& stop) = 0;
   // kNotFound unless the backup runs here, or lately did.
   [[nodiscard]] virtual Result<BackupProgress> progress(const std::string& id) const = 0;
+  // By id.
+  [[nodiscard]] virtual std::map<std::string, BackupProgress> running() const = 0;
   // The backup then ends as failed.
   virtual void cancel(const std::string& id) = 0;
   // Until the backup has finished.

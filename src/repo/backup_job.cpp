@@ -118,7 +118,7 @@ Result<Outcome> BackupJob::attempt() {
   const Task keeper = start_task("backup-lease", [this](const auto& stop) { keep_lease(stop); });
   TRY(fault_point("backup.after_lease"));
   const auto earlier = TRY(folder_.plan());
-  const BackupPlan plan = earlier ? *earlier : TRY(folder_.propose(TRY(make_plan())));
+  const BackupPlan plan = earlier ? *earlier : TRY(begin());
   TRY(fault_point("backup.after_plan"));
   const Outcome manifest = TRY(copy(plan));
   TRY(fault_point("backup.before_manifest"));
@@ -126,6 +126,15 @@ Result<Outcome> BackupJob::attempt() {
   TRY(fault_point("backup.after_manifest"));
   if (standing.complete() && !TRY(folder_.plan())) standing.failure = "it expired while its node was stalled";
   return standing;
+}
+
+Result<BackupPlan> BackupJob::begin() {
+  const BackupPlan plan = TRY(make_plan());
+  if (!plan.parent.empty()) {
+    const auto marked = patient_->put(folder_.key(BackupFolder::kExact), {}, stop_);
+    if (!marked && marked.error().code != ErrorCode::kExists) return fail(marked.error());
+  }
+  return folder_.propose(plan);
 }
 
 Result<BackupPlan> BackupJob::make_plan() {
@@ -157,7 +166,8 @@ Result<BackupPlan> BackupJob::make_plan() {
                    chain.error().message);
     return plan;
   }
-  const BackupPlan parent = TRY(chain).back().plan;
+  if (!std::ranges::all_of(TRY(chain), &BackupLink::exact)) return plan;
+  const BackupPlan& parent = chain->back().plan;
   plan.parent = newest->id;
   plan.since = parent.start.position;
   plan.page_count = std::max(plan.page_count, parent.page_count);
@@ -190,7 +200,8 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   }
 
   enter(Phase::kAwaitingArchive);
-  Outcome manifest{.plan = plan, .pieces_nonce = random_id(), .bytes_read = counters_.read};
+  const bool exact = !plan.parent.empty() && TRY(folder_.contents()).begun_exact;
+  Outcome manifest{.plan = plan, .pieces_nonce = Outcome::new_nonce(exact), .bytes_read = counters_.read};
   for (const Piece& piece : pieces) {
     end = std::max(end, piece.mark);
     manifest.stored_bytes += piece.stored_bytes;

@@ -30,6 +30,7 @@ class BackupJob {
   void run(const std::stop_token& shutdown);
   [[nodiscard]] std::optional<std::string> refusal_of_a_copy() const;
   Result<Outcome> attempt();
+  Result<BackupPlan> begin();
   Result<BackupPlan> make_plan();
   Result<Outcome> copy(const BackupPlan& plan);
   Result<> await_archive(const History& history, Lsn from, Lsn to);

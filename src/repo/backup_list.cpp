@@ -18,6 +18,7 @@ void apply_plan(const BackupPlan& plan, BackupInfo& info) {
   info.parent = plan.parent;
   info.start = plan.start.position;
   info.timeline = plan.start.timeline;
+  info.start_timeline = plan.start.timeline.number;
   info.started_at = plan.started_at;
 }
 
@@ -37,6 +38,7 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kPlan));
     }
     info.state = BackupState::kComplete;
+    info.exact = manifest.exact();
     info.end = manifest.end.position;
     info.timeline = manifest.end.timeline;
     info.ended_at = manifest.ended_at;
@@ -107,7 +109,8 @@ Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::
   }));
   std::erase_if(backups, [](const BackupInfo& info) { return info.id.empty(); });
   std::ranges::sort(backups, {}, [](const BackupInfo& info) {
-    return std::tuple(info.start.value_or(Lsn::max()), info.started_at, std::string_view(info.id));
+    return std::tuple(!info.start, info.start_timeline, info.start, info.started_at,
+                      std::string_view(info.id));
   });
   return backups;
 }

@@ -20,13 +20,15 @@ struct BackupInfo {
   BackupState state = BackupState::kFailed;
   std::string parent;        // Empty for a full backup.
   std::optional<Lsn> start;  // Where replay begins. Absent in a backup's first moments.
-  Lsn end;                   // The end mark, once it is complete: the earliest position that it restores to.
-  Timeline timeline;         // Of the end mark, or else of the start.
+  std::uint64_t start_timeline = 0;
+  Lsn end;            // The end mark, once it is complete: the earliest position that it restores to.
+  Timeline timeline;  // Of the end mark, or else of the start.
   WallTime started_at;
   std::optional<WallTime> ended_at;
   std::uint64_t bytes = 0;       // As stored.
   std::uint64_t bytes_read = 0;  // Of pages, from the nodes.
   std::string failure;
+  bool exact = true;     // See Outcome::exact().
   bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
 
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
@@ -34,9 +36,12 @@ struct BackupInfo {
   [[nodiscard]] bool restorable_on(const History& history) const {
     return state == BackupState::kComplete && history.timeline_until(end) == timeline;
   }
+  [[nodiscard]] bool abandoned_by(const History& history) const {
+    return state == BackupState::kComplete && !history.entries().empty() && !restorable_on(history);
+  }
 };
 
-// Oldest first, in log order.
+// Oldest first: in log order within a history, and those that were given up before their successors.
 [[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
                                                            const std::stop_token& stop);
 

@@ -29,6 +29,7 @@ constexpr std::size_t kBlockBytes = 256 * kKiB;
 // Data that saves less than an eighth is not worth the processor time, and its neighbours are likely
 // the same: after such a block, ever more are stored raw without trying, up to this many.
 constexpr std::size_t kMaxSkippedBlocks = 15;
+constexpr std::size_t kSampleBytes = 32 * kKiB;  // In doubt, so much of a block is tried first.
 
 // Up to about 100 microseconds of work each.
 constexpr std::size_t kCompressionStepBytes = 64 * kKiB;
@@ -55,6 +56,7 @@ char* write_blocks(ByteView contents, char* out, int level, Pace pace) {
   const Compressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   std::size_t to_skip = 0;
   std::size_t last_skip = 0;
+  bool compressed_last = false;
   for (std::size_t at = 0; at < contents.size(); at += kBlockBytes, end_step(pace)) {
     const ByteView block = contents.substr(at, kBlockBytes);
     char* body = out + sizeof(BlockLength);
@@ -62,7 +64,10 @@ char* write_blocks(ByteView contents, char* out, int level, Pace pace) {
     if (to_skip > 0) {
       --to_skip;
     } else if (level != 0) {
-      size = compress(context, block, body, level, pace);
+      const bool promising = compressed_last || block.size() <= kSampleBytes ||
+                             compress(context, block.substr(0, kSampleBytes), body, level, pace) != 0;
+      if (promising) size = compress(context, block, body, level, pace);
+      compressed_last = size != 0;
       to_skip = last_skip = size != 0 ? 0 : std::min(4 * last_skip + 3, kMaxSkippedBlocks);
     }
     if (size == 0) size = block.copy(body, block.size());

@@ -22,6 +22,11 @@ class CommitLister {
     to_ = std::min(query_.to, log_.end());
     if (query_.until) to_ = std::min(to_, TRY(log_.shortly_after(*query_.until)));
     if (from_ >= to_) return found_;
+    kept_from_ =
+        std::max(TRY(log_.archive().expired_before()),
+                 std::ranges::min(log_.archive().streams(), {}, [](const ArchiveIndex::Stream& stream) {
+                   return stream.name.first;
+                 }).name.first);
     std::vector<Lsn> bounds = TRY(log_.archive().batch_starts(from_, to_));
     bounds.push_back(to_);
     // It looks at ever more at once, since what is sought is usually recent.
@@ -42,8 +47,10 @@ class CommitLister {
   Result<std::vector<Chunk>> chunks_between(std::span<const Lsn> bounds) {
     const Lsn indexed_from = log_.archive().indexed_from();
     std::vector<std::vector<Chunk>> parts(bounds.size() - 1);
+    std::vector<std::vector<Gap>> gaps(parts.size());
     TRY(parallel_for("archive-list", kListingsAtOnce, parts.size(), [&](std::size_t part) -> Result<> {
       ArchiveIndex archive = log_.archive().copy_for_another_thread();
+      if (query_.on_gap) gaps[part] = TRY(archive.gaps(std::max(bounds[part], kept_from_), bounds[part + 1]));
       for (Lsn position = bounds[part]; position < bounds[part + 1];) {
         auto chunk = TRY(archive.at_or_after(position));
         if (!chunk || chunk->start >= bounds[part + 1]) break;
@@ -54,6 +61,7 @@ class CommitLister {
       }
       return {};
     }));
+    for (const Gap& gap : std::views::join(gaps)) query_.on_gap(gap);
     std::vector<Chunk> chunks;
     for (std::vector<Chunk>& part : parts) std::ranges::move(part, std::back_inserter(chunks));
     return chunks;
@@ -100,6 +108,7 @@ class CommitLister {
   const std::stop_token stop_;
   Lsn from_;
   Lsn to_;
+  Lsn kept_from_;  // Earlier log is not lost, but expired or older than the repository.
   Lsn seen_from_ = Lsn::max();
   std::array<std::array<Blob, 2>, kChunksAtOnce> buffers_;
   std::vector<ArchivedCommit> found_;  // Newest first.

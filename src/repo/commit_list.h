@@ -16,6 +16,7 @@ struct CommitQuery {
   std::size_t limit = 0;
   std::function<Result<bool>(const ArchivedCommit&)> wanted;
   std::function<void(std::uint64_t done_bytes, std::uint64_t total_bytes)> on_progress;
+  std::function<void(const Gap&)> on_gap;  // Log in the range that the archive has lost. Optional.
 };
 
 // The newest commits that fit, oldest first. Log that the archive lacks is passed over.

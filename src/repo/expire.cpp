@@ -98,6 +98,19 @@ class Expirer {
     return !TRY(standing).complete();
   }
 
+  // A lease from the future says nothing by itself, but a node that lives renews it.
+  Result<bool> runs_by_a_fast_clock(const std::string& id) {
+    const BackupFolder folder(repository_, id, stop_);
+    const auto before = TRY(folder.contents()).lease;
+    if (!before || before->until < wall_now()) return false;
+    for (const Instant deadline = now() + BackupOptions().lease; now() < deadline;) {
+      if (!sleep_for(200ms, stop_)) return fail(ErrorCode::kStopped, "stopped");
+      const auto lease = TRY(folder.contents()).lease;
+      if (!lease || lease->until != before->until) return true;
+    }
+    return false;
+  }
+
   void spare_log(Lsn from, std::string_view user) {
     if (from >= expiry_.log_kept_from) return;
     expiry_.log_kept_from = from;
@@ -139,6 +152,7 @@ class Expirer {
     for (const BackupInfo& backup : backups) {
       listed_.insert(backup.id);
       bool failed = backup.state == BackupState::kFailed && !backup.damaged;
+      if (failed && !backup.ended_at && TRY(runs_by_a_fast_clock(backup.id))) failed = false;
       const Result<bool> fenced = failed && !backup.ended_at ? fence(backup.id) : true;
       if (lacks_room(fenced)) {
         failed = false;  // It stays until the next time, like one that runs.
@@ -165,6 +179,11 @@ class Expirer {
     const auto contents = TRY(BackupFolder(repository_, id, stop_).contents());
     if (contents.expired) return held_ == Lsn::max();  // It may have been marked just as a reader began.
     if (contents.lease || contents.has_plan) return false;
+    // Some servers go on listing a folder whose objects are all behind delete markers.
+    const BackupFolder folder(repository_, id, stop_);
+    if (TRY(repository_.list(folder.path(), stop_)).objects.empty() &&
+        TRY(repository_.list(folder.key(BackupFolder::kPages), stop_)).objects.empty())
+      return false;
     const Result<bool> fenced = fence(id);
     return lacks_room(fenced) ? false : fenced;
   }

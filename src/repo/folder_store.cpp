@@ -47,7 +47,7 @@ std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
 // The blocking calls.
 class Folder {
  public:
-  explicit Folder(Path root) : root_(std::move(root)) {}
+  Folder(Path root, Urgency read_urgency) : root_(std::move(root)), read_urgency_(read_urgency) {}
 
   Result<> create() {
     TRY(fault_point("repo.store"));
@@ -76,7 +76,7 @@ class Folder {
 
   Result<Blob> get(const std::string& key, Blob into) {
     TRY(fault_point("repo.store"));
-    const File file = TRY(File::open(root_ / key, {.direct = true}));
+    const File file = TRY(File::open(root_ / key, {.urgency = read_urgency_, .direct = true}));
     const std::uint64_t size = TRY(file.size());
     if (size > kMaxObjectBytes) return fail(ErrorCode::kCorrupt, "{} is damaged: it is too large", key);
     into.resize(size);
@@ -84,6 +84,13 @@ class Folder {
       return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
     }
     return into;
+  }
+
+  Result<bool> has(const std::string& key) {
+    TRY(fault_point("repo.store"));
+    const Result<PathFacts> facts = examine(root_ / key);
+    if (!facts && facts.error().code != ErrorCode::kNotFound) return fail(facts.error());
+    return facts.has_value();
   }
 
   Result<Listing> list(const std::string& folder) {
@@ -151,7 +158,10 @@ class Folder {
     Result<> renamed;
     // Expiry may remove an empty folder at any moment.
     for (int attempt = 0; attempt < 8; ++attempt) {
-      renamed = attempt == 0 && remembers(folder) ? Result<>() : make_folder(folder);
+      const bool known = attempt == 0 && remembers(folder);
+      if (!known)
+        TRY(examine(temporary));  // Else the disk has gone, and folders would litter its mount point.
+      renamed = known ? Result<>() : make_folder(folder);
       if (renamed) renamed = rename_file_if_absent(temporary, root_ / key);
       if (renamed || renamed.error().code != ErrorCode::kNotFound) break;
     }
@@ -180,13 +190,15 @@ class Folder {
   }
 
   const Path root_;
+  const Urgency read_urgency_;
   Mutex mutex_;
   std::set<Path> durable_folders_;  // Guarded by mutex_.
 };
 
 class FolderStore final : public Store {
  public:
-  explicit FolderStore(const Path& root) : folder_(std::make_shared<Folder>(root)) {}
+  FolderStore(const Path& root, Urgency read_urgency)
+      : folder_(std::make_shared<Folder>(root, read_urgency)) {}
 
   Result<> create(const std::stop_token& stop) override {
     return abandonable(stop, [folder = folder_] { return folder->create(); });
@@ -203,6 +215,9 @@ class FolderStore final : public Store {
       return folder->get(key, memory);
     }));
     return {};
+  }
+  Result<bool> has(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->has(key); });
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
                                  std::span<const std::string> /*shares*/) override {
@@ -223,6 +238,8 @@ class FolderStore final : public Store {
 
 }  // namespace
 
-std::unique_ptr<Store> open_folder_store(const Path& root) { return std::make_unique<FolderStore>(root); }
+std::unique_ptr<Store> open_folder_store(const Path& root, Urgency read_urgency) {
+  return std::make_unique<FolderStore>(root, read_urgency);
+}
 
 }  // namespace tideline::repo

@@ -40,6 +40,19 @@ void forget_between(std::vector<Gap>& gaps, Lsn from, Lsn to) {
   gaps = std::move(rest);
 }
 
+// The log stands in for an incremental that is not exact, and for those built on it.
+Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
+  Lsn start = *backup.start;
+  const BackupInfo* link = &backup;
+  for (std::size_t links = 0; links < backups.size(); ++links) {
+    const auto parent = std::ranges::find(backups, link->parent, &BackupInfo::id);
+    if (parent == backups.end()) break;
+    if (!link->exact) start = parent->start.value_or(start);
+    link = &*parent;
+  }
+  return start;
+}
+
 }  // namespace
 
 std::vector<std::string> Losses::describe() const {
@@ -47,6 +60,23 @@ std::vector<std::string> Losses::describe() const {
   for (const Gap& gap : gaps) lines.push_back(gap.describe());
   for (const auto& [id, why] : backups) lines.push_back(fmt::format("backup {} is broken: {}", id, why));
   return lines;
+}
+
+std::optional<std::string> Inspection::why_broken(const BackupInfo& backup) const {
+  if (backup.state != BackupState::kComplete) return std::nullopt;
+  const BackupInfo* link = &backup;
+  for (std::size_t links = 0; links < overview.backups.size(); ++links) {
+    if (const auto loss = losses.backups.find(link->id); loss != losses.backups.end()) return loss->second;
+    const auto parent = std::ranges::find(overview.backups, link->parent, &BackupInfo::id);
+    if (parent == overview.backups.end()) break;
+    link = &*parent;
+  }
+  const auto in_the_way = [&](const Gap& gap) {
+    return gap.from < backup.end && gap.to > replay_start_of(backup, overview.backups);
+  };
+  const auto gap = std::ranges::find_if(losses.gaps, in_the_way);
+  if (gap == losses.gaps.end() || !backup.restorable_on(overview.history)) return std::nullopt;
+  return gap->describe();
 }
 
 std::vector<Inspection::Range> Inspection::restorable() const {
@@ -62,7 +92,8 @@ std::vector<Inspection::Range> Inspection::restorable() const {
   for (std::size_t known = 0; std::exchange(known, whole.size()) < whole.size();) {
     for (const BackupInfo& backup : overview.backups) {
       if (!backup.restorable_on(overview.history) || losses.backups.contains(backup.id)) continue;
-      if (whole.contains(backup.parent) && whole.insert(backup.id).second) replay(*backup.start, backup.end);
+      if (whole.contains(backup.parent) && whole.insert(backup.id).second)
+        replay(replay_start_of(backup, overview.backups), backup.end);
     }
   }
   std::ranges::sort(reached, {}, &Range::from);
@@ -90,6 +121,7 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
   TRY(parallel_for("inspect", 2, 2, [&](std::size_t part) -> Result<> {
     if (part == 0) return survey(repository, stop);
     found_.verification = TRY(last_verification(repository, stop));
+    found_.findings = TRY(read_findings(repository, stop));
     return {};
   }));
   Lsn end = std::max(archived, found_.overview.archive_end);
@@ -137,7 +169,7 @@ Result<std::vector<Inspector::Part>> Inspector::parts_up_to(Lsn end, ArchiveInde
     if (start < end) parts.push_back({start, std::exchange(end, start)});
   }
   for (const BackupInfo& backup : found_.overview.backups) {
-    if (backup.restorable_on(archive.history())) parts.push_back({backup.end, backup.end, backup.id});
+    if (backup.state == BackupState::kComplete) parts.push_back({backup.end, backup.end, backup.id});
   }
   std::ranges::sort(parts, std::greater(), [](const Part& part) { return std::tie(part.from, part.backup); });
   return parts;
@@ -145,7 +177,18 @@ Result<std::vector<Inspector::Part>> Inspector::parts_up_to(Lsn end, ArchiveInde
 
 Result<> Inspector::patrol(Repository& repository, Lsn end, const std::stop_token& stop) {
   ArchiveIndex archive = TRY(ArchiveIndex::open(repository, found_.overview.history, stop));
+  const std::set<std::string> damaged = damaged_objects(found_.findings);
+  archive.distrust(damaged);
   const std::vector<Part> parts = TRY(parts_up_to(end, archive));
+  for (const std::string& key : damaged) {
+    const auto chunk = ChunkName::parse(key.substr(key.rfind('/') + 1));
+    if (chunk && key.starts_with(kLogFolder))
+      TRY(check_log(archive, std::max(chunk->start, found_.log_needed_from), std::min(chunk->end, end)));
+  }
+  for (const BackupInfo& backup : found_.overview.backups) {
+    if (backup.state == BackupState::kComplete && damaged_in_backup(damaged, backup.id))
+      TRY(check_backup(repository, backup.id, stop));
+  }
 
   // Nodes still have the newest log, so a loss there is worth finding at once.
   Lsn checked_from = end;
@@ -192,6 +235,8 @@ Result<> Inspector::check_log(ArchiveIndex& archive, Lsn from, Lsn to) {
 
 Result<> Inspector::check_backup(Repository& repository, const std::string& id, const std::stop_token& stop) {
   const auto checked = [&]() -> Result<> {
+    if (const auto key = damaged_in_backup(damaged_objects(found_.findings), id))
+      return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
     const BackupPlan plan = TRY(BackupFolder(repository, id, stop).whole_manifest()).plan;
     credit_ -= static_cast<std::int64_t>(plan.slice_count()) / kNamesInListing;
     if (!plan.parent.empty()) TRY(BackupFolder(repository, plan.parent, stop).manifest());

@@ -29,11 +29,14 @@ struct Inspection {
   Overview overview;
   Losses losses;
   std::optional<Verification> verification;  // The last.
-  Lsn log_needed_from = Lsn::max();          // Zero while the archive alone is meant to restore the shard.
+  std::vector<Finding> findings;
+  Lsn log_needed_from = Lsn::max();  // Zero while the archive alone is meant to restore the shard.
 
   // The times at which a range of restorable() begins and ends, where they are known.
   [[nodiscard]] std::pair<std::optional<WallTime>, std::optional<WallTime>> times_of(
       const Range& range) const;
+  // Why a complete backup would not restore even to its end mark, as far as is known.
+  [[nodiscard]] std::optional<std::string> why_broken(const BackupInfo& backup) const;
   // The positions that a restore can reach, in order.
   [[nodiscard]] std::vector<Range> restorable() const;
 };

@@ -1,7 +1,7 @@
 #include "repo/log_search.h"
 
 #include <algorithm>
-#include <set>
+#include <ranges>
 
 #include "base/checksum.h"
 
@@ -103,6 +103,44 @@ Result<std::optional<ArchivedCommit>> LogSearch::last_commit(Lsn position, Lsn n
   return ArchivedCommit{last->start, last->end, note.time, note.transaction, Bytes(note.summary)};
 }
 
+Result<std::optional<WallTime>> LogSearch::first_commit_time(Lsn position) {
+  Lsn from = position;
+  for (int seen = 0; seen < kChunksNearby; ++seen) {
+    const auto chunk = TRY(chunk_from(from));
+    if (!chunk) break;
+    from = chunk->usable_end;
+    if (!chunk->has_commit) continue;
+    auto cursor = records_of(*chunk);
+    if (!cursor && is_about_contents(cursor.error())) return chunk->latest;
+    for (RecordCursor records = TRY(std::move(cursor)); const auto record = records.next();) {
+      if (record->kind == RecordKind::kCommit && record->end > position) return logged_at(*record);
+    }
+  }
+  return std::nullopt;
+}
+
+Result<WallTime> LogSearch::last_time(Lsn position) {
+  std::optional<WallTime> last;
+  Lsn before = position;
+  for (int seen = 0; seen < kChunksNearby && before > Lsn() && !last; ++seen) {
+    const auto chunk = TRY(archive_.covering(Lsn(before.offset() - 1)));
+    if (!chunk) break;
+    before = chunk->start;
+    if (chunk->latest == WallTime()) continue;
+    if (chunk->end <= position && chunk->end == chunk->usable_end) return chunk->latest;
+    for (RecordCursor records = TRY(records_of(*chunk)); const auto record = records.next();) {
+      if (const auto logged = logged_at(*record); logged && record->end <= position) last = logged;
+    }
+  }
+  return last.value_or(WallTime());
+}
+
+Result<bool> LogSearch::passed_twice(WallTime time) {
+  return std::ranges::any_of(TRY(landmarks())->clock_steps, [&](const Landmarks::ClockStep& step) {
+    return step.to - kClockTolerance <= time && time <= step.from + kClockTolerance;
+  });
+}
+
 // Goes back from `position` to the end of a chunk whose times are all by `time`, or as far as the log does.
 Result<Lsn> LogSearch::back_to(WallTime time, Lsn position) {
   while (position > Lsn()) {
@@ -136,10 +174,12 @@ Result<Lsn> LogSearch::bisect(WallTime time, Lsn low, Lsn high) {
 
 Result<Lsn> LogSearch::shortly_before(WallTime time) {
   const auto first = TRY(chunk_from(Lsn()));
-  return bisect(time, first ? first->start : end_, end_);
+  const Lsn start = first ? first->start : end_;
+  return TRY(passed_twice(time)) ? start : bisect(time, start, end_);
 }
 
 Result<Lsn> LogSearch::shortly_after(WallTime time) {
+  if (TRY(passed_twice(time))) return end_;
   Lsn position = TRY(shortly_before(time));
   while (const auto chunk = TRY(chunk_from(position))) {
     position = chunk->usable_end;
@@ -247,11 +287,12 @@ Result<Lsn> LogSearch::end_of_time(WallTime time, Lsn hint) {
       format_time(time), last ? fmt::format(" (its last is from {})", format_time(last->time)) : "");
 }
 
-Result<Lsn> LogSearch::restore_point(const std::string& name) {
-  std::set<Lsn> found;
+Result<std::map<Lsn, std::string>> LogSearch::restore_points(const std::optional<std::string>& name) {
+  std::map<Lsn, std::string> found;
   const auto look_into = [&](const Chunk& chunk) -> Result<> {
     for (RecordCursor cursor = TRY(records_of(chunk)); const auto record = cursor.next();) {
-      if (record->kind == RecordKind::kRestorePoint && record->note == name) found.insert(record->end);
+      if (record->kind == RecordKind::kRestorePoint && (!name || record->note == *name))
+        found[record->end] = record->note;
     }
     return {};
   };
@@ -262,15 +303,21 @@ Result<Lsn> LogSearch::restore_point(const std::string& name) {
     position = chunk->usable_end;
   }
   for (const auto& [start, name_checksum] : TRY(landmarks())->restore_points) {
-    if (name_checksum != crc32c(name) || start >= end_) continue;
+    if ((name && name_checksum != crc32c(*name)) || start >= end_) continue;
     if (const auto chunk = TRY(archive_.covering(start))) TRY(look_into(*chunk));
   }
+  return found;
+}
+
+Result<Lsn> LogSearch::restore_point(const std::string& name) {
+  const std::map<Lsn, std::string> found = TRY(restore_points(name));
   if (found.empty()) {
-    return fail(ErrorCode::kNotFound, "the archive has no restore point named \"{}\"; check the name", name);
+    return fail(ErrorCode::kNotFound,
+                "the archive has no restore point named \"{}\"; see `tideline backup points`", name);
   }
-  if (found.size() == 1) return *found.begin();
+  if (found.size() == 1) return found.begin()->first;
   return fail(ErrorCode::kInvalid, "several restore points are named \"{}\", at {}; choose one with --to-lsn",
-              name, fmt::join(found, ", "));
+              name, fmt::join(std::views::keys(found), ", "));
 }
 
 }  // namespace tideline::repo

@@ -1,6 +1,7 @@
 // Finds times, names and commits in the archived log of one history.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "repo/archive_index.h"
@@ -39,12 +40,19 @@ class LogSearch {
   [[nodiscard]] Result<Lsn> boundary(Lsn position);
   // The last that ends by `position`, unless it is far away. It ignores unreadable log before `needed_from`.
   [[nodiscard]] Result<std::optional<ArchivedCommit>> last_commit(Lsn position, Lsn needed_from = {});
+  // Of the first commit past `position`, unless it is far away.
+  [[nodiscard]] Result<std::optional<WallTime>> first_commit_time(Lsn position);
+  // Of the last commit or start of a timeline that ends by `position`. Zero if that is far away.
+  [[nodiscard]] Result<WallTime> last_time(Lsn position);
   // Just before the first record that was logged after `time`. It refuses where that is in doubt. `hint` is
   // a position by which that time had probably not passed.
   [[nodiscard]] Result<Lsn> end_of_time(WallTime time, Lsn hint);
-  // Positions on either side of a time, as far as the clock was never stepped.
+  // Positions on either side of a time; the archive's ends if the clock was stepped back across it.
   [[nodiscard]] Result<Lsn> shortly_before(WallTime time);
   [[nodiscard]] Result<Lsn> shortly_after(WallTime time);
+  // Their names, by their ends. All of them, unless `name` is given.
+  [[nodiscard]] Result<std::map<Lsn, std::string>> restore_points(
+      const std::optional<std::string>& name = {});
   // The end of the one restore point of that name.
   [[nodiscard]] Result<Lsn> restore_point(const std::string& name);
 
@@ -59,6 +67,7 @@ class LogSearch {
   // The next chunk that is part of the archive, gaps or not.
   Result<std::optional<Chunk>> chunk_from(Lsn position);
   Result<const Landmarks*> landmarks();
+  Result<bool> passed_twice(WallTime time);
   Result<Lsn> back_to(WallTime time, Lsn position);
   Result<Lsn> bisect(WallTime time, Lsn low, Lsn high);
   Result<> skip_ahead(Walk& walk);

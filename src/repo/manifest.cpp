@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kLeasePrefix = "lease-";
 constexpr std::string_view kPieceListPrefix = "pieces-";
 constexpr std::size_t kMaxIdLength = 64;
+constexpr std::uint64_t kExactTag = 0x65786163;
 constexpr std::uint64_t kMaxPages = std::uint64_t{1} << 40;
 
 std::unexpected<Error> malformed() { return fail(ErrorCode::kCorrupt, "it is malformed"); }
@@ -50,6 +51,10 @@ std::optional<Piece> Piece::parse(const Listing::Object& object) {
   const auto [slice, mark, timeline_id] = *numbers;
   return Piece{slice, Lsn(mark), timeline_id, object.bytes};
 }
+
+bool Outcome::exact() const { return plan.parent.empty() || pieces_nonce >> 32 == kExactTag; }
+
+std::uint64_t Outcome::new_nonce(bool exact) { return (exact ? kExactTag << 32 : 0) | random_id() >> 32; }
 
 Bytes Outcome::encode() const {
   Bytes bytes;
@@ -93,7 +98,8 @@ Result<std::vector<Piece>> decode_pieces(ByteView bytes, const BackupPlan& plan)
 }
 
 // One from far in the future was written by a wrong clock, and must not hold the log for that long.
-bool LeaseName::holds() const { return until > wall_now() && until < wall_now() + 24h; }
+// One that reaches further than a few leases comes from a clock that is ahead, and its node may be long dead.
+bool LeaseName::holds() const { return until > wall_now() && until < wall_now() + 3 * BackupOptions().lease; }
 
 std::string LeaseName::to_string() const {
   return fmt::format("{}{}", kLeasePrefix, numbered_name<2>({micros_of(until), micros_of(began)}));
@@ -132,7 +138,9 @@ std::string BackupFolder::pieces_key(std::uint64_t nonce) const {
 Result<BackupFolder::Contents> BackupFolder::contents() const {
   Contents contents;
   for (const auto& object : TRY(repository_.list(path_, stop_)).objects) {
-    if (const auto lease = LeaseName::parse(object.name)) contents.lease = lease;
+    const auto lease = LeaseName::parse(object.name);
+    if (lease && (lease->holds() || !contents.lease || !contents.lease->holds())) contents.lease = lease;
+    contents.begun_exact |= object.name == kExact;
     contents.has_plan |= object.name == kPlan;
     contents.has_piece_list |= object.name.starts_with(kPieceListPrefix);
     contents.has_outcome |= object.name == kOutcome;
@@ -209,16 +217,28 @@ Result<std::vector<BackupLink>> whole_chain(Repository& repository, std::string 
     if (std::ranges::find(chain, id, &BackupLink::id) != chain.end()) {
       return fail(ErrorCode::kCorrupt, "backup {} does not lead back to a full one", id);
     }
-    chain.insert(chain.begin(),
-                 {id, TRY(BackupFolder(repository, id, stop).whole_manifest(most_slices)).plan});
-    id = chain.front().plan.parent;
+    const Outcome manifest = TRY(BackupFolder(repository, id, stop).whole_manifest(most_slices));
+    // An id can come again, once its first backup has expired.
+    if (!chain.empty() && chain.front().plan.since != manifest.plan.start.position) {
+      return fail(ErrorCode::kCorrupt, "backup {} is not the one that {} was built on", id, chain.front().id);
+    }
+    chain.insert(chain.begin(), {id, manifest.plan, manifest.exact()});
+    id = manifest.plan.parent;
   }
+  return chain;
+}
+
+Result<std::vector<BackupLink>> trusted_chain(Repository& repository, std::string id,
+                                              const std::stop_token& stop, std::uint64_t most_slices) {
+  std::vector<BackupLink> chain = TRY(whole_chain(repository, std::move(id), stop, most_slices));
+  chain.erase(std::ranges::find(chain, false, &BackupLink::exact), chain.end());
   return chain;
 }
 
 Result<> BackupFolder::remove_leases() const {
   for (const auto& object : TRY(repository_.list(path_, stop_)).objects) {
-    if (LeaseName::parse(object.name)) TRY(repository_.remove(key(object.name), stop_));
+    if (LeaseName::parse(object.name) || object.name == kExact)
+      TRY(repository_.remove(key(object.name), stop_));
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // A backup's objects, under backups/<id>/:
 //
 //   lease-<until>-<began>   While it runs; renewed under a new name. Holds the bytes stored so far.
+//   exact                   While an incremental runs that will be Outcome::exact().
 //   plan                    Written once, before any page.
 //   pages/<slice>-<mark>-<timeline id>   A piece: the pages of one slice of the address space.
 //   pieces-<nonce>          The list of pieces.
@@ -76,6 +77,10 @@ struct Outcome {
   std::uint64_t bytes_read = 0;
 
   [[nodiscard]] bool complete() const { return failure.empty(); }
+  // Whether it is known to hold every page that changed since its parent. Incrementals of 0.3.0 and earlier
+  // may not. Their nodes refuse a longer manifest, so the upper half of the nonce says it.
+  [[nodiscard]] bool exact() const;
+  [[nodiscard]] static std::uint64_t new_nonce(bool exact);
   [[nodiscard]] Bytes encode() const;
   static Result<Outcome> decode(ByteView bytes);
   bool operator==(const Outcome&) const = default;
@@ -100,9 +105,11 @@ class BackupFolder {
   static constexpr const char* kOutcome = "outcome";
   static constexpr const char* kExpired = "expired";
   static constexpr const char* kPages = "pages";
+  static constexpr const char* kExact = "exact";
 
   struct Contents {
     std::optional<LeaseName> lease;  // The latest.
+    bool begun_exact = false;
     bool has_plan = false;
     bool has_piece_list = false;
     bool has_outcome = false;
@@ -134,6 +141,7 @@ class BackupFolder {
   [[nodiscard]] Result<> require_stored(const std::vector<Piece>& pieces) const;
   // The manifest, once all the pieces that it lists have been seen, unless it has more than `most_slices`.
   [[nodiscard]] Result<Outcome> whole_manifest(std::uint64_t most_slices = kAnyNumber) const;
+  // What only a running backup needs.
   [[nodiscard]] Result<> remove_leases() const;
 
  private:
@@ -150,11 +158,16 @@ class BackupFolder {
 struct BackupLink {
   std::string id;
   BackupPlan plan;
+  bool exact = false;
 };
-// The backups that a restore from `id` reads, the full one first. It fails if one of them has lost an object.
+// `id` and the backups that it builds on, the full one first. It fails if one of them has lost an object.
 [[nodiscard]] Result<std::vector<BackupLink>> whole_chain(Repository& repository, std::string id,
                                                           const std::stop_token& stop,
                                                           std::uint64_t most_slices = kAnyNumber);
+// Those of them that a restore reads: all before the first that is not exact. The log stands in for the rest.
+[[nodiscard]] Result<std::vector<BackupLink>> trusted_chain(Repository& repository, std::string id,
+                                                            const std::stop_token& stop,
+                                                            std::uint64_t most_slices = kAnyNumber);
 
 [[nodiscard]] Result<> check_backup_id(std::string_view id);
 

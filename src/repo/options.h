@@ -37,6 +37,7 @@ struct RepositoryOptions {
   std::string key;            // For encryption: 16 characters or more. Empty: no encryption.
   int compression_level = 1;  // zstd's; 0 turns compression off.
   S3Options s3;
+  Urgency read_urgency = Urgency::kBulk;  // From a folder.
 };
 
 struct ArchiveOptions {
@@ -64,7 +65,6 @@ struct ScheduleOptions {
   Duration every{};  // Zero: no schedule.
   Duration at = 2h;
   std::size_t full_every = 1;  // Each Nth backup is full, and those between are incremental.
-  std::size_t keep = 7;        // This many stay, and the time that they span. 0: all.
   std::uint64_t max_rate = 0;  // Bytes a second; 0 is unlimited.
 };
 

@@ -62,7 +62,9 @@ class Activity {
 
 // What to do with a page. One that is free counts only if it has changed since the backup's start, because
 // replay may then have edits for what it held before.
-enum Choice : char { kLeave, kCopy, kCopyIfChanged };
+// The last two fill up a slice of an incremental, with pages that its parent has too. So it does no harm that
+// a helper of 0.3.0 takes them for kCopyIfChanged.
+enum Choice : char { kLeave, kCopy, kCopyIfChanged, kCopyAnyway, kBlankIfUnchanged };
 
 // Consecutive slices, with all that a node needs to copy them.
 struct Share {
@@ -103,7 +105,7 @@ class SliceCopier {
   SliceCopier(const PageCopy& copy, RateLimit& limit, std::stop_token stop)
       : copy_(copy), limit_(limit), stop_(std::move(stop)) {}
 
-  // The next slice needs a processor only while it holds this.
+  // For a busy node. The next slice needs a processor only while it holds this.
   void hold(Mutex& turn) { turn_ = std::unique_lock(turn); }
   void release() { turn_ = {}; }
 
@@ -111,6 +113,7 @@ class SliceCopier {
   Result<std::optional<Piece>> copy(const Share& share, std::uint64_t slice, Pace pace) {
     const std::uint64_t slice_pages = share.plan.slice_pages;
     choices_ = ByteView(share.choices).substr((slice - share.first_slice) * slice_pages, slice_pages);
+    fills_up_ = std::ranges::max(choices_) >= kCopyAnyway;
     std::vector<PageId> pages;
     for (std::uint64_t place = 0; place < slice_pages; ++place) {
       if (choices_[place] != kLeave) pages.push_back(PageId{slice * slice_pages + place});
@@ -134,7 +137,11 @@ class SliceCopier {
     Piece piece{slice, mark, TRY(copy_.source.pages->begin(mark)).history.timeline_until(mark).id};
     TRY(fault_point("backup.before_piece"));
     const std::string key = BackupFolder(copy_.repository, share.id, stop_).key(piece);
-    auto stored = copy_.repository.put(key, contents_.view(), scratch_, stop_, pace, [this] { release(); });
+    auto stored = copy_.repository.put(key, contents_.view(), scratch_, stop_, pace, [this] {
+      const bool busy = turn_.owns_lock();
+      release();
+      if (busy && copy_.source.leftover) copy_.source.leftover->wait_to_send(scratch_.size(), stop_);
+    });
     // A deposed primary may still be running the same backup. Its piece is as good.
     if (!stored && stored.error().code != ErrorCode::kExists) return fail(stored.error());
     piece.stored_bytes = scratch_.size();
@@ -142,7 +149,12 @@ class SliceCopier {
   }
 
  private:
-  // Appends those pages that the parent lacks. Pages that were never written drop out too.
+  [[nodiscard]] bool is_worth_storing(const BackupPlan& plan, char choice, const char* page) const {
+    if (choice == kCopyAnyway) return true;
+    if (page_position(page) > (choice == kCopyIfChanged ? plan.start.position : plan.since)) return true;
+    return fills_up_ && page_position(page) == Lsn();
+  }
+
   Result<Lsn> read(const BackupPlan& plan, std::span<const PageId> pages) {
     const std::size_t bytes = pages.size() * kPageBytes;
     TRY(limit_.take(bytes, stop_));
@@ -151,7 +163,9 @@ class SliceCopier {
     Lsn newest;
     for (const PageId id : pages) {
       const Piece::PagePlace place = number_of(id) % plan.slice_pages;
-      if (page_position(page) > (choices_[place] == kCopy ? plan.since : plan.start.position)) {
+      // What a free page still holds must not outlive the backups that it was alive in.
+      if (choices_[place] == kBlankIfUnchanged && page_position(page) <= plan.since) clear_page(page);
+      if (is_worth_storing(plan, choices_[place], page)) {
         newest = std::max(newest, page_position(page));
         char* to = contents_.data() + places_.size() * kPageBytes;
         if (to != page) std::memcpy(to, page, kPageBytes);
@@ -168,6 +182,7 @@ class SliceCopier {
   const std::stop_token stop_;
   std::unique_lock<Mutex> turn_;
   ByteView choices_;
+  bool fills_up_ = false;
   Blob contents_;
   Blob scratch_;
   std::vector<Piece::PagePlace> places_;
@@ -253,16 +268,23 @@ class Foreman {
     }
   }
 
+  Result<> find_free_pages() {
+    PageSource& source = *copy_.source.pages;
+    FreePages free = TRY(copy_.source.free_pages(source, plan_.page_count));
+    free_by_ = Mark::on(TRY(source.begin(free.position)).history, free.position);
+    free_ = std::move(free.by_number);
+    return {};
+  }
+
   Result<> choose_pages() {
     PageSource& source = *copy_.source.pages;
     mark_ranges(plan_.parent.empty() ? std::vector<PageRange>{{PageId{0}, plan_.page_count}}
                                      : TRY(source.changed_since(plan_.since)),
                 wanted_);
     free_.assign(plan_.page_count, false);
-    if (copy_.source.free_pages) {
-      FreePages free = TRY(copy_.source.free_pages(source, plan_.page_count));
-      free_by_ = Mark::on(TRY(source.begin(free.position)).history, free.position);
-      free_ = std::move(free.by_number);
+    // A page that an incremental leaves out comes from its parent, where it may be alive.
+    if (copy_.source.free_pages && plan_.parent.empty()) {
+      TRY(find_free_pages());
       std::vector<bool> changed;
       mark_ranges(TRY(source.changed_since(plan_.start.position)), changed);
       for (std::uint64_t page = 0; page < plan_.page_count; ++page) {
@@ -270,7 +292,21 @@ class Foreman {
       }
     }
     copy_.counters.total = std::ranges::count(wanted_, true) * kPageBytes;
-    return {};
+    return plan_.parent.empty() ? Result<>() : choose_slices_to_fill_up();
+  }
+
+  // A restore reads no older piece once it has all pages of a slice. That is worth up to twice the size.
+  Result<> choose_slices_to_fill_up() {
+    for (std::uint64_t slice = 0; slice < filled_up_.size(); ++slice) {
+      const std::uint64_t first = slice * plan_.slice_pages;
+      const std::uint64_t pages = std::min(plan_.slice_pages, plan_.page_count - first);
+      const auto begin = wanted_.begin() + static_cast<std::ptrdiff_t>(first);
+      const std::uint64_t unchanged = std::count(begin, begin + static_cast<std::ptrdiff_t>(pages), false);
+      filled_up_[slice] = unchanged <= pages / 2;
+      if (filled_up_[slice]) copy_.counters.total += unchanged * kPageBytes;
+    }
+    return copy_.source.free_pages && std::ranges::count(filled_up_, true) != 0 ? find_free_pages()
+                                                                                : Result<>();
   }
 
   [[nodiscard]] Share share_of(std::uint64_t first_slice, std::uint64_t slices) const {
@@ -278,7 +314,11 @@ class Foreman {
     const std::uint64_t first = first_slice * plan_.slice_pages;
     for (std::uint64_t page = first; page < std::min(first + share.choices.size(), plan_.page_count);
          ++page) {
-      if (wanted_[page]) share.choices[page - first] = free_[page] ? kCopyIfChanged : kCopy;
+      if (wanted_[page]) {
+        share.choices[page - first] = free_[page] && plan_.parent.empty() ? kCopyIfChanged : kCopy;
+      } else if (filled_up_[page / plan_.slice_pages]) {
+        share.choices[page - first] = free_[page] ? kBlankIfUnchanged : kCopyAnyway;
+      }
     }
     return share;
   }
@@ -362,6 +402,7 @@ class Foreman {
   RateLimit limit_;
   std::vector<bool> wanted_;  // These two are by page.
   std::vector<bool> free_;
+  std::vector<bool> filled_up_ = std::vector<bool>(plan_.slice_count());
   Mark free_by_;
 
   Mutex mutex_;  // Guards the rest.

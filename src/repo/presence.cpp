@@ -13,6 +13,7 @@ Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
     : repository_(std::move(repository)),
       primary_(std::move(primary)),
       pulse_{.history = primary_.history, .interval = primary_.interval},
+      tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
 
 // The archiver reports a repository that is away, and creates a new one.
@@ -20,7 +21,9 @@ void Presence::run(const std::stop_token& stop) {
   Backoff retry(std::min<Duration>(50ms, primary_.interval), primary_.interval);
   for (bool connected = false; !stop.stop_requested();) {
     const Instant began = now();
-    connected = (connected || repository_->connect_to_write(stop)) && beat(stop);
+    // The trial comes first, since a pile that an earlier release left could make every listing time out.
+    connected =
+        (connected || (repository_->connect_to_write(stop) && repository_->try_removal(stop))) && beat(stop);
     if (connected) retry.reset();
     sleep_for(connected ? began + primary_.interval - now() : retry.next(), stop);
   }
@@ -50,12 +53,24 @@ Result<> Presence::beat(const std::stop_token& stop) {
   }
 
   ++pulse_.count;
-  TRY(repository_->put(pulse_.key(), pulse_.encode(), stop));
+  TRY(store_pulse(*repository_, pulse_, stop));
   if (std::exchange(in_conflict_, pulse_.in_conflict()) != pulse_.in_conflict() && in_conflict_) {
     report_error("archive.conflict", "another history of this shard uses {}; see `tideline status`",
                  repository_->url());
   }
-  return remove_pulses(*repository_, history.newest(), stop, pulse_.key());
+  const std::lock_guard lock(mutex_);
+  tally_due_ = pulse_.admitted;
+  pulsed_.notify_one();
+  return {};
+}
+
+// Beside the pulses, which must not come late: finding the count takes many requests.
+void Presence::keep_tally(const std::stop_token& stop) {
+  for (std::unique_lock lock(mutex_); pulsed_.wait(lock, stop, [&] { return tally_due_; }); lock.lock()) {
+    tally_due_ = false;
+    lock.unlock();
+    (void)repository_->advance_tally(stop);
+  }
 }
 
 bool Presence::may_be_predecessor(const Pulse& pulse) const {

@@ -9,7 +9,7 @@
 
 namespace tideline::repo {
 
-// Keeps a primary's pulse, and watches the others'. Destruction is prompt.
+// Keeps a primary's pulse and tally, and watches the others'. Destruction is prompt.
 class Presence {
  public:
   struct Primary {
@@ -33,6 +33,7 @@ class Presence {
   };
 
   void run(const std::stop_token& stop);
+  void keep_tally(const std::stop_token& stop);
   Result<> beat(const std::stop_token& stop);
   [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
   [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
@@ -45,6 +46,10 @@ class Presence {
   Pulse pulse_;
   bool in_conflict_ = false;
   std::map<Timeline, Watched> watched_;
+  Mutex mutex_;
+  CondVar pulsed_;
+  bool tally_due_ = false;  // Guarded by mutex_.
+  Task tally_task_;
   Task task_;
 };
 

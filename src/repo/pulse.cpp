@@ -8,39 +8,95 @@
 namespace tideline::repo {
 namespace {
 
-constexpr const char* kPulsesFolder = "pulses";
 constexpr int kAttempts = 8;
+constexpr std::size_t kNestedLevels = 3;
+constexpr std::size_t kBitsInLevel = 7;
 
-// Sorted, so each timeline's latest comes last.
-Result<std::multimap<Timeline, std::string>> list_pulses(Repository& repository,
-                                                         const std::stop_token& stop) {
-  std::multimap<Timeline, std::string> keys;
-  for (const auto& object : TRY(repository.list(kPulsesFolder, stop)).objects) {
-    if (const auto numbers = numbers_in<3>(object.name)) {
-      keys.emplace(Timeline{(*numbers)[0], (*numbers)[1]}, fmt::format("{}/{}", kPulsesFolder, object.name));
+class PulseTree {
+ public:
+  static Result<PulseTree> open(Repository& repository, const std::stop_token& stop) {
+    return PulseTree(repository, TRY(repository.keeps_removed(stop)) ? kNestedLevels : 1, stop);
+  }
+
+  // kNotFound if one was renewed meanwhile. The last try passes over a name that leads nowhere.
+  Result<std::vector<Pulse>> read(bool last_try) {
+    std::vector<Pulse> pulses;
+    const auto top = TRY(list(0, ""));
+    for (auto next = top.begin(); next != top.end();) {
+      next = top.upper_bound(next->first);
+      std::string key = folder(0, "") + '/' + std::prev(next)->second;
+      for (std::size_t level = 1; level < levels_ && !key.empty(); ++level) {
+        const std::string parent = Path(key).filename();
+        const auto names = TRY(list(level, parent));
+        key = names.empty() ? "" : folder(level, parent) + '/' + names.rbegin()->second;
+      }
+      if (key.empty() && last_try) continue;
+      if (key.empty()) return fail(ErrorCode::kNotFound, "a pulse has moved on");
+      const auto stored = repository_.get(key, stop_);
+      const Result<Pulse> pulse = stored ? Pulse::decode(*stored) : fail(stored.error());
+      // One that is damaged is soon replaced, if its primary runs.
+      if (pulse || pulse.error().code != ErrorCode::kCorrupt) pulses.push_back(TRY(pulse));
     }
+    return pulses;
   }
-  return keys;
-}
 
-Result<std::vector<Pulse>> read_listed(Repository& repository, const std::stop_token& stop) {
-  const auto keys = TRY(list_pulses(repository, stop));
-  std::vector<Pulse> pulses;
-  for (auto next = keys.begin(); next != keys.end();) {
-    next = keys.upper_bound(next->first);
-    const auto stored = repository.get(std::prev(next)->second, stop);
-    const Result<Pulse> pulse = stored ? Pulse::decode(*stored) : fail(stored.error());
-    // One that is damaged is soon replaced, if its primary runs.
-    if (pulse || pulse.error().code != ErrorCode::kCorrupt) pulses.push_back(TRY(pulse));
+  // From the bottom, so that every name leads to a pulse.
+  Result<> store(const Pulse& pulse) {
+    std::vector<std::string> path = {""};
+    for (std::size_t below = levels_; below-- > 0;) {
+      path.push_back(numbered_name<3>(
+          {pulse.timeline().number, pulse.timeline().id, pulse.count >> (below * kBitsInLevel)}));
+    }
+    for (std::size_t level = levels_; level-- > 0;) {
+      const std::string key = folder(level, path[level]) + '/' + path[level + 1];
+      const bool is_pulse = level + 1 == levels_;
+      if (is_pulse || !TRY(repository_.store().has(key, stop_)))
+        TRY(repository_.put(key, is_pulse ? pulse.encode() : Bytes(), stop_));
+    }
+    TRY(prune(0, "", pulse.timeline(), path));
+    // A lock may be put on a bucket at any time.
+    return retained_ > 0 ? repository_.try_removal(stop_) : Result<>();
   }
-  return pulses;
-}
+
+  // Removes all of the timeline's names but those on `path`, from the top.
+  Result<> prune(std::size_t level, const std::string& parent, Timeline timeline,
+                 std::span<const std::string> path) {
+    for (const auto& [writer, name] : TRY(list(level, parent))) {
+      if (writer != timeline) continue;
+      const std::string key = folder(level, parent) + '/' + name;
+      if (path.empty() || parent != path[level] || name != path[level + 1])
+        retained_ += TRY(repository_.remove_all({&key, 1}, stop_));
+      if (level + 1 < levels_) TRY(prune(level + 1, name, timeline, path));
+    }
+    return {};
+  }
+
+ private:
+  PulseTree(Repository& repository, std::size_t levels, std::stop_token stop)
+      : repository_(repository), levels_(levels), stop_(std::move(stop)) {}
+
+  [[nodiscard]] std::string folder(std::size_t level, const std::string& parent) const {
+    if (levels_ == 1) return "pulses";
+    return level == 0 ? "pulses-0" : fmt::format("pulses-{}/{}", level, parent);
+  }
+
+  // Sorted, so each timeline's latest comes last.
+  Result<std::multimap<Timeline, std::string>> list(std::size_t level, const std::string& parent) {
+    std::multimap<Timeline, std::string> names;
+    for (const auto& object : TRY(repository_.list(folder(level, parent), stop_)).objects) {
+      if (const auto numbers = numbers_in<3>(object.name))
+        names.emplace(Timeline{(*numbers)[0], (*numbers)[1]}, object.name);
+    }
+    return names;
+  }
+
+  Repository& repository_;
+  std::size_t levels_;
+  std::stop_token stop_;
+  std::uint64_t retained_ = 0;
+};
 
 }  // namespace
-
-std::string Pulse::key() const {
-  return fmt::format("{}/{}", kPulsesFolder, numbered_name<3>({timeline().number, timeline().id, count}));
-}
 
 Bytes Pulse::encode() const {
   Bytes bytes;
@@ -61,19 +117,20 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
 }
 
 Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop) {
-  for (int attempt = 0; attempt < kAttempts; ++attempt) {
-    auto pulses = read_listed(repository, stop);
-    if (pulses || pulses.error().code != ErrorCode::kNotFound) return pulses;  // Else it was just renewed.
+  PulseTree tree = TRY(PulseTree::open(repository, stop));
+  for (int attempt = 1; attempt <= kAttempts; ++attempt) {
+    auto pulses = tree.read(attempt == kAttempts);
+    if (pulses || pulses.error().code != ErrorCode::kNotFound) return pulses;
   }
-  return fail(ErrorCode::kUnavailable, "the repository lists objects in {}/ that it lacks", kPulsesFolder);
+  return fail(ErrorCode::kUnavailable, "the repository lists pulses that it lacks");
 }
 
-Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop,
-                       std::string_view except) {
-  for (const auto& [writer, key] : TRY(list_pulses(repository, stop))) {
-    if (writer == timeline && key != except) TRY(repository.remove(key, stop));
-  }
-  return {};
+Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop) {
+  return TRY(PulseTree::open(repository, stop)).store(pulse);
+}
+
+Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop) {
+  return TRY(PulseTree::open(repository, stop)).prune(0, "", timeline, {});
 }
 
 std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses) {

@@ -1,5 +1,12 @@
 // What a running primary tells the repository every few seconds, in pulses/<timeline>-<its id>-<count>.
 // A copy of a whole shard has the original's id and key, so only this shows that there are two.
+//
+// Where Repository::keeps_removed(), they are nested, so that no folder ever holds many names. A name in one
+// level is a folder of the next:
+//
+//   pulses-0/<timeline>-<its id>-<count / 16384>
+//   pulses-1/<that name>/<timeline>-<its id>-<count / 128>
+//   pulses-2/<that name>/<timeline>-<its id>-<count>
 #pragma once
 
 #include <optional>
@@ -25,16 +32,15 @@ struct Pulse {
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }
   // A pulse that stays the same for this long has stopped.
   [[nodiscard]] Duration silence() const { return 3 * interval; }
-  [[nodiscard]] std::string key() const;
   [[nodiscard]] Bytes encode() const;
   static Result<Pulse> decode(ByteView bytes);
 };
 
 // The latest of each timeline, oldest timeline first.
 [[nodiscard]] Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop);
-// All of that timeline's but the one under `except`.
-[[nodiscard]] Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop,
-                                     std::string_view except = {});
+// In place of that timeline's others.
+[[nodiscard]] Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop);
+[[nodiscard]] Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop);
 
 // Names the histories and the remedy, if two shards use the repository.
 [[nodiscard]] std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses);

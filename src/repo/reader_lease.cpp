@@ -9,7 +9,6 @@ namespace {
 
 constexpr const char* kReadersFolder = "readers";
 constexpr auto kLease = 15min;
-constexpr Duration kRenewal = 2s;
 constexpr Duration kReleasePatience = 5s;
 
 struct Lease {
@@ -20,6 +19,10 @@ struct Lease {
   // Too far ahead is as suspect as past: one of the two clocks is wrong.
   [[nodiscard]] bool lapsed() const { return until < wall_now() || until > wall_now() + 2 * kLease; }
 };
+
+Result<Duration> renewal_in(Repository& repository, const std::stop_token& stop) {
+  return TRY(repository.keeps_removed(stop)) ? Duration(1min) : 2s;
+}
 
 Result<std::vector<Lease>> list_leases(Repository& repository, const std::stop_token& stop) {
   std::vector<Lease> leases;
@@ -36,6 +39,7 @@ Result<std::vector<Lease>> list_leases(Repository& repository, const std::stop_t
 
 Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repository> repository, Lsn from,
                                                        const std::stop_token& stop) {
+  const Duration renewal = TRY(renewal_in(*repository, stop));
   Result<> taken = repository->prepare(stop);
   auto lease = std::make_unique<ReaderLease>(std::move(repository), from);
   if (taken) taken = lease->renew(stop);
@@ -44,8 +48,8 @@ Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repositor
     if (code == ErrorCode::kStopped || code == ErrorCode::kUnavailable) return fail(taken.error());
     return nullptr;
   }
-  lease->renewer_ = start_task("reader-lease", [&lease = *lease](const std::stop_token& ended) {
-    while (sleep_for(kRenewal, ended)) (void)lease.renew(ended);
+  lease->renewer_ = start_task("reader-lease", [&lease = *lease, renewal](const std::stop_token& ended) {
+    while (sleep_for(renewal, ended)) (void)lease.renew(ended);
   });
   return lease;
 }
@@ -76,7 +80,7 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
   std::ranges::copy_if(leases, std::back_inserter(lapsed), &Lease::lapsed);
   if (!lapsed.empty()) {
     // Clocks may differ, so a reader counts as gone only once it has also failed to renew.
-    if (!sleep_for(3 * kRenewal, stop)) return fail(ErrorCode::kStopped, "stopped");
+    if (!sleep_for(3 * TRY(renewal_in(repository, stop)), stop)) return fail(ErrorCode::kStopped, "stopped");
     leases = TRY(list_leases(repository, stop));
   }
   std::optional<Lsn> held;

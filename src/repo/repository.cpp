@@ -11,6 +11,7 @@ namespace {
 
 // The one object that is never encrypted: the shard's id, a salt, and a proof of the key if there is one.
 constexpr Format kIdentityFormat{"TLREPOID", 1};
+constexpr const char* kKeepsRemovedKey = "keeps-removed";
 constexpr std::size_t kMinKeyLength = 16;
 // Until a repository has answered once, its address may just be wrong.
 constexpr Duration kFirstPatience = 15s;
@@ -22,26 +23,30 @@ Bytes proof_of(ByteView master_key, const std::string& shard_id) {
 }  // namespace
 
 struct Repository::Shared {
-  Shared(RepositoryOptions given, std::unique_ptr<Store> opened)
-      : options(std::move(given)), store(std::move(opened)) {}
+  Shared(RepositoryOptions given, std::unique_ptr<Store> opened, std::shared_ptr<Tally> counted)
+      : options(std::move(given)), store(std::move(opened)), tally(std::move(counted)) {}
 
   RepositoryOptions options;  // Only the key changes, under the mutex.
   const std::unique_ptr<Store> store;
+  const std::shared_ptr<Tally> tally;
   std::atomic<bool> objects_stay = false;
+  std::atomic<bool> keeps_removed = false;
   Mutex mutex;
   // Both are set once, and guarded by the mutex.
   Bytes identity;
   std::unique_ptr<const Codec> codec;
 };
 
-Result<std::shared_ptr<Repository>> Repository::open(const RepositoryOptions& options) {
+Result<std::shared_ptr<Repository>> Repository::open(const RepositoryOptions& options,
+                                                     std::shared_ptr<Tally> tally) {
   if (!options.key.empty() && options.key.size() < kMinKeyLength) {
     return fail(ErrorCode::kInvalid,
                 "the repository's key is under {} characters; make one with `openssl rand -hex 32`",
                 kMinKeyLength);
   }
   auto store = TRY(Store::open(options));
-  return std::make_shared<Repository>(std::make_shared<Shared>(options, std::move(store)), Duration());
+  return std::make_shared<Repository>(std::make_shared<Shared>(options, std::move(store), std::move(tally)),
+                                      Duration());
 }
 
 const std::string& Repository::url() const { return shared_->options.url; }
@@ -73,7 +78,9 @@ std::invoke_result_t<Call> Repository::patiently(const std::stop_token& stop, co
 
 Result<> Repository::create(const std::stop_token& stop) {
   CHECK(!shared_->options.shard_id.empty());
-  if (auto found = connect_to_write(stop); found || found.error().code != ErrorCode::kNotFound) return found;
+  const Result<> found = connect_to_write(stop);
+  // A shard with a tally has a repository, wherever that may be.
+  if (found || found.error().code != ErrorCode::kNotFound || shared_->tally->known() != 0) return found;
   for (const std::string& folder : TRY(shared_->store->list("", stop)).folders) {
     if (folder != "log" && folder != "backups") continue;
     if (connect(stop)) break;  // Another node of this shard has just made it.
@@ -100,6 +107,15 @@ Result<> Repository::create(const std::stop_token& stop) {
   return connect_to_write(stop);
 }
 
+Result<> Repository::adopt(const std::stop_token& stop) {
+  TRY(create(stop));
+  return Tally::adopt(store(), stop);
+}
+
+Result<> Repository::advance_tally(const std::stop_token& stop) {
+  return TRY(shared_->tally->advance(store(), stop)) ? Result<>() : refuse_as_stale(stop);
+}
+
 Result<> Repository::connect(const std::stop_token& stop) {
   return patiently(stop, [&] { return read_identity(stop); });
 }
@@ -117,7 +133,9 @@ Result<> Repository::read_identity(const std::stop_token& stop) {
 }
 
 Result<> Repository::connect_to_write(const std::stop_token& stop) {
+  shared_->tally->catch_up(stop);
   TRY(connect(stop));
+  TRY(patiently(stop, [&] { return confirm_current(stop); }));
   TRY(patiently(stop, [&] { return check_that_objects_stay(stop); }));
   return prepare(stop);
 }
@@ -197,11 +215,36 @@ Result<> Repository::confirm_present(const std::stop_token& stop) {
   return present;
 }
 
+Result<> Repository::confirm_current(const std::stop_token& stop) {
+  return TRY(shared_->tally->is_current(store(), stop)) ? Result<>() : refuse_as_stale(stop);
+}
+
+Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
+  TRY(confirm_present(stop));
+  return fail(
+      ErrorCode::kUnavailable,
+      "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount or "
+      "the address; if the newer one is lost, accept this one with `tideline backup init`",
+      url());
+}
+
+// The place may be swapped at any moment, either way. So whatever changes it, or says what it lacks, is
+// checked on both sides.
+Result<> Repository::store_object(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                                  Pace pace) {
+  return patiently(stop, [&]() -> Result<> {
+    TRY(confirm_current(stop));
+    const Result<> stored = store().put(key, contents, stop, pace);
+    if (stored || stored.error().code == ErrorCode::kExists) TRY(confirm_current(stop));
+    return stored;
+  });
+}
+
 Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratch,
                          const std::stop_token& stop, Pace pace, const std::function<void()>& on_encoded) {
   TRY(TRY(codec(stop))->encode(key, contents, scratch, pace));
   if (on_encoded) on_encoded();
-  auto stored = patiently(stop, [&] { return store().put(key, scratch, stop, pace); });
+  auto stored = store_object(key, scratch, stop, pace);
   if (stored || stored.error().code != ErrorCode::kExists) return stored;
   Blob existing;
   TRY(get(key, existing, scratch, stop));
@@ -221,14 +264,18 @@ Result<> Repository::get(const std::string& key, Blob& contents, Blob& scratch, 
 }
 
 Result<> Repository::put_plain(const std::string& key, const Blob& contents, const std::stop_token& stop) {
-  return patiently(stop, [&] { return store().put(key, contents, stop); });
+  return store_object(key, contents, stop, Pace::kFlatOut);
 }
 
 Result<> Repository::get_plain(const std::string& key, Blob& contents, const std::stop_token& stop) {
   return patiently(stop, [&]() -> Result<> {
-    auto found = store().get(key, contents, stop);
-    if (found || found.error().code != ErrorCode::kNotFound) return found;
-    TRY(confirm_present(stop));
+    // Only the second look has a check before it.
+    for (int look = 0; look < 2; ++look) {
+      auto found = store().get(key, contents, stop);
+      if (found || found.error().code != ErrorCode::kNotFound) return found;
+      TRY(confirm_present(stop));
+      TRY(confirm_current(stop));
+    }
     return fail(ErrorCode::kNotFound, "{} is missing from the repository", key);
   });
 }
@@ -244,8 +291,16 @@ Result<Listing> Repository::list(const std::string& folder, const std::stop_toke
                                  std::span<const std::string> shares) {
   TRY(codec(stop));
   return patiently(stop, [&]() -> Result<Listing> {
-    Listing listing = TRY(store().list(folder, stop, shares));
-    if (listing.objects.empty() && listing.folders.empty()) TRY(confirm_present(stop));
+    // Without a tally, only the identity tells the repository from its empty mount point.
+    const bool has_tally = shared_->tally->known() != 0;
+    TRY(confirm_current(stop));
+    Listing listing;
+    for (int look = 0; look < (has_tally ? 1 : 2); ++look) {
+      listing = TRY(store().list(folder, stop, shares));
+      if (!listing.objects.empty() || !listing.folders.empty()) break;
+      TRY(confirm_present(stop));
+    }
+    TRY(confirm_current(stop));
     return listing;
   });
 }
@@ -257,7 +312,26 @@ Result<> Repository::remove(const std::string& key, const std::stop_token& stop)
 
 Result<std::uint64_t> Repository::remove_all(std::span<const std::string> keys, const std::stop_token& stop) {
   TRY(codec(stop));
-  return patiently(stop, [&] { return store().remove_all(keys, stop); });
+  return patiently(stop, [&]() -> Result<std::uint64_t> {
+    TRY(confirm_current(stop));
+    const std::uint64_t retained = TRY(store().remove_all(keys, stop));
+    TRY(confirm_current(stop));
+    return retained;
+  });
+}
+
+Result<bool> Repository::keeps_removed(const std::stop_token& stop) {
+  if (is_s3() && !shared_->keeps_removed &&
+      TRY(patiently(stop, [&] { return store().has(kKeepsRemovedKey, stop); })))
+    shared_->keeps_removed = true;
+  return shared_->keeps_removed.load();
+}
+
+Result<> Repository::try_removal(const std::stop_token& stop) {
+  if (!is_s3() || TRY(keeps_removed(stop))) return {};
+  const std::string trial = "trial-" + random_hex(8);
+  TRY(put(trial, {}, stop));
+  return TRY(remove_all({&trial, 1}, stop)) == 0 ? Result<>() : put(kKeepsRemovedKey, {}, stop);
 }
 
 }  // namespace tideline::repo

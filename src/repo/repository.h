@@ -10,6 +10,7 @@
 
 #include "repo/options.h"
 #include "repo/store.h"
+#include "repo/tally.h"
 #include "runtime/sync.h"
 
 namespace tideline::repo {
@@ -27,7 +28,9 @@ class Codec;
 class Repository {
  public:
   // Checks the options, but does not touch the store: a node must start while its repository is away.
-  static Result<std::shared_ptr<Repository>> open(const RepositoryOptions& options);
+  // With a node's `tally`, a stale copy counts as unreachable: nothing is listed, stored or removed there.
+  static Result<std::shared_ptr<Repository>> open(const RepositoryOptions& options,
+                                                  std::shared_ptr<Tally> tally = std::make_shared<Tally>());
   struct Shared;
   Repository(std::shared_ptr<Shared> shared, Duration patience)
       : shared_(std::move(shared)), patience_(patience) {}
@@ -41,6 +44,10 @@ class Repository {
 
   // Makes the place this shard's repository, unless it already is. kDenied if it is another's.
   [[nodiscard]] Result<> create(const std::stop_token& stop);
+  // The same on an operator's word, which also makes the nodes accept an old copy.
+  [[nodiscard]] Result<> adopt(const std::stop_token& stop);
+  // For the primary: makes every copy that was taken until now stale.
+  [[nodiscard]] Result<> advance_tally(const std::stop_token& stop);
   // kNotFound if there is no repository; kDenied for a wrong key or another shard.
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
   // The same, and makes the store ready for put().
@@ -69,6 +76,12 @@ class Repository {
   [[nodiscard]] Result<std::uint64_t> remove_all(std::span<const std::string> keys,
                                                  const std::stop_token& stop);
 
+  // Whether the bucket is known to keep what is removed, as under Object Lock. Each listing must then step
+  // over all that its folder ever held, so what is often renewed must be kept in another way.
+  [[nodiscard]] Result<bool> keeps_removed(const std::stop_token& stop);
+  // Finds that out by a trial, and leaves word for all readers.
+  [[nodiscard]] Result<> try_removal(const std::stop_token& stop);
+
   [[nodiscard]] Store& store() const;
 
  private:
@@ -76,6 +89,9 @@ class Repository {
   Result<const Codec*> codec(const std::stop_token& stop);
   Result<> accept_identity(ByteView identity);
   Result<> confirm_present(const std::stop_token& stop);
+  Result<> confirm_current(const std::stop_token& stop);
+  Result<> refuse_as_stale(const std::stop_token& stop);
+  Result<> store_object(const std::string& key, const Blob& contents, const std::stop_token& stop, Pace pace);
 
   template <class Call>
   std::invoke_result_t<Call> patiently(const std::stop_token& stop, const Call& call);

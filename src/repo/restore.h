@@ -48,22 +48,27 @@ enum class Planning : bool { kThorough, kQuick };
 
 struct RestoreOptions {
   std::uint64_t cache_bytes = kGiB;
-  std::size_t threads = 0;  // 0 suits the machine.
+  std::size_t threads = 0;                // 0 suits the machine.
+  std::uint64_t noting_bytes = 2 * kGiB;  // Of pages, between notes of how far it has come.
+  Urgency urgency = Urgency::kBulk;       // Leaves room for the commits of a node on the same disk.
+  bool reuse = false;                     // Take over a folder that holds another state of the shard.
+  bool accept_data_loss = false;          // Even if the archive lacks some of that.
 };
 
 // In bytes, of pages and log together.
 struct Progress {
   std::atomic<std::uint64_t> total = 0;
   std::atomic<std::uint64_t> done = 0;
+  std::atomic<std::uint64_t> kept = 0;    // Of the backup's pages, which the folder had already.
   std::atomic<bool> unprotected = false;  // It could not write its lease, so expiry does not know of it.
 };
 
 // Whether restore() would take this folder.
-[[nodiscard]] Result<> check_restore_folder(const Path& data_dir);
+[[nodiscard]] Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& options);
 
 // Makes `data_dir` a data folder without a shard id, whose log is empty and begins at the target, for
-// the first primary of a new shard. It must be absent, empty, or left by a restore that did not
-// finish; until the last step its condition is `unusable`.
+// the first primary of a new shard. Unless it is reused, it must be absent, empty, or left by a restore that
+// did not finish, which this carries on. Until the last step its condition is `unusable`.
 [[nodiscard]] Result<> restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan,
                                const Path& data_dir, const RestoreOptions& options, Progress& progress,
                                const std::stop_token& stop);

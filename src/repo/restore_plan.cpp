@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "repo/abandoned.h"
 #include "repo/manifest.h"
 #include "repo/restore.h"
+#include "repo/verify_record.h"
 
 namespace tideline::repo {
 namespace {
@@ -24,11 +26,10 @@ class Planner {
 
   Result<RestorePlan> run() {
     plan_.archive_history = archive_.history();
-    plan_.target = target_.lsn             ? TRY(resolve_position(*target_.lsn))
-                   : target_.time          ? TRY(log_.end_of_time(*target_.time, hint_for(*target_.time)))
-                   : target_.name          ? TRY(log_.restore_point(*target_.name))
-                   : target_.before_commit ? TRY(resolve_commit(*target_.before_commit))
-                                           : TRY(resolve_end());
+    damaged_ =
+        TRY(still_damaged(repository_, damaged_objects(TRY(read_findings(repository_, stop_))), stop_));
+    archive_.distrust(damaged_);
+    plan_.target = TRY(resolve_among_histories());
     if (plan_.target == Lsn()) return fail(ErrorCode::kInvalid, "the target lies before the shard began");
     plan_.history = history_before(plan_.archive_history, plan_.target);
     TRY(choose_backups());
@@ -49,6 +50,56 @@ class Planner {
 
  private:
   bool usable(const BackupInfo& backup) const { return backup.restorable_on(archive_.history()); }
+
+  Result<Lsn> resolve() {
+    return target_.lsn             ? resolve_position(*target_.lsn)
+           : target_.time          ? log_.end_of_time(*target_.time, hint_for(*target_.time))
+           : target_.name          ? log_.restore_point(*target_.name)
+           : target_.before_commit ? resolve_commit(*target_.before_commit)
+                                   : resolve_end();
+  }
+
+  // Times, names and positions can also mean a place in a history that was given up.
+  Result<Lsn> resolve_among_histories() {
+    Result<Lsn> target = resolve();
+    const bool to_end = !target_.lsn && !target_.time && !target_.name && !target_.before_commit;
+    // A backup's own end mark names its history too.
+    const auto ends_there = [&](const BackupInfo& backup) {
+      return backup.id == target_.backup && backup.end == target_.lsn;
+    };
+    if (to_end || target_.timeline.number != 0 || std::ranges::any_of(backups_, ends_there)) return target;
+    if (!target && target.error().code != ErrorCode::kInvalid && target.error().code != ErrorCode::kNotFound)
+      return target;
+    for (AbandonedHistory& other : TRY(abandoned_histories(repository_, archive_, stop_))) {
+      if (!TRY(may_mean(other, target))) continue;
+      if (!target) {
+        target.error().message += fmt::format(". It may lie in another history: {}", other.describe());
+      } else if (target_.time) {
+        target =
+            fail(ErrorCode::kInvalid,
+                 "at {} the shard held commits that it no longer has: {}. Add that option for the shard as "
+                 "it was then, or --timeline {} for it without them",
+                 format_time(*target_.time), other.describe(), name_of(archive_.history().newest()));
+      } else {
+        plan_.warnings.push_back(fmt::format("another history has this target too: {}", other.describe()));
+      }
+    }
+    return target;
+  }
+
+  Result<bool> may_mean(AbandonedHistory& other, const Result<Lsn>& target) {
+    if (target_.time) {
+      if (other.first_time > *target_.time) return false;
+      return !target || other.last_time > TRY(log_.last_time(*target));
+    }
+    if (target_.name) {
+      const auto points = other.log.restore_points(target_.name);
+      if (!points && is_about_contents(points.error())) return false;
+      return !TRY(points).empty() && points->rbegin()->first > other.fork;
+    }
+    const Lsn position = target_.lsn.value_or(target_.before_commit.value_or(Lsn()));
+    return other.fork < position && position <= other.log.end();
+  }
 
   Result<Lsn> resolve_end() {
     // A complete backup proves that the archive once reached its end mark.
@@ -115,18 +166,25 @@ class Planner {
 
   Result<> use_backup(const BackupInfo& backup) {
     std::vector<BackupInfo> links;
-    for (const auto& [id, plan] :
-         TRY(whole_chain(repository_, backup.id, stop_, quick_ ? kSlicesInAQuickPlan : kAnyNumber))) {
+    for (const auto& [id, plan, exact] :
+         TRY(trusted_chain(repository_, backup.id, stop_, quick_ ? kSlicesInAQuickPlan : kAnyNumber))) {
       const auto link = std::ranges::find(backups_, id, &BackupInfo::id);
       if (link == backups_.end()) {
         return fail(ErrorCode::kCorrupt, "backup {} does not lead back to a full one", backup.id);
       }
+      if (const auto key = damaged_in_backup(damaged_, id))
+        return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
       links.push_back(*link);
       plan_.page_bytes = std::max(plan_.page_bytes, plan.page_count * kPageBytes);
       pieces_unseen_ = pieces_unseen_ || (quick_ && plan.slice_count() > kSlicesInAQuickPlan);
     }
+    if (links.back().id != backup.id) {
+      plan_.warnings.push_back(fmt::format(
+          "backup {} is an incremental of 0.3.0 or earlier, which may lack pages; the log stands in for it",
+          backup.id));
+    }
+    plan_.replay_start = links.back().start.value_or(Lsn());
     plan_.backups = std::move(links);
-    plan_.replay_start = backup.start.value_or(Lsn());
     return {};
   }
 
@@ -169,6 +227,7 @@ class Planner {
   const Lsn end_ = log_.end();
   const std::stop_token stop_;
   RestorePlan plan_;
+  std::set<std::string> damaged_;  // As verifications found.
   bool pieces_unseen_ = false;
 };
 

@@ -54,6 +54,13 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
 }
 
+// AWS says the first of lapsed credentials, and MinIO one of the others.
+bool tells_of_lapse(const Error& error) {
+  return error.code == ErrorCode::kDenied &&
+         std::ranges::any_of(std::array{"ExpiredToken", "InvalidToken", "InvalidAccessKeyId"},
+                             [&](const char* name) { return error.message.contains(name); });
+}
+
 }  // namespace
 
 std::string crc32c_text(ByteView body) {
@@ -218,7 +225,11 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     auto answer = attempt_with(key);
     if (answer || answer.error().code != ErrorCode::kDenied) return answer;
     const S3Key renewed = TRY(credentials_.current(stop, &key));
-    return renewed == key ? answer : attempt_with(renewed);
+    if (renewed != key) answer = attempt_with(renewed);
+    // Whatever renews them may be a little late, so this is an outage and no refusal.
+    if (!answer && tells_of_lapse(answer.error()) && credentials_.are_renewed())
+      answer.error().code = ErrorCode::kUnavailable;
+    return answer;
   };
 
   auto outcome = attempt();

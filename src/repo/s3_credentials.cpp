@@ -36,6 +36,16 @@ Result<S3Key> fixed_key(const S3Options& options) {
                   from_environment("AWS_SESSION_TOKEN")});
 }
 
+// As AWS's tools choose, but a file's only profile may have any name.
+Result<std::string> profile_in(const std::string& file) {
+  std::string profile;
+  if (RE2::PartialMatch(file, R"((?ms)^(?:\x{FEFF})?[ \t]*\[[ \t]*default[ \t]*\](.*?)(?:^[ \t]*\[|\z))",
+                        &profile))
+    return profile;
+  if (!RE2::PartialMatch(file, R"((?ims)^[ \t]*aws_access_key_id.*^[ \t]*aws_access_key_id)")) return file;
+  return fail(ErrorCode::kInvalid, "it has several profiles, and none is [default]");
+}
+
 Result<S3Key> fetch(const S3Options& options, const std::stop_token& stop) {
   const bool from_file = !options.credentials_file.empty();
   if (!from_file && options.credentials_command.empty()) return fixed_key(options);
@@ -64,9 +74,7 @@ bool is_plain(std::string_view text, std::string_view punctuation) {
 Result<S3Key> S3Key::parse(std::string_view text) {
   auto json = nlohmann::json::parse(text, nullptr, false);
   if (json.contains("Credentials")) json = nlohmann::json(json["Credentials"]);  // As `aws sts` prints them.
-  const std::string whole(text);
-  std::string profile;
-  RE2::PartialMatch(whole, R"((?ims)(^[ \t]*aws_.*?)(?:^[ \t]*\[|\z))", &profile);
+  const std::string profile = json.is_object() ? "" : TRY(profile_in(std::string(text)));
   const auto field = [&](const char* json_name, const char* file_name) {
     if (json.contains(json_name) && json[json_name].is_string()) return json[json_name].get<std::string>();
     std::string value;
@@ -110,6 +118,11 @@ Result<S3Key> S3Credentials::current(const std::stop_token& stop, const S3Key* r
   if (key) key_ = *key;
   fetched_at_ = now();
   return *key_;
+}
+
+bool S3Credentials::are_renewed() {
+  const std::lock_guard lock(mutex_);
+  return !options_.credentials_file.empty() || !options_.credentials_command.empty();
 }
 
 void S3Credentials::replace(const S3Options& options) {

@@ -20,7 +20,8 @@ struct S3Key {
   std::string session_token;
   bool operator==(const S3Key&) const = default;
 
-  // Takes the JSON of an AWS `credential_process`, or the first profile of an AWS credentials file.
+  // Takes the JSON of an AWS `credential_process`, or the [default] or only profile of an AWS credentials
+  // file.
   static Result<S3Key> parse(std::string_view text);
 };
 
@@ -33,6 +34,7 @@ class S3Credentials {
 
   // Asks its source again now and then, and when the key is the one that a server has just `refused`.
   [[nodiscard]] Result<S3Key> current(const std::stop_token& stop, const S3Key* refused = nullptr);
+  [[nodiscard]] bool are_renewed();
   void replace(const S3Options& options);
 
  private:

@@ -13,7 +13,8 @@
 namespace tideline::repo {
 namespace {
 
-constexpr Duration kLookEvery = 1min;
+constexpr Duration kLookEvery = 1s;
+constexpr Duration kSlowestRetry = 1min;
 constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestSilentRetry = 2500ms;
 // A backup that fails for good is taken anew this often; then it waits for its next turn.
@@ -21,27 +22,30 @@ constexpr int kAttemptsPerTurn = 3;
 
 class PrimaryScheduler final : public Scheduler {
  public:
-  PrimaryScheduler(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                   const ScheduleOptions& options, Delegate delegate)
+  PrimaryScheduler(std::shared_ptr<Repository> repository, BackupRunner& runner, Policy policy,
+                   Delegate delegate)
       : repository_(std::move(repository)),
         runner_(runner),
         delegate_(std::move(delegate)),
-        options_(options),
-        every_(options.every > 0s ? std::chrono::ceil<std::chrono::seconds>(options.every) : 0s),
+        policy_(std::move(policy)),
         thread_(start_task("scheduler", [this](const std::stop_token& stop) { run(stop); })) {}
 
  private:
   void run(const std::stop_token& stop) {
-    if (every_ == 0s) return;
-    for (Backoff retry(kFirstRetry, kLookEvery); !stop.stop_requested();) {
+    for (Backoff retry(kFirstRetry, kSlowestRetry); !stop.stop_requested();) {
+      options_ = policy_.schedule();
+      every_ = std::chrono::ceil<std::chrono::seconds>(options_.every);
+      if (every_ == 0s) {
+        sleep_for(kLookEvery, stop);
+        continue;
+      }
       const WallTime turn = current_turn();
       const auto done = take_turn(turn, stop);
-      Duration pause = done ? kLookEvery : retry.next();
       if (done) retry.reset();
+      const Duration pause = done ? std::min<Duration>(kLookEvery, turn + every_ - wall_now()) : retry.next();
       if (!done && pause > kLongestSilentRetry && !stop.stop_requested()) {
         report_warning("schedule.delayed", "{}", done.error().message);
       }
-      if (done) pause = std::min<Duration>({pause, every_, turn + every_ - wall_now()});
       sleep_for(pause, stop);
     }
   }
@@ -78,9 +82,8 @@ class PrimaryScheduler final : public Scheduler {
       }
       complete = progress.phase == BackupProgress::Phase::kComplete;
     }
-    if (complete && options_.keep > 0) {
-      const Expiry expiry =
-          TRY(expire(*repository_, {options_.keep, (options_.keep - 1) * every_}, false, stop));
+    if (const auto keep = complete ? TRY(policy_.retention(stop)) : std::nullopt) {
+      const Expiry expiry = TRY(expire(*repository_, *keep, false, stop));
       if (expiry.still_full) return fail(ErrorCode::kDiskFull, "the repository is full, even after expiry");
       report_info("backup.expired", "expired {} backups, and the log before {}", expiry.removed.size(),
                   expiry.log_kept_from);
@@ -114,8 +117,9 @@ class PrimaryScheduler final : public Scheduler {
   const std::shared_ptr<Repository> repository_;
   BackupRunner& runner_;
   const Delegate delegate_;
-  const ScheduleOptions options_;
-  const std::chrono::seconds every_;
+  const Policy policy_;
+  ScheduleOptions options_;
+  std::chrono::seconds every_{};
   WallTime finished_turn_;
   Task thread_;
 };
@@ -123,8 +127,9 @@ class PrimaryScheduler final : public Scheduler {
 }  // namespace
 
 std::unique_ptr<Scheduler> Scheduler::start(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                                            const ScheduleOptions& options, Delegate delegate) {
-  return std::make_unique<PrimaryScheduler>(std::move(repository), runner, options, std::move(delegate));
+                                            Policy policy, Delegate delegate) {
+  return std::make_unique<PrimaryScheduler>(std::move(repository), runner, std::move(policy),
+                                            std::move(delegate));
 }
 
 }  // namespace tideline::repo

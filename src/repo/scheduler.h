@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "repo/backup.h"
+#include "repo/expire.h"
 
 namespace tideline::repo {
 
@@ -13,9 +14,15 @@ class Scheduler {
   // Has another node run a backup, and gives how that run ended.
   using Delegate = std::function<Result<BackupProgress>(const BackupRequest&, const std::stop_token&)>;
 
+  struct Policy {
+    std::function<ScheduleOptions()> schedule;  // Asked each second.
+    // Asked before each expiry. Nothing keeps all.
+    std::function<Result<std::optional<Keep>>(const std::stop_token&)> retention;
+  };
+
   // `runner` does what `delegate` could not.
   static std::unique_ptr<Scheduler> start(std::shared_ptr<Repository> repository, BackupRunner& runner,
-                                          const ScheduleOptions& options, Delegate delegate = {});
+                                          Policy policy, Delegate delegate = {});
   virtual ~Scheduler() = default;
 };
 

@@ -17,7 +17,14 @@ Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
   std::error_code error;
   const Path root = std::filesystem::absolute(url, error);
   if (error) return fail(file_error(error.value(), "finding", url));
-  return open_folder_store(root);
+  return open_folder_store(root, options.read_urgency);
+}
+
+Result<bool> Store::has(const std::string& key, const std::stop_token& stop) {
+  Blob contents;
+  const Result<> found = get(key, contents, stop);
+  if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());
+  return found.has_value();
 }
 
 }  // namespace tideline::repo

@@ -67,6 +67,8 @@ class Store {
     return put_at_pace(key, contents, stop, pace);
   }
   [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
+  // For a small object.
+  [[nodiscard]] virtual Result<bool> has(const std::string& key, const std::stop_token& stop);
   // If every name of interest begins with one of `shares`, a store may list these side by side.
   [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
                                      std::span<const std::string> shares = {}) {

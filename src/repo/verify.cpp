@@ -1,15 +1,11 @@
 #include "repo/verify.h"
 
 #include <algorithm>
-#include <iomanip>
 #include <mutex>
-#include <ranges>
-#include <sstream>
 
-#include "base/checksum.h"
 #include "repo/archive_index.h"
+#include "repo/incremental_check.h"
 #include "repo/manifest.h"
-#include "repo/names.h"
 #include "repo/reader_lease.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
@@ -18,27 +14,8 @@
 namespace tideline::repo {
 namespace {
 
-constexpr const char* kReportsFolder = "reports";
 constexpr std::size_t kMaxThreads = 16;
 constexpr std::size_t kMaxProblems = 1000;
-
-// Reports are plain text, for auditors without the key, and so hold nothing of the data.
-std::string with_checksum(std::string_view text) {
-  return fmt::format("{}crc32c: {:08x}\n", text, crc32c(text));
-}
-
-bool report_is_intact(std::string_view report) {
-  const std::size_t last_line = with_checksum({}).size();
-  return report.size() >= last_line && with_checksum(report.substr(0, report.size() - last_line)) == report;
-}
-
-WallTime time_in(std::string_view report) {
-  std::istringstream in(std::string(report.substr(report.find('\n') + 1)));
-  std::tm fields{};
-  std::int64_t micros = 0;
-  in >> std::get_time(&fields, "time: %Y-%m-%dT%H:%M:%S.") >> micros;
-  return WallTime(std::chrono::seconds(timegm(&fields))) + std::chrono::microseconds(micros);
-}
 
 class Verifier {
  public:
@@ -50,9 +27,18 @@ class Verifier {
     report_.time = wall_now();
     TRY(repository_->connect(stop_));
     auto lease = TRY(ReaderLease::take(repository_, Lsn(), stop_));
-    if (!request_.scheduled) TRY(read_every_object());
+    record_.earlier = TRY(read_findings(*repository_, stop_));
+    if (!request_.scheduled || !damaged_objects(record_.earlier).empty()) {
+      begin({.kind = Check::Kind::kObjects, .whole = !request_.scheduled});
+      TRY(request_.scheduled ? read_objects_found_damaged() : read_every_object());
+    }
     TRY(fault_point("verify.after_objects"));
+    begin({.kind = Check::Kind::kStructure, .whole = request_.target.timeline.number == 0});
     TRY(note(check_structure()));
+    if (!request_.scheduled && report_.problems.empty()) {
+      begin({.kind = Check::Kind::kIncrementals, .whole = request_.target.timeline.number == 0});
+      TRY(note(check_incrementals()));
+    }
     const auto restored = restore_and_check(lease);
     TRY(remove_tree(request_.work_dir));
     TRY(note(restored));
@@ -62,13 +48,19 @@ class Verifier {
   }
 
  private:
+  // What is noted from now on counts against this check.
+  void begin(Check check) { record_.checks.push_back(std::move(check)); }
+
   // Damage goes into the report, and any other error to the caller.
   template <class T>
-  Result<> note(const Result<T>& outcome) {
+  Result<> note(const Result<T>& outcome, const std::string& object = {}) {
     if (outcome) return {};
     if (!is_about_contents(outcome.error())) return fail(outcome.error());
     const std::string& problem = outcome.error().message;
     const std::lock_guard lock(mutex_);
+    Check& check = record_.checks.back();
+    check.passed = false;
+    if (!object.empty()) check.damaged.insert(object);
     const auto known = [&](const std::string& other) { return problem.starts_with(other); };
     if (report_.problems.size() < kMaxProblems && std::ranges::none_of(report_.problems, known)) {
       report_.problems.push_back(problem);
@@ -91,7 +83,8 @@ class Verifier {
         Blob contents;
         Blob scratch;
         for (std::size_t i = next++; i < listing.objects.size(); i = next++) {
-          TRY(note(read_object(folder, listing.objects[i].name, contents, scratch)));
+          const std::string key = folder + '/' + listing.objects[i].name;
+          TRY(note(read_object(key, contents, scratch), key));
           progress_.done += listing.objects[i].bytes;
         }
         return {};
@@ -102,9 +95,16 @@ class Verifier {
     return {};
   }
 
-  Result<> read_object(const std::string& folder, const std::string& name, Blob& contents, Blob& scratch) {
-    const std::string key = folder + '/' + name;
-    const bool is_report = folder == kReportsFolder;
+  Result<> read_objects_found_damaged() {
+    Blob contents;
+    Blob scratch;
+    for (const std::string& key : damaged_objects(record_.earlier))
+      TRY(note(read_object(key, contents, scratch), key));
+    return {};
+  }
+
+  Result<> read_object(const std::string& key, Blob& contents, Blob& scratch) {
+    const bool is_report = key.starts_with(kReportsFolder);
     auto read = is_report ? repository_->get_plain(key, contents, stop_)
                           : repository_->get(key, contents, scratch, stop_);
     // A lease, or something that expiry has just taken. What must exist is checked afterwards.
@@ -115,10 +115,14 @@ class Verifier {
     return read;
   }
 
+  Result<ArchiveIndex> open_archive() const {
+    const TimelineChoice& timeline = request_.target.timeline;
+    return ArchiveIndex::open_timeline(*repository_, timeline.number, stop_, timeline.id_prefix);
+  }
+
   Result<> check_structure() {
     const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
-    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, request_.target.timeline.number,
-                                                           stop_, request_.target.timeline.id_prefix));
+    ArchiveIndex archive = TRY(open_archive());
     Lsn to = TRY(archive.end());
     const auto& streams = archive.streams();
     Lsn from = to;
@@ -157,6 +161,19 @@ class Verifier {
     return left.expired || (!left.has_plan && !left.has_outcome) ? Result<>() : checked;
   }
 
+  // No restore reads one that is not exact.
+  Result<> check_incrementals() {
+    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
+    const History history = TRY(open_archive()).history();
+    for (const BackupInfo& backup : backups) {
+      if (backup.parent.empty() || !backup.restorable_on(history)) continue;
+      const Outcome manifest = TRY(BackupFolder(*repository_, backup.id, stop_).manifest());
+      if (manifest.exact())
+        TRY(note(check_against_log(repository_, backup.id, manifest.plan, history, stop_)));
+    }
+    return {};
+  }
+
   Result<> require_room(const RestorePlan& plan) const {
     const Path folder = request_.work_dir.parent_path();
     const auto disk = disk_space(folder);
@@ -171,20 +188,26 @@ class Verifier {
     // A restore takes hours, in which expiry may have what it does not need.
     lease = TRY(ReaderLease::take(repository_, plan.needs_from(), stop_));
     if (request_.scheduled) TRY(require_room(plan));
+    begin({Check::Kind::kRestore, plan.backups.empty() ? "" : plan.backups.back().id, plan.target});
     TRY(restore(repository_, plan, request_.work_dir, request_.restore, progress_, stop_));
     report_.restored = std::move(plan);
     if (!request_.check) return {};
     const auto checked = request_.check(request_.work_dir);
     if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    begin({.kind = Check::Kind::kStatements,
+           .subject = fmt::format("{:08x}", request_.check_checksum),
+           .reached = report_.restored->target,
+           .passed = checked.has_value()});
     if (!checked) check_failure_ = checked.error().message;
     return {};
   }
 
   void store_report() {
-    std::string text = fmt::format(
-        "Tideline verify report, version 1\ntime: {}\nresult: {}\nobjects read: {}\n",
-        format_time(report_.time), report_.problems.empty() && !check_failure_ ? "passed" : "FAILED",
-        report_.objects_checked);
+    record_.time = report_.time;
+    record_.passed = report_.problems.empty() && !check_failure_;
+    std::string& text = record_.details;
+    if (!request_.shard.empty()) text = fmt::format("shard: {}\n", request_.shard);
+    text += fmt::format("repository: {}\nobjects read: {}\n", repository_->url(), report_.objects_checked);
     if (const auto& plan = report_.restored) {
       text += fmt::format("restored: {} to {}\nchecks: {}\n",
                           plan->backups.empty() ? "the archive alone" : "backup " + plan->backups.back().id,
@@ -192,20 +215,19 @@ class Verifier {
                           !request_.check  ? "none"
                           : check_failure_ ? "FAILED"
                                            : "passed");
+      if (plan->last_commit) text += fmt::format("time reached: {}\n", format_time(plan->last_commit->time));
     }
     for (const std::string& problem : report_.problems) text += fmt::format("problem: {}\n", problem);
-    const std::string key =
-        fmt::format("{}/{}-{}.txt", kReportsFolder, time_name(report_.time), random_hex(3));
     // The repository may be read-only to whoever verifies it.
-    if (repository_->prepare(stop_) && repository_->put_plain(key, Blob(with_checksum(text)), stop_))
-      report_.stored_as = key;
+    report_.stored_as = store_verification(*repository_, record_, stop_).value_or("");
   }
 
   const std::shared_ptr<Repository> repository_;
   const VerifyRequest& request_;
   Progress& progress_;
   const std::stop_token stop_;
-  Mutex mutex_;  // Guards report_.problems.
+  Mutex mutex_;  // Guards report_.problems and the last check.
+  VerificationRecord record_;
   VerifyReport report_;
   std::optional<std::string> check_failure_;
 };
@@ -218,29 +240,6 @@ Result<VerifyReport> verify(const std::shared_ptr<Repository>& repository, const
     return fail(ErrorCode::kExists, "{} already exists; name a new folder", request.work_dir.string());
   }
   return Verifier(repository->patient(), request, progress, stop).run();
-}
-
-Result<std::optional<Verification>> last_verification(Repository& repository, const std::stop_token& stop) {
-  const Listing reports = TRY(repository.list(kReportsFolder, stop));
-  std::optional<Verification> last;
-  std::string_view last_second;
-  for (const auto& object : std::views::reverse(reports.objects)) {
-    // Names give the time in seconds.
-    const std::string_view second = std::string_view(object.name).substr(0, object.name.find('-'));
-    if (last && second != last_second) break;
-    Verification report{.key = fmt::format("{}/{}", kReportsFolder, object.name)};
-    Blob contents;
-    const auto read = repository.store().get(report.key, contents, stop);
-    if (!read && read.error().code == ErrorCode::kIo) continue;  // Another user's.
-    TRY(read);
-    const ByteView text = contents.view();
-    if (!report_is_intact(text)) continue;
-    report.time = time_in(text);
-    report.passed = text.contains("\nresult: passed\n");
-    if (!last || report.time > last->time) last = std::move(report);
-    last_second = second;
-  }
-  return last;
 }
 
 }  // namespace tideline::repo

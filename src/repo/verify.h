@@ -6,10 +6,12 @@
 #include <vector>
 
 #include "repo/restore.h"
+#include "repo/verify_record.h"
 
 namespace tideline::repo {
 
 struct VerifyRequest {
+  std::string shard;  // Its name, for the report, if it is known.
   RestoreTarget target;
   RestoreOptions restore;
   Path work_dir;  // Must not exist; holds the restored copy, and is removed afterwards.
@@ -17,6 +19,7 @@ struct VerifyRequest {
   bool scheduled = false;
   // The user's checks on the restored data folder. Optional.
   std::function<Result<>(const Path& data_dir)> check;
+  std::uint32_t check_checksum = 0;  // Of their text: only the same checks clear their failure.
 };
 
 struct VerifyReport {
@@ -33,14 +36,5 @@ struct VerifyReport {
 [[nodiscard]] Result<VerifyReport> verify(const std::shared_ptr<Repository>& repository,
                                           const VerifyRequest& request, Progress& progress,
                                           const std::stop_token& stop);
-
-// What a stored report says.
-struct Verification {
-  std::string key;
-  WallTime time;
-  bool passed = false;
-};
-[[nodiscard]] Result<std::optional<Verification>> last_verification(Repository& repository,
-                                                                    const std::stop_token& stop);
 
 }  // namespace tideline::repo

@@ -1,8 +1,11 @@
 #include "runtime/device.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
 #include <map>
 #include <utility>
 
@@ -12,9 +15,22 @@ namespace {
 constexpr Duration kEpoch = 50ms;
 constexpr std::uint64_t kEpochsPerProbe = 20;
 constexpr std::size_t kCatchingUpShares = 2;
+constexpr std::size_t kLeastQueue = 32;
 constexpr double kToleratedSlowdown = 1.5;
 
 bool is_held_back(Urgency urgency) { return urgency == Urgency::kCatchingUp || urgency == Urgency::kBulk; }
+
+// A partition has the queue of its disk. What is stacked on other devices has none of its own.
+std::size_t queue_of(dev_t device) {
+  for (const char* way : {"", "/.."}) {
+    const Path disk = fmt::format("/sys/dev/block/{}:{}{}", major(device), minor(device), way);
+    std::error_code none;
+    const auto queues = std::ranges::distance(std::filesystem::directory_iterator(disk / "mq", none));
+    if (std::size_t requests = 0; queues > 0 && std::ifstream(disk / "queue/nr_requests") >> requests)
+      return std::max(requests * queues, kLeastQueue);
+  }
+  return Device::kUsualQueue;
+}
 
 }  // namespace
 
@@ -25,12 +41,15 @@ Device& Device::of_file(int descriptor) {
   static Mutex mutex;
   static auto* const devices = new std::map<dev_t, Device>;
   const std::lock_guard lock(mutex);
-  return (*devices)[facts.st_dev];
+  if (!devices->contains(facts.st_dev)) devices->emplace(facts.st_dev, queue_of(facts.st_dev));
+  return devices->at(facts.st_dev);
 }
 
-Device::Turn::Turn(Device& device, Urgency urgency, std::size_t bytes, std::size_t transfers)
+Device::Turn::Turn(Device& device, Urgency urgency, std::size_t bytes, std::size_t transfers, bool writing)
     : device_(device), urgency_(urgency), bytes_(bytes), transfers_(transfers) {
   if (is_held_back(urgency)) device.admit(urgency, bytes);
+  if (urgency == Urgency::kMiss && transfers > 1)
+    places_.emplace(writing ? device.write_places_ : device.read_places_, transfers);
   began_ = now();
   Tally& tally = device.tallies_[std::to_underlying(urgency)];
   // In this order, so that load() never pairs new work with an old time.

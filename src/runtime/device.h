@@ -3,7 +3,9 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
+#include "runtime/allowance.h"
 #include "runtime/clock.h"
 #include "runtime/file.h"
 #include "runtime/sync.h"
@@ -31,13 +33,17 @@ struct DeviceLoad {
 // gives it everything.
 class Device {
  public:
+  static constexpr std::size_t kUsualQueue = 256;
+
+  // The kernel holds `queue` requests for it at most.
+  explicit Device(std::size_t queue = kUsualQueue) : read_places_(queue / 8 * 5), write_places_(queue / 4) {}
   // Lives as long as the process.
   static Device& of_file(int descriptor);
 
   // One transfer, or several that are sent together.
   class Turn {
    public:
-    Turn(Device& device, Urgency urgency, std::size_t bytes, std::size_t transfers = 1);
+    Turn(Device& device, Urgency urgency, std::size_t bytes, std::size_t transfers = 1, bool writing = false);
     Turn(const Turn&) = delete;
     Turn& operator=(const Turn&) = delete;
     ~Turn();
@@ -48,10 +54,12 @@ class Device {
     const std::size_t bytes_;
     const std::size_t transfers_;
     Instant began_;
+    std::optional<Allowance::Loan> places_;
   };
 
   // The most to ask for in one turn.
   [[nodiscard]] std::size_t piece_bytes(Urgency urgency) const;
+  [[nodiscard]] std::size_t piece_transfers() const { return write_places_.size(); }
   [[nodiscard]] std::size_t window_bytes() const { return window_.load(std::memory_order_relaxed); }
   [[nodiscard]] DeviceLoad load() const;
 
@@ -83,6 +91,10 @@ class Device {
   void release(Urgency urgency, std::size_t bytes, Instant time);
   void end_epoch(Instant time);
 
+  // Whoever finds the kernel's queue full sleeps in it, a worker with all its sessions. So batches of misses
+  // wait here, and leave room for flushes and for single reads, whose session may hold a lock.
+  Allowance read_places_;
+  Allowance write_places_;        // Apart, as reads need the frames that these free.
   std::array<Tally, 5> tallies_;  // By urgency.
   std::atomic<std::size_t> window_ = kLeastWindowBytes;
 

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <sstream>
 
+#include "base/log_outlet.h"
 #include "base/logging.h"
 #include "runtime/clock.h"
 #include "runtime/stand_in.h"
@@ -30,6 +31,7 @@ Action parse_action(const std::string& name, const std::string& text) {
     if (verb == "fail") return fail(ErrorCode::kIo, "injected fault at {}", name);
     if (verb == "crash") {
       report_warning("fault.crash", "injected crash at {}", name);
+      flush_reports();
       (void)std::raise(SIGKILL);
     }
     sleep_for(std::chrono::milliseconds(std::strtol(verb.c_str() + verb.find(':') + 1, nullptr, 10)));

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/cache_lines.h"
 #include "runtime/sanitizers.h"
 
 namespace tideline {
@@ -65,6 +66,11 @@ Fiber::~Fiber() {
 
 void Fiber::swap_exceptions() {
   std::swap(exceptions_, *reinterpret_cast<Exceptions*>(abi::__cxa_get_globals()));
+}
+
+void Fiber::warm() const {
+  constexpr std::size_t kDeeperBytes = 3 * kKiB;
+  warm_lines({static_cast<const char*>(other_side_) - kDeeperBytes, kDeeperBytes + kKiB});
 }
 
 void Fiber::resume() {

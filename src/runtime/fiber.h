@@ -20,6 +20,8 @@ class Fiber {
 
   // Returns when the body suspends or ends.
   void resume();
+  // Starts loading the part of its stack that it will use next into the processor's cache.
+  void warm() const;
   // For the body alone.
   void suspend();
   [[nodiscard]] bool finished() const { return finished_; }

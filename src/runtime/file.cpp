@@ -12,6 +12,8 @@
 #include "runtime/device.h"
 #include "runtime/fault.h"
 #include "runtime/file_system.h"
+#include "runtime/holds.h"
+#include "runtime/holes.h"
 #include "runtime/task.h"
 #include "runtime/task_local.h"
 #include "runtime/worker.h"
@@ -19,11 +21,14 @@
 namespace tideline {
 namespace {
 
-FileSystem& calls() { return FileSystem::current(); }
+FileSystem& calls() {
+  note_blocking_call();
+  return FileSystem::current();
+}
 
-// Runs a system call until no signal interrupts it.
+// Runs a system call until no signal interrupts it. Never inlined, since errno's address is the thread's.
 template <class Call>
-Result<std::size_t> system_call(std::string_view doing, const Path& path, Call call) {
+[[gnu::noinline]] Result<std::size_t> call_here(std::string_view doing, const Path& path, Call call) {
   while (true) {
     const auto outcome = call();
     if (outcome >= 0) return static_cast<std::size_t>(outcome);
@@ -31,18 +36,25 @@ Result<std::size_t> system_call(std::string_view doing, const Path& path, Call c
   }
 }
 
+// Any of them may wait for the disk.
+template <class Call>
+Result<std::size_t> system_call(std::string_view doing, const Path& path, Call call) {
+  Result<std::size_t> outcome;
+  const auto work = [&] { outcome = call_here(doing, path, call); };
+  run_aside(std::cref(work));
+  return outcome;
+}
+
 Result<> only_status(Result<std::size_t> outcome) {
   if (!outcome) return fail(std::move(outcome).error());
   return {};
 }
 
-// For a call that waits for the disk.
+// For a call that keeps the disk busy.
 template <class Call>
 Result<> slow_system_call(std::string_view doing, const File& file, Call call) {
   const Device::Turn turn(file.device(), Urgency::kUpkeep, 0);
-  Result<> outcome;
-  run_aside([&] { outcome = only_status(system_call(doing, file.path(), call)); });
-  return outcome;
+  return only_status(system_call(doing, file.path(), call));
 }
 
 Result<> sync_with(int (FileSystem::*call)(int), const File& file) {
@@ -55,15 +67,17 @@ Result<> sync_with(int (FileSystem::*call)(int), const File& file) {
   return fail(Error{ErrorCode::kIo, file_error(number, "syncing", file.path()).message});
 }
 
-ssize_t read_some(const File& file, ByteSpan into, std::uint64_t offset) {
-  LightStrand* const light = file.direct() ? Strand::current().light() : nullptr;
-  if (light == nullptr) return calls().pread(file.descriptor(), into, offset);
-  int result = 0;
-  light->run_requests({&result, 1}, [&](std::size_t, io_uring_sqe& request) {
-    io_uring_prep_read(&request, file.descriptor(), into.data(), into.size(), offset);
-  });
-  if (result < 0) errno = -result;
-  return result;
+Result<std::size_t> read_some(const File& file, ByteSpan into, std::uint64_t offset) {
+  LightStrand* const light = Strand::current().light();
+  if (light != nullptr && (file.direct() || !light->aside())) {
+    int result = 0;
+    light->run_requests({&result, 1}, [&](std::size_t, io_uring_sqe& request) {
+      io_uring_prep_read(&request, file.descriptor(), into.data(), into.size(), offset);
+    });
+    // A ring may fail where the plain call would not, as with EAGAIN from a SCSI disk.
+    if (result >= 0) return result;
+  }
+  return system_call("reading", file.path(), [&] { return calls().pread(file.descriptor(), into, offset); });
 }
 
 struct DiskUse {
@@ -89,12 +103,15 @@ Result<File> File::open(const Path& path, OpenMode mode) {
                     (mode.create ? O_CREAT : 0) | (mode.exclusive ? O_EXCL : 0);
   File file;
   file.path_ = path;
-  file.descriptor_ =
-      static_cast<int>(TRY(system_call("opening", path, [&] { return calls().open(path, flags); })));
-  // A file system without direct I/O refuses this, and the file stays cached.
-  file.direct_ = mode.direct && calls().bypass_cache(file.descriptor_);
   file.urgency_ = mode.urgency;
-  file.device_ = &calls().device_of(file.descriptor_);
+  TRY(system_call("opening", path, [&] {
+    file.descriptor_ = calls().open(path, flags);
+    if (file.descriptor_ < 0) return -1;
+    // A file system without direct I/O refuses this, and the file stays cached.
+    file.direct_ = mode.direct && calls().bypass_cache(file.descriptor_);
+    file.device_ = &calls().device_of(file.descriptor_);
+    return 0;
+  }));
   return file;
 }
 
@@ -115,7 +132,7 @@ File& File::operator=(File&& other) noexcept {
 }
 
 File::~File() {
-  if (descriptor_ >= 0) calls().close(descriptor_);
+  if (descriptor_ >= 0) run_aside([this] { calls().close(descriptor_); });
 }
 
 void set_disk_urgency(Urgency urgency) { task_local<DiskUse>().urgency = urgency; }
@@ -135,8 +152,7 @@ Result<std::size_t> File::read_at(std::uint64_t offset, ByteSpan into) const {
     const ByteSpan piece = into.subspan(done, std::min(into.size() - done, device_->piece_bytes(urgency)));
     std::optional<Device::Turn> turn;
     if (direct_) turn.emplace(*device_, urgency, piece.size());
-    const std::size_t got =
-        TRY(system_call("reading", path_, [&] { return read_some(*this, piece, offset + done); }));
+    const std::size_t got = TRY(read_some(*this, piece, offset + done));
     done += got;
     // Direct I/O refuses to go on from an unaligned end of file.
     if (got == 0 || (got < piece.size() && offset + done == TRY(size()))) break;
@@ -162,9 +178,9 @@ Result<> File::sync() const {
   return sync_with(&FileSystem::fdatasync, *this);
 }
 
-Result<> File::sync_in_pieces() const {
-  const std::uint64_t end = TRY(size());
-  for (std::uint64_t at = 0, piece = 0; at < end; at += piece) {
+Result<> File::sync_in_pieces(std::uint64_t from, std::uint64_t until) const {
+  const std::uint64_t end = std::min(until, TRY(size()));
+  for (std::uint64_t at = from, piece = 0; at < end; at += piece) {
     piece = device_->piece_bytes(Urgency::kBulk);
     const Device::Turn turn(*device_, Urgency::kBulk, piece);
     if (calls().sync_file_range(descriptor_, at, piece) == 0) continue;
@@ -196,6 +212,20 @@ Result<> File::allocate(std::uint64_t offset, std::uint64_t length) const {
     TRY(write_at(at, {zeros.data(), std::min(kMiB, end - at)}));
   }
   return {};
+}
+
+Result<bool> punch_hole(const File& file, std::uint64_t offset, std::uint64_t length) {
+  bool supported = true;
+  TRY(slow_system_call("freeing space in", file, [&] {
+    const int status = calls().punch_hole(file.descriptor(), offset, length);
+    supported = status == 0 || (errno != EOPNOTSUPP && errno != ENOSYS);
+    return supported ? status : 0;
+  }));
+  return supported;
+}
+
+std::uint64_t occupied_bytes(const File& file) {
+  return std::max<off_t>(calls().occupied(file.descriptor()), 0);
 }
 
 void File::expect_size(std::uint64_t size) const { (void)calls().fallocate(descriptor_, 0, size); }
@@ -279,8 +309,8 @@ Result<> rename_file_if_absent(const Path& from, const Path& to) {
 }
 
 Result<> remove_file(const Path& path) {
-  if (calls().unlink(path) == 0 || errno == ENOENT) return {};
-  return fail(file_error(errno, "removing", path));
+  return only_status(
+      system_call("removing", path, [&] { return calls().unlink(path) == 0 || errno == ENOENT ? 0 : -1; }));
 }
 
 Result<> remove_tree(const Path& path) {

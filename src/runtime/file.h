@@ -60,7 +60,7 @@ class File {
   // Never retry a failed sync: the kernel may have dropped the data.
   [[nodiscard]] Result<> sync() const;
   // sync() for a cached file with much to write, which the kernel would hand to the disk all at once.
-  [[nodiscard]] Result<> sync_in_pieces() const;
+  [[nodiscard]] Result<> sync_in_pieces(std::uint64_t from = 0, std::uint64_t until = UINT64_MAX) const;
   [[nodiscard]] Result<std::uint64_t> size() const;
   // Where the file system cannot, as on NFS before 4.2, it writes zeros past the end of the file.
   [[nodiscard]] Result<> allocate(std::uint64_t offset, std::uint64_t length) const;

@@ -52,6 +52,13 @@ class NativeFileSystem final : public FileSystem {
   int fallocate(int file, std::uint64_t offset, std::uint64_t length) override {
     return ::fallocate(file, 0, offset, length);
   }
+  int punch_hole(int file, std::uint64_t offset, std::uint64_t length) override {
+    return ::fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
+  }
+  off_t occupied(int file) override {
+    struct stat status{};
+    return ::fstat(file, &status) == 0 ? status.st_blocks * S_BLKSIZE : -1;
+  }
   int ftruncate(int file, std::uint64_t size) override { return ::ftruncate(file, size); }
   int flock(int file) override { return ::flock(file, LOCK_EX | LOCK_NB); }
 

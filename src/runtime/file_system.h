@@ -28,6 +28,8 @@ class FileSystem {
   virtual int sync_file_range(int file, std::uint64_t offset, std::uint64_t length) = 0;
   virtual off_t size(int file) = 0;
   virtual int fallocate(int file, std::uint64_t offset, std::uint64_t length) = 0;
+  virtual int punch_hole(int file, std::uint64_t offset, std::uint64_t length) = 0;
+  virtual off_t occupied(int file) = 0;
   virtual int ftruncate(int file, std::uint64_t size) = 0;
   virtual int flock(int file) = 0;
 

@@ -172,6 +172,12 @@ class TcpStream final : public Stream {
     const bool unanswered = facts.tcpi_retransmits > 0 || facts.tcpi_probes > 1;
     return std::chrono::milliseconds(unanswered ? facts.tcpi_last_ack_recv : 0);
   }
+  void resend_soon() override {
+    constexpr int kLeastResendMicros = 45;  // TCP_RTO_MIN_US and TCP_DELACK_MAX_US, which older headers lack.
+    constexpr int kLongestAckDelayMicros = 46;
+    socket_.set_option(IPPROTO_TCP, kLeastResendMicros, 10'000);
+    socket_.set_option(IPPROTO_TCP, kLongestAckDelayMicros, 5'000);
+  }
   [[nodiscard]] Address peer() const override { return peer_; }
 
  private:

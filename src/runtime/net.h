@@ -78,6 +78,9 @@ class Stream {
   // From any thread: for how long the other machine has failed to acknowledge what it was sent. A program
   // that merely does not read is not silent.
   [[nodiscard]] virtual Duration silence() const { return {}; }
+  // Has a lost packet sent again after 10 ms, and not TCP's usual 200. Both ends must ask for it, or a late
+  // acknowledgement passes for a loss. Linux before 6.15 ignores it.
+  virtual void resend_soon() {}
   [[nodiscard]] virtual Address peer() const = 0;
 };
 

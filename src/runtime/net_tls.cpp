@@ -152,11 +152,14 @@ class OpenSslChannel final : public net::TlsChannel {
     if (expects_to_wait()) TRY(wire_.socket.wait(POLLIN, deadline));
     std::size_t got = 0;
     TRY(retry(deadline, [&] { return SSL_read_ex(ssl_.get(), into.data(), into.size(), &got); }));
-    // OpenSSL gives one record at a time, and a pipeline may come as many. A failure comes again at the next
-    // call.
+    // OpenSSL gives one record at a time, and a pipeline may come as many. A failure, or the peer's
+    // close_notify, comes again at the next call, which must then not wait for the socket.
     const std::lock_guard lock(mutex_);
     for (std::size_t more = 0; got < into.size() && SSL_has_pending(ssl_.get()) != 0; got += more) {
-      if (SSL_read_ex(ssl_.get(), &into[got], into.size() - got, &more) != 1) break;
+      ERR_clear_error();
+      if (SSL_read_ex(ssl_.get(), &into[got], into.size() - got, &more) == 1) continue;
+      if (SSL_get_error(ssl_.get(), 0) != SSL_ERROR_WANT_READ) wire_.drained = false;
+      break;
     }
     return got;
   }

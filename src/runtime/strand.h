@@ -10,6 +10,7 @@
 namespace tideline {
 
 class LightStrand;
+class TaskWaits;
 
 class Strand {
  public:
@@ -29,6 +30,7 @@ class Strand {
 
   [[nodiscard]] static std::size_t new_local_slot();
   std::array<std::shared_ptr<void>, 16> locals;
+  std::shared_ptr<TaskWaits> waits;  // Null unless they are watched.
 };
 
 }  // namespace tideline

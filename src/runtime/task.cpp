@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/logging.h"
+#include "runtime/address_space.h"
 #include "runtime/file.h"
 #include "runtime/futex.h"
 #include "runtime/stand_in.h"
@@ -44,6 +45,22 @@ std::optional<pthread_t> start_thread(std::string name, std::function<void()> bo
   if (status == 0) return thread;
   delete handed_over;
   return std::nullopt;
+}
+
+std::atomic<std::int64_t> light_stack_bytes = 0;
+
+// Several times what a payment takes. It is the thread's count, since finding the task would cost more.
+constexpr unsigned kStepsPerShare = 256;
+constinit thread_local unsigned steps_left = kStepsPerShare;
+
+// Where stacks count against a limit, they leave the rest of the node as much as they take, up to this.
+constexpr std::int64_t kMostLeftByStacks = 2 * kGiB;
+
+Result<> check_room_for_stack() {
+  const std::int64_t wanted = kStackBytes + std::min<std::int64_t>(light_stack_bytes, kMostLeftByStacks);
+  if (mappable_bytes().value_or(wanted) >= wanted) return {};
+  return fail(ErrorCode::kUnavailable,
+              "there is no memory for another stack; see ulimit -d, ulimit -v and vm.overcommit_memory");
 }
 
 }  // namespace
@@ -120,6 +137,10 @@ Result<> start_light_task(std::function<void()> body) {
     stand_in->start_task("light", std::move(body));
     return {};
   }
+  TRY(check_room_for_stack());
+  light_stack_bytes += kStackBytes;
+  const std::shared_ptr<void> counted(nullptr, [](void*) { light_stack_bytes -= kStackBytes; });
+  body = [counted, work = std::move(body)] { work(); };
   Result<> started = LightStrand::start(kStackBytes, body);
   if (started || started.error().code != ErrorCode::kUnsupported) return started;
   const std::optional<pthread_t> thread = start_thread("light", [body = std::move(body)] {
@@ -135,12 +156,20 @@ const void* current_task() { return &Strand::current(); }
 
 void yield_task() { Strand::current().yield(); }
 
-void begin_request(bool holds_locks) {
+[[gnu::noinline]] void begin_request(bool holds_locks) {
+  steps_left = kStepsPerShare;
   if (LightStrand* light = Strand::current().light()) light->begin_request(holds_locks);
 }
 
 void share_processor() {
   if (LightStrand* light = Strand::current().light()) light->share_processor();
+}
+
+[[gnu::noinline]] void count_step() {
+  if (--steps_left > 0) [[likely]]
+    return;
+  steps_left = kStepsPerShare;
+  share_processor();
 }
 
 void step_aside() {

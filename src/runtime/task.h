@@ -48,7 +48,7 @@ class Task {
 // Lets others use this processor first.
 void yield_task();
 
-// These four do nothing for a task that has a thread. They may move a light task to another thread, so no
+// These do nothing for a task that has a thread. They may move a light task to another thread, so no
 // caller may hold the address of errno or of a thread_local.
 
 // Call it before each request. Unless the task `holds_locks`, requests that are under way go first.
@@ -56,6 +56,8 @@ void begin_request(bool holds_locks);
 // Call it often in long work. It takes turns with other tasks, and a request that has proved long moves to
 // a thread of low priority until the next request.
 void share_processor();
+// The same once in many calls, for what all long work passes through, such as pinning a page.
+void count_step();
 // Makes that move at once, before long work that cannot take turns.
 void step_aside();
 // Runs work that keeps its thread for long, such as a system call that blocks, where it holds no others up.

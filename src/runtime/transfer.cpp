@@ -49,7 +49,7 @@ void run_plainly(std::span<const Transfer> transfers, bool writing, std::span<in
   }
 }
 
-void run_in(Ring& ring, std::span<const Transfer> transfers, bool writing, std::span<int> results) {
+void run_in(Uring& ring, std::span<const Transfer> transfers, bool writing, std::span<int> results) {
   for (std::size_t index = 0; index < transfers.size(); ++index) {
     io_uring_sqe& request = ring.new_request();
     prepare(request, transfers[index], writing);
@@ -66,6 +66,7 @@ void run_in(Ring& ring, std::span<const Transfer> transfers, bool writing, std::
 
 bool rings_allowed() {
   if (TIDELINE_TSAN) return false;  // The sanitizer cannot see what the kernel does through a ring.
+  // Not for speed: with TIDELINE_IO=sync a test can intercept writes, to lose or tear the unsynced ones.
   const char* setting = std::getenv("TIDELINE_IO");  // NOLINT(concurrency-mt-unsafe)
   return setting == nullptr || std::string_view(setting) != "sync";
 }
@@ -82,13 +83,13 @@ void run_at_once(std::span<const Transfer> transfers, bool writing, std::span<in
   if (transfers.size() == 1 || !allowed) return run_plainly(transfers, writing, results);
 
   static Mutex mutex;
-  static auto* const idle = new std::vector<std::unique_ptr<Ring>>;
-  std::unique_ptr<Ring> ring;
+  static auto* const idle = new std::vector<std::unique_ptr<Uring>>;
+  std::unique_ptr<Uring> ring;
   if (const std::lock_guard lock(mutex); !idle->empty()) {
     ring = std::move(idle->back());
     idle->pop_back();
   }
-  if (!ring) ring = Ring::create(kMostAtOnce, Ring::Use::kAnyThread);
+  if (!ring) ring = Uring::create(kMostAtOnce, Uring::Use::kAnyThread);
   if (!ring) return run_plainly(transfers, writing, results);
   run_in(*ring, transfers, writing, results);
   const std::lock_guard lock(mutex);
@@ -108,13 +109,14 @@ Result<> run(std::span<const Transfer> transfers, bool writing) {
   for (const Transfer& transfer : transfers) total += size_of(transfer);
   Device& device = transfers.front().file->device();
   const Urgency urgency = transfers.front().file->urgency_of(total);
+  const std::size_t most = std::min(kMostAtOnce, device.piece_transfers());
   for (std::size_t count = 0; !transfers.empty(); transfers = transfers.subspan(std::exchange(count, 0))) {
     std::size_t cost = 0;
-    for (; count < std::min(transfers.size(), kMostAtOnce) && cost < device.piece_bytes(urgency); ++count)
+    for (; count < std::min(transfers.size(), most) && cost < device.piece_bytes(urgency); ++count)
       cost += kRequestBytes + size_of(transfers[count]);
     Results results(count);
     {
-      const Device::Turn turn(device, urgency, cost, count);
+      const Device::Turn turn(device, urgency, cost, count, writing);
       FileSystem::current().transfer(transfers.first(count), writing, {results.data(), count});
     }
     for (std::size_t index = 0; index < count; ++index)

@@ -1,6 +1,8 @@
 #include "runtime/worker.h"
 
+#include <poll.h>
 #include <pthread.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -12,7 +14,16 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/holds.h"
+#include "runtime/sanitizers.h"
+#include "runtime/stand_in.h"
 #include "runtime/task.h"
+#include "runtime/wait_times.h"
+#include "runtime/workers.h"
+
+#if TIDELINE_ASAN
+#include <sanitizer/lsan_interface.h>
+#endif
 
 namespace tideline {
 namespace {
@@ -25,8 +36,24 @@ constexpr Duration kExchangeInterval = 50us;
 constexpr Duration kSlice = 1ms;
 // One slice may have gone to another thread, so it takes several to make a request long.
 constexpr unsigned kSlicesOfLongRequest = 3;
+// So long may a task run before it goes behind the new requests, and twice as long while it holds rows.
+constexpr Duration kMostAhead = 4 * kSlice;
+constexpr int kDelaySamples = 8;
 // Against a busy worker, one that is set aside gets a quarter of the processor.
 constexpr int kNicenessAside = 5;
+
+// The leak checker finds a thread by its id, and overlooks one whose id an ended thread had before. A worker
+// never ends, so it names what it holds: itself, and its stack, at whose top its thread-local variables lie.
+void show_to_leak_checker([[maybe_unused]] const void* worker, [[maybe_unused]] std::size_t bytes) {
+#if TIDELINE_ASAN
+  __lsan_register_root_region(worker, bytes);
+  pthread_attr_t attributes;
+  void* stack = nullptr;
+  if (pthread_getattr_np(pthread_self(), &attributes) != 0) return;
+  if (pthread_attr_getstack(&attributes, &stack, &bytes) == 0) __lsan_register_root_region(stack, bytes);
+  pthread_attr_destroy(&attributes);
+#endif
+}
 
 }  // namespace
 
@@ -34,23 +61,31 @@ class Worker {
   using Line = LightStrand::Line;
 
  public:
+  // Those that are not set aside. The list only grows, so it is read without a lock.
+  [[nodiscard]] static std::span<Worker* const> homes() { return pool_of(false).started(); }
+
   // Workers live as long as the process. Null if none can be started.
   static Worker* least_loaded(bool aside) {
     static std::mutex mutex;
-    static auto* const pools = new std::array<std::vector<Worker*>, 2>;
-    static const std::size_t most = cpu_count();
     const std::lock_guard lock(mutex);
-    std::vector<Worker*>& pool = (*pools)[aside ? 1 : 0];
-    const auto least =
-        std::ranges::min_element(pool, {}, [](const Worker* one) { return one->load_.load(); });
+    const std::span<Worker* const> pool = pool_of(aside).started();
+    // Aside, one task may keep its worker for long, while many others there are idle.
+    const auto least = std::ranges::min_element(
+        pool, {}, [&](const Worker* one) { return std::pair(aside && !one->asleep_, one->load_.load()); });
     Worker* chosen = least != pool.end() ? *least : nullptr;
-    if (Worker* fresh =
-            (chosen == nullptr || chosen->load_ > 0) && pool.size() < most ? start(aside) : nullptr)
-      chosen = pool.emplace_back(fresh);
+    if (Pool& all = pool_of(aside);
+        (chosen == nullptr || chosen->load_ > 0) && pool.size() < all.places.size()) {
+      if (Worker* fresh = start(aside, pool.size())) {
+        chosen = all.places[pool.size()] = fresh;
+        ++all.count;
+      }
+    }
     if (chosen != nullptr) ++chosen->load_;
     return chosen;
   }
   void unload() { --load_; }
+  [[nodiscard]] Duration delay() const { return delay_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t number() const { return number_; }
 
   // From any thread: the strand was unparked, or is new here.
   void post(LightStrand& strand) {
@@ -63,11 +98,27 @@ class Worker {
 
   // The rest is for this worker's thread.
 
-  Ring& ring() { return *ring_; }
+  Uring& ring() { return *ring_; }
   [[nodiscard]] Instant resumed_at() const { return resumed_at_; }
   void add_timer(LightStrand& strand) { timers_.insert(strand); }
 
-  void line_up(LightStrand& strand, Line line) { lines_[std::to_underlying(line)].push_back(strand); }
+  void line_up(LightStrand& strand, Line line) {
+    strand.line_ = line;
+    strand.lined_up_at_ = gathered_at_;
+    if (strand.waits) strand.waits->lined_up(gathered_at_);
+    lines_[std::to_underlying(line)].push_back(strand);
+  }
+
+  // A worker that should take one of this one's tasks for good, which is then counted there.
+  [[nodiscard]] Worker* shed_one(Instant time) {
+    if (delay() < kSlice || time < next_shedding_) return nullptr;
+    next_shedding_ = time + delay();  // By then the last move shows.
+    Worker* const idlest = *std::ranges::min_element(homes(), {}, &Worker::delay);
+    if (idlest->delay() >= kSlice / 4) return nullptr;  // Where all queue, a move only cools its caches.
+    ++idlest->load_;
+    unload();
+    return idlest;
+  }
 
   [[nodiscard]] bool has_work_under_way(Instant time) {
     gather(time);
@@ -75,6 +126,17 @@ class Worker {
   }
 
  private:
+  struct Pool {
+    [[nodiscard]] std::span<Worker* const> started() const { return std::span(places).first(count.load()); }
+
+    std::vector<Worker*> places = std::vector<Worker*>(cpu_count());
+    std::atomic<std::size_t> count = 0;
+  };
+  static Pool& pool_of(bool aside) {
+    static auto* const pools = new std::array<Pool, 2>;
+    return (*pools)[aside ? 1 : 0];
+  }
+
   struct ByDeadline {
     bool operator()(const LightStrand& a, const LightStrand& b) const { return a.deadline_ < b.deadline_; }
   };
@@ -89,17 +151,20 @@ class Worker {
   // Values of a request's user_data that are not addresses.
   static constexpr std::uint64_t kBell = 1;
 
-  static Worker* start(bool aside) try {
+  static Worker* start(bool aside, std::size_t number) try {
     std::promise<Worker*> started;
     std::future<Worker*> outcome = started.get_future();
-    std::thread thread([aside, started = std::move(started)]() mutable {
+    std::thread thread([aside, number, started = std::move(started)]() mutable {
       pthread_setname_np(pthread_self(), aside ? "worker-aside" : "worker");
       // On Linux this concerns the calling thread alone.
       if (aside) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNicenessAside);
       Worker worker;
+      worker.number_ = number;
       const bool usable = worker.ring_ && (worker.bell_ = eventfd(0, EFD_CLOEXEC)) >= 0;
       started.set_value(usable ? &worker : nullptr);
-      if (usable) worker.run();
+      if (!usable) return;
+      show_to_leak_checker(&worker, sizeof worker);
+      worker.run(aside);
     });
     Worker* const worker = outcome.get();
     if (worker == nullptr) {
@@ -112,24 +177,35 @@ class Worker {
     return nullptr;
   }
 
-  [[noreturn]] void run() {
+  [[noreturn]] void run(bool aside) {
+    HoldMeter holds;
     listen_for_bell();
     for (Instant time = now();;) {
       gather(time);
       const auto line = std::ranges::find_if(lines_, [](const Queue& queue) { return !queue.empty(); });
       if (line == lines_.end()) {
+        delay_.store({}, std::memory_order_relaxed);
         sleep(time);
         exchanged_at_ = time = now();
         continue;
       }
       LightStrand& strand = line->front();
       line->pop_front();
+      if (!line->empty()) line->front().fiber_->warm();
       resumed_at_ = time;
+      if (strand.line_ == Line::kNew) {
+        delay_.store(delay() + (time - strand.lined_up_at_ - delay()) / kDelaySamples,
+                     std::memory_order_relaxed);
+        strand.used_ahead_ = {};
+      }
+      if (strand.waits) strand.waits->resumed(time);
       Strand::set_current(&strand);
       strand.fiber_->resume();
       Strand::set_current(nullptr);
       time = now();
       strand.slice_used_ += time - resumed_at_;
+      strand.used_ahead_ += time - resumed_at_;
+      if (!aside) holds.turn_ended(resumed_at_, time);
       if (strand.fiber_->finished()) {
         if (strand.aside()) unload();
         strand.home_->unload();
@@ -142,6 +218,7 @@ class Worker {
 
   // Lines up whatever has become ready.
   void gather(Instant time) {
+    gathered_at_ = time;
     if (time - exchanged_at_ >= kExchangeInterval && ring_->needs_exchange()) {
       ring_->exchange();
       exchanged_at_ = time;
@@ -196,13 +273,18 @@ class Worker {
     request.user_data = kBell;
   }
 
-  const std::unique_ptr<Ring> ring_ = Ring::create(kRingEntries, Ring::Use::kThisThread);
+  const std::unique_ptr<Uring> ring_ = Uring::create(kRingEntries, Uring::Use::kThisThread);
   int bell_ = -1;
   std::uint64_t rings_ = 0;
   std::array<Queue, 3> lines_;
   Timers timers_;
   Instant exchanged_at_;
+  Instant gathered_at_;
   Instant resumed_at_;
+  Instant next_shedding_;
+  std::size_t number_ = 0;
+
+  alignas(64) std::atomic<Duration> delay_{};  // See queueing_delay().
 
   alignas(64) std::atomic<LightStrand*> inbox_ = nullptr;  // Newest first.
   std::atomic<bool> asleep_ = false;
@@ -210,7 +292,7 @@ class Worker {
 };
 
 Result<> LightStrand::start(std::size_t stack_bytes, std::function<void()> body) {
-  static const bool has_rings = Ring::create(1, Ring::Use::kAnyThread) != nullptr;
+  static const bool has_rings = Uring::create(1, Uring::Use::kAnyThread) != nullptr;
   Worker* const home = has_rings ? Worker::least_loaded(false) : nullptr;
   if (home == nullptr) return fail(ErrorCode::kUnsupported, "io_uring is not available");
   auto fiber = Fiber::create(stack_bytes, [body = std::move(body)] {
@@ -244,12 +326,28 @@ void LightStrand::unpark() { worker_->post(*this); }
 
 void LightStrand::give_way(Line line) {
   worker_->line_up(*this, line);
+  lined_up_at_ = now();
+  if (waits) waits->lined_up(lined_up_at_);
   fiber_->suspend();
 }
 
 void LightStrand::yield() { give_way(Line::kNew); }
 
 bool LightStrand::wait_until_ready(int descriptor, short events, Instant deadline) {
+  const int result = poll_in_ring(descriptor, events, deadline);
+  if (result < 0 || (result & ~POLLRDHUP) != 0) return result != -ECANCELED;
+  // Unlike poll(), a ring reports unasked that the peer has stopped sending, and would at once again. Epoll
+  // does not, so the ring waits for that.
+  const int filter = epoll_create1(EPOLL_CLOEXEC);
+  epoll_event wanted{.events = static_cast<std::uint32_t>(events)};
+  const bool filters = filter >= 0 && epoll_ctl(filter, EPOLL_CTL_ADD, descriptor, &wanted) == 0;
+  if (!filters) sleep_for(10ms);
+  const bool ready = filters ? poll_in_ring(filter, POLLIN, deadline) != -ECANCELED : now() < deadline;
+  if (filter >= 0) close(filter);
+  return ready;
+}
+
+int LightStrand::poll_in_ring(int descriptor, short events, Instant deadline) {
   int result = 0;
   Request awaited{this, &result};
   const auto tag = reinterpret_cast<std::uint64_t>(&awaited);
@@ -257,13 +355,13 @@ bool LightStrand::wait_until_ready(int descriptor, short events, Instant deadlin
   io_uring_prep_poll_add(&request, descriptor, events);
   request.user_data = tag;
   unanswered_ = 1;
-  sleep(Line::kNew, deadline);
-  if (unanswered_ == 0) return true;
+  sleep(holds_rows_ ? line_after(now()) : Line::kNew, deadline);
+  if (unanswered_ == 0) return result;
   io_uring_sqe& removal = worker_->ring().new_request();
   io_uring_prep_cancel64(&removal, tag, 0);
   removal.user_data = 0;
   sleep(Line::kNew, kNever);
-  return result != -ECANCELED;
+  return result;
 }
 
 void LightStrand::run_requests(std::span<int> results,
@@ -279,25 +377,36 @@ void LightStrand::run_requests(std::span<int> results,
   if (unanswered_ > 0) sleep(Line::kUnderWay, kNever);
 }
 
+LightStrand::Line LightStrand::line_after(Instant time) const {
+  const bool favoured = holds_rows_ && used_ahead_ + (time - worker_->resumed_at()) < 2 * kMostAhead;
+  return favoured ? Line::kInterrupted : Line::kNew;
+}
+
 void LightStrand::begin_request(bool holds_locks) {
   step_back();
+  holds_rows_ = holds_locks;
+  slices_ = 0;
   const Instant time = now();
-  if (time - worker_->resumed_at() >= kSlice) {
-    yield();
+  const Duration turn = time - worker_->resumed_at();
+  if (Worker* other = holds_locks ? nullptr : worker_->shed_one(time)) {
+    move_to(*(home_ = other));
+    slice_used_ = {};
+  } else if (turn >= kSlice || (!holds_locks && used_ahead_ + turn >= kMostAhead)) {
+    give_way(line_after(time));
     slice_used_ = {};
   } else if (!holds_locks && worker_->has_work_under_way(time)) {
     give_way(Line::kInterrupted);
     slice_used_ = {};
   } else {
-    slice_used_ = worker_->resumed_at() - time;
+    slice_used_ = -turn;
   }
-  slices_ = 0;
 }
 
 void LightStrand::share_processor() {
-  if (slice_used_ + (now() - worker_->resumed_at()) < kSlice) return;
+  const Instant time = now();
+  if (slice_used_ + (time - worker_->resumed_at()) < kSlice) return;
   if (++slices_ >= kSlicesOfLongRequest) step_aside();
-  yield();
+  give_way(aside() ? Line::kNew : line_after(time));
   slice_used_ = {};
 }
 
@@ -317,6 +426,23 @@ void LightStrand::move_to(Worker& worker) {
   arriving_ = true;
   line_ = Line::kUnderWay;
   fiber_->suspend();
+}
+
+Duration queueing_delay() {
+  if (stand_in != nullptr) return {};
+  const std::span<Worker* const> workers = Worker::homes();
+  Duration sum{};
+  for (const Worker* worker : workers) sum += worker->delay();
+  return workers.empty() ? sum : sum / std::ssize(workers);
+}
+
+std::size_t worker_number() {
+  const LightStrand* const light = Strand::current().light();
+  return light != nullptr ? light->home().number() : 0;
+}
+
+void note_holding_rows(bool holds) {
+  if (LightStrand* light = Strand::current().light()) light->note_holding_rows(holds);
 }
 
 }  // namespace tideline

@@ -11,8 +11,8 @@
 #include <span>
 
 #include "runtime/fiber.h"
-#include "runtime/ring.h"
 #include "runtime/strand.h"
+#include "runtime/uring.h"
 
 namespace tideline {
 
@@ -39,6 +39,8 @@ class LightStrand final : public Strand {
   void step_aside();
   void step_back();
   [[nodiscard]] bool aside() const { return worker_ != home_; }
+  [[nodiscard]] const Worker& home() const { return *home_; }
+  void note_holding_rows(bool holds) { holds_rows_ = holds; }
 
  private:
   friend class Worker;
@@ -52,10 +54,14 @@ class LightStrand final : public Strand {
 
   explicit LightStrand(Worker& home) : home_(&home), worker_(&home) {}
   void sleep(Line on_waking, Instant deadline);
+  // The events, or -ECANCELED at the deadline.
+  int poll_in_ring(int descriptor, short events, Instant deadline);
+  // The line for a task that stops running at `time`.
+  [[nodiscard]] Line line_after(Instant time) const;
   void give_way(Line line);
   void move_to(Worker& worker);
 
-  Worker* const home_;
+  Worker* home_;
   Worker* worker_;
   std::unique_ptr<Fiber> fiber_;
   LightStrand* next_in_inbox_ = nullptr;
@@ -67,6 +73,9 @@ class LightStrand final : public Strand {
   Line line_ = Line::kNew;
   std::size_t unanswered_ = 0;
   Instant deadline_ = kNever;
+  Instant lined_up_at_;
+  bool holds_rows_ = false;
+  Duration used_ahead_{};  // Since it last stood among the new.
   Duration slice_used_{};
   unsigned slices_ = 0;  // Used up by the present request.
   boost::intrusive::list_member_hook<> in_line_;

@@ -45,16 +45,17 @@ bool could_lead(const ShardRecord& record, const NodeReport& node, Reports repor
 }
 
 // A node that depends on the repository comes last, after one that limps. Writes wait until the winner has
-// fetched and replayed the best log, so next is what it lacks, in coarse steps, and then a warm cache. Among
-// equals it is the member that clients try first: a little log is fetched sooner than each of them logs in to
-// one more node.
+// fetched and replayed the best log, so next is what it lacks, in coarse steps, then a warm cache, and a
+// machine that can carry the load. Among equals it is the member that clients try first: a little log is
+// fetched sooner than each of them logs in to one more node.
 std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
   const LogTip goal = tip_of(record, best_log(record, reports, self.name));
   const auto handicap = [&](const NodeReport& node) {
     const LogTip tip = tip_of(record, node);
     return std::tuple(needs_archive(node, best_log(record, reports, node.name)),
                       node.vitals.symptom.has_value(), goal.end.bytes_since(node.replayed) / kReplayStepBytes,
-                      !node.serving, node.vitals.convalescent, goal.timeline.number - tip.timeline.number,
+                      !node.serving, node.vitals.too_weak, node.vitals.convalescent,
+                      goal.timeline.number - tip.timeline.number,
                       goal.end.bytes_since(tip.end) / kFetchStepBytes, node.name != record.primary,
                       std::ranges::find(record.members, node.name, &Member::name) - record.members.begin());
   };
@@ -151,6 +152,8 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
   }
   record.timeline = timeline;
   record.primary = primary.name;
+  record.awaits_archive = false;
+  record.stopped_at.reset();
   record.sync_set = names_of(sync_set);
   record.incarnations = {{primary.name, primary.incarnation}};
   for (const Seat& seat : sync_set) record.incarnations[seat.name] = seat.incarnation;
@@ -158,21 +161,17 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
 }
 
 bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports, Mandate mandate) {
-  if (record.sync_set.empty() || mandate == Mandate::kAcceptDataLoss) return true;
+  if (record.sync_set.empty() || record.awaits_archive || mandate == Mandate::kAcceptDataLoss) return true;
   const History& history = best_log(record, reports, self).history;
   return std::ranges::none_of(reports, [&](const NodeReport& other) {
-    // Version 0.2.1 flushes nothing until it has cloned, and clones only from a recorded timeline.
-    const bool must_clone_first = other.incarnation == Incarnation::kNone && other.end == Lsn();
-    return may_be_sync(record, self, other.name) && can_adopt(other, history) && !must_clone_first;
+    return may_be_sync(record, self, other.name) && can_adopt(other, history);
   });
 }
 
-Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symptom, Lsn saved,
+Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symptom, const Names& behind,
                                   Reports reports) {
   if (record.paused) return fail(ErrorCode::kDenied, "automatic failover is paused");
-  const auto well = [&](const NodeReport& node) {
-    return node.serving && node.incarnation != Incarnation::kNone && spared_by(symptom, node.vitals);
-  };
+  const auto well = [&](const NodeReport& node) { return node.serving && spared_by(symptom, node.vitals); };
   std::vector<const NodeReport*> able;
   for (const Member& member : record.members) {
     const NodeReport* node = report_of(reports, member.name);
@@ -180,13 +179,15 @@ Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symp
     const bool has_partner = std::ranges::any_of(reports, [&](const NodeReport& other) {
       return well(other) && may_be_sync(record, member.name, other.name);
     });
-    const bool current = saved.bytes_since(node->replayed) < kReplayStepBytes;
+    const bool current = std::ranges::count(behind, member.name) == 0;
     if (has_partner && current && (symptom.hung || !node->vitals.convalescent)) able.push_back(node);
   }
   if (able.empty())
     return fail(ErrorCode::kUnavailable, "no two standbys that are well and current could carry on");
   return (*std::ranges::min_element(able, {},
-                                    [](const NodeReport* node) { return node->vitals.convalescent; }))
+                                    [](const NodeReport* node) {
+                                      return std::pair(node->vitals.convalescent, node->vitals.too_weak);
+                                    }))
       ->name;
 }
 
@@ -215,6 +216,12 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (const Names needed = still_needed(record, reports);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss) {
+    if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
+        record.sync_set.empty()) {
+      return wait_because(fmt::format(
+          "the shard was rolled back; waiting for {} to start on the folder that was restored for that",
+          record.primary));
+    }
     return wait_because(
         fmt::format("waiting for the log of {}, which may hold saved writes; if it is lost for good, run "
                     "`tideline failover "

@@ -26,9 +26,11 @@ struct NodeReport {
   bool leading = false;  // It is primary on `promised`, or campaigns for it.
   bool hears_primary = false;
   bool serving = false;
-  bool starved = false;  // It leads, and no standby saves its writes.
-  Lsn start;             // Of its log.
-  Lsn replayed;          // Its redo pointer, while its cache is closed.
+  bool starved = false;             // It leads, and no standby saves its writes.
+  Lsn start;                        // Of its log.
+  Lsn replayed;                     // Its redo pointer, while its cache is closed.
+  std::uint8_t strain_percent = 0;  // It leads, and the archive or replay has used so much of its slack.
+  Names behind;                     // It leads, and these standbys are not current. 0.3.0 names none.
 
   Vitals vitals;
 
@@ -100,9 +102,10 @@ enum class Mandate : std::uint8_t {
 [[nodiscard]] bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports,
                                 Mandate mandate);
 
-// Who should take over from a primary with `symptom`, or why nobody. `reports` are the other members'.
-[[nodiscard]] Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symptom, Lsn saved,
-                                                Reports reports);
+// Who should take over from a primary with `symptom`, or why nobody. `reports` are the other members', and
+// `behind` is from its own.
+[[nodiscard]] Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symptom,
+                                                const Names& behind, Reports reports);
 
 // `reports` includes that of `self`.
 [[nodiscard]] Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,

@@ -92,24 +92,26 @@ std::optional<Symptom> Chart::judge(std::span<const Vitals> peers) const {
     const Duration slow = std::max(least_delay(resource), symptom.peers_delay * kTimesPeers);
     std::vector<Slice> slow_slices;
     for (const Slice& slice : window_) {
-      if (slice.of(resource).delay >= slow) slow_slices.push_back(slice);
+      // A wait for a disk or a peer ends only once the task runs again.
+      const Duration late =
+          resource == Resource::kProcessor ? Duration() : slice.of(Resource::kProcessor).delay;
+      if (slice.of(resource).delay >= slow + late) slow_slices.push_back(slice);
     }
     symptom.hung = slices_stuck(resource) >= kSlicesInTimeout && symptom.delay >= slow;
     if (symptom.hung) return symptom;
     if (slow_slices.size() < kSlowSlicesNeeded) continue;
     symptom.work = mean_work(slow_slices, resource);
-    symptom.overloaded = near_its_best(resource, symptom.work, best_.of(resource));
+    symptom.overloaded = near_its_best(resource, symptom.work, best_.of(resource)) ||
+                         std::ranges::all_of(slow_slices, &Slice::held_back);
     if (!symptom.overloaded || resource == Resource::kProcessor) return symptom;
     if (!explained) explained = symptom;
   }
   return explained;
 }
 
-bool Chart::clean() const {
-  return std::ranges::all_of(kResources, [&](Resource resource) {
-    return std::ranges::all_of(
-        window_, [&](const Slice& slice) { return slice.of(resource).delay < least_delay(resource); });
-  });
+Load Chart::load() const {
+  return {mean_work(window_, Resource::kProcessor).operations,
+          mean_work(window_, Resource::kPageDisk).operations};
 }
 
 bool spared_by(const Symptom& symptom, const Vitals& vitals) {

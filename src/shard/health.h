@@ -37,7 +37,9 @@ struct Sample {
   Work work;
   bool stuck = false;  // Work waited throughout, and none got done.
 };
-using Slice = ByResource<Sample>;
+struct Slice : ByResource<Sample> {
+  bool held_back = false;  // Writers were made to wait, so it did less than it could.
+};
 
 inline constexpr int kTimesPeers = 4;
 
@@ -48,10 +50,17 @@ struct Symptom {
   Duration peers_delay{};
   Work work;
   bool hung = false;
-  bool overloaded = false;  // It gets about as much done as it ever did, so load explains the delay.
+  bool overloaded = false;  // It does about as much as it ever did, or as it may, so load explains the delay.
   bool operator==(const Symptom&) const = default;
 
   [[nodiscard]] std::string describe() const;
+};
+
+// What a node's machine does for it, in a second.
+struct Load {
+  double cores = 0;
+  double transfers = 0;  // Of its page disk.
+  bool operator==(const Load&) const = default;
 };
 
 // What a node tells its peers.
@@ -60,6 +69,8 @@ struct Vitals {
   std::optional<Symptom> symptom;
   bool convalescent = false;  // It limped lately.
   bool gave_way = false;      // As primary, a moment ago.
+  bool too_weak = false;      // Its machine could not carry its primary's load.
+  Load load;
   bool operator==(const Vitals&) const = default;
 
   [[nodiscard]] bool limping() const { return symptom && !symptom->overloaded; }
@@ -76,10 +87,9 @@ class Chart {
 
   void add(const Slice& slice);
   [[nodiscard]] ByResource<Duration> delays() const;
+  [[nodiscard]] Load load() const;
   // Without peers there is nothing to judge by.
   [[nodiscard]] std::optional<Symptom> judge(std::span<const Vitals> peers) const;
-  // Whether no slice of the window was slow at all.
-  [[nodiscard]] bool clean() const;
 
  private:
   [[nodiscard]] Duration least_delay(Resource resource) const;

@@ -54,6 +54,9 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
   record.restored_timeline = json.value("restored_timeline", std::uint64_t{0});
+  record.awaits_archive = json.value("awaits_archive", false);
+  if (const std::string stopped_at = json.value("stopped_at", ""); !stopped_at.empty())
+    record.stopped_at = Lsn(std::stoull(stopped_at));
   return record;
 }
 
@@ -179,6 +182,8 @@ Bytes ShardRecord::encode() const {
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},
                      {"restored_timeline", restored_timeline},
+                     {"awaits_archive", awaits_archive},
+                     {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                      {"generation", generation}};
   return text_of({{"version", kRecordVersion}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
 }

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,7 +51,7 @@ struct ShardRecord {
   Timeline timeline;    // Zero until the first election ends.
   std::string primary;  // Before that, the member that starts the shard.
   Names sync_set;
-  // Of the primary and the sync set. Version 0.2.1 has none, and drops them when it changes the record.
+  // Of the primary and the sync set. A record that version 0.2.1 wrote has none.
   std::map<std::string, Incarnation> incarnations;
 
   bool paused = false;  // No automatic failover.
@@ -58,6 +59,9 @@ struct ShardRecord {
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
   std::uint64_t lossy_timeline = 0;
   std::uint64_t restored_timeline = 0;  // The same for the newest that began with a rollback.
+  // These two hold until the next timeline is recorded.
+  bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
+  std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
 
   // Counts swaps, so that a node notices an etcd that was restored from an older snapshot.
   std::uint64_t generation = 0;

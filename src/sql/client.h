@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "runtime/clock.h"
 
 namespace tideline::sql {
 
@@ -76,7 +77,7 @@ class Client {
 
   // The answers to a pipeline's earlier transactions wait for the later ones, to share their wait for the
   // log. Long work calls this now and then, since the client may have to act on them first.
-  virtual void send_overdue() {}
+  virtual void send_overdue(Instant /*working_since*/) {}
 
   // From any thread: break the connection, so that the session's thread ends the session.
   virtual void disconnect() = 0;

@@ -8,6 +8,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/connection.h"
+#include "txn/commit_rows.h"
 
 namespace tideline::sql {
 namespace {
@@ -48,8 +49,29 @@ std::string describe_table(const Catalog& catalog, const Table& table) {
 
 std::string describe_row_key(const Catalog& catalog, const Table& table, ByteView key) {
   if (table.primary_key() == nullptr) return {};
-  if (key.size() >= txn::CommitSummary::kMaxKeyBytes) return "(too long to be recorded)";
+  if (key.size() == txn::CommitSummary::kMaxKeyBytes) return "(too long to be recorded)";
   return as_result([&] { return describe_key(table, *table.primary_key(), key, LabelsOf(catalog)); })
+      .value_or("");
+}
+
+std::string describe_row(const Catalog& catalog, const Table& table, ByteView key,
+                         const std::optional<Bytes>& value) {
+  if (!value) return {};
+  return as_result([&] {
+           txn::Row stored;
+           stored.key = key;
+           stored.value = *value;
+           Arena arena;
+           std::vector<Value> row(table.columns.size());
+           RowDecoder(table).decode(stored, row.data(), arena);
+           std::vector<std::string> names;
+           std::vector<std::string> values;
+           for (std::size_t i = 0; i < row.size(); ++i) {
+             names.push_back(table.columns[i].name);
+             values.push_back(to_text(table.columns[i].type.id, row[i], LabelsOf(catalog)));
+           }
+           return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));
+         })
       .value_or("");
 }
 
@@ -62,8 +84,7 @@ class SqlEngine final : public Engine {
                   database,
                   {},
                   {options_.temporary_dir, options_.work_memory_bytes, options_.query_memory_bytes,
-                   options_.helper_threads},
-                  options_.outdated_standby} {}
+                   options_.helper_threads}} {}
 
   Result<> bootstrap(const std::string& superuser, const std::string& verifier,
                      const std::string& shard_id) override {
@@ -94,15 +115,29 @@ class SqlEngine final : public Engine {
       last_id_ = last_id_ % kMaxSessionId + 1;
     } while (sessions_.contains(last_id_));
     const std::uint32_t id = last_id_;
-    auto session =
-        std::make_unique<Connection>(services_, slow_log_, options_, id, login, client, [this, id] {
-          const std::scoped_lock closing(mutex_);
-          sessions_.erase(id);
-        });
+    auto session = std::make_unique<Connection>(services_, statements_, slow_log_, options_, id, login,
+                                                client, [this, id] {
+                                                  const std::scoped_lock closing(mutex_);
+                                                  sessions_.erase(id);
+                                                });
     sessions_[id] = session.get();
     lock.unlock();
-    TRY(session->log_in(login));
-    return session;
+    const Outcome<> logged_in = session->log_in(login);
+    if (logged_in) return session;
+    TRY(prove_refusal());
+    return std::unexpected(logged_in.error());
+  }
+
+  Outcome<> prove_refusal() override {
+    const Result<CatalogPtr> catalog = newest_catalog();
+    Result<> proven = catalog ? Result<>() : fail(catalog.error());
+    if (const Leadership& leadership = options_.leadership;
+        proven && leadership.ask && services_.database.writable())
+      proven = leadership.confirm(leadership.ask(), now() + kLoginPatience, {});
+    if (proven) return {};
+    return std::unexpected(Diagnostic{.severity = "FATAL",
+                                      .sqlstate = std::string(sqlstate::kCannotConnectNow),
+                                      .message = "cannot check the login now: " + proven.error().message});
   }
 
   std::vector<SessionInfo> sessions() override {
@@ -115,7 +150,8 @@ class SqlEngine final : public Engine {
       SessionInfo& info = all.emplace_back(session->info());
       const auto found = activities.find(id);
       if (found == activities.end()) continue;
-      info.waiting_for_lock = !found->second.waits_for.empty();
+      info.blockers = found->second.waits_for;
+      info.writes = found->second.transaction != 0;
       info.holds_snapshot = found->second.transaction != 0 || found->second.oldest_snapshot != Lsn::max();
     }
     return all;
@@ -141,13 +177,21 @@ class SqlEngine final : public Engine {
   }
 
   std::vector<DescribedWrite> describe_commit(ByteView encoded) override {
-    const Result<txn::CommitSummary> summary = txn::CommitSummary::decode(encoded);
-    if (!summary) return {};
+    auto rows = txn::CommitRow::decode(encoded);
+    std::uint64_t unlisted = 0;
+    if (!rows) {
+      const Result<txn::CommitSummary> summary = txn::CommitSummary::decode(encoded);
+      if (!summary) return {};
+      rows.emplace();
+      for (const txn::CommitSummary::Write& write : summary->writes) rows->push_back({write});
+      unlisted = summary->total_writes - summary->writes.size();
+    }
     const CatalogPtr catalog = newest_catalog().value_or(std::make_shared<Catalog>());
     std::vector<DescribedWrite> writes;
-    for (const txn::CommitSummary::Write& write : summary->writes) {
-      if (auto described = describe_write(*catalog, write)) writes.push_back(*std::move(described));
+    for (const txn::CommitRow& row : *rows) {
+      if (auto described = describe_write(*catalog, row)) writes.push_back(*std::move(described));
     }
+    if (unlisted > 0) writes.push_back({"unlisted", "", fmt::format("{} more changes", unlisted)});
     return writes;
   }
 
@@ -173,26 +217,31 @@ class SqlEngine final : public Engine {
   }
 
   // Nothing for an index entry or an unnamed tree, which follow from the other writes.
-  static std::optional<DescribedWrite> describe_write(const Catalog& catalog,
-                                                      const txn::CommitSummary::Write& write) {
+  static std::optional<DescribedWrite> describe_write(const Catalog& catalog, const txn::CommitRow& row) {
+    const txn::CommitSummary::Write& write = row.write;
     if (write.operation == txn::Operation::kDropTree && !write.key.empty()) return {{"drop", write.key, ""}};
     if (write.operation == txn::Operation::kCreateTree || write.operation == txn::Operation::kDropTree)
       return std::nullopt;
     std::string action = write.operation == txn::Operation::kInsert ? "insert" : "update";
     if (write.operation == txn::Operation::kErase) action = "delete";
+    if (!row.certain) action = "touch";
     if (write.tree_serial == serial_of(kObjectTree)) return {{action, "(the catalog)", ""}};
     const auto written = [&](const auto& object) { return serial_of(object.tree) == write.tree_serial; };
     for (const auto& [oid, table] : catalog.tables) {
-      if (written(*table))
-        return {{action, describe_table(catalog, *table), describe_row_key(catalog, *table, write.key)}};
+      if (written(*table)) {
+        return {{action, describe_table(catalog, *table), describe_row_key(catalog, *table, write.key),
+                 describe_row(catalog, *table, write.key, row.before),
+                 describe_row(catalog, *table, write.key, row.after)}};
+      }
       if (std::ranges::any_of(table->indexes, written)) return std::nullopt;
     }
-    return {{action, "(a table that no longer exists)", ""}};
+    return {{action, std::string(kVanishedTable), ""}};
   }
 
   EngineOptions options_;
   SlowLog slow_log_;
   Services services_;
+  SharedStatements statements_{services_.workspace.budget};
   Mutex mutex_;
   std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
   std::uint32_t last_id_ = 0;

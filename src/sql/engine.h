@@ -15,6 +15,7 @@
 #include "runtime/clock.h"
 #include "runtime/file.h"
 #include "runtime/task.h"
+#include "runtime/wait_times.h"
 #include "sql/client.h"
 #include "sql/session.h"
 
@@ -40,8 +41,6 @@ struct EngineOptions {
   Duration slow_statement_time{};                // Longer ones are logged. Zero is never.
 
   Leadership leadership;  // Empty: there is nobody to ask.
-  // On a primary: the name of a standby that runs 0.2.1, or an empty one. Optional.
-  std::function<std::string()> outdated_standby;
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };
@@ -73,19 +72,26 @@ struct SessionInfo {
   // until it is saved or confirmed, "waiting for a standby".
   std::string state;
   std::string statement;  // The start of the running or last statement.
+  Instant seen_at;        // The ages count back from here.
   Duration connected_for{};
   std::optional<Duration> transaction_age;
   std::optional<Duration> statement_age;
   Duration state_age{};
-  bool waiting_for_lock = false;
+  std::optional<Wait> waits_for;
+  std::vector<std::uint64_t> blockers;  // The sessions whose locks it waits for.
+  bool writes = false;
   bool holds_snapshot = false;  // It holds clean-up back.
 };
+
+inline constexpr std::string_view kVanishedTable = "(a table that no longer exists)";
 
 // One write of a commit, for people.
 struct DescribedWrite {
   std::string action;  // "insert", "update", "delete", or "drop", which TRUNCATE does too.
   std::string table;
-  std::string key;  // "(id)=(42)"
+  std::string key;     // "(id)=(42)"
+  std::string before;  // "(id, amount)=(42, 5)". Empty where there is no row, or its values are not known.
+  std::string after;
 };
 
 // Thread-safe. Works on a standby and on a primary, and follows the database through a promotion.
@@ -103,6 +109,8 @@ class Engine {
 
   // kUnavailable until the catalog exists on this node.
   [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;
+  // Before a login is refused for what find_role() gave, which a deposed primary may have wrong (I11).
+  [[nodiscard]] virtual Outcome<> prove_refusal() { return {}; }
 
   // Tells `client`, which outlives the session, every reported parameter.
   [[nodiscard]] virtual Outcome<std::unique_ptr<Session>> connect(const Login& login, Client& client) = 0;

@@ -34,6 +34,18 @@ class MemoryBudget {
 class MemoryAccount {
  public:
   explicit MemoryAccount(MemoryBudget& budget) : budget_(budget) {}
+  // That of something which passes from hand to hand. Whatever it gains or loses meanwhile counts for
+  // `payer`.
+  MemoryAccount(MemoryBudget& budget, MemoryAccount& payer) : budget_(budget), payer_(&payer) {}
+  MemoryAccount(const MemoryAccount&) = delete;
+  MemoryAccount& operator=(const MemoryAccount&) = delete;
+  ~MemoryAccount();
+
+  // From then on `keeper`, which is always the same one, pays for all that this holds.
+  void leave_with(MemoryAccount& keeper) noexcept;
+  // The keeper goes on paying for what was left with it.
+  void lend_to(MemoryAccount& payer) { payer_ = &payer; }
+  [[nodiscard]] MemoryAccount& payer() { return payer_ != nullptr ? *payer_ : *this; }
 
   [[nodiscard]] std::int64_t held() const { return held_.load(std::memory_order_relaxed); }
 
@@ -47,6 +59,9 @@ class MemoryAccount {
   bool try_take(std::int64_t bytes);
 
   MemoryBudget& budget_;
+  MemoryAccount* payer_ = nullptr;
+  MemoryAccount* keeper_ = nullptr;
+  std::int64_t kept_ = 0;
   std::atomic<std::int64_t> held_ = 0;
   std::atomic<int> turn_users_ = 0;
   std::atomic<bool> has_turn_ = false;
@@ -75,6 +90,7 @@ class MemoryCharge {
   [[nodiscard]] bool try_add(std::size_t bytes);
   // Never refused: for giving back, and for the few bytes that it takes to do so.
   void force(std::size_t bytes) noexcept;
+  void move_to(MemoryAccount* account) noexcept;  // Never refused either.
   void release() noexcept {
     if (bytes_ != 0) force(0);
   }

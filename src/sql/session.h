@@ -32,6 +32,12 @@ enum class PortalState : std::uint8_t {
   kSuspended,  // The row limit was reached.
 };
 
+// What is about to be sent.
+enum class Output : std::uint8_t {
+  kOnlyCompletions,  // ParseComplete, BindComplete, CloseComplete, NoData, tags and ReadyForQuery.
+  kAnything,
+};
+
 // Used by one thread at a time, with a stack of at least 8 MiB; only cancel() may come from
 // another. A failed call has already aborted the transaction. Destruction rolls back.
 class Session {
@@ -49,11 +55,14 @@ class Session {
   [[nodiscard]] virtual Outcome<> bind(std::string_view portal, std::string_view statement,
                                        std::span<const BoundParameter> parameters,
                                        std::span<const WireFormat> result_formats) = 0;
-  // A hint that such a bind() will follow. read_anticipated() then reads their rows from disk together,
-  // and not one by one while the session holds locks. Neither has another effect, whatever the arguments.
-  virtual void anticipate(std::string_view /*statement*/, std::span<const BoundParameter> /*parameters*/) {}
+  // A hint that such a bind() will follow, perhaps `alone`. read_anticipated() then brings their rows into
+  // the caches together, and not one by one while the session holds locks. None of these has another effect,
+  // whatever the arguments.
+  virtual void anticipate(std::string_view /*statement*/, std::span<const BoundParameter> /*parameters*/,
+                          bool /*alone*/) {}
+  // Until read_anticipated(), take the unnamed statement to be this one.
+  virtual void anticipate_unnamed(std::string_view /*text*/, std::span<const std::uint32_t> /*types*/) {}
   virtual void read_anticipated() {}
-  [[nodiscard]] virtual bool anticipation_pays() const { return false; }
   // Null for NoData. Valid until the next call.
   [[nodiscard]] virtual Outcome<const std::vector<ColumnDescription>*> describe_portal(
       std::string_view portal) = 0;
@@ -71,7 +80,7 @@ class Session {
   // I7 and I11: blocks until everything said so far, errors included, may leave the server. Call it
   // once before each write to the socket; it costs a few loads when nothing is owed. On failure,
   // which is FATAL, drop the buffered output, send the diagnostic alone and close.
-  [[nodiscard]] virtual Outcome<> release_output() = 0;
+  [[nodiscard]] virtual Outcome<> release_output(Output output) = 0;
 
   // A hint: what was last released came from a transaction that had read and not written.
   [[nodiscard]] virtual bool last_answer_was_a_read() const { return false; }
@@ -81,6 +90,8 @@ class Session {
 
   // How long to wait for the next message. Past it, send idle_timeout() and close.
   [[nodiscard]] virtual Instant idle_deadline() const = 0;
+  // The same for a client that takes no output, or sends nothing to its COPY.
+  [[nodiscard]] virtual Instant stall_deadline() const { return kNever; }
   [[nodiscard]] virtual Diagnostic idle_timeout() const = 0;
 
   // Stops the running statement, if there is one.

@@ -211,6 +211,7 @@ SqlError unknown_setting(std::string_view name) {
                                        "debug_",
                                        "default_statistics_target",
                                        "default_text_search_config",
+                                       "default_toast_compression",
                                        "effective_",
                                        "enable_",
                                        "from_collapse_limit",
@@ -409,12 +410,13 @@ void Settings::derive_effects() {
   const std::string& dates = value_of("DateStyle");
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
-      value_of("enable_seqscan") + dates + value_of("TimeZone") + '\n' + value_of("search_path");
-  if (binding == std::exchange(binding_, binding)) return;
+      fmt::format("{} {:d} {:d} {} {} {}\n{}", value_of("enable_seqscan"), format_.date_order_is_chosen,
+                  format_.iso_intervals, format_.extra_float_digits, dates, value_of("TimeZone"),
+                  value_of("search_path"));
+  if (binding == std::exchange(effects_.binding, binding)) return;
   format_.first_in_date = static_cast<DateField>(dates[dates.size() - 3]);
   format_.time_zone = TimeZone::from_setting(value_of("TimeZone"));
   effects_.search_path = split_identifiers(value_of("search_path"), ',');
-  ++effects_.binding_epoch;
 }
 
 void Settings::send_changes(Client& client) {

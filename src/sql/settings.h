@@ -38,7 +38,7 @@ class Settings {
     bool avoids_whole_tables = false;
     bool wants_notices = true;
     bool wants_warnings = true;
-    std::uint64_t binding_epoch = 0;  // Rises when text could bind differently.
+    std::string binding;  // All the values that have a say in how a text binds.
   };
   struct Shown {
     std::string name;
@@ -102,7 +102,6 @@ class Settings {
   std::vector<std::pair<std::size_t, Values>> undo_;
   MemoryCharge memory_;
   Effects effects_;
-  std::string binding_;  // The values that decide how a text binds.
   bool changed_ = true;
 };
 

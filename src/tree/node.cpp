@@ -5,6 +5,8 @@
 #include <bitset>
 #include <numeric>
 
+#include "base/cache_lines.h"
+
 namespace tideline {
 namespace {
 
@@ -70,18 +72,18 @@ class Boundaries {
  public:
   void flip(std::size_t offset) { words_[offset / 64] ^= std::uint64_t{1} << offset % 64; }
 
-  // Takes the lowest that is left.
+  // Takes the highest that is left.
   std::optional<std::size_t> take() {
-    while (word_ < words_.size() && words_[word_] == 0) ++word_;
-    if (word_ == words_.size()) return std::nullopt;
-    const std::size_t offset = word_ * 64 + std::countr_zero(words_[word_]);
+    while (words_left_ > 0 && words_[words_left_ - 1] == 0) --words_left_;
+    if (words_left_ == 0) return std::nullopt;
+    const std::size_t offset = words_left_ * 64 - 1 - std::countl_zero(words_[words_left_ - 1]);
     flip(offset);
     return offset;
   }
 
  private:
   std::array<std::uint64_t, kPageBodyBytes / 64 + 1> words_{};
-  std::size_t word_ = 0;
+  std::size_t words_left_ = words_.size();
 };
 
 }  // namespace
@@ -133,6 +135,18 @@ std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, By
     *place = entry;
   }
   return chosen;
+}
+
+// The header, the first slots and, as a rule, the fences.
+void Node::warm_ends() const {
+  warm_lines({body_, 4 * kCacheLineBytes});
+  warm_line(body_ + kPageBodyBytes - 1);
+}
+
+void Node::warm_slots() const {
+  warm_lines({body_, slot_offset(kFenceSlots + count())});
+  warm_line(low().data());
+  warm_line(high().data());
 }
 
 std::optional<std::size_t> Node::find(ByteView wanted) const {
@@ -316,14 +330,43 @@ std::size_t NodeEditor::place(std::size_t size, std::size_t replaced) {
   return *offset;
 }
 
+bool NodeEditor::is_unused(std::size_t from, std::size_t to) const {
+  const std::size_t slots = kFenceSlots + count();
+  Eight overlaps{};
+  std::size_t number = 0;
+  for (; number + kGroupSlots <= slots; number += kGroupSlots) {
+    // Read from two bytes further on, the sizes fall into the same lanes as their offsets.
+    const char* const group = body() + slot_offset(number);
+    const Eight offsets = field_of_group<0>(group);
+    const Eight ends = offsets + field_of_group<0>(group + offsetof(Slot, size));
+    overlaps |= std::bit_cast<Eight>((offsets < static_cast<std::uint16_t>(to)) &
+                                     (ends > static_cast<std::uint16_t>(from)));
+  }
+  for (; number < slots; ++number) {
+    if (const Slot used = slot(number); used.offset < to && used.offset + used.size > from) return false;
+  }
+  return std::bit_cast<std::array<std::uint64_t, 2>>(overlaps) == std::array<std::uint64_t, 2>{};
+}
+
+// The two usual places for a new cell, which need no list of the gaps.
+std::optional<std::size_t> NodeEditor::find_plain_gap(std::size_t size) const {
+  const std::size_t slots = kFenceSlots + count();
+  const std::size_t lowest = lowest_cell();
+  if (count() == 0 || lowest < slot_offset(slots + 1)) return std::nullopt;
+  // The rest of the gap that the last one went into.
+  if (const std::size_t newest = slot(slots - 1).offset;
+      newest > lowest + size && is_unused(newest - size, newest))
+    return newest - size;
+  // Until something is erased or shrinks, the cells have no gaps between them.
+  if (lowest >= slot_offset(slots + 1) + size && used_bytes() - slot_offset(slots) == kPageBodyBytes - lowest)
+    return lowest - size;
+  return std::nullopt;
+}
+
 std::optional<std::size_t> NodeEditor::find_gap(std::size_t size, std::size_t replaced) const {
   const std::size_t slots = kFenceSlots + count();
   const std::size_t floor = slot_offset(replaced == kNoSlot ? slots + 1 : slots);
-  // Until something is erased or shrinks, the cells have no gaps between them.
-  if (const std::size_t lowest = replaced == kNoSlot ? lowest_cell() : 0;
-      lowest >= floor + size && used_bytes() - slot_offset(slots) == kPageBodyBytes - lowest) {
-    return lowest - size;
-  }
+  if (const auto offset = replaced == kNoSlot ? find_plain_gap(size) : std::nullopt) return offset;
   Boundaries boundaries;
   for (std::size_t number = 0; number < slots; ++number) {
     const Slot used = slot(number);
@@ -338,13 +381,15 @@ std::optional<std::size_t> NodeEditor::find_gap(std::size_t size, std::size_t re
   // Staying put logs least. Failing that, the highest gap leaves the slots room to grow.
   const std::size_t present = replaced == kNoSlot ? 0 : slot(replaced).offset;
   std::optional<std::size_t> highest;
-  while (const auto start = boundaries.take()) {
-    const std::size_t end = boundaries.take().value_or(*start);
-    if (*start <= present && present < end && end - *start >= size) {
+  while (const auto end = boundaries.take()) {
+    if (highest && (replaced == kNoSlot || *end <= present)) break;
+    const std::size_t start = boundaries.take().value_or(*end);
+    if (*end - start < size) continue;
+    if (start <= present && present < *end) {
       // More than a sliver is worth keeping beside the next cell, which a pass in key order grows next.
-      return present + size <= end && end - present - size <= kMaxSlackBytes ? present : end - size;
+      return present + size <= *end && *end - present - size <= kMaxSlackBytes ? present : *end - size;
     }
-    if (end - *start >= size) highest = end - size;
+    if (!highest) highest = *end - size;
   }
   return highest;
 }

@@ -104,6 +104,10 @@ class Node {
   // The entries from `from` up to `until` (empty for no bound), in key order.
   std::span<const std::uint16_t> sorted(EntryOrder& order, ByteView from = {}, ByteView until = {}) const;
 
+  // These start loading parts into the processor's cache. The first reads nothing, so it needs no latch.
+  void warm_ends() const;
+  void warm_slots() const;
+
   // Leaves only.
   [[nodiscard]] std::optional<std::size_t> find(ByteView key) const;
 
@@ -163,6 +167,8 @@ class NodeEditor : public Node {
   // Where a cell can go: instead of that of slot `replaced`, or with a new slot.
   std::size_t place(std::size_t size, std::size_t replaced);
   [[nodiscard]] std::optional<std::size_t> find_gap(std::size_t size, std::size_t replaced) const;
+  [[nodiscard]] std::optional<std::size_t> find_plain_gap(std::size_t size) const;
+  [[nodiscard]] bool is_unused(std::size_t from, std::size_t to) const;
   [[nodiscard]] std::size_t lowest_cell() const;
   void compact(std::size_t size, std::size_t replaced);
 

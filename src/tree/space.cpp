@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/memory.h"
+#include "pages/vacant.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -139,8 +140,9 @@ std::optional<PageNumber> Space::take_known(Owner owner, Placement placement) {
     chosen = !goes_on && !has_gaps ? holding.free.end() : next != holding.free.end() ? next : chosen;
   }
   if (chosen == holding.free.end()) {
-    if (free_extents_.empty()) return std::nullopt;
-    chosen = holding.free.emplace(free_extents_.extract(free_extents_.begin()).value(), kWholeExtent).first;
+    std::set<Extent>& unowned = free_extents_.empty() ? vacant_extents_ : free_extents_;
+    if (unowned.empty()) return std::nullopt;
+    chosen = holding.free.emplace(unowned.extract(unowned.begin()).value(), kWholeExtent).first;
     holding.free_pages += kExtentPages;
     ++holding.extents;
   }
@@ -199,6 +201,7 @@ void Space::release(Change& change, const WriteLatch& map, Owner owner, PageNumb
   // Whoever takes it next needs this map's latch, and so logs later.
   const std::lock_guard lock(memory_);
   if (surveyed(extent)) offer(owner, extent, bit_of(page));
+  has_new_gaps_ = true;
 }
 
 Result<> Space::release_all(Owner owner) {
@@ -222,6 +225,56 @@ Result<> Space::release_all(Owner owner) {
   return {};
 }
 
+std::size_t Space::spare_extents() {
+  const std::lock_guard lock(memory_);
+  return free_extents_.size();
+}
+
+// The caller has taken the pages out of what may be handed out.
+Result<std::size_t> Space::vacate(Extent extent, PageMask pages) {
+  {
+    // Whoever released them holds this latch until that is logged.
+    const PagePin map = TRY(cache_.pin_written(map_of(first_page(extent))));
+    CHECK((entry_of(ReadLatch(map).body(), extent).used & pages) == 0);
+  }
+  std::size_t vacated = 0;
+  for (; pages != 0; pages &= pages - 1)
+    vacated += TRY(vacate_page(cache_, page_id(first_page(extent) + std::countr_zero(pages)))) ? 1 : 0;
+  return vacated;
+}
+
+Result<std::size_t> Space::vacate_spare_extent() {
+  std::unique_lock lock(memory_);
+  if (free_extents_.empty()) return 0;
+  const Extent extent = free_extents_.extract(std::prev(free_extents_.end())).value();
+  lock.unlock();
+  Result<std::size_t> vacated = vacate(extent, kWholeExtent);
+  lock.lock();
+  (vacated ? vacant_extents_ : free_extents_).insert(extent);
+  return vacated;
+}
+
+Result<std::optional<std::size_t>> Space::vacate_gaps() {
+  std::unique_lock lock(memory_);
+  if (gaps_to_vacate_.empty() && std::exchange(has_new_gaps_, false)) {
+    for (const auto& [owner, holding] : holdings_) {
+      for (const auto& [extent, free] : holding.free) gaps_to_vacate_.emplace_back(owner, extent);
+    }
+  }
+  if (gaps_to_vacate_.empty()) return std::nullopt;
+  const auto [owner, extent] = gaps_to_vacate_.back();
+  gaps_to_vacate_.pop_back();
+  const auto holding = holdings_.find(owner);
+  if (holding == holdings_.end() || !holding->second.free.contains(extent)) return 0;
+  const PageMask pages = holding->second.free.extract(extent).mapped();
+  holding->second.free_pages -= std::popcount(pages);
+  lock.unlock();
+  const Result<std::size_t> vacated = vacate(extent, pages);
+  lock.lock();
+  offer(owner, extent, pages);
+  return TRY(vacated);
+}
+
 Result<bool> Space::survey() {
   std::unique_lock lock(memory_);
   const std::uint32_t group = surveyed_groups_;
@@ -243,6 +296,7 @@ Result<bool> Space::survey() {
     if (entry.used != kWholeExtent) offer(entry.owner, extent, ~entry.used);
   }
   ++surveyed_groups_;
+  has_new_gaps_ = true;
   return true;
 }
 

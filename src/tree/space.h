@@ -76,6 +76,15 @@ class Space {
   // Reads every map, and none of the pages. The owner must have no Claim. May be repeated.
   [[nodiscard]] Result<> release_all(Owner owner);
 
+  // Free extents that may still take disk space.
+  [[nodiscard]] std::size_t spare_extents();
+  [[nodiscard]] std::size_t extents() const { return extents_.load(); }
+  // Gives the disk space of the highest of them back, on every node. Says how many pages still had any.
+  [[nodiscard]] Result<std::size_t> vacate_spare_extent();
+  // The same for the free pages in one extent that is in use, each in turn. Empty once it has been through
+  // all, until another page is released. Not together with release_all().
+  [[nodiscard]] Result<std::optional<std::size_t>> vacate_gaps();
+
   // Learns what is free in one more of the maps that existed at open(). False when none was left.
   [[nodiscard]] Result<bool> survey();
   // Reads every map.
@@ -97,6 +106,7 @@ class Space {
   Result<PageNumber> choose(Owner owner, Placement placement);
   std::optional<PageNumber> take_known(Owner owner, Placement placement);
   Result<> grow();
+  Result<std::size_t> vacate(Extent extent, PageMask pages);
   void offer(Owner owner, Extent extent, PageMask free);
   void give_back(Owner owner, PageNumber page);
   [[nodiscard]] bool surveyed(Extent extent) const;
@@ -109,6 +119,9 @@ class Space {
   Latch memory_;  // Guards the rest. Taken under a map's latch, never the other way round.
   std::uint32_t surveyed_groups_ = 0;
   std::set<Extent> free_extents_;
+  std::set<Extent> vacant_extents_;  // Free too, but taken last.
+  std::vector<std::pair<Owner, Extent>> gaps_to_vacate_;
+  bool has_new_gaps_ = true;
   std::unordered_map<Owner, Holding> holdings_;
 };
 

@@ -38,6 +38,7 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
 
   while (true) {
     PagePin pin = TRY(cache_.pin(page_id(page)));
+    if (expected) Node(page_body(pin.frame().page)).warm_ends();
     if (expected == level) {
       PageLatch<kExclusive> latch(pin);
       if (is_at(Node(latch.body()), target, level)) {
@@ -50,11 +51,12 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
         if (!node.belongs_to(id_)) {
           latch.release();
           // A restore leaves a free page as one that was never written.
-          if (TRY(Space::owns(cache_, serial_of(id_), root))) TRY(cache_.pin_written(page_id(root)));
+          if (TRY(exists())) TRY(cache_.pin_written(page_id(root)));
           return fail(ErrorCode::kNotFound, "tree {} was dropped", serial_of(id_));
         }
         if (node.level() < level) return LatchedNode<kExclusive>{};
       }
+      if (expected && node.belongs_to(id_)) node.warm_slots();
       if (!expected || is_at(node, target, *expected)) {
         referrer = {page, latch.position()};
         expected = std::max(node.level(), level + 1) - 1;
@@ -87,8 +89,11 @@ PageNumber Tree::guess_leaf(ByteView key) const {
   return parent && parent->latch ? parent->node().child(parent->node().child_index({key})) : 0;
 }
 
+Result<bool> Tree::exists() const { return Space::owns(cache_, serial_of(id_), root_of(id_)); }
+
 Result<> Tree::destroy(Space& space) const {
-  {
+  // When this is repeated the root is free, and what it holds says nothing.
+  if (TRY(exists())) {
     // The other pages stay as they are, but no descent reaches them any more.
     const PagePin pin = TRY(cache_.pin(page_id(root_of(id_))));
     const WriteLatch root(pin);

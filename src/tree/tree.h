@@ -41,6 +41,8 @@ class Tree {
   [[nodiscard]] Result<> make_room(Space& space, ByteView key, std::size_t bytes) const;
   // Merges the leaf of `key` with its neighbours while it is underfull and they fit together.
   [[nodiscard]] Result<> shrink(Space& space, ByteView key) const;
+  // By the space map. Ask this first if the tree may be gone: a free page can hold anything, even its root.
+  [[nodiscard]] Result<bool> exists() const;
   // Frees all that the tree's serial number owns. Nobody may be using the tree. May be repeated.
   [[nodiscard]] Result<> destroy(Space& space) const;
 

@@ -108,7 +108,7 @@ void Waits::add_advisory_blockers(const Waiter& waiter, const AdvisoryLock& lock
   const auto wanted = std::ranges::find_if(
       claims, [&](const AdvisoryClaim& claim) { return claim.owner == &waiter && !claim.granted(); });
   for (const AdvisoryClaim& other : claims) {
-    if (is_in_the_way(other, *wanted, courtesy == Courtesy::kToEarlier)) found.push_back(other.owner);
+    if (is_in_the_way(other, *wanted, courtesy != Courtesy::kNone)) found.push_back(other.owner);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "runtime/wait_times.h"
+
 namespace tideline::txn {
 namespace {
 
@@ -22,6 +24,7 @@ void Backlog::note_round(std::uint64_t chores_done, bool more_are_due) {
 
 void Backlog::wait_for_turn(std::uint64_t chores) {
   if (chores == 0 || !behind()) return;
+  const Waiting waiting(Wait::kTurn);
   std::unique_lock lock(mutex_);
   const std::uint64_t turn = asked_ += chores;
   if (!granted_more_.wait_for(lock, kLongestWait, [&] { return granted_ >= turn || !behind(); }))

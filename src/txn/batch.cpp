@@ -135,8 +135,8 @@ class BatchWriter {
     NewVersion version{.operation = operation, .value = write.value};
     if (operation == Operation::kErase) version = {operation, RowHeader::kErased};
     VersionDraft& draft = state_.draft;
-    Landmarks& landmarks = state_.database.primary.load()->landmarks;
-    draft.compose(state_.lane, landmarks,
+    Waypoints& waypoints = state_.database.primary.load()->waypoints;
+    draft.compose(state_.lane, waypoints,
                   {tree_.id(), write.key, present, state_.reader.own.writes + 1, records_.size()}, version);
     if (!state_.lane.has_room(records_.size() + draft.record.size())) return Obstacle::kLaneIsFull;
     if (index != kAbsent) {
@@ -146,7 +146,7 @@ class BatchWriter {
       return Obstacle::kLeafIsFull;
     }
     records_ += draft.record;
-    draft.note_written(landmarks, tree_.cache());
+    draft.note_written(waypoints, tree_.cache());
     ++state_.reader.own.writes;
     state_.summary.add(tree_.id(), operation, write.key);
     return Obstacle::kNone;

@@ -10,7 +10,7 @@
 namespace tideline::txn {
 namespace {
 
-constexpr Duration kIdleLane = 5s;
+constexpr Duration kWipeInterval = 5s;
 constexpr Duration kShortestPause = 10ms;
 constexpr Duration kLongestPause = 320ms;
 constexpr Duration kWarningInterval = 30s;
@@ -27,7 +27,8 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
       announcements_{{database.cache.applied(), meta.settled}},
       logged_settled_(meta.settled),
       logged_decided_(meta.first_undecided()),
-      sweeper_(*primary.space, primary.lanes->recent()) {
+      sweeper_(*primary.space, primary.lanes->recent()),
+      space_return_(*primary.space) {
   if (!database.options.background_clean_up) return;
   thread_ = start_task("cleaner", [this](const std::stop_token& stop) { run_in_background(stop); });
 }
@@ -35,7 +36,7 @@ Cleaner::Cleaner(Database::Parts& database, Primary& primary, const Meta& meta)
 void Cleaner::run_in_background(const std::stop_token& stop) {
   Instant next_warning;
   for (Duration pause = kShortestPause; sleep_for(pause, stop);) {
-    const auto progressed = run_round();
+    const auto progressed = run_round_and_return_space();
     if (!progressed) {
       if (progressed.error().code == ErrorCode::kStopped) return;
       if (now() >= next_warning) {
@@ -50,6 +51,14 @@ void Cleaner::run_in_background(const std::stop_token& stop) {
       pause = std::clamp(2 * pause, kShortestPause, kLongestPause);
     }
   }
+}
+
+// A round that fails for lack of room must not keep room from being made.
+Result<bool> Cleaner::run_round_and_return_space() {
+  Result<bool> progressed = run_round();
+  const std::lock_guard lock(mutex_);
+  TRY(space_return_.step(now()));
+  return progressed;
 }
 
 Result<bool> Cleaner::run_round() {
@@ -269,34 +278,43 @@ Result<> Cleaner::free_spent_pages() {
          spent.pop_front()) {
       TRY(record_horizon());
       TRY(primary_.lanes->free_first(lane, spent.front().page, spent.front().next));
+      lanes_[lane].wiped_at = now();
+      lanes_[lane].wiped_to = {};
       progressed_ = true;
     }
-    TRY(wipe_if_idle(lanes_[lane]));
+    TRY(wipe_settled(lanes_[lane]));
   }
   return {};
 }
 
-// A lane's last page is never freed, and would keep old values for as long as nobody writes to the lane.
-Result<> Cleaner::wipe_if_idle(LaneState& lane) {
-  if (std::exchange(lane.idle_at, lane.end) != lane.end) lane.idle_since = now();
-  const bool settled = lane.settling.at == lane.end && lane.settling.newest < settled_for_all_;
-  if (lane.end.page == 0 || !settled || now() - kIdleLane < lane.idle_since) return {};
-  TRY(record_horizon());
-  const PagePin pin = TRY(database_.cache.pin(page_id(lane.end.page)));
-  const WriteLatch page(pin);
-  NodeImage image = load<NodeImage>(page.body());
-  for (std::size_t offset = kFirstRecordOffset; offset < lane.end.offset;) {
-    const ByteView record = record_at(page.body(), offset);
-    if (record.empty()) break;
-    if (is_row_record(record) || type_of(record) == RecordType::kShortcut)
-      std::fill_n(image.data() + offset + sizeof(RecordHead), record.size() - sizeof(RecordHead), '\0');
-    offset += record.size();
+// A page is freed only once it is full and all its writers have settled. Until then it would keep old values.
+Result<> Cleaner::wipe_settled(LaneState& lane) {
+  if (lane.wiped_to == lane.end || now() - lane.wiped_at < kWipeInterval) return {};
+  // What comes before the first status of the lane's first page has settled, or the page before would be
+  // there.
+  const PageNumber first = lane.spent.empty() ? lane.settling.at.page : lane.spent.front().page;
+  const PagePin pin = TRY(database_.cache.pin(page_id(first)));
+  lane.wiped_at = now();
+  NodeImage image = load<NodeImage>(ReadLatch(pin).body());
+  std::size_t end = kFirstRecordOffset;
+  bool holds_values = false;
+  for (ByteView record; !(record = record_at(image.data(), end)).empty(); end += record.size()) {
+    if (type_of(record) == RecordType::kStatus &&
+        Decoder(record).get<StatusRecord>().transaction >= settled_for_all_)
+      break;
+    if (!is_row_record(record) && type_of(record) != RecordType::kShortcut) continue;
+    const std::span fields = std::span(image).subspan(end, record.size()).subspan(sizeof(RecordHead));
+    holds_values = holds_values || std::ranges::any_of(fields, std::identity());
+    std::ranges::fill(fields, '\0');
   }
-  lane.idle_since = kNever;
-  if (view_of(image) == ByteView(page.body(), kPageBodyBytes)) return {};
-  Change change(database_.cache);
-  change.write(page, 0, view_of(image));
-  change.commit();
+  if (holds_values) {
+    TRY(record_horizon());
+    const WriteLatch page(pin);
+    Change change(database_.cache);
+    change.write(page, kFirstRecordOffset, view_of(image).substr(0, end).substr(kFirstRecordOffset));
+    change.commit();
+  }
+  lane.wiped_to = {first, static_cast<std::uint16_t>(end)};
   return {};
 }
 

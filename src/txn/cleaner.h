@@ -7,6 +7,7 @@
 
 #include "runtime/sync.h"
 #include "runtime/task.h"
+#include "tree/space_return.h"
 #include "txn/database.h"
 #include "txn/meta.h"
 #include "txn/sweeper.h"
@@ -48,8 +49,8 @@ class Cleaner {
     Progress deciding;
     VersionRef end;  // For this round.
     std::deque<SpentPage> spent;
-    VersionRef idle_at;  // Where `end` has been since `idle_since`.
-    Instant idle_since;
+    Instant wiped_at = now();  // Or when its first page was last freed.
+    VersionRef wiped_to;       // Nothing before it is left to wipe.
   };
   struct Turn {
     LaneState* lane;
@@ -65,6 +66,7 @@ class Cleaner {
   };
 
   void run_in_background(const std::stop_token& stop);
+  Result<bool> run_round_and_return_space();
   Lsn choose_horizon();
   Result<> record_horizon();
   Result<> follow_lanes();
@@ -74,7 +76,7 @@ class Cleaner {
   Result<> free_listed_pages(PageNumber version_page);
   Result<> announce(TransactionId first_unsettled, TransactionId first_undecided);
   Result<> free_spent_pages();
-  Result<> wipe_if_idle(LaneState& lane);
+  Result<> wipe_settled(LaneState& lane);
 
   Database::Parts& database_;
   Primary& primary_;
@@ -99,6 +101,7 @@ class Cleaner {
   std::vector<PageToFree> to_free_;
   RecordBatch batch_;
   RowSweeper sweeper_;
+  SpaceReturn space_return_;
 
   Task thread_;
 };

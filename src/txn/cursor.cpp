@@ -1,7 +1,7 @@
 // Reading many rows. A cursor takes one row at a time back to its snapshot for as long as the versions
 // are in memory. Once one is not, it gathers the rows ahead and takes them back together.
 #include "tree/scan.h"
-#include "txn/rewinder.h"
+#include "txn/past_rows.h"
 #include "txn/state.h"
 
 namespace tideline::txn {
@@ -26,23 +26,23 @@ struct Cursor::State {
   // The window grows, so that a scan that stops early has read little in vain.
   Result<> gather() {
     gathered.reset(window_bytes);
-    window_bytes = std::min(4 * window_bytes, Rewinder::kMaxBytes);
+    window_bytes = std::min(4 * window_bytes, PastRows::kMaxBytes);
     do {
       const Node leaf = leaves->leaf();
       for (const std::uint16_t index : std::exchange(unread, {}))
         gathered.add(leaf.key(index), leaf.value(index), leaves->leaf_number());
     } while (!gathered.full() && TRY(next_leaf()));
     has_gathered = true;
-    return gathered.rewind();
+    return gathered.recall();
   }
 
   // These two give whether `row` is now one that the snapshot sees.
   Result<bool> take_gathered() {
-    Rewinder::Entry entry = gathered.take();
+    PastRows::Entry entry = gathered.take();
     if (entry.stored.empty()) return false;
-    if (!entry.rewound) {
+    if (!entry.recalled) {
       row.stored = entry.stored;
-      if (TRY(owner.reader.rewind(view, row.stored)) == Rewound::kAbsent) return false;
+      if (TRY(owner.reader.recall(view, row.stored)) == Recalled::kAbsent) return false;
       entry.stored = row.stored;
     }
     return show(entry.key, entry.stored, entry.leaf);
@@ -52,18 +52,18 @@ struct Cursor::State {
     const std::size_t index = unread.front();
     ByteView stored = leaves->leaf().value(index);
     const RowHeader header = header_of(stored);
-    Rewound outcome = header.has(RowHeader::kErased) ? Rewound::kAbsent : Rewound::kVisible;
+    Recalled outcome = header.has(RowHeader::kErased) ? Recalled::kAbsent : Recalled::kVisible;
     if (header.writer >= view.decided) {
       row.stored = stored;
-      outcome = TRY(owner.reader.rewind(view, row.stored, VersionReader::Reads::kNone));
-      if (outcome == Rewound::kNeedsDisk) {
+      outcome = TRY(owner.reader.recall(view, row.stored, VersionReader::Reads::kNone));
+      if (outcome == Recalled::kNeedsDisk) {
         TRY(gather());
         return false;
       }
       stored = row.stored;
     }
     unread = unread.subspan(1);
-    if (outcome == Rewound::kAbsent) return false;
+    if (outcome == Recalled::kAbsent) return false;
     return show(leaves->leaf().key(index), stored, leaves->leaf_number());
   }
 
@@ -77,7 +77,7 @@ struct Cursor::State {
   TransactionState& owner;
   Snapshot::View view;
   Row row;
-  Rewinder gathered;  // These come before the rest.
+  PastRows gathered;  // These come before the rest.
   std::size_t window_bytes = kPageBytes;
   bool has_gathered = false;
   std::span<const std::uint16_t> unread;
@@ -101,7 +101,7 @@ Result<Row*> Cursor::next() {
   }
 }
 
-void Cursor::expect_to_read_all() { state_->window_bytes = Rewinder::kMaxBytes; }
+void Cursor::expect_to_read_all() { state_->window_bytes = PastRows::kMaxBytes; }
 bool Cursor::met_versions_on_disk() const { return state_->has_gathered; }
 
 Cursor Transaction::scan(const Snapshot& snapshot, TreeId tree, KeyRange range, Direction direction,
@@ -126,7 +126,7 @@ Result<Cursor> Transaction::get_many(const Snapshot& snapshot, TreeId tree, std:
     if (TRY(state.copy_newest(cursor->view, tree, keys[index], hint, newest)))
       cursor->gathered.add(keys[index], newest.stored, newest.leaf);
   }
-  TRY(cursor->gathered.rewind());
+  TRY(cursor->gathered.recall());
   return Cursor(std::move(cursor));
 }
 

@@ -42,6 +42,11 @@ Lsn Database::oldest_snapshot() const { return parts_->waits.oldest_snapshot(par
 
 void Database::set_standby_horizon(Lsn oldest) { parts_->standby_horizon.store(oldest); }
 
+void Database::limit_log_rate(double bytes_per_second) {
+  if (Primary* primary = parts_->primary.load())
+    primary->turnstile.limit(bytes_per_second, parts_->cache.applied());
+}
+
 Result<> Database::clean_up() {
   if (!writable()) return {};
   while (TRY(parts_->cleaner->run_round())) {

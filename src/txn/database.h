@@ -80,6 +80,10 @@ class Database {
   // Space is reused only behind it, so pass it on every few milliseconds under load.
   void set_standby_horizon(Lsn oldest);
 
+  // Makes writers wait so that they log no more than this; zero for no limit. Call it as often, from one
+  // task.
+  void limit_log_rate(double bytes_per_second);
+
   // Does all the clean-up that saved and the snapshots allow now.
   [[nodiscard]] Result<> clean_up();
 

@@ -8,7 +8,7 @@ constexpr std::size_t kShrinkageToTidy = 256;
 
 }  // namespace
 
-void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place,
+void VersionDraft::compose(const LaneWriter& lane, Waypoints& waypoints, const Place& place,
                            const NewVersion& version) {
   const bool replaces = !place.present.empty();
   const RowHeader old_header = replaces ? header_of(place.present) : RowHeader();
@@ -47,8 +47,8 @@ void VersionDraft::compose(const LaneWriter& lane, Landmarks& landmarks, const P
   if (untidy) ++chores;
   row_.encode(untidy ? RecordType::kRowToTidy : RecordType::kRow, record);
 
-  rank_ = replaces ? Landmarks::rank_of(header.writer, place.write_number, old_header.writer) : 0;
-  if (rank_ > 0) landmarks.append_shortcut(place.tree, place.key, rank_, new_value, record);
+  rank_ = replaces ? Waypoints::rank_of(header.writer, place.write_number, old_header.writer) : 0;
+  if (rank_ > 0) waypoints.append_shortcut(place.tree, place.key, rank_, stored, record);
 }
 
 }  // namespace tideline::txn

@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "txn/landmarks.h"
 #include "txn/lanes.h"
 #include "txn/summary.h"
+#include "txn/waypoints.h"
 
 namespace tideline::txn {
 
@@ -30,10 +30,10 @@ class VersionDraft {
   };
 
   // Holds until the lane's next make_room().
-  void compose(const LaneWriter& lane, Landmarks& landmarks, const Place& place, const NewVersion& version);
+  void compose(const LaneWriter& lane, Waypoints& waypoints, const Place& place, const NewVersion& version);
   // Call once the version is in its leaf, and before that is logged.
-  void note_written(Landmarks& landmarks, const PageCache& cache) const {
-    if (rank_ > 0) landmarks.add(row_.tree, row_.key, rank_, stored, cache.applied());
+  void note_written(Waypoints& waypoints, const PageCache& cache) const {
+    if (rank_ > 0) waypoints.add(row_.tree, row_.key, rank_, stored, cache.applied());
   }
 
   Bytes stored;

@@ -1,6 +1,8 @@
 #include "txn/lanes.h"
 
 #include "runtime/fault.h"
+#include "runtime/task.h"
+#include "runtime/workers.h"
 #include "txn/meta.h"
 
 namespace tideline::txn {
@@ -51,6 +53,7 @@ std::optional<Lsn> RecentCommits::find(TransactionId transaction) const {
 Lanes::Lanes(Space& space, std::uint64_t transaction_count)
     : space_(space),
       limit_(std::min(kMaxWriters, space.cache().capacity_pages() / kCachePagesPerWriter)),
+      workers_(cpu_count()),
       logged_numbers_(transaction_count),
       next_number_(transaction_count) {}
 
@@ -85,8 +88,10 @@ Result<> Lanes::load_lane(std::size_t lane) {
 }
 
 Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
-  for (std::size_t tried = 0; tried <= limit_; ++tried) {
-    const std::size_t index = tried == 0 ? preferred : tried - 1;
+  // A lane's last page is in the cache of the processor that last wrote there.
+  const std::size_t local = worker_number() % limit_;
+  for (std::size_t tried = 0; tried < limit_ + 2; ++tried) {
+    const std::size_t index = tried == 0 ? local : tried == 1 ? preferred : (workers_ + tried - 2) % limit_;
     Lane& lane = lanes_[index];
     // Clean-up must see the lane as taken before the number is, so it first shows one that is no higher.
     TransactionId none{};
@@ -163,7 +168,8 @@ Result<> Lanes::free_first(std::size_t lane, PageNumber first, PageNumber next) 
 Result<> LaneWriter::start(Lanes& lanes, PageCache& cache, Waiter& owner) {
   lanes_ = &lanes;
   id_ = TRY(lanes.lease(preferred_lane_, owner));
-  preferred_lane_ = lane_of(id_);
+  if (lane_of(id_) != worker_number()) preferred_lane_ = lane_of(id_);
+  note_holding_rows(true);
   end_ = lane().finished();
   if (end_.page == 0) return {};
   auto pinned = cache.pin_written(page_id(end_.page));
@@ -179,6 +185,7 @@ void LaneWriter::finish(Lsn commit_or_aborted) {
   if (has_records_) lanes_->recent().add(id_, commit_or_aborted);
   lane().set_finished(end_);
   lane().active.store({});
+  note_holding_rows(false);
   id_ = {};
   has_records_ = false;
   last_page_ = {};

@@ -63,7 +63,7 @@ class Lanes {
   // Reads the directory and the last page of each lane. Whatever they hold counts as finished.
   static Result<std::unique_ptr<Lanes>> open(Space& space, std::uint64_t transaction_count);
 
-  // Starts a transaction in a free lane, `preferred` if possible.
+  // Starts a transaction in a free lane: its worker's own, or else `preferred`, if possible.
   [[nodiscard]] Result<TransactionId> lease(std::size_t preferred, Waiter& owner);
   // Adds a page after `last`, which is empty for a new lane.
   [[nodiscard]] Result<PagePin> extend(std::size_t lane, const PagePin& last);
@@ -86,6 +86,7 @@ class Lanes {
 
   Space& space_;
   const std::size_t limit_;
+  const std::size_t workers_;
   std::atomic<std::size_t> count_ = 0;
   std::atomic<std::uint64_t> logged_numbers_;
   Mutex logging_numbers_;

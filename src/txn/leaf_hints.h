@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "pages/pages.h"
 #include "tree/ids.h"
 
 namespace tideline::txn {
@@ -19,7 +19,8 @@ class LeafHints {
     if (recent.tree == tree && (recent.repeated || recent.key == Start(key))) return recent.leaf;
     // Statements come in the order in which they were expected, and few are skipped.
     for (std::size_t at = next_; at < std::min(next_ + kMostSkipped, expected_.size()); ++at) {
-      if (expected_[at].tree != tree || !key.starts_with(expected_[at].key.view())) continue;
+      if (expected_[at].tree != tree || !key.starts_with(key_of(expected_[at], expected_[at].known_bytes)))
+        continue;
       next_ = at;
       return expected_[at].leaf;
     }
@@ -31,25 +32,13 @@ class LeafHints {
     Recent& recent = recent_[serial_of(tree) % recent_.size()];
     const Start start(key);
     const bool same_leaf = recent.tree == tree && recent.leaf == leaf;
-    recent = {{tree, leaf, start}, same_leaf && (recent.repeated || recent.key != start)};
+    recent = {tree, leaf, start, same_leaf && (recent.repeated || recent.key != start)};
   }
 
-  // Where keys that begin like this will soon be looked for.
-  void expect(TreeId tree, ByteView key_start, PageNumber leaf) {
-    if (std::exchange(listed_, false)) {
-      expected_.clear();
-      next_ = 0;
-    }
-    expected_.push_back({tree, leaf, Start(key_start)});
-  }
-  // Those since the last call.
-  [[nodiscard]] std::vector<PageId> list_expected() {
-    std::vector<PageId> leaves;
-    if (std::exchange(listed_, true)) return leaves;
-    leaves.reserve(expected_.size());
-    for (const Hint& hint : expected_) leaves.push_back(page_id(hint.leaf));
-    return leaves;
-  }
+  // Notes a key that will soon be looked for, of which only the first `known_bytes` are certain.
+  void expect(TreeId tree, ByteView key, std::size_t known_bytes);
+  // Finds the leaves of those since the last call.
+  void read_expected(PageCache& cache);
 
  private:
   static constexpr std::size_t kMostSkipped = 6;
@@ -59,26 +48,35 @@ class LeafHints {
    public:
     Start() = default;
     explicit Start(ByteView key) : size_(key.copy(bytes_.data(), bytes_.size())) {}
-    [[nodiscard]] ByteView view() const { return {bytes_.data(), size_}; }
     bool operator==(const Start&) const = default;
 
    private:
     std::array<char, 19> bytes_{};
     std::uint8_t size_ = 0;
   };
-  struct Hint {
+  struct Recent {
     TreeId tree{};
     PageNumber leaf = 0;
     Start key;
-  };
-  struct Recent : Hint {
     bool repeated = false;
   };
+  struct Expected {
+    TreeId tree{};
+    PageNumber leaf = 0;
+    std::uint32_t key_offset = 0;  // In `keys_`.
+    std::uint16_t key_bytes = 0;
+    std::uint16_t known_bytes = 0;
+  };
+
+  [[nodiscard]] ByteView key_of(const Expected& expected, std::size_t bytes) const {
+    return {keys_.data() + expected.key_offset, bytes};
+  }
 
   std::array<Recent, 16> recent_;
-  std::vector<Hint> expected_;
+  std::vector<Expected> expected_;
+  Bytes keys_;
   std::size_t next_ = 0;
-  bool listed_ = false;
+  bool read_ = false;
 };
 
 }  // namespace tideline::txn

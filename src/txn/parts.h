@@ -7,11 +7,12 @@
 #include "txn/backlog.h"
 #include "txn/cleaner.h"
 #include "txn/database.h"
-#include "txn/landmarks.h"
 #include "txn/lanes.h"
 #include "txn/sequences.h"
 #include "txn/shared_rows.h"
+#include "txn/turnstile.h"
 #include "txn/waits.h"
+#include "txn/waypoints.h"
 
 namespace tideline::txn {
 
@@ -20,8 +21,9 @@ struct Primary {
   std::unique_ptr<Space> space;
   std::unique_ptr<Lanes> lanes;
   Sequences sequences;
-  Landmarks landmarks;
+  Waypoints waypoints;
   Backlog backlog;
+  Turnstile turnstile;
   SharedRows shared_rows;
   std::atomic<TransactionId> decided{};
   // Twice the catalog version, plus one while a commit that changes it is being logged.
@@ -47,8 +49,8 @@ struct Database::Parts {
   const DatabaseOptions options;
   std::atomic<Primary*> primary = nullptr;  // Set once.
   std::atomic<Lsn> standby_horizon = Lsn::max();
-  // The memory that Rewinders may yet take, beyond a little each.
-  std::atomic<std::int64_t> rewind_budget = 256 * kMiB;
+  // The memory that PastRows may yet take, beyond a little each.
+  std::atomic<std::int64_t> past_rows_budget = 256 * kMiB;
   Waits waits;
   std::array<Counters, 64> counters;
 

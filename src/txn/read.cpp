@@ -26,7 +26,7 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
   TransactionState& state = *state_;
   const Snapshot::View& view = snapshot.view();
   if (!TRY(state.copy_newest(view, tree, key, 0, row)) ||
-      TRY(state.reader.rewind(view, row.stored)) == Rewound::kAbsent) {
+      TRY(state.reader.recall(view, row.stored)) == Recalled::kAbsent) {
     return false;
   }
   row.keys_only = fetch == Fetch::kKeys;
@@ -36,11 +36,10 @@ Result<bool> Transaction::get(const Snapshot& snapshot, TreeId tree, ByteView ke
 }
 
 void Transaction::expect(TreeId tree, ByteView key, std::size_t known_bytes) {
-  if (const PageNumber leaf = Tree(state_->database.cache, tree).guess_leaf(key))
-    state_->hints.expect(tree, key.substr(0, known_bytes), leaf);
+  state_->hints.expect(tree, key, known_bytes);
 }
 
-void Transaction::read_expected() { state_->database.cache.prefetch(state_->hints.list_expected()); }
+void Transaction::read_expected() { state_->hints.read_expected(state_->database.cache); }
 
 bool Transaction::prefetching_pays() { return now() < Reading::of_this_task().last_miss + 1s; }
 

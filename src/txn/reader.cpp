@@ -80,17 +80,17 @@ Result<bool> VersionReader::step_back(const View& view, Bytes& stored) {
   return true;
 }
 
-Result<Rewound> VersionReader::rewind(const View& view, Bytes& stored, Reads reads) {
+Result<Recalled> VersionReader::recall(const View& view, Bytes& stored, Reads reads) {
   for (;; reads = reads == Reads::kAll ? reads : Reads::kNone) {
     const RowHeader version = header_of(stored);
     std::optional<bool> seen = known_to_see(view, version.writer);
     const bool first = version.has(RowHeader::kFirst);
     const bool needs_record = !seen.has_value() || (!*seen && !first);
     if (needs_record && reads == Reads::kNone && !cache_.holds(page_id(version.undo.page)))
-      return Rewound::kNeedsDisk;
+      return Recalled::kNeedsDisk;
     if (!seen.has_value()) seen = TRY(sees(view, version));
-    if (*seen) return version.has(RowHeader::kErased) ? Rewound::kAbsent : Rewound::kVisible;
-    if (first || !TRY(step_back(view, stored))) return Rewound::kAbsent;
+    if (*seen) return version.has(RowHeader::kErased) ? Recalled::kAbsent : Recalled::kVisible;
+    if (first || !TRY(step_back(view, stored))) return Recalled::kAbsent;
   }
 }
 

@@ -6,7 +6,7 @@
 
 namespace tideline::txn {
 
-enum class Rewound : std::uint8_t {
+enum class Recalled : std::uint8_t {
   kVisible,
   kAbsent,     // Or erased.
   kNeedsDisk,  // Not done: the record of the version that it has reached is not in memory.
@@ -30,10 +30,10 @@ class VersionReader {
 
   void depend_on(Lsn position) { dependency = std::max(dependency, position); }
 
-  // For which of its steps a rewind may wait for the disk.
+  // For which of its steps a recall may wait for the disk.
   enum class Reads : std::uint8_t { kNone, kOneStep, kAll };
   // Takes a stored row back to the version that the view sees.
-  [[nodiscard]] Result<Rewound> rewind(const View& view, Bytes& stored, Reads reads = Reads::kAll);
+  [[nodiscard]] Result<Recalled> recall(const View& view, Bytes& stored, Reads reads = Reads::kAll);
   // Sets the row's header and value from `stored`, which must last as long as they are used.
   [[nodiscard]] Result<> fill(const View& view, ByteView stored, Row& row);
 

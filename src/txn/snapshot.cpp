@@ -41,6 +41,7 @@ Result<Snapshot::View> view_on_standby(PageCache& cache) {
 }  // namespace
 
 Result<Snapshot::View> TransactionState::view_of_now() {
+  looked = true;
   // Clean-up reads the log's position and then the sessions'. If it misses this store, the position
   // that is read below is no older than its horizon.
   if (held_positions.empty()) waiter.oldest_snapshot.store(database.cache.applied());
@@ -111,6 +112,8 @@ Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) 
 void Transaction::depend_on(Lsn position) { state_->reader.depend_on(position); }
 
 Result<std::uint64_t> Transaction::catalog_version() {
+  // Each statement of REPEATABLE READ checks its rights so, and then shows no more than its snapshot.
+  if (!state_->first_view) state_->looked = true;
   const Primary* primary = state_->database.primary.load();
   if (primary == nullptr) return TRY(view_on_standby(state_->database.cache)).catalog_version;
   std::uint64_t catalog_state = 0;

@@ -25,9 +25,11 @@ class TransactionState {
                                          PageNumber hint, Row& row);
 
   // Writing.
-  [[nodiscard]] Result<Primary*> primary() const;
+  [[nodiscard]] Result<Primary*> primary();
   // Admits a write to the tree, and takes a lane for the first.
   [[nodiscard]] Result<> prepare_write(TreeId tree, bool frees_space);
+  // Waits until clean-up, replay, checkpoints and the archive can take more from this session.
+  void wait_for_turn(Primary& writable);
   // Logs the claim, if any, in the same Change; as an empty root, if the record is for a whole tree.
   [[nodiscard]] Result<> append(const SpaceRecord& space_record, Space::Claim* claim = nullptr);
   [[nodiscard]] Savepoint savepoint() const;
@@ -44,6 +46,7 @@ class TransactionState {
   VersionReader reader;
   LeafHints hints;
 
+  bool looked = false;  // See Transaction::take_look().
   bool open = false;
   Isolation isolation = Isolation::kReadCommitted;
   std::optional<Snapshot::View> first_view;  // REPEATABLE READ's, and held.
@@ -54,6 +57,7 @@ class TransactionState {
   PagePin meta_page;  // Pinned once the catalog has been written, so that the commit cannot fail.
   SummaryBuilder summary;
   std::uint64_t spoiled_since = kUnspoiled;
+  std::uint64_t writes_since_turn = 0;
   unsigned lost_races = 0;  // Outcome::kChanged in a row.
 
   // Kept only so that they are not allocated again.

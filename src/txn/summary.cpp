@@ -1,46 +1,96 @@
 #include "txn/summary.h"
 
-namespace tideline::txn {
+#include <algorithm>
 
-// The listed writes, then the total if there were more. The log's format version covers it.
-void SummaryBuilder::add(TreeId tree, Operation operation, ByteView key) {
-  if (left_out_.contains(tree) || ++writes_ > CommitSummary::kMaxWrites) return;
-  Encoder(bytes_)
-      .put_varint(std::uint64_t{serial_of(tree)} << 3 | static_cast<std::uint8_t>(operation))
-      .put_sized(key.substr(0, CommitSummary::kMaxKeyBytes));
+namespace tideline::txn {
+namespace {
+
+std::uint64_t head_of(std::uint32_t tree_serial, Operation operation) {
+  return std::uint64_t{tree_serial} << 3 | static_cast<std::uint8_t>(operation);
 }
 
-void SummaryBuilder::rewind(Mark to) {
+void put_write(Bytes& out, std::uint64_t head, ByteView key) {
+  Encoder(out).put_varint(head).put_sized(key.substr(0, CommitSummary::kMaxKeyBytes));
+}
+
+CommitSummary::Write get_write(Decoder& in) {
+  const std::uint64_t head = in.get_varint();
+  return {static_cast<std::uint32_t>(head >> 3), static_cast<Operation>(head & 7), Bytes(in.get_sized())};
+}
+
+bool skip_and_see_drop(Decoder& in) {
+  const bool drops = static_cast<Operation>(in.get_varint() & 7) == Operation::kDropTree;
+  in.get_sized();
+  return drops;
+}
+
+}  // namespace
+
+// The listed writes. If there were more: the total, then the number of kinds among the rest and those kinds,
+// which 0.3.0 did not write. The log's format version covers it.
+void SummaryBuilder::add(TreeId tree, Operation operation, ByteView key) {
+  if (left_out_.contains(tree)) return;
+  const std::uint64_t head = head_of(serial_of(tree), operation);
+  if (++writes_ <= CommitSummary::kMaxWrites) return put_write(bytes_, head, key);
+  const auto [kind, is_new] = later_kinds_.try_emplace(head);
+  if (is_new) kind->second = {writes_, Bytes(operation == Operation::kDropTree ? key : ByteView())};
+}
+
+void SummaryBuilder::truncate(Mark to) {
+  if (writes_ > CommitSummary::kMaxWrites)
+    std::erase_if(later_kinds_, [&](const auto& kind) { return kind.second.first_write > to.writes; });
   bytes_.resize(to.bytes);
   writes_ = to.writes;
 }
 
 ByteView SummaryBuilder::finish() {
-  if (writes_ > CommitSummary::kMaxWrites) Encoder(bytes_).put_varint(writes_);
+  if (writes_ <= CommitSummary::kMaxWrites) return bytes_;
+  Encoder(bytes_).put_varint(writes_).put_varint(later_kinds_.size());
+  std::size_t listed = 0;
+  for (const auto& [head, kind] : later_kinds_) {
+    if (++listed > CommitSummary::kMaxLaterKinds) break;
+    put_write(bytes_, head, kind.name);
+  }
   return bytes_;
 }
 
 bool CommitSummary::is_large(ByteView summary) {
   Decoder in(summary);
   for (std::size_t listed = 0; listed < kMaxWrites && in.ok() && !in.rest().empty(); ++listed) {
-    if (static_cast<Operation>(in.get_varint() & 7) == Operation::kDropTree) return true;
-    in.get_sized();
+    if (skip_and_see_drop(in)) return true;
   }
-  return !in.rest().empty() && in.get_varint() >= kManyWrites;
+  if (in.rest().empty()) return false;
+  if (in.get_varint() >= kManyWrites) return true;
+  for (in.get_varint(); in.ok() && !in.rest().empty();) {
+    if (skip_and_see_drop(in)) return true;
+  }
+  return false;
+}
+
+Bytes CommitSummary::encode(std::span<const Write> writes) {
+  CHECK(writes.size() <= kMaxWrites);
+  Bytes bytes;
+  for (const Write& write : writes) put_write(bytes, head_of(write.tree_serial, write.operation), write.key);
+  return bytes;
 }
 
 Result<CommitSummary> CommitSummary::decode(ByteView summary) {
   CommitSummary result;
   Decoder in(summary);
-  bool known = true;
-  while (!in.rest().empty() && result.writes.size() < kMaxWrites) {
-    const std::uint64_t head = in.get_varint();
-    const auto operation = static_cast<Operation>(head & 7);
-    known = known && operation <= Operation::kDropTree;
-    result.writes.push_back({static_cast<std::uint32_t>(head >> 3), operation, Bytes(in.get_sized())});
-  }
+  while (!in.rest().empty() && result.writes.size() < kMaxWrites) result.writes.push_back(get_write(in));
   result.total_writes = in.rest().empty() ? result.writes.size() : in.get_varint();
-  if (!known || !in.finished()) return fail(ErrorCode::kCorrupt, "a commit's summary is malformed");
+  result.names_every_tree = result.total_writes == result.writes.size();
+  if (!in.rest().empty()) {
+    const std::uint64_t kinds = in.get_varint();
+    result.names_every_tree = kinds <= kMaxLaterKinds;
+    while (in.ok() && result.later_kinds.size() < std::min<std::uint64_t>(kinds, kMaxLaterKinds))
+      result.later_kinds.push_back(get_write(in));
+  }
+  const auto unknown = [](const Write& write) { return write.operation > Operation::kDropTree; };
+  if (!in.finished() || std::ranges::any_of(result.writes, unknown) ||
+      std::ranges::any_of(result.later_kinds, unknown)) {
+    return fail(ErrorCode::kCorrupt, "a commit's summary is malformed");
+  }
   return result;
 }
 

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,6 +19,7 @@ struct CommitSummary {
   static constexpr std::size_t kMaxWrites = 16;
   static constexpr std::uint64_t kManyWrites = 1000;
   static constexpr std::size_t kMaxKeyBytes = 64;
+  static constexpr std::size_t kMaxLaterKinds = 1024;
 
   struct Write {
     std::uint32_t tree_serial;  // serial_of() its tree.
@@ -26,7 +29,11 @@ struct CommitSummary {
   };
   std::vector<Write> writes;  // The first kMaxWrites.
   std::uint64_t total_writes = 0;
+  std::vector<Write> later_kinds;  // Each tree and operation among the rest, without rows' keys.
+  bool names_every_tree = true;
 
+  // That of a commit with just these writes, at most kMaxWrites.
+  static Bytes encode(std::span<const Write> writes);
   static Result<CommitSummary> decode(ByteView summary);
   // Whether it has kManyWrites, or drops a tree. Cheap enough to ask of every commit.
   static bool is_large(ByteView summary);
@@ -44,12 +51,18 @@ class SummaryBuilder {
   void leave_out(TreeId tree) { left_out_.insert(tree); }
   void add(TreeId tree, Operation operation, ByteView key);
   [[nodiscard]] Mark mark() const { return {bytes_.size(), writes_}; }
-  void rewind(Mark to);
-  // Valid until the next rewind(), which must come before any other call.
+  void truncate(Mark to);
+  // Valid until the next truncate(), which must come before any other call.
   [[nodiscard]] ByteView finish();
 
  private:
+  struct LaterKind {
+    std::uint64_t first_write = 0;
+    Bytes name;
+  };
+
   std::set<TreeId> left_out_;
+  std::map<std::uint64_t, LaterKind> later_kinds_;  // By tree and operation.
   Bytes bytes_;
   std::uint64_t writes_ = 0;
 };

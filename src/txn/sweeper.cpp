@@ -19,6 +19,7 @@ Result<> RowSweeper::sweep(Lsn horizon, TransactionId settled, TransactionId end
   // Any order will do: each chore acts only on a version of its own writer.
   const auto place = [](const Chore& chore) { return std::pair(chore.row.tree, chore.row.key); };
   if (!std::ranges::is_sorted(chores_, {}, place)) std::ranges::sort(chores_, {}, place);
+  TRY(forget_dropped_trees());
   if (Transaction::prefetching_pays()) read_leaves_ahead();
 
   uncovered_.clear();
@@ -36,6 +37,18 @@ Result<> RowSweeper::sweep(Lsn horizon, TransactionId settled, TransactionId end
       const auto index = leaf.find(row.key);
       if (index && header_of(leaf.value(*index)) == found.tombstone) leaf.erase(*index);
     }));
+  }
+  return {};
+}
+
+// Chores are repeated after a restart, when a dropped tree's pages may hold anything, even what they once
+// did.
+Result<> RowSweeper::forget_dropped_trees() {
+  for (auto first = chores_.begin(); first != chores_.end();) {
+    const TreeId tree = first->row.tree;
+    const auto last =
+        std::find_if(first, chores_.end(), [&](const Chore& chore) { return chore.row.tree != tree; });
+    first = TRY(Tree(cache_, tree).exists()) ? last : chores_.erase(first, last);
   }
   return {};
 }

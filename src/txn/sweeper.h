@@ -36,6 +36,7 @@ class RowSweeper {
     RowHeader tombstone;
   };
 
+  Result<> forget_dropped_trees();
   void read_leaves_ahead();
   // Gives how many of these chores it did: the first, and those after it that share its leaf.
   Result<std::size_t> remove_tombstones(std::span<const Chore> chores, TransactionId ended);

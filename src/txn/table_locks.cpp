@@ -1,11 +1,18 @@
 // The table locks of waits.h.
 #include <algorithm>
+#include <ranges>
 #include <shared_mutex>
 
+#include "runtime/task.h"
 #include "txn/waits.h"
 
 namespace tideline::txn {
 namespace {
+
+// A session's first locks are looked through; the rest are also in a set.
+constexpr std::size_t kFewLocks = 32;
+// While nobody bars a table, its holders are known only by a search, which a look for deadlocks repeats.
+constexpr Duration kSearchInterval = 10ms;
 
 bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
 
@@ -16,14 +23,36 @@ bool conflict(TableLock one, TableLock other) {
          (stronger == LockMode::kBlockWrites && weaker == LockMode::kWrite);
 }
 
+template <class Test>
+bool any_lock_on(const Waiter& holder, std::uint64_t table, Test test) {
+  const auto fits = [&](TableLock held) { return held.table == table && test(held); };
+  if (std::ranges::any_of(holder.table_locks | std::views::take(kFewLocks), fits)) return true;
+  const std::set<TableLock>& many = holder.many_table_locks;
+  return !many.empty() && std::any_of(many.lower_bound({table, LockMode::kRead}),
+                                      many.upper_bound({table, LockMode::kExclusive}), fits);
+}
+
 bool holds_against(const Waiter& holder, TableLock wanted) {
   const std::shared_lock lock(holder.table_latch);
-  return std::ranges::any_of(holder.table_locks, [&](TableLock held) { return conflict(held, wanted); });
+  return any_lock_on(holder, wanted.table, [&](TableLock held) { return conflict(held, wanted); });
+}
+
+bool holds_any(const Waiter& holder, std::uint64_t table) {
+  return holds_against(holder, {table, LockMode::kExclusive});
 }
 
 void note_lock(Waiter& waiter, TableLock lock) {
   const std::lock_guard guard(waiter.table_latch);
+  if (waiter.table_locks.size() >= kFewLocks) waiter.many_table_locks.insert(lock);
   waiter.table_locks.push_back(lock);
+}
+
+TableLock strike_last_lock(Waiter& waiter) {
+  const std::lock_guard guard(waiter.table_latch);
+  const TableLock lock = waiter.table_locks.back();
+  waiter.table_locks.pop_back();
+  if (waiter.table_locks.size() >= kFewLocks) waiter.many_table_locks.erase(lock);
+  return lock;
 }
 
 }  // namespace
@@ -33,7 +62,7 @@ std::atomic<std::uint32_t>& Waits::strong_locks(std::uint64_t table) const {
 }
 
 Result<> Waits::lock_table(Waiter& waiter, TableLock lock, Duration patience) {
-  if (std::ranges::find(waiter.table_locks, lock) != waiter.table_locks.end()) return {};
+  if (any_lock_on(waiter, lock.table, [&](TableLock held) { return held == lock; })) return {};
   if (!is_strong(lock.mode)) {
     // A strong locker counts itself and then looks at our notes, so one of us sees the other.
     note_lock(waiter, lock);
@@ -43,36 +72,81 @@ Result<> Waits::lock_table(Waiter& waiter, TableLock lock, Duration patience) {
   return wait_for_table(waiter, lock, patience == Duration() ? first_patience_ : patience);
 }
 
+template <class Visit>
+bool Waits::any_table_blocker(const Waiter& waiter, Courtesy courtesy, Visit visit) const {
+  const TableLock wanted = *waiter.wanted;
+  const ContendedTable& table = tables_.at(wanted.table);
+  if (table.strong == 0) {
+    if (!is_strong(wanted.mode)) return false;
+    if (now() >= table.searched_at + kSearchInterval) search_holders(wanted.table);
+  }
+  for (const Waiter* holder : table.holders) {
+    if (holder != &waiter && holds_against(*holder, wanted) && visit(holder)) return true;
+  }
+  if (courtesy == Courtesy::kNone) return false;
+  for (auto place = waiter.place; place != table.queue.begin();) {
+    const Waiter* earlier = *--place;
+    if (!earlier->stands_aside_for.empty() || !conflict(*earlier->wanted, wanted)) continue;
+    if (waiter.holds_wanted_table && holds_against(waiter, *earlier->wanted)) continue;
+    if (visit(earlier)) return true;
+    const bool awaits_the_rest =
+        earlier->wanted->mode == LockMode::kExclusive && !earlier->holds_wanted_table;
+    if (awaits_the_rest && courtesy == Courtesy::kToNearest) break;
+  }
+  return false;
+}
+
 Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock, Duration patience) {
+  count_step();
   std::unique_lock guard(mutex_);
+  ContendedTable& table = tables_[lock.table];
   waiter.wanted = lock;
+  waiter.holds_wanted_table = holds_any(waiter, lock.table);
+  waiter.place = table.queue.insert(table.queue.end(), &waiter);
   if (is_strong(lock.mode)) bar_newcomers(waiter, patience);
-  table_queue_.push_back(&waiter);
+  const auto blocked = [&](Courtesy courtesy) {
+    return any_table_blocker(waiter, courtesy, [](const Waiter*) { return true; });
+  };
   // Letting earlier waiters go first keeps a strong lock from starving, but must not deadlock.
   auto granted = sleep_until(guard, waiter, [&](bool overdue) {
     if (!waiter.stands_aside_for.empty()) return false;
-    if (blockers(waiter, Courtesy::kToEarlier).empty()) return true;
-    if (overdue && blockers(waiter, Courtesy::kNone).empty() &&
-        waits_for_itself(waiter, Courtesy::kToEarlier))
-      return true;
+    if (!blocked(Courtesy::kToNearest)) return true;
+    if (overdue && !blocked(Courtesy::kNone) && waits_for_itself(waiter, Courtesy::kToNearest)) return true;
     if (now() >= waiter.bars_until) stand_aside(waiter);
     return false;
   });
   while (!waiter.stands_aside_for.empty()) stop_standing_aside_for(waiter, *waiter.stands_aside_for.back());
   waiter.bars_until = kNever;
   waiter.wanted.reset();
-  std::erase(table_queue_, &waiter);
-  if (granted) {
-    note_lock(waiter, lock);
-  } else {
-    if (is_strong(lock.mode)) --strong_locks(lock.table);
-    wake_table_waiters(lock);
+  table.queue.erase(waiter.place);
+  if (!granted) {
+    if (is_strong(lock.mode)) count_strong(lock.table, -1);
+    after_table_release(lock);
+    return granted;
   }
-  return granted;
+  note_lock(waiter, lock);
+  if (std::ranges::count(table.holders, &waiter) == 0) table.holders.push_back(&waiter);
+  if (table.strong == 0 && table.queue.empty()) tables_.erase(lock.table);
+  return {};
+}
+
+void Waits::search_holders(std::uint64_t number) const {
+  ContendedTable& table = tables_.at(number);
+  table.holders.clear();
+  for (Waiter* session : sessions_) {
+    if (holds_any(*session, number)) table.holders.push_back(session);
+  }
+  table.searched_at = now();
+}
+
+void Waits::count_strong(std::uint64_t table, int change) {
+  strong_locks(table) += change;
+  if (std::size_t& strong = tables_.at(table).strong; std::exchange(strong, strong + change) == 0)
+    search_holders(table);
 }
 
 void Waits::bar_newcomers(Waiter& waiter, Duration patience) {
-  ++strong_locks(waiter.wanted->table);
+  count_strong(waiter.wanted->table, 1);
   waiter.patience = patience;
   waiter.bars_until = now() + patience;
 }
@@ -81,7 +155,7 @@ void Waits::bar_newcomers(Waiter& waiter, Duration patience) {
 // lets them pass until the holders that outlasted its patience have gone. It then has twice the
 // patience, so that holders who overlap cannot starve it.
 void Waits::stand_aside(Waiter& waiter) {
-  for (Waiter* other : sessions_) {
+  for (Waiter* other : tables_.at(waiter.wanted->table).holders) {
     // Before the look, so that a holder that is leaving either is not seen or sees this.
     ++other->stood_aside_for;
     if (other != &waiter && holds_against(*other, *waiter.wanted)) {
@@ -95,53 +169,60 @@ void Waits::stand_aside(Waiter& waiter) {
     return;
   }
   waiter.bars_until = kNever;
-  --strong_locks(waiter.wanted->table);
-  wake_table_waiters(*waiter.wanted);
+  count_strong(waiter.wanted->table, -1);
+  after_table_release(*waiter.wanted);
 }
 
 void Waits::stop_standing_aside_for(Waiter& waiter, Waiter& holder) {
   if (std::erase(waiter.stands_aside_for, &holder) == 0) return;
   --holder.stood_aside_for;
-  if (waiter.stands_aside_for.empty()) bar_newcomers(waiter, 2 * waiter.patience);
+  if (!waiter.stands_aside_for.empty()) return;
+  bar_newcomers(waiter, 2 * waiter.patience);
+  waiter.wake.notify_one();
 }
 
 void Waits::release_tables(Waiter& waiter, std::size_t keep) {
   while (waiter.table_locks.size() > keep) {
-    const TableLock lock = waiter.table_locks.back();
-    {
-      const std::lock_guard guard(waiter.table_latch);
-      waiter.table_locks.pop_back();
-    }
+    const TableLock lock = strike_last_lock(waiter);
     if (strong_locks(lock.table).load() == 0 && waiter.stood_aside_for.load() == 0) continue;
-    const std::lock_guard guard(mutex_);
-    if (is_strong(lock.mode)) --strong_locks(lock.table);
-    for (Waiter* queued : table_queue_) {
-      if (conflict(*queued->wanted, lock) && !holds_against(waiter, *queued->wanted))
-        stop_standing_aside_for(*queued, waiter);
+    std::unique_lock guard(mutex_);
+    const auto found = tables_.find(lock.table);
+    if (found == tables_.end()) continue;
+    ContendedTable& table = found->second;
+    if (!holds_any(waiter, lock.table)) std::erase(table.holders, &waiter);
+    for (auto queued = table.queue.begin(); queued != table.queue.end() && waiter.stood_aside_for > 0;
+         ++queued) {
+      if (!holds_against(waiter, *(*queued)->wanted)) stop_standing_aside_for(**queued, waiter);
     }
-    wake_table_waiters(lock);
+    if (is_strong(lock.mode)) count_strong(lock.table, -1);
+    after_table_release(lock);
+    guard.unlock();
+    count_step();
   }
 }
 
-void Waits::wake_table_waiters(TableLock released) {
-  for (Waiter* waiter : table_queue_) {
-    if (conflict(*waiter->wanted, released)) waiter->wake.notify_one();
+// Wakes none that an earlier waiter bars: that one's release, failure or standing aside comes here too.
+void Waits::after_table_release(TableLock released) {
+  const ContendedTable& table = tables_.at(released.table);
+  std::set<TableLock> earlier;
+  for (Waiter* waiter : table.queue) {
+    if (!waiter->stands_aside_for.empty()) continue;
+    const TableLock wanted = *waiter->wanted;
+    const bool barred = !waiter->holds_wanted_table && std::ranges::any_of(earlier, [&](TableLock first) {
+      return conflict(first, wanted);
+    });
+    if (!barred && conflict(wanted, released)) waiter->wake.notify_one();
+    earlier.insert(wanted);
   }
+  if (table.strong == 0 && table.queue.empty()) tables_.erase(released.table);
 }
 
 void Waits::add_table_blockers(const Waiter& waiter, Courtesy courtesy,
                                std::vector<const Waiter*>& found) const {
-  if (!is_strong(waiter.wanted->mode) && strong_locks(waiter.wanted->table).load() == 0) return;
-  for (const Waiter* other : sessions_) {
-    if (other != &waiter && holds_against(*other, *waiter.wanted)) found.push_back(other);
-  }
-  for (const Waiter* earlier : table_queue_) {
-    if (earlier == &waiter || courtesy == Courtesy::kNone) break;
-    if (earlier->stands_aside_for.empty() && conflict(*earlier->wanted, *waiter.wanted) &&
-        !holds_against(waiter, *earlier->wanted)) {
-      found.push_back(earlier);
-    }
-  }
+  any_table_blocker(waiter, courtesy, [&](const Waiter* blocker) {
+    found.push_back(blocker);
+    return false;
+  });
 }
 
 }  // namespace tideline::txn

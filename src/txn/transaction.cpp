@@ -1,6 +1,9 @@
 // Beginning, ending and partly undoing a transaction, and what it does besides rows.
 #include "txn/transaction.h"
 
+#include <algorithm>
+#include <deque>
+
 #include "runtime/fault.h"
 #include "runtime/task.h"
 #include "txn/meta.h"
@@ -19,9 +22,88 @@ Result<> retype(PageCache& cache, VersionRef record, RecordType type) {
   return {};
 }
 
+// Undoes a transaction's writes since a savepoint, many at a time and in the order of their keys, so that
+// a leaf is read once for them all, together with others.
+class PartialUndo {
+ public:
+  PartialUndo(TransactionState& state, Primary& primary, std::uint64_t keep)
+      : state_(state), primary_(primary), remover_(*primary.space), keep_(keep) {}
+
+  Result<> run(VersionRef from) {
+    for (const VersionRef end = state_.lane.next(); from != end;) {
+      TRY(fault_point("txn.savepoint.undo"));
+      TRY(state_.database.waits.check_running());
+      RecordBatch& batch = batches_.emplace_back();
+      TRY(batch.read(state_.database.cache, from, end));
+      while (const auto entry = batch.next()) TRY(add(*entry));
+      from = batch.following();
+      if (from == end || batches_.size() == kPagesAtOnce) TRY(undo_gathered());
+    }
+    return remover_.finish();
+  }
+
+ private:
+  static constexpr std::size_t kPagesAtOnce = 128;
+  static constexpr std::size_t kRowsAtOnce = 256;  // So few are undone in spite of any cancel.
+
+  struct Write {
+    RowRecord row;
+    VersionRef at;
+  };
+
+  Result<> add(const RecordBatch::Entry& entry) {
+    const RecordType type = type_of(entry.record);
+    if (is_row_record(entry.record)) {
+      writes_.push_back({TRY(RowRecord::decode(entry.record)), entry.at});
+    } else if (type == RecordType::kFreeIfAborted) {
+      TRY(retype(state_.database.cache, entry.at, RecordType::kFreeAlways));
+    } else if (type == RecordType::kFreeIfCommitted) {
+      TRY(retype(state_.database.cache, entry.at, RecordType::kFreeNothing));
+    }
+    return {};
+  }
+
+  Result<> undo_gathered() {
+    const auto place = [](const Write& write) { return std::pair(write.row.tree, write.row.key); };
+    if (batches_.size() == kPagesAtOnce) step_aside();
+    if (!std::ranges::is_sorted(writes_, {}, place)) std::ranges::stable_sort(writes_, {}, place);
+    for (std::span<const Write> rest = writes_; !rest.empty();) {
+      if (std::exchange(has_begun_, true)) TRY(state_.database.waits.check_interrupt(state_.waiter));
+      const std::span<const Write> some = rest.first(std::min(rest.size(), kRowsAtOnce));
+      rest = rest.subspan(some.size());
+      if (some.size() == kRowsAtOnce && Transaction::prefetching_pays()) read_leaves_ahead(some);
+      for (const auto& [row, at] : some) {
+        const auto left = TRY(remover_.undo(row.tree, row.key, state_.lane.id(), keep_, &row, at));
+        if (!left || left->writer != state_.lane.id()) primary_.waypoints.forget(row.tree, row.key);
+      }
+    }
+    writes_.clear();
+    batches_.clear();
+    return {};
+  }
+
+  void read_leaves_ahead(std::span<const Write> writes) {
+    std::vector<PageId> leaves;
+    for (const Write& write : writes) {
+      const PageNumber leaf = Tree(state_.database.cache, write.row.tree).guess_leaf(write.row.key);
+      if (leaf != 0 && (leaves.empty() || leaves.back() != page_id(leaf))) leaves.push_back(page_id(leaf));
+    }
+    state_.database.cache.prefetch(leaves);
+  }
+
+  TransactionState& state_;
+  Primary& primary_;
+  RowRemover remover_;
+  std::uint64_t keep_;
+  std::deque<RecordBatch> batches_;  // Which `writes_` point into.
+  std::vector<Write> writes_;
+  bool has_begun_ = false;
+};
+
 }  // namespace
 
-Result<Primary*> TransactionState::primary() const {
+Result<Primary*> TransactionState::primary() {
+  looked = true;
   if (Primary* found = database.primary.load()) return found;
   return fail(ErrorCode::kReadOnly, "cannot write on a standby; connect to the primary");
 }
@@ -31,12 +113,17 @@ Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
   Primary& writable = *TRY(primary());
   TRY(database.admit(frees_space));
   if (is_catalog_tree(tree) && !meta_page) meta_page = TRY(database.cache.pin(kMetaPage));
+  if (++writes_since_turn == Turnstile::kMostWritesInTurn || !lane.started()) wait_for_turn(writable);
   if (lane.started()) return {};
-  writable.backlog.wait_for_turn(std::exchange(draft.chores, 0));
   TRY(lane.start(*writable.lanes, database.cache, waiter));
   reader.own.id = lane.id();
   waiter.transaction.store(lane.id(), std::memory_order_relaxed);
   return {};
+}
+
+void TransactionState::wait_for_turn(Primary& writable) {
+  if (!lane.started()) writable.backlog.wait_for_turn(std::exchange(draft.chores, 0));
+  writable.turnstile.wait_for_turn(std::exchange(writes_since_turn, 0));
 }
 
 Result<> TransactionState::append(const SpaceRecord& space_record, Space::Claim* claim) {
@@ -66,29 +153,10 @@ Savepoint TransactionState::savepoint() const {
 Result<> TransactionState::undo_since(const Savepoint& since) {
   if (reader.own.writes == since.writes) return {};
   spoil_since(since);
-  RowRemover remover(*TRY(primary())->space);
-  RecordBatch batch;
-  const VersionRef end = lane.next();
-  for (VersionRef at = since.next_version.page != 0 ? since.next_version : lane.status(); at != end;
-       at = batch.following()) {
-    TRY(fault_point("txn.savepoint.undo"));
-    TRY(database.waits.check_running());
-    TRY(batch.read(database.cache, at, end));
-    while (const auto entry = batch.next()) {
-      const RecordType type = type_of(entry->record);
-      if (is_row_record(entry->record)) {
-        const RowRecord row = TRY(RowRecord::decode(entry->record));
-        TRY(remover.undo(row.tree, row.key, lane.id(), since.writes, &row, entry->at));
-      } else if (type == RecordType::kFreeIfAborted) {
-        TRY(retype(database.cache, entry->at, RecordType::kFreeAlways));
-      } else if (type == RecordType::kFreeIfCommitted) {
-        TRY(retype(database.cache, entry->at, RecordType::kFreeNothing));
-      }
-    }
-  }
-  TRY(remover.finish());
+  TRY(PartialUndo(*this, *TRY(primary()), since.writes)
+          .run(since.next_version.page != 0 ? since.next_version : lane.status()));
   if (spoiled_since >= since.writes) spoiled_since = kUnspoiled;
-  summary.rewind(since.summary);
+  summary.truncate(since.summary);
   ++lane.lane().releases;
   database.waits.rows_released(lane.lane());
   return {};
@@ -129,7 +197,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   first_view.reset();
   reader.own = {};
   meta_page = {};
-  summary.rewind({});
+  summary.truncate({});
   spoiled_since = kUnspoiled;
   open = false;
 }
@@ -154,6 +222,7 @@ void Transaction::begin(Isolation isolation) {
 void Transaction::set_isolation(Isolation isolation) { state_->isolation = isolation; }
 bool Transaction::open() const { return state_->open; }
 Lsn Transaction::dependency() const { return state_->reader.dependency; }
+bool Transaction::take_look() { return std::exchange(state_->looked, false); }
 bool Transaction::has_written() const { return state_->lane.has_records(); }
 bool Transaction::wrote(const RowHeader& version) const {
   return state_->lane.started() && version.writer == state_->lane.id();
@@ -217,6 +286,7 @@ Result<> Transaction::drop_tree(TreeId tree, std::string_view name) {
 }
 
 Result<> Transaction::lock_table(std::uint64_t table, LockMode mode, Duration patience) {
+  if (mode != LockMode::kRead) state_->looked = true;
   return state_->database.waits.lock_table(state_->waiter, {table, mode}, patience);
 }
 
@@ -231,6 +301,7 @@ bool Transaction::unlock_advisory(const AdvisoryLock& lock) {
 void Transaction::unlock_all_advisory() { state_->database.waits.unlock_all_advisory(state_->waiter); }
 
 std::vector<ListedAdvisoryLock> Transaction::all_advisory_locks() const {
+  state_->looked = true;
   return state_->database.waits.advisory_locks();
 }
 
@@ -247,6 +318,7 @@ Result<> Transaction::set_sequence(TreeId sequence, SequenceState state) {
 }
 
 Result<std::optional<SequenceState>> Transaction::read_sequence(TreeId sequence) {
+  state_->looked = true;
   PageCache& cache = state_->database.cache;
   Primary* primary = state_->database.primary.load();
   if (primary == nullptr) return Sequences::read_logged(cache, sequence, state_->reader.dependency);

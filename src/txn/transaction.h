@@ -179,6 +179,9 @@ class Transaction {
   // The newest commit or sequence range that this session has seen or made. Nothing derived from
   // it may leave the server until this position is saved (I7). It never falls.
   [[nodiscard]] Lsn dependency() const;
+  // Whether, since the last call, the session has looked at the present: taken a new snapshot, written,
+  // locked, or used a sequence. What it learnt holds only if this node was still the primary (I11).
+  [[nodiscard]] bool take_look();
   [[nodiscard]] bool has_written() const;
   // Whether the version is this transaction's, which then holds its row.
   [[nodiscard]] bool wrote(const RowHeader& version) const;

@@ -23,11 +23,29 @@ Result<> RowRemover::finish() {
   return Tree(space_.cache(), tree_).shrink(space_, removed_key_);
 }
 
+Result<> RowRemover::take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known,
+                               VersionRef known_at) {
+  const TransactionId writer = header_of(stored).writer;
+  for (RowHeader version = header_of(stored); version.writer == writer; version = header_of(stored)) {
+    const bool is_known = known != nullptr && version.undo == known_at;
+    if (!is_known) TRY(copy_record(space_.cache(), version.undo, record_));
+    const RowRecord record = is_known ? *known : TRY(RowRecord::decode(record_));
+    if (record.write_number <= keep) break;
+    if (!record.previous) {
+      stored.clear();
+      break;
+    }
+    const std::optional<Shortcut> shortcut = is_known || keep > 0 ? std::nullopt : Shortcut::after(record_);
+    const bool skips = shortcut && shortcut->position == Shortcut::kWithinOneHold;
+    TRY((skips ? shortcut->version : *record.previous).restore(stored));
+  }
+  return {};
+}
+
 Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, TransactionId writer,
                                                   std::uint64_t keep, const RowRecord* known,
                                                   VersionRef known_at) {
-  RowRecord record = known != nullptr ? *known : RowRecord();
-  while (true) {
+  for (std::optional<RowHeader> taken_back;;) {
     WriteNode leaf = TRY(find(tree, key));
     const auto index = leaf.latch ? leaf.node().find(key) : std::nullopt;
     if (!index) return std::nullopt;
@@ -35,21 +53,19 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
     const RowHeader header = header_of(present);
     if (header.writer != writer) return header;
 
-    if (header.undo != known_at) {
-      leaf.latch.release();
-      TRY(copy_record(space_.cache(), header.undo, record_));
-      record = TRY(RowRecord::decode(record_));
-      known_at = header.undo;
-      continue;
+    if (std::exchange(taken_back, header) != header) {
+      stored_ = present;
+      const bool reads_pages = known == nullptr || header.undo != known_at ||
+                               known->previous_header().value_or(RowHeader()).writer == writer;
+      if (reads_pages) leaf.latch.release();
+      TRY(take_back(stored_, keep, known, known_at));
+      if (!stored_.empty() && header_of(stored_) == header) return header;
+      if (reads_pages) continue;
     }
-    if (record.write_number <= keep) return header;
-    if (!record.previous) {
+    if (stored_.empty()) {
       erase_from(leaf, key, [&](NodeEditor& editor) { editor.erase(*index); });
       return std::nullopt;
     }
-
-    stored_ = present;
-    TRY(record.previous->restore(stored_));
     if (stored_.size() > present.size() && !leaf.node().has_room(stored_.size() - present.size())) {
       const std::size_t growth = stored_.size() - present.size();
       leaf.latch.release();
@@ -59,7 +75,7 @@ Result<std::optional<RowHeader>> RowRemover::undo(TreeId tree, ByteView key, Tra
     Change change(space_.cache());
     NodeEditor(change, leaf.latch).replace(*index, stored_);
     change.commit();
-    if (record.previous->header.writer != writer) return record.previous->header;
+    return header_of(stored_);
   }
 }
 

@@ -31,6 +31,8 @@ class RowRemover {
  private:
   // Without a latch if the tree is gone.
   Result<WriteNode> find(TreeId tree, ByteView key);
+  // Undoes in a copy what undo() will, so that the leaf changes once. Leaves it empty if the row is to go.
+  Result<> take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known, VersionRef known_at);
   template <class Edit>
   void erase_from(const WriteNode& leaf, ByteView key, Edit edit) {
     const std::size_t entries = leaf.node().count();

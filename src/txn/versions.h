@@ -82,6 +82,9 @@ struct RowRecord {
 
 // How to get to a much earlier version, which was the newest at some moment after `position`.
 struct Shortcut {
+  // One transaction wrote both ends and held the row in between, so whoever does not see it may skip.
+  static constexpr Lsn kWithinOneHold = Lsn::max();
+
   Lsn position;
   EarlierVersion version;
 

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kFirstDeadlockCheck = 20ms;
 constexpr Duration kLongestSleep = 1s;
+constexpr Duration kLongestRespite = 10s;
 
 }  // namespace
 
@@ -24,6 +25,7 @@ void Waits::remove(Waiter& waiter) {
   unlock_all_advisory(waiter);
   const std::lock_guard lock(mutex_);
   std::erase(sessions_, &waiter);
+  for (auto& [number, table] : tables_) std::erase(table.holders, &waiter);
 }
 
 Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const Ready& ready) {
@@ -32,11 +34,18 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
       waiter.limits.lock_timeout > Duration() ? start + waiter.limits.lock_timeout : kNever;
   Backoff interval(kFirstDeadlockCheck, kLongestSleep);
   Instant next_check = start + interval.next();
+  Instant woke = start;
   for (bool overdue = false; !ready(overdue);) {
     TRY(check_interrupt(waiter));
     if (overdue && waits_for_itself(waiter, Courtesy::kNone)) {
       ++deadlocks_;
       return fail(ErrorCode::kDeadlock, "deadlock detected");
+    }
+    // A search passes many waiters, under the lock. If each began another before all had done theirs, nobody
+    // else would get the lock again.
+    if (overdue) {
+      const Duration if_all_search = (now() - woke) * std::ssize(sessions_);
+      next_check = now() + std::max(interval.next(), std::min(2 * if_all_search, kLongestRespite));
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
     waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.bars_until}));
@@ -47,7 +56,7 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
       waiter.on_delay();
       lock.lock();
     }
-    next_check = now() + interval.next();
+    woke = now();
   }
   return {};
 }

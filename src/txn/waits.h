@@ -24,7 +24,7 @@ namespace tideline::txn {
 struct TableLock {
   std::uint64_t table;
   LockMode mode;
-  bool operator==(const TableLock&) const = default;
+  auto operator<=>(const TableLock&) const = default;
 };
 
 // A transaction that was seen to hold a row.
@@ -74,12 +74,15 @@ struct Waiter {
 
   mutable Latch table_latch;
   std::vector<TableLock> table_locks;              // Changed by its own thread, under table_latch.
+  std::set<TableLock> many_table_locks;            // Likewise: those past the first few, to be found quickly.
   std::vector<AdvisoryLock> transaction_advisory;  // Its own thread's, as is the next.
   std::set<AdvisoryLock> session_advisory;
 
   // Its own thread sets these, under the mutex of Waits.
   std::optional<std::list<RowQueue>::iterator> queue;
   std::optional<TableLock> wanted;
+  std::list<Waiter*>::iterator place;  // In that table's queue.
+  bool holds_wanted_table = false;     // In another mode.
   std::optional<AdvisoryLock> wanted_advisory;
   CondVar wake;
 
@@ -89,6 +92,15 @@ struct Waiter {
   Instant bars_until = kNever;
   std::vector<Waiter*> stands_aside_for;
   std::atomic<std::uint32_t> stood_aside_for = 0;  // In how many such lists this session is.
+};
+
+// A table that somebody waits for, or holds in a strong mode.
+struct ContendedTable {
+  std::list<Waiter*> queue;  // In the order of arrival.
+  // Includes all that hold it while `strong` > 0, since newcomers then pass through the queue.
+  std::vector<Waiter*> holders;
+  std::size_t strong = 0;  // Held or barring.
+  Instant searched_at;
 };
 
 class Waits {
@@ -128,8 +140,9 @@ class Waits {
   [[nodiscard]] std::uint64_t deadlock_count() const { return deadlocks_.load(); }
 
  private:
-  // Whether those who are merely earlier in a table's queue count as being in the way.
-  enum class Courtesy : bool { kNone, kToEarlier };
+  // Whether those who are merely earlier in a table's queue count as being in the way. kToNearest leaves
+  // out those for whom one of the others waits too.
+  enum class Courtesy : std::uint8_t { kNone, kToNearest, kToEarlier };
 
   void dequeue(Waiter& waiter);  // With the mutex held.
   // Sleeps until `ready`, with the checks that every wait needs.
@@ -139,7 +152,12 @@ class Waits {
   void bar_newcomers(Waiter& waiter, Duration patience);
   void stand_aside(Waiter& waiter);
   void stop_standing_aside_for(Waiter& waiter, Waiter& holder);
-  void wake_table_waiters(TableLock released);
+  void after_table_release(TableLock released);
+  void count_strong(std::uint64_t table, int change);
+  void search_holders(std::uint64_t table) const;
+  // Stops when `visit` gives true, and then gives that.
+  template <class Visit>
+  bool any_table_blocker(const Waiter& waiter, Courtesy courtesy, Visit visit) const;
   [[nodiscard]] std::vector<const Waiter*> blockers(const Waiter& waiter, Courtesy courtesy) const;
   void add_table_blockers(const Waiter& waiter, Courtesy courtesy, std::vector<const Waiter*>& found) const;
   void add_advisory_blockers(const Waiter& waiter, const AdvisoryLock& lock, Courtesy courtesy,
@@ -156,7 +174,7 @@ class Waits {
   alignas(64) mutable Mutex mutex_;
   std::vector<Waiter*> sessions_;
   std::list<RowQueue> row_queues_;
-  std::vector<Waiter*> table_queue_;
+  mutable std::map<std::uint64_t, ContendedTable> tables_;
   std::map<AdvisoryKey, std::vector<AdvisoryClaim>> advisory_;  // Each in the order of arrival.
   std::size_t advisory_claims_ = 0;
   std::atomic<std::uint64_t> waits_ = 0;

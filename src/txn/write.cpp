@@ -174,7 +174,7 @@ Result<Newest> RowWriter::latch_newest(ByteView key, PageNumber hint, Locks lock
 Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, const NewVersion& version) {
   LaneWriter& lane = state_.lane;
   VersionDraft& draft = state_.draft;
-  draft.compose(lane, primary_->landmarks, {tree_.id(), key, newest.stored, reader_.own.writes + 1}, version);
+  draft.compose(lane, primary_->waypoints, {tree_.id(), key, newest.stored, reader_.own.writes + 1}, version);
   const bool leaf_is_full = draft.leaf_room > 0 && !newest.leaf.node().has_room(draft.leaf_room);
   if (leaf_is_full || !lane.has_room(draft.record.size())) {
     newest.leaf.latch.release();
@@ -190,7 +190,7 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
   NodeEditor leaf(change, newest.leaf.latch);
   newest.index ? leaf.replace(*newest.index, draft.stored) : leaf.append(key, draft.stored);
   lane.append(change, versions, draft.record);
-  draft.note_written(primary_->landmarks, tree_.cache());
+  draft.note_written(primary_->waypoints, tree_.cache());
   change.commit();
   newest.leaf.latch.release();
   ++reader_.own.writes;

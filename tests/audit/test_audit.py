@@ -26,6 +26,7 @@ def record():
         return audit(Options(7, Path(scratch), seconds=0, faults=faults, standbys=2, clients=2, rows=20_000))
 
 
+@pytest.mark.xdist_group("record")
 def test_every_promise_holds(record):
     assert check(record) == {}
     assert record.counts["changes of primary"] >= 3
@@ -116,6 +117,7 @@ LIES = {
 
 
 @pytest.mark.parametrize("rule", LIES)
+@pytest.mark.xdist_group("record")
 def test_a_doctored_record_is_caught(record, rule):
     doctored = copy.deepcopy(record)
     LIES[rule](doctored)

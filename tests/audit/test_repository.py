@@ -163,7 +163,7 @@ def test_an_abandoned_history_is_restored_only_when_asked_for(new_shard):
     for name in ("n4", "n5"):
         shard.run("cluster", "start", name)
         shard.await_state(name, "catching_up")
-    shard.run("failover", "--accept-data-loss", "--yes")
+    shard.run("failover", "--accept-data-loss", "--without-repository", "--yes")
     (shard.dir / "away").rename(shard.dir / "repo")
     shard.primary()
     shard.sql("UPDATE t SET memo = memo || ', then second'")

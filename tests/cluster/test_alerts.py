@@ -92,7 +92,7 @@ def test_every_rule_is_tested_here_and_has_a_runbook():
     runbooks = (ROOT / "docs/runbooks.md").read_text()
     tests = "".join(
         (ROOT / f"tests/cluster/test_{name}.py").read_text()
-        for name in ("alerts", "health", "limping", "mending")
+        for name in ("alerts", "health", "limping", "mending", "diagnosis")
     )
     for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]:
         assert f"## {rule['alert']}\n" in runbooks
@@ -166,7 +166,7 @@ def test_the_repository_is_lost(watched):
 def test_the_repository_loses_an_object(watched):
     shard, monitor = watched()
     next(shard.dir.glob("repo/backups/*/pages/*")).unlink()
-    monitor.expect(["RepositoryDamaged"], monitor.shows("tideline_backups_broken"))
+    monitor.expect(["RepositoryDamaged", "BackupTooOld"], monitor.shows("tideline_backups_broken"))
 
 
 def test_a_standby_falls_behind(watched):

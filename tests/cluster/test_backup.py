@@ -316,5 +316,5 @@ def test_a_standby_verifies_on_schedule(new_shard, folder):
     eventually("it passes", lambda: (shard.status()["verification"] or {}).get("passed"))
     shard.run("cluster", "stop", shard.standbys()[0])
     shard.sql("INSERT INTO payments VALUES (1, 1)")
-    eventually("it fails", lambda: "last verification failed" in " ".join(shard.status()["problems"]))
+    eventually("it fails", lambda: "A verification failed at" in " ".join(shard.status()["problems"]))
     assert "verify.started" not in (shard.dir / f"{shard.primary()}.log").read_text()

@@ -108,12 +108,16 @@ def test_settings_that_fail_only_after_a_failover(shard, watch, folder):
     monitor.expect("RepositoryUnusable", "n2 cannot use the repository")
 
     restart(shard, "n2", "repo_key_file=", "backup_keep=2")
-    monitor.expect("BackupsUnscheduled", "none is taken without backup_at")
+    monitor.expect("BackupsUnscheduled", 'The file of n2 says backup_keep = "2"')
     monitor.expect_no("RepositoryUnusable", "cannot use the repository")
     restart(shard, "n2", "backup_keep=7")
+    monitor.expect_no("BackupsUnscheduled", "backup_keep")
+    shard.run("settings", "set", "backup_keep=2")
+    monitor.expect("BackupsUnscheduled", "none is taken without backup_at")
+    shard.run("settings", "reset", "backup_keep")
     monitor.expect_no("BackupsUnscheduled", "backup_at")
     restart(shard, "n2", "backup_at=02:30")
-    monitor.expect("BackupsUnscheduled", "while n1 or n3 leads")
+    monitor.expect("BackupsUnscheduled", 'The file of n2 says backup_at = "02:30"')
 
 
 def test_an_alarm_that_etcd_shows_only_to_root(new_shard, watch, folder, spawn):

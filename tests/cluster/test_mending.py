@@ -2,11 +2,10 @@
 
 import contextlib
 import os
-import time
 
 import psycopg
 import pytest
-from harness import Payments, eventually, position
+from harness import Payments, eventually
 from prometheus import Prometheus
 
 PAGE = 8192
@@ -24,17 +23,20 @@ def shard_with_a_note(new_shard, *settings, standbys=2):
 def place_of(shard, node, words):
     """Where the node's page file has them, once a restart would need no log or patch for that."""
     file = shard.dir / node / "pages/000000.pages"
-    with Payments(shard.conninfo(), first_id=time.time_ns()):  # An idle node keeps its patches.
-        place = eventually("the row is on disk", lambda: file.read_bytes().find(words) + 1) // PAGE * PAGE
-        for _ in range(2):
-            goal = position(shard.node(node)["replayed_lsn"])
-            eventually("a checkpoint", lambda goal=goal: position(shard.node(node)["redo_lsn"]) > goal)
-    return file, place
+    eventually("the row is there", lambda: words.decode() in str(shard.sql(NOTE, node=node)))
+    shard.run("backup", "create", "--from", node, "--checkpoint-spread", "1ms")
+    return file, file.read_bytes().index(words) // PAGE * PAGE
 
 
 def overwrite(file, place, data):
     with file.open("r+b") as opened:
         os.pwrite(opened.fileno(), data, place)
+
+
+def take_back_note(folder, place, old):
+    overwrite(folder / "positions.1", place // PAGE * 8, old[:8])
+    for file in folder.glob("position-*"):  # The journal would know better.
+        file.unlink()
 
 
 def await_mending(shard, node):
@@ -68,7 +70,7 @@ def test_a_stale_page_that_its_note_hides_too(new_shard):
     assert place_of(shard, "n2", b"later words")[1] == place
     shard.run("cluster", "stop", "n2")
     overwrite(file, place, old)
-    overwrite(shard.dir / "n2/positions.1", place // PAGE * 8, old[:8])
+    take_back_note(shard.dir / "n2", place, old)
     shard.run("cluster", "start", "n2", "--set", "page_check_interval=500ms")
     await_mending(shard, "n2")
     assert shard.sql(NOTE, node="n2") == [("later words",)]
@@ -97,7 +99,7 @@ def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard):
     shard.kill("n1")
     shard.await_state("n1", "down")
     overwrite(file, place, old)
-    overwrite(shard.dir / "n1/positions.1", place // PAGE * 8, old[:8])
+    take_back_note(shard.dir / "n1", place, old)
     shard.run("cluster", "start", "n1")
     shard.primary()
     with contextlib.suppress(psycopg.Error):
@@ -105,6 +107,20 @@ def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard):
     for node in ("n2", "n3"):
         shard.await_state(node, "unusable")
         assert "pages.mending" not in (shard.dir / f"{node}.log").read_text()
+
+
+def test_a_resync_leaves_the_last_sound_copy_of_a_page_in_service(new_shard):
+    shard = shard_with_a_note(new_shard, "page_check_interval=0s", standbys=1)
+    file, place = place_of(shard, "n1", b"first words")
+    overwrite(file, place + 4000, b"!")
+    refused = shard.run("resync", "n2", check=False)
+    assert refused.returncode != 0
+    assert "last sound copy" in refused.stderr
+    assert f"page {place // PAGE} is damaged" in refused.stderr
+    shard.run("switchover")
+    shard.run("resync", "n1")
+    shard.run("compare")
+    assert shard.sql(NOTE, node="n1") == [("first words",)]
 
 
 def test_a_lone_node_reports_a_bad_page_and_serves_on(new_shard, folder, spawn):

@@ -11,11 +11,15 @@ def mark(shard, *numbers):
         shard.await_archive()
 
 
+def tally(repo):
+    return max((int(path.name, 16) for path in repo.glob("tally/0*")), default=0)
+
+
 def losses(shard):
     return [problem for problem in shard.status()["problems"] if "restores would fail" in problem]
 
 
-def test_an_older_copy_of_the_repository_is_filled_from_the_nodes(shard, new_shard, folder):
+def test_an_older_copy_of_the_repository_is_refused_until_accepted_and_then_filled(shard, new_shard, folder):
     repo = shard.dir / "repo"
     shard.sql("CREATE TABLE marks (id bigint PRIMARY KEY)")
     shard.run("backup", "create")
@@ -24,9 +28,17 @@ def test_an_older_copy_of_the_repository_is_filled_from_the_nodes(shard, new_sha
     shutil.copytree(repo, folder / "older")
     shard.run("cluster", "up")
     mark(shard, 2)
+    eventually("every node knows of a later tally", lambda: tally(repo) > tally(folder / "older") + 1)
     repo.rename(folder / "newer")
     (folder / "older").rename(repo)
-    mark(shard, 3)
+    archived = shard.status()["archived_lsn"]
+    shard.sql("INSERT INTO marks VALUES (3)")
+    eventually(
+        "it is refused", lambda: any("an old copy" in problem for problem in shard.status()["problems"])
+    )
+    assert shard.status()["archived_lsn"] == archived
+    shard.run("backup", "init")
+    shard.await_archive()
     goal = position(shard.status()["archived_lsn"])
 
     def filled():
@@ -59,19 +71,33 @@ def test_what_no_node_can_put_back_is_reported(lone_node, folder):
     assert position(shard.status()["restorable"]["to_lsn"]) == int(chunk.name[:16], 16)
 
 
-def test_a_folder_restored_into_a_members_place_is_not_rolled_forward(shard):
+def test_a_folder_restored_into_a_members_place_is_rolled_forward_only_by_a_resync(shard):
     shard.sql("CREATE TABLE marks (id bigint PRIMARY KEY)")
     mark(shard, 1)
+    shard.sql("CREATE TABLE bulk (id int PRIMARY KEY, filler text)")
+    shard.sql("INSERT INTO bulk SELECT n, repeat('x', 1000) FROM generate_series(1, 8000) n")
     shard.run("restore-point", "good")
     shard.sql("DELETE FROM marks")
-    shard.run("cluster", "stop", "n3")
-    shutil.rmtree(shard.dir / "n3")
-    target = shard.json("restore", "--to-name", "good", "--into", shard.dir / "n3")["target_lsn"]
-    shard.run("cluster", "start", "n3", check=False)
-    eventually("n3 refuses", lambda: f"was restored to {target}" in " ".join(shard.status()["problems"]))
-    assert shard.node("n3")["state"] == "catching_up"
 
-    shard.run("cluster", "stop", "n3")
-    shutil.rmtree(shard.dir / "n3")
+    def empty_n3():
+        shard.run("cluster", "stop", "n3")
+        shutil.rmtree(shard.dir / "n3")
+
+    def restore_n3():
+        empty_n3()
+        target = shard.json("restore", "--to-name", "good", "--into", shard.dir / "n3")["target_lsn"]
+        shard.run("cluster", "start", "n3", check=False)
+        eventually("n3 refuses", lambda: f"was restored to {target}" in " ".join(shard.status()["problems"]))
+        assert shard.node("n3")["state"] == "catching_up"
+
+    restore_n3()
+    empty_n3()
     shard.run("cluster", "start", "n3")
     shard.await_state("n3", "standby")
+
+    restore_n3()
+    shard.run("resync", "n3")
+    rejoin = shard.node("n3")["last_rejoin"]
+    assert rejoin["method"] == "resync" and rejoin["bytes_copied"] < 2_000_000, "most was restored"
+    shard.run("compare")
+    assert shard.sql("SELECT count(*) FROM marks", node="n3") == [(0,)]

@@ -30,6 +30,10 @@ def test_switchovers_and_a_rolling_restart_leave_no_commit_in_doubt(shard):
 def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
     shard.sql(Payments.TABLE)
     shard.sql("CREATE TABLE filler (id bigint PRIMARY KEY, note text)")
+    shard.sql(
+        "CREATE TABLE ledger (id int PRIMARY KEY, amount int);"
+        "INSERT INTO ledger VALUES (1, 10), (2, 20), (3, 30)"
+    )
     assert shard.json("discarded", "n1")["transactions"] == []
     conninfo = shard.conninfo("n1")
     shard.run("pause")
@@ -37,7 +41,15 @@ def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
 
     def pay_unacknowledged():
         with suppress(psycopg.Error):
-            sql(conninfo, "INSERT INTO payments VALUES (42, 5)")
+            sql(
+                conninfo,
+                "BEGIN; INSERT INTO ledger SELECT n, 7 * n FROM generate_series(11, 50) n;"
+                "UPDATE ledger SET amount = amount + 1 WHERE id = 1;"
+                "UPDATE ledger SET amount = amount + 1 WHERE id = 1;"
+                "DELETE FROM ledger WHERE id = 2;"
+                "SAVEPOINT s; DELETE FROM ledger WHERE id = 3; ROLLBACK TO s;"
+                "INSERT INTO payments VALUES (42, 5); COMMIT",
+            )
 
     shard.kill("n2", "n3")
     before = position(shard.node("n1")["flushed_lsn"])
@@ -63,7 +75,16 @@ def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
     assert shard.node("n1")["last_rejoin"]["method"] == "rewind"
     assert shard.sql("SELECT * FROM payments", node="n1") == []
     [lost] = shard.json("discarded", "n1")["transactions"]
-    assert lost["writes"] == [{"action": "insert", "table": "payments", "key": "(id)=(42)"}]
+    assert [(w["action"], w["key"]) for w in lost["writes"] if w["table"] != "ledger"] == [
+        ("insert", "(id)=(42)")
+    ]
+    assert [
+        (w["action"], w.get("before"), w.get("after")) for w in lost["writes"] if w["table"] == "ledger"
+    ] == [
+        ("update", "(id, amount)=(1, 10)", "(id, amount)=(1, 12)"),
+        ("delete", "(id, amount)=(2, 20)", None),
+        *(("insert", None, f"(id, amount)=({n}, {7 * n})") for n in range(11, 51)),
+    ]
     assert "(id)=(42)" in shard.run("discarded", "n1").stdout
     shard.run("compare")
 

@@ -1,6 +1,5 @@
 """The steps of "Undoing a mistake" in docs/backup.md, under load."""
 
-import shutil
 import subprocess
 
 from harness import Payments, eventually, position, require_tool
@@ -40,8 +39,8 @@ def test_a_mistake_is_found_mended_from_a_copy_and_rolled_back(new_shard, shard)
     for node in (*shard.standbys(), shard.primary()):
         shard.run("cluster", "stop", node)
     assert "just restored" in shard.refusal("rollback", "n2", "--yes")
-    shutil.rmtree(shard.dir / "n2")
-    shard.run("restore", *target, "--into", shard.dir / "n2")
+    assert "--reuse" in shard.refusal("restore", *target, "--into", shard.dir / "n2")
+    shard.run("restore", "--reuse", *target, "--into", shard.dir / "n2")
     for point in ("before_record", "after_record"):
         cut_short = shard.run(
             "rollback", "n2", "--yes", env={"TIDELINE_FAULTS": f"rollback.{point}=fail"}, check=False

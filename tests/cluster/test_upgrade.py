@@ -120,7 +120,7 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
 
 
 @pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_the_old_version_reads_a_schema_that_it_could_have_made_and_refuses_any_other(new_shard, monkeypatch):
+def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard, monkeypatch):
     with monkeypatch.context() as released:
         released.setattr(harness, "PROGRAM", RELEASED)
         shard = new_shard().up()
@@ -140,28 +140,16 @@ def test_the_old_version_reads_a_schema_that_it_could_have_made_and_refuses_any_
     with connect(shard.conninfo("n3"), autocommit=True) as old:
         assert old.execute("SELECT id, c, b FROM t").fetchall() == [(1, 2, "3"), (4, None, None)]
         for newer in ("ALTER TABLE t DROP c", "CREATE SCHEMA s", "CREATE INDEX CONCURRENTLY ON t (b)"):
-            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="runs release 0.2.1"):
-                shard.sql(newer)
+            shard.sql(newer)
         shard.await_replay()
-        assert old.execute("SELECT count(c) FROM t").fetchall() == [(1,)]
+        assert old.execute("SELECT * FROM t").fetchall() == [(1, "3"), (4, None)]
+        assert old.execute("SELECT id FROM t WHERE b = '3'").fetchall() == [(1,)]
 
-    # The primary cannot know the release of a standby that is away.
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.await_state("n1", "standby")
-    shard.run("cluster", "stop", "n3")
-    shard.sql("ALTER TABLE t DROP c")
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
-        shard.run("cluster", "start", "n3")
-    eventually("n3 follows", lambda: "following n2" in shard.node("n3")["reason"])
-    with pytest.raises(psycopg.OperationalError, match="catching_up"):
-        shard.sql("SELECT * FROM t", node="n3")
-    shard.run("cluster", "stop", "n3")
-    shard.run("cluster", "start", "n3")
-    shard.await_state("n3", "standby")
-    shard.await_replay()
-    assert shard.sql("SELECT * FROM t", node="n3") == [(1, "3"), (4, None)]
+        shard.sql("CREATE VIEW v AS SELECT b FROM t WHERE id = 1")
+        for change in ("t RENAME b TO d", "t ADD b text", "t RENAME TO w"):
+            shard.sql(f"ALTER TABLE {change}")
+            shard.await_replay()
+            assert old.execute("SELECT * FROM v").fetchall() == [("3",)], change
 
 
 @pytest.mark.parametrize("installed_anew", [True, False])

@@ -71,7 +71,8 @@ def test_compare_finds_a_page_altered_on_disk_and_resync_repairs_it(new_shard):
     pages = eventually("a page file", lambda: min((shard.dir / "n2/pages").iterdir(), default=None))
     with Payments(shard.conninfo()):
         assert shard.json("compare")["same"]
-        offset = eventually("the row is on disk", lambda: pages.read_bytes().find(marker) + 1)
+        shard.run("backup", "create", "--from", "n2", "--checkpoint-spread", "1ms")  # Writes every page.
+        offset = pages.read_bytes().index(marker) + 1
         with pages.open("r+b") as file:
             file.seek(offset)
             file.write(b"!")

@@ -50,6 +50,29 @@ TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
 }
 
+TEST(Control, ForgetsNothingIfEitherFileGoesBackInTime) {
+  for (const char* name : {"control", "control.twin"}) {
+    const ScratchDir dir;
+    must(Control::open(dir.path()));
+    const Bytes older = must(read_file(dir.path() / name));
+    store_state(dir);
+    must(replace_file(dir.path() / name, older));
+    EXPECT_TRUE(must(Control::peek(dir.path())) == kState);
+    EXPECT_TRUE(must(Control::open(dir.path()))->state() == kState);
+  }
+}
+
+TEST(Control, RefusesAFileFromBeforeTheFolderWasEmptied) {
+  const ScratchDir earlier;
+  const ScratchDir dir;
+  store_state(earlier);
+  must(Control::open(dir.path()));
+  must(replace_file(dir.path() / "control", must(read_file(earlier.path() / "control"))));
+  EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
+  EXPECT_EQ(must(Control::open(dir.path(), Control::IfDamaged::kAwaitResync))->state().condition,
+            Condition::kUnusable);
+}
+
 TEST(Control, AFailedUpdateChangesNothing) {
   const ScratchDir dir;
   const auto control = must(Control::open(dir.path()));

@@ -54,7 +54,8 @@ struct Sample {
       const Bytes edits(random() % 40, 'e');
       const std::size_t at = bytes.size();
       bytes.resize(at + record_bytes(note.size(), edits.size()));
-      encode_record(&bytes[at], start + at, history.newest(), RecordKind::kCommit, note, edits);
+      encode_record(ByteSpan(bytes).subspan(at), start + at, history.newest(), RecordKind::kCommit, note,
+                    [&](char* out) { store_raw(out, edits); });
     }
   }
 

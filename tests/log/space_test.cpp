@@ -3,6 +3,7 @@
 
 #include "log/bin.h"
 #include "log/fixture.h"
+#include "log/keeper.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -38,6 +39,22 @@ TEST(Retention, PromisesNothingBelowTheFloor) {
   auto standby = retention.hold_all("standby n2");
   standby.move_to(Lsn(3));
   EXPECT_EQ(standby.position(), Lsn(10));
+}
+
+TEST(Space, AShortStandbyTakesLogOnlyWhileItsDiskGetsNoFuller) {
+  constexpr std::uint64_t kReserve = 1600;
+  ReceivingLimit limit;
+  const auto until = [&](std::uint64_t flushed, std::uint64_t free_bytes) {
+    limit.observe(Lsn(flushed), free_bytes, kReserve);
+    return limit.until();
+  };
+  EXPECT_EQ(until(1000, 900), Lsn::max());
+  EXPECT_EQ(until(2000, 700), Lsn(2100));
+  EXPECT_EQ(until(2050, 700), Lsn(2150));
+  EXPECT_EQ(until(2100, 600), Lsn(2150));
+  EXPECT_EQ(until(2150, 600), Lsn(2150));
+  EXPECT_EQ(until(2150, 750), Lsn(2250));
+  EXPECT_EQ(until(2200, 900), Lsn::max());
 }
 
 TEST(Space, DeletesExactlyWhatRetentionGivesUp) {

@@ -1,4 +1,4 @@
-#include "node/archive_rota.h"
+#include "node/duties/archive_rota.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "node/concerns.h"
+#include "node/watches/concerns.h"
 
 #include <gmock/gmock.h>
 

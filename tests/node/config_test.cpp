@@ -1,8 +1,8 @@
-#include "node/config.h"
+#include "node/config/config.h"
 
 #include <gmock/gmock.h>
 
-#include "node/units.h"
+#include "node/config/units.h"
 #include "support/support.h"
 
 namespace tideline {

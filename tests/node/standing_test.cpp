@@ -4,7 +4,7 @@
 #include <future>
 
 #include "node/lender.h"
-#include "node/messages.h"
+#include "node/peers/messages.h"
 #include "runtime/task.h"
 #include "support/support.h"
 
@@ -81,23 +81,27 @@ TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
                           .replayed = Lsn(2),
                           .archived = Lsn(3),
                           .record_generation = 8};
-  const Bytes bytes = encode(report, Incarnation{1});
+  const Bytes bytes = encode(report);
   EXPECT_EQ(must(decode_report(bytes)), report);
-  const Bytes released = encode(report, Incarnation::kNone);  // The one prefix that is a report too.
-  for (std::size_t size = 0; size < bytes.size(); ++size)
-    EXPECT_EQ(decode_report(bytes.substr(0, size)).has_value(), size == released.size());
+  int readable_prefixes = 0;  // One is a report too: what a node of 0.3.0 tells a tool.
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    const auto decoded = decode_report(bytes.substr(0, size));
+    if (!decoded) continue;
+    ++readable_prefixes;
+    EXPECT_EQ(*decoded, report);
+  }
+  EXPECT_EQ(readable_prefixes, 1);
 }
 
 TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
   const Bytes report =
-      encode(NodeReport{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))},
-             Incarnation{1});
+      encode(NodeReport{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))});
   const Bytes fence = encode(Fence{kSecond, "n2"});
   const Bytes range = encode(LogRange{Lsn(1), Lsn(2)});
   std::mt19937_64 random(1);
   for (int round = 0; round < 50'000; ++round) {
     if (const auto decoded = decode_report(mutate(report, random))) {
-      ASSERT_EQ(must(decode_report(encode(*decoded, Incarnation{1}))), *decoded);
+      ASSERT_EQ(must(decode_report(encode(*decoded))), *decoded);
     }
     if (const auto decoded = decode_fence(mutate(fence, random))) {
       ASSERT_EQ(must(decode_fence(encode(*decoded))).claimant, decoded->claimant);

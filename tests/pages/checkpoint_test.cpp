@@ -3,6 +3,7 @@
 #include <latch>
 #include <numeric>
 
+#include "pages/patches.h"
 #include "runtime/fault.h"
 #include "support/page_load.h"
 
@@ -31,9 +32,15 @@ TEST(Checkpoint, EachStepOfTheSweepRecordsOnlyWhatIsOnDisk) {
   const ArmedFault check("checkpoint.recorded", [&]() -> Result<> {
     const Lsn redo = node.control->state().redo;
     const Bytes file = TRY(read_file(first_page_file(node)));
+    std::vector<PageId> patched;
+    TRY(add_patched_pages(*node.control, patched));
+    std::vector<Lsn> patched_to(kPages);
+    TRY(for_each_patch(*node.control, patched,
+                       [&](const Edit& edit, Lsn position) { patched_to[number_of(edit.page)] = position; }));
     for (std::uint64_t id = 0; id < kPages; ++id) {
       const Lsn changed = changed_at[id];
-      if (changed <= redo && page_position(&file[id * kPageBytes]) < changed) ++passed_over;
+      if (changed <= redo && std::max(page_position(&file[id * kPageBytes]), patched_to[id]) < changed)
+        ++passed_over;
     }
     checked.raise(redo);
     return {};

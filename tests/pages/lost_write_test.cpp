@@ -38,6 +38,11 @@ class LostWrite : public testing::Test {
     must(file.write_at(number_of(kVictim) * kPageBytes, page));
     must(file.sync());
   }
+  bool victim_changed_since(Lsn since) {
+    return std::ranges::any_of(must(node_.cache->source().changed_since(since)), [](PageRange range) {
+      return range.first <= kVictim && kVictim < range.first + range.count;
+    });
+  }
   Path positions() const { return node_.dir.path() / "positions.1"; }
 
   void restart() {
@@ -102,6 +107,7 @@ TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   must(remove_file(positions()));
   restart();
   (void)must(node_.cache->pin(kVictim));
+  must(node_.cache->checkpoint());
   put_on_disk(older_);
   restart();
   expect_it_is_refused();
@@ -118,28 +124,100 @@ TEST_F(LostWrite, PositionsAreSyncedWithThePages) {
   int syncs = 0;
   const ArmedFault count("file.sync", [&]() -> Result<> { return ++syncs, Result<>(); });
   must(files->sync());
-  EXPECT_EQ(syncs, 2);
+  EXPECT_EQ(syncs, 3);
 }
 
-TEST(PositionFile, GivesBackWhatWasNotedInAnyOrderAndAcrossBlocks) {
+TEST_F(LostWrite, OfANoteHidesNoChange) {
+  for (const Path& file : {positions(), node_.dir.path() / "position-seals.1"}) {
+    const Bytes older = read_file(file).value_or("");
+    const Lsn since = node_.log->end();
+    change_and_checkpoint();
+    node_.close();
+    must(replace_file(file, older));
+    restart();
+    EXPECT_TRUE(victim_changed_since(since));
+    // Nor once a neighbour's note has been stored beside it.
+    change_pages(*node_.cache, random_, {PageId{20}, 1}, 1);
+    ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
+    must(node_.cache->checkpoint());
+    restart();
+    EXPECT_TRUE(victim_changed_since(since));
+  }
+}
+
+TEST_F(LostWrite, NotesWithoutSealsBecomeExactWhenThePagesAreRead) {
+  const Lsn since = node_.log->end();
+  node_.close();
+  must(remove_file(node_.dir.path() / "position-seals.1"));
+  restart();
+  ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
+  must(node_.cache->checkpoint());
+  restart();
+  EXPECT_TRUE(victim_changed_since(since));
+  must(node_.cache->source().digest(kHot));
+  must(node_.cache->checkpoint());
+  restart();
+  EXPECT_FALSE(victim_changed_since(since));
+}
+
+// As a rewind does. If that write is lost, the page is too new.
+TEST_F(LostWrite, OfAnOlderVersionIsNoticedToo) {
+  const Bytes diverged = victim_on_disk();
+  node_.close();
+  {
+    const auto files = must(PageFiles::open(node_.dir.path(), 0));
+    const AlignedBuffer page(kPageBytes);
+    store_raw(page.data(), older_);
+    const PageBuffer victim{kVictim, page.data()};
+    must(files->write({&victim, 1}));
+    must(files->sync());
+  }
+  put_on_disk(diverged);
+  restart();
+  expect_it_is_refused();
+}
+
+TEST(PositionFile, GivesBackWhatWasNotedAndSyncedAndForgetsWhatWasCut) {
   const ScratchDir dir;
-  PositionFile positions(must(PositionFile::open(dir.path())));
   std::mt19937_64 random(2);
-  std::vector<Lsn> model(3000);
-  for (int round = 0; round < 300; ++round) {
-    std::vector<PageBuffer> pages;
-    std::vector<Lsn> expected;
-    std::vector<Lsn> headers(200);
-    std::uint64_t page = random() % model.size();
-    for (Lsn& header : headers) {
-      page = (page + (random() % 8 == 0 ? random() % 700 : random() % 2 + round % 2)) % model.size();
-      header = Lsn(random());
-      pages.push_back({PageId{page}, reinterpret_cast<char*>(&header)});
-      expected.push_back(model[page]);
+  std::vector<PositionFile::Note> model(20'000);
+  for (int round = 0; round < 20; ++round) {
+    const auto positions = must(PositionFile::open(dir.path()));
+    std::vector<PositionFile::Note> notes(model.size());
+    must(positions->read(PageId{0}, notes));
+    ASSERT_EQ(notes, model);
+    const std::size_t kept = random() % model.size();
+    must(positions->shrink(kept));
+    std::ranges::fill(std::span(model).subspan(kept), PositionFile::Note());
+    must(positions->grow(model.size()));
+    for (int i = 0; i < 50; ++i) {
+      const std::size_t page = random() % model.size();
+      model[page] = {Lsn(random() >> 1), true, i % 2 == 0};
+      must(model[page].hole ? positions->note_hole(PageId{page}, model[page].position)
+                            : positions->note(PageId{page}, model[page].position));
+      must(positions->learn(PageId{page}, Lsn(1)));
     }
-    ASSERT_EQ(must(positions.read(pages)), expected);
-    must(positions.write(pages));
-    for (const PageBuffer& each : pages) model[number_of(each.id)] = page_position(each.page);
+    must(positions->sync());
+  }
+}
+
+TEST(PositionFile, ForgetsWhatIsCutBeforeItWasEverRead) {
+  constexpr std::uint64_t kCount = 20'000;
+  for (const std::uint64_t kept : {0, 100, 8192, 10'000, 19'500}) {
+    const ScratchDir dir;
+    for (const std::uint64_t step : {1, 1000}) {  // Into the files, and then into the journal.
+      const auto positions = must(PositionFile::open(dir.path()));
+      must(positions->grow(kCount));
+      for (std::uint64_t page = 0; page < kCount; page += step) must(positions->note(PageId{page}, Lsn(7)));
+      must(positions->sync());
+    }
+    const auto positions = must(PositionFile::open(dir.path()));
+    must(positions->shrink(kept));
+    must(positions->grow(kCount));
+    std::vector<PositionFile::Note> notes(kCount);
+    must(positions->read(PageId{0}, notes));
+    for (std::uint64_t page = 0; page < kCount; ++page)
+      ASSERT_EQ(notes[page].position, page < kept ? Lsn(7) : Lsn()) << page << " of " << kept;
   }
 }
 

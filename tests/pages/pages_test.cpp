@@ -236,14 +236,27 @@ TEST(PageCache, AShortenedPageFileIsRefused) {
   EXPECT_TRUE(fails_with(PageCache::open(*node.control, *node.log, {}), ErrorCode::kCorrupt));
 }
 
-TEST(PageSource, ChangedSinceCoversWrittenAndCachedChangesAndLittleElse) {
+TEST(PageSource, ChangedSinceCoversWrittenAndCachedChangesAndNothingElse) {
   TestStorage node(kTinyCache);
   node.lead();
   std::mt19937_64 random(6);
   change_pages(*node.cache, random, {PageId{0}, 2000}, 4000);
   const Lsn since = node.log->end();
-  change_pages(*node.cache, random, {PageId{640}, 640}, 3000);
-  EXPECT_EQ(must(node.cache->source().changed_since(since)), (std::vector<PageRange>{{PageId{640}, 640}}));
+  change_pages(*node.cache, random, {PageId{640}, 640}, 600);
+  const auto named = [&] {
+    std::vector<PageId> pages;
+    for (const PageRange range : must(node.cache->source().changed_since(since))) {
+      for (std::uint64_t i = 0; i < range.count; ++i) pages.push_back(range.first + i);
+    }
+    return pages;
+  };
+  const std::vector<PageId> while_cached = named();
+  std::vector<PageId> changed;
+  for (PageId page{0}; page < PageId{2000}; page = page + 1) {
+    if (ReadLatch(must(node.cache->pin(page))).position() > since) changed.push_back(page);
+  }
+  EXPECT_EQ(while_cached, changed);
+  EXPECT_EQ(named(), changed);
 }
 
 TEST(PageSource, DigestsNoticeDamageOnDiskBehindAGoodCachedCopy) {

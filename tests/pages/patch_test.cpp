@@ -1,4 +1,5 @@
 // Checkpoints that store patches, through crashes, torn pages and damage.
+#include "base/checksum.h"
 #include "pages/patches.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -17,6 +18,22 @@ Path patch_file(const TestStorage& node, const PatchFile& file) {
 void touch_all_and_await_sweep(TestStorage& node, std::mt19937_64& random) {
   touch_pages(*node.cache, random, kAll, 3000);
   await_redo(node, node.log->end());
+}
+
+void touch_and_spill(TestStorage& node, std::mt19937_64& random, PageRange pages, int records) {
+  touch_pages(*node.cache, random, pages, records);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->move_redo_pointer());
+}
+
+// As a power cut may leave them: each sector is as it is now, or as it was.
+void tear_pages(const TestStorage& node, Bytes older, std::mt19937_64& random) {
+  const Bytes newer = must(read_file(first_page_file(node)));
+  ASSERT_NE(older, newer);
+  for (std::size_t at = 0; at < older.size(); at += 512) {
+    if (random() % 2 == 0) older.replace(at, 512, newer, at, 512);
+  }
+  must(replace_file(first_page_file(node), older));
 }
 
 void expect_a_crash_loses_nothing(TestStorage& node) {
@@ -52,18 +69,18 @@ TEST(Patches, SmallChangesMoveTheRedoPointerWithoutWritingPages) {
 }
 
 TEST(Patches, APageThatNoLongerChangesIsWrittenAndItsPatchDropped) {
-  TestStorage node(patching(64 * kMiB));
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
   node.lead();
   std::mt19937_64 random(2);
-  touch_all_and_await_sweep(node, random);
-  ASSERT_FALSE(node.control->state().patches.empty());
-  while (!node.control->state().patches.empty()) {
-    node.log->append(RecordKind::kCommit, {});
-    sleep_for(1ms);
-  }
-  EXPECT_EQ(node.cache->statistics().dirty_pages, 0);
+  const PageRange idle{PageId{1000}, 8};
+  touch_and_spill(node, random, idle, 300);
+  std::vector<PageId> patched;
+  do {
+    touch_and_spill(node, random, kAll, 3000);
+    patched.clear();
+    must(add_patched_pages(*node.control, patched));
+  } while (!patched.empty() && patched.back() >= idle.first);
 }
-
 TEST(Patches, SpareAStandbyReadingThePagesThatItDoesNotHold) {
   constexpr PageRange kMany{PageId{0}, 3000};
   TestStorage primary;
@@ -85,21 +102,64 @@ TEST(Patches, SpareAStandbyReadingThePagesThatItDoesNotHold) {
   EXPECT_EQ(contents_of(*standby.cache, kMany.count), contents_of(*primary.cache, kMany.count));
 }
 
-TEST(Patches, StayWithinTheirRoom) {
-  PageOptions options = patching(64 * kMiB);
-  options.patch_bytes = 40 * kKiB;
+TEST(Patches, StayWithinAFewTimesTheirMemory) {
+  const PageOptions options = patching(4 * kMiB);
   TestStorage node(options);
   node.lead();
   std::mt19937_64 random(3);
-  for (int round = 0; round < 5; ++round) {
+  for (int round = 0; round < 30; ++round) {
     touch_all_and_await_sweep(node, random);
-    std::uint64_t cost = 0;
-    for (const PatchFile& file : node.control->state().patches) cost += file.cost;
-    EXPECT_LE(cost, options.patch_bytes);
+    EXPECT_LE(node.cache->statistics().pending_bytes, options.pending_bytes());
+    std::uint64_t bytes = 0;
+    for (const PatchFile& file : node.control->state().patches) bytes += file.bytes;
+    EXPECT_LE(bytes, 3 * options.pending_bytes());
   }
   EXPECT_GT(node.cache->statistics().pages_written, 0);
+  EXPECT_LE(must(list_directory(node.dir.path() / "patches")).size(), PatchFiles::kUsualFiles + 3);
 }
 
+TEST(Patches, HoldLittleMoreThanWhatIsNew) {
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
+  node.lead();
+  std::mt19937_64 random(15);
+  touch_and_spill(node, random, {PageId{0}, 5000}, 20'000);
+  const auto stored_bytes = [&] {
+    std::uint64_t bytes = 0;
+    for (const PatchFile& file : node.control->state().patches) bytes += file.bytes;
+    return bytes;
+  };
+  const std::uint64_t before = stored_bytes();
+  touch_and_spill(node, random, {PageId{0}, 5000}, 100);
+  EXPECT_GT(stored_bytes(), before);
+  EXPECT_LT(stored_bytes() - before, before / 20);
+  expect_a_crash_loses_nothing(node);
+}
+
+TEST(Patches, ReplayDoesNotWaitForThemButReadersDo) {
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
+  node.lead();
+  std::mt19937_64 random(16);
+  touch_and_spill(node, random, kAll, 3000);
+  touch_pages(*node.cache, random, kAll, 1000);
+  for (std::uint64_t page = 0; page < 300; ++page)
+    must(start_page(*node.cache, PageId{page}, Bytes(7000, 'x')));
+  touch_pages(*node.cache, random, kAll, 1000);
+  const auto expected = contents_of(*node.cache, kPages);
+  node.close();
+  Watermark opened;
+  const ArmedFault slow("pages.read_patches",
+                        [&]() -> Result<> { return (void)opened.wait(Lsn(1)), Result<>(); });
+  node.open();
+  node.lead();
+  {
+    const Task reader = start_task(
+        "reader", [&](const std::stop_token&) { EXPECT_EQ(contents_of(*node.cache, kPages), expected); });
+    sleep_for(10ms);
+    opened.raise(Lsn(1));
+  }
+  must(node.cache->move_redo_pointer());
+  expect_a_crash_loses_nothing(node);
+}
 // Only a checkpoint frees log, so it must not need the space that is missing.
 TEST(Patches, GiveWayToWholePagesOnAFullDisk) {
   std::atomic<int> refused = 0;
@@ -119,6 +179,34 @@ TEST(Patches, GiveWayToWholePagesOnAFullDisk) {
   ASSERT_GE(node.control->state().redo, end);
 
   expect_a_crash_loses_nothing(node);
+}
+
+// The log needs that space while the pages are written instead.
+TEST(Patches, ASpillThatFillsTheDiskGivesItsSpaceBack) {
+  for (const int records : {10, 20'000}) {  // It is appended to the last file, or begins one.
+    TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
+    node.lead();
+    std::mt19937_64 random(18);
+    touch_and_spill(node, random, {PageId{0}, 5000}, 20'000);
+    const auto stored_bytes = [&] {
+      std::uint64_t bytes = 0;
+      for (const std::string& name : must(list_directory(node.dir.path() / "patches")))
+        bytes += must(read_file(node.dir.path() / "patches" / name)).size();
+      return bytes;
+    };
+    const std::uint64_t before = stored_bytes();
+    touch_pages(*node.cache, random, {PageId{0}, 5000}, records);
+    ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+    {
+      const ArmedFault full("checkpoint.patches_written",
+                            []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); });
+      const ArmedFault cut("checkpoint.before_sync",
+                           []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+      ASSERT_FALSE(node.cache->move_redo_pointer());
+    }
+    EXPECT_EQ(stored_bytes(), before);
+    expect_a_crash_loses_nothing(node);
+  }
 }
 
 TEST(Patches, LeaveTheLogsReserveAlone) {
@@ -176,7 +264,7 @@ TEST(Patches, AndTheLogMendTornPages) {
   touch_all_and_await_sweep(node, random);
   ASSERT_FALSE(node.control->state().patches.empty());
 
-  Bytes torn = must(read_file(first_page_file(node)));
+  const Bytes torn = must(read_file(first_page_file(node)));
   std::vector<PageSource::Digest> expected;
   {
     const ArmedFault cut("checkpoint.before_sync", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
@@ -186,12 +274,7 @@ TEST(Patches, AndTheLogMendTornPages) {
     expected = contents_of(*node.cache, kPages);
     node.close();
   }
-  const Bytes newer = must(read_file(first_page_file(node)));
-  ASSERT_NE(torn, newer);
-  for (std::size_t at = 0; at < torn.size(); at += 512) {
-    if (random() % 2 == 0) torn.replace(at, 512, newer, at, 512);
-  }
-  must(replace_file(first_page_file(node), torn));
+  tear_pages(node, torn, random);
   node.open();
   node.lead();
   EXPECT_EQ(contents_of(*node.cache, kPages), expected);
@@ -257,58 +340,45 @@ TEST(Patches, StateAReachThatCoversChangesPastTheirGoal) {
     node.cache->interrupt();
     node.cache.reset();
   }
-  std::atomic<Lsn> newest;
-  must(for_each_patch(*node.control, [&](const Edit&, Lsn position) -> Result<> {
-    return raise_to(newest, position), Result<>();
-  }));
-  EXPECT_GT(newest.load(), goal);
-  EXPECT_LE(newest.load(), node.control->state().patches.back().reach);
+  std::vector<PageId> patched;
+  must(add_patched_pages(*node.control, patched));
+  Lsn newest;
+  must(for_each_patch(*node.control, patched,
+                      [&](const Edit&, Lsn position) { newest = std::max(newest, position); }));
+  EXPECT_GT(newest, goal);
+  EXPECT_LE(newest, node.control->state().patches.back().reach);
 }
 
-TEST(Patches, FromBeforeARestartHoldTheRedoPointerUntilItCanPassThemAll) {
-  TestStorage node(patching(64 * kMiB));
+// The pages were written, but the crash came before any file said so. Replay passes over what they have.
+TEST(Patches, ThatAWrittenPageHasOutdatedDoNotSpoilItsMending) {
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
   node.lead();
   std::mt19937_64 random(5);
-  const auto spread = [&] {
-    const ControlState state = node.control->state();
-    return !state.patches.empty() && state.patches.back().goal > state.redo + 16 * kKiB;
-  };
-  do {
-    node.crash();
-    node.lead();
-    while (!spread()) touch_pages(*node.cache, random, kAll, 10);
+  const auto write_pages_and_crash = [&] {
+    const ArmedFault cut("checkpoint.before_record",
+                         []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+    ASSERT_FALSE(node.cache->checkpoint());
     node.close();
-    node.open();
-  } while (!spread());
-
-  const ControlState before = node.control->state();
-  node.log->saved().raise(before.redo + 8 * kKiB);
-  ASSERT_TRUE(node.replayer->replayed().wait(before.redo + 1));
-  must(node.cache->checkpoint());
-  EXPECT_EQ(node.control->state().redo, before.redo);
-  node.log->saved().raise(before.patches.back().goal);
-  ASSERT_TRUE(node.replayer->replayed().wait(before.patches.back().goal));
-  must(node.cache->checkpoint());
-  const ControlState after = node.control->state();
-  EXPECT_EQ(after.redo, before.patches.back().goal);
-  EXPECT_EQ(std::ranges::count(after.patches, before.patches.back()), 0);
+  };
+  touch_and_spill(node, random, kAll, 6000);
+  touch_pages(*node.cache, random, kAll, 6000);
+  write_pages_and_crash();
+  node.open();
+  for (std::uint64_t page = 0; page < kPages; ++page) node.cache->prefetch(std::array{PageId{page}});
   node.lead();
-  must(node.cache->checkpoint());
-  EXPECT_GT(node.control->state().redo, before.patches.back().goal);
-}
+  touch_and_spill(node, random, kAll, 3000);
 
-TEST(Patches, AreNotMadeUntilReplayIsConsistent) {
-  TestStorage node(patching(64 * kMiB));
-  crash_before_any_checkpoint(node, kAll);
-  (void)contents_of(*node.cache, kPages);
-  const Lsn start = node.control->state().redo;
-  node.log->saved().raise(start + node.log->end().bytes_since(start) / 2);
-  await_redo(node, start + 8 * kKiB);
-  EXPECT_FALSE(path_exists(node.dir.path() / "patches"));
+  const Bytes older = must(read_file(first_page_file(node)));
+  const auto expected = contents_of(*node.cache, kPages);
+  write_pages_and_crash();
+  tear_pages(node, older, random);
+  node.open();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
 }
-
-// A comparison reads the files, and excuses a torn page only until the redo pointer has passed the crash.
-TEST(Patches, DoNotLeaveAPageTornOnDisk) {
+// A comparison reads the files.
+TEST(Patches, LeaveNoPageTornThatTheyCannotMend) {
   constexpr PageRange kCold{PageId{2500}, 10};
   TestStorage node(patching(8 * kMiB));
   crash_before_any_checkpoint(node, {kCold.first, 30 * kCold.count});
@@ -349,6 +419,44 @@ TEST(Patches, StillOweTheirPagesToARequestedCheckpointUntilTheyCount) {
   EXPECT_EQ(contents_of(*node.cache, kPages), expected);
 }
 
+// 0.3.0 stored all of a page's edits at each turn, so two files may overlap.
+TEST(Patches, OfVersion1AreReadAndThenReplaced) {
+  TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 1h});
+  node.lead();
+  std::mt19937_64 random(17);
+  Bytes edits;
+  std::vector<Bytes> payloads;
+  for (int turn = 0; turn < 2; ++turn) {
+    touch_and_spill(node, random, kAll, 2000);
+    std::vector<PageId> patched;
+    must(add_patched_pages(*node.control, patched));
+    must(for_each_patch(*node.control, patched, [&](const Edit& edit, Lsn position) {
+      Encoder(edits).put(position);
+      edit.encode(edits);
+    }));
+    payloads.push_back(std::exchange(edits, {}));
+  }
+  const auto expected = contents_of(*node.cache, kPages);
+  node.close();
+  node.open_log();
+  std::vector<PatchFile> files;
+  for (const Bytes& payload : payloads) {
+    Bytes sealed = Format{"TLPATCHS", 1}.seal(payload);
+    sealed.resize(round_up_to_block(sealed.size()));
+    const Lsn goal = node.control->state().redo;
+    files.push_back(
+        {goal, goal, sealed.size(), 12'345, static_cast<std::uint32_t>(files.size()), crc32c(payload)});
+    must(replace_file(patch_file(node, files.back()), sealed));
+  }
+  must(node.control->update([&](ControlState& state) { state.patches = files; }));
+  node.open_cache();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, kPages), expected);
+  touch_and_spill(node, random, kAll, 10);
+  EXPECT_EQ(node.control->state().patches.size(), 1);
+  expect_a_crash_loses_nothing(node);
+}
+
 TEST(Patches, AFileThatIsMissingDamagedOrAnotherIsNoticed) {
   TestStorage node(patching(64 * kMiB));
   node.lead();
@@ -363,7 +471,9 @@ TEST(Patches, AFileThatIsMissingDamagedOrAnotherIsNoticed) {
   Bytes flipped = whole;
   flipped[100] ^= 1;
   const auto refused = [&] {
-    return fails_with(PageCache::open(*node.control, *node.log, patching(64 * kMiB)), ErrorCode::kCorrupt);
+    const auto cache = must(PageCache::open(*node.control, *node.log, patching(64 * kMiB)));
+    return fails_with(cache->pin(PageId{0}), ErrorCode::kCorrupt) && cache->damage().has_value() &&
+           fails_with(cache->source().begin({}), ErrorCode::kCorrupt);
   };
   for (const Bytes& wrong : {flipped, whole.substr(0, 100), must(read_file(patch_file(node, files[1])))}) {
     must(replace_file(path, wrong));

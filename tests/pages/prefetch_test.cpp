@@ -3,7 +3,7 @@
 namespace tideline {
 namespace {
 
-// So many readers could pin the whole cache, and the writers keep frames short, so that readers reuse theirs.
+// So many readers could pin the whole cache, and the writers keep frames short.
 TEST(Prefetch, ManyReadersInATinyCacheAllFinishWithTheRightPages) {
   constexpr std::uint64_t kPages = 1024;
   TestStorage node({.cache_bytes = 2 * kMiB});

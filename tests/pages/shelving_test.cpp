@@ -1,4 +1,5 @@
 // Dirty pages that leave the cache unwritten.
+#include "runtime/fault.h"
 #include "runtime/task.h"
 #include "support/page_load.h"
 
@@ -27,18 +28,80 @@ TEST(Shelving, SparesTheWritesOfSmallChangesThatLieClose) {
   EXPECT_EQ(contents_of(*node.cache, kPages), expected);
 }
 
-TEST(Shelving, LeavesChangesThatLieApartToBeWritten) {
-  TestStorage node({.cache_bytes = 2 * kMiB, .redo_time = 1h});
+TEST(Shelving, GivesWayToWritesAsItsMemoryRunsOut) {
+  const PageOptions options{.cache_bytes = 2 * kMiB, .redo_time = 1h};
+  TestStorage node(options);
   node.lead();
   std::mt19937_64 random(2);
-  for (std::uint64_t page = 0; page < 600; ++page) touch_pages(*node.cache, random, {PageId{8 * page}, 1}, 1);
-  EXPECT_GE(node.cache->statistics().pages_written, 600 - node.cache->capacity_pages());
+  touch_pages(*node.cache, random, kAll, 10 * kPages);
+  EXPECT_LE(node.cache->statistics().pending_bytes, options.pending_bytes());
+  EXPECT_GT(node.cache->statistics().pages_written, 0);
+  EXPECT_LT(node.cache->statistics().pages_written, 5 * kPages);
 }
 
+TEST(Merging, KeepsAStandbysEditsWithinTheirMemoryWithSeveralForEachWrite) {
+  const PageOptions options{.cache_bytes = 2 * kMiB, .redo_time = 1h};
+  TestStorage primary;
+  TestStorage standby(options);
+  primary.lead();
+  standby.follow(primary);
+  std::mt19937_64 random(3);
+  touch_pages(*primary.cache, random, kAll, 30 * kPages);
+  standby.catch_up_with(primary);
+  EXPECT_LE(standby.cache->statistics().pending_bytes, options.pending_bytes() / 8 * 9);
+  EXPECT_GT(standby.cache->statistics().pages_written, 0);
+  EXPECT_LT(standby.cache->statistics().pages_written, 6 * kPages);
+  EXPECT_EQ(contents_of(*standby.cache, kPages), contents_of(*primary.cache, kPages));
+  standby.stop_following();
+}
+
+TEST(Merging, WaitsWhileAStandbyCanGiveUpFramesInstead) {
+  const PageOptions options{.cache_bytes = 8 * kMiB, .redo_time = 1h};
+  TestStorage primary;
+  TestStorage standby(options);
+  primary.lead();
+  std::mt19937_64 random(4);
+  touch_pages(*primary.cache, random, {PageId{0}, 6000}, 100'000);
+  for (std::uint64_t page = 6000; page < 8000; ++page) (void)must(standby.cache->pin(PageId{page}));
+  standby.follow(primary);
+  standby.catch_up_with(primary);
+  const auto memory = [&] {
+    std::uint64_t held = 0;
+    for (std::uint64_t page = 0; page < 8000; ++page) held += standby.cache->holds(PageId{page}) ? 1 : 0;
+    return held * kPageBytes + standby.cache->statistics().pending_bytes;
+  };
+  EXPECT_GT(standby.cache->statistics().pending_bytes, options.cache_bytes / 4);
+  EXPECT_EQ(standby.cache->statistics().pages_read, 2000);
+  for (const Instant end = now() + 20s; memory() > options.cache_bytes && now() < end;) sleep_for(1ms);
+  EXPECT_LE(memory(), options.cache_bytes);
+  standby.stop_following();
+}
+
+TEST(RedoDistance, HoldsReplayBackUntilACheckpointHasMovedThePointer) {
+  constexpr std::uint64_t kDistance = kMiB;
+  TestStorage primary({.cache_bytes = 64 * kMiB, .redo_time = 1h});
+  TestStorage standby({.cache_bytes = 64 * kMiB, .redo_bytes = kDistance});
+  const PageCache& cache = *standby.cache;
+  const ArmedFault check("checkpoint.before_record", [&]() -> Result<> {
+    sleep_for(5ms);
+    EXPECT_LE(cache.applied().bytes_since(standby.control->state().redo), kDistance);
+    return {};
+  });
+  primary.lead();
+  for (std::uint64_t page = 0; page < 1000; ++page)
+    must(start_page(*primary.cache, PageId{page}, Bytes(7000, 'x')));
+  standby.follow(primary);
+  standby.catch_up_with(primary);
+  EXPECT_LE(primary.log->end().bytes_since(standby.control->state().redo), kDistance);
+  standby.stop_following();
+  standby.cache->interrupt();
+  standby.replayer.reset();
+  standby.cache.reset();
+}
 TEST(Shelving, HidesNoPageFromCheckpointsCopiesOrComparisons) {
-  for (const std::uint64_t patch_bytes : {0 * kMiB, 1 * kMiB}) {
-    TestStorage primary({.cache_bytes = 4 * kMiB, .redo_time = 20ms, .patch_bytes = patch_bytes});
-    TestStorage standby(patching(4 * kMiB));
+  for (const std::uint64_t cache_bytes : {1 * kMiB, 4 * kMiB}) {
+    TestStorage primary(patching(cache_bytes));
+    TestStorage standby(patching(cache_bytes));
     primary.lead();
     standby.follow(primary);
     make_files_hold_all(primary);
@@ -51,7 +114,7 @@ TEST(Shelving, HidesNoPageFromCheckpointsCopiesOrComparisons) {
       standby.catch_up_with(primary);
       const auto expected = contents_of(*primary.cache, kPages);
       for (TestStorage* node : {&primary, &standby}) {
-        // Readers keep pages moving between frames and chains.
+        // Readers keep pages moving between frames and pending edits.
         const Task reader = start_task("reader", [&](const std::stop_token& stop) {
           for (std::uint64_t page = 0; !stop.stop_requested(); page += 7)
             (void)must(node->cache->pin(PageId{page % kPages}));

@@ -83,10 +83,9 @@ class FakeEngine final : public sql::Engine {
       parameter_ = parameters.empty() ? "" : parameters[0].bytes.value_or("null");
       return {};
     }
-    void anticipate(std::string_view, std::span<const sql::BoundParameter>) override {
+    void anticipate(std::string_view, std::span<const sql::BoundParameter>, bool) override {
       ++engine_.anticipated;
     }
-    [[nodiscard]] bool anticipation_pays() const override { return true; }
     Outcome<const std::vector<sql::ColumnDescription>*> describe_portal(std::string_view) override {
       return text_ == "echo" ? &columns_ : nullptr;
     }
@@ -102,7 +101,7 @@ class FakeEngine final : public sql::Engine {
       if (status_ == sql::TransactionStatus::kOpen) status_ = sql::TransactionStatus::kFailed;
     }
     [[nodiscard]] sql::TransactionStatus status() const override { return status_; }
-    Outcome<> release_output() override {
+    Outcome<> release_output(sql::Output /*output*/) override {
       ++engine_.releases;
       if (!engine_.saved) wait([&] { return engine_.saved || engine_.deposed; });
       if (engine_.saved) return {};

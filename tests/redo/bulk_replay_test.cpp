@@ -59,15 +59,27 @@ class BulkReplayTest : public testing::Test {
         take({id, base_page(id)});
       return {};
     };
-    const ScratchDir dir;
+    if (kept.slices.empty()) must(remove_tree(dir.path() / "pages"));
     scratch = dir.path() / "scratch";
     const auto files = must(PageFiles::open(dir.path(), 0));
     std::atomic<std::uint64_t> done = 0;
-    const Result<> replayed = BulkReplay{.base = {kBasePages, 8, [&] { return BaseReader(read_base); }},
-                                         .log = *primary.log,
-                                         .from = from,
+    const auto find_stretch = [&](Lsn start) -> Result<BulkReplay::Stretch> {
+      const auto records = std::make_shared<Bytes>(kMaxRecordBytes, '\0');
+      records->resize(TRY(primary.log->read(start, Lsn::max(), *records)));
+      return BulkReplay::Stretch{start + records->size(), [records] { return ByteView(*records); }};
+    };
+    const auto note_standing = [&](const Standing& standing) -> Result<> {
+      TRY(fault_point("test.note"));
+      noted = standing;
+      return {};
+    };
+    const Result<> replayed = BulkReplay{.base = {kBasePages, 8, from, read_base},
+                                         .find_stretch = find_stretch,
                                          .to = primary.log->end(),
                                          .files = *files,
+                                         .kept = kept,
+                                         .note_standing = note_standing,
+                                         .noting_bytes = noting_bytes,
                                          .scratch = scratch,
                                          .memory_bytes = memory_bytes,
                                          .threads = threads,
@@ -76,15 +88,19 @@ class BulkReplayTest : public testing::Test {
                                   .run({});
     EXPECT_FALSE(path_exists(scratch));
     TRY(replayed);
-    EXPECT_EQ(done, kBasePages * kPageBytes + primary.log->end().bytes_since(from));
+    EXPECT_EQ(done, kBasePages * kPageBytes + primary.log->end().bytes_since(kept.earliest(from)));
     return pages_in(dir.path());
   }
 
-  TestStorage primary;
+  TestStorage primary{{.cache_bytes = 64 * kMiB, .redo_time = 1h}};  // It must not meet the faults of a test.
   std::mt19937_64 random{5};
   const AlignedBuffer base{kBasePages * kPageBytes};
   Lsn from;
+  const ScratchDir dir;
   Path scratch;
+  Standing kept;
+  Standing noted;
+  std::uint64_t noting_bytes = kGiB;
 };
 
 TEST_F(BulkReplayTest, EqualsSerialReplayWhateverItsMemoryThreadsAndScratchSpace) {
@@ -98,6 +114,29 @@ TEST_F(BulkReplayTest, EqualsSerialReplayWhateverItsMemoryThreadsAndScratchSpace
       }
     }
   }
+}
+
+TEST_F(BulkReplayTest, CarriesOnFromItsLastNoteWhateverItWroteAfterwards) {
+  for (int i = 0; i < 3; ++i) change(kPages, 10'000);
+  const Bytes expected = serial_result();
+  noting_bytes = kMiB;
+  int resumed_in_the_log = 0;
+  for (const char* point : {"replay.batch", "pages.write", "test.note"}) {
+    for (int nth = 1;; nth += 1 + nth) {
+      kept = noted = {};
+      std::atomic<int> passes = 0;
+      {
+        const ArmedFault cut(point,
+                             [&] { return ++passes < nth ? Result<>() : fail(ErrorCode::kIo, "cut"); });
+        if (bulk_result(kLittleMemory, 3)) break;
+      }
+      kept = noted;
+      if (kept.earliest(from) > from) ++resumed_in_the_log;
+      EXPECT_TRUE(must(bulk_result(nth % 2 == 0 ? kLittleMemory : kGiB, 2)) == expected)
+          << point << ' ' << nth;
+    }
+  }
+  EXPECT_GT(resumed_in_the_log, 0);
 }
 
 TEST_F(BulkReplayTest, WaitingOnDiskSavesMostWritesOfPages) {

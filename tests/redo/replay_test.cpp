@@ -51,6 +51,8 @@ TEST(Replay, EditsToColdPagesWaitForACheckpointButShowEverywhere) {
   touch_every_page(*primary.cache, 1);
   standby.catch_up_with(primary);
   must(standby.cache->checkpoint());
+  // A cache that has unused frames rightly reads cold pages into them.
+  for (std::uint64_t id = 0; id < kPages; ++id) must(standby.cache->pin(PageId{id}));
 
   const Lsn since = primary.log->end();
   const std::uint64_t had_read = standby.cache->statistics().pages_read;

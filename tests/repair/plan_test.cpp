@@ -86,8 +86,19 @@ TEST_F(Planning, AResyncNeverHoldsUpAnElectionThatCountsOnItsNode) {
   EXPECT_TRUE(waits(ResyncCause::kAsked));
 }
 
+TEST_F(Planning, AResyncThatWasAskedForFollowsARewindThatIsDue) {
+  const auto first_step = [&] {
+    return plan_repair(
+               {.state = state_, .log_end = Lsn(101), .primary = primary_, .resync = ResyncCause::kAsked})
+        .pages;
+  };
+  EXPECT_EQ(first_step(), kDiffering);
+  state_.ceiling = Lsn(101);
+  EXPECT_EQ(first_step(), kDiverged);
+}
+
 TEST_F(Planning, NoPlanMakesAStarvedPrimaryWaitForPages) {
-  facts_.far_behind_bytes = 100;
+  facts_.absence.emplace();
   primary_.needed_by_others = Lsn(400);
   EXPECT_EQ(with_log_to(100).pages, kChanged);
   primary_.starved = true;

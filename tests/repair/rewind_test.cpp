@@ -1,5 +1,6 @@
 #include "repair/rewind.h"
 #include "base/checksum.h"
+#include "repair/damaged_pages.h"
 #include "repair/diverged_log.h"
 #include "repair/executor.h"
 #include "repair/spread_pages.h"
@@ -23,12 +24,26 @@ class TestFolder final : public DataFolder {
     if (!has_log()) storage_.log = TRY(Log::open(control(), {.buffer_bytes = 4 * kMiB}));
     return {};
   }
-  void close_log() override { storage_.log.reset(); }
+  void close_log() override {
+    discarded_rows.await_listing();
+    storage_.log.reset();
+  }
   Result<> reshaping(const std::function<Result<>()>& work) override { return work(); }
 
  private:
   TestStorage& storage_;
 };
+
+Result<RewindPlan> rewind(TestStorage& node, PageSource& source, CopyProgress& progress) {
+  TestFolder folder(node);
+  return rewind(folder, source, progress, {});
+}
+
+Result<bool> catch_up_by_pages(TestStorage& node, PageSource& source, Lsn log_from, CopyProgress& progress,
+                               std::uint64_t by_log = kGiB) {
+  TestFolder folder(node);
+  return catch_up_by_pages(folder, source, {.log_from = log_from, .costs = {.by_log = by_log}}, progress, {});
+}
 
 struct Circumstances {
   ResyncCause resync = ResyncCause::kNone;
@@ -43,12 +58,17 @@ Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
                            .log_end = log.end(),
                            .saved = log.saved().get(),
                            .starved = circumstances.starved};
-  RepairFacts facts = facts_of(folder, given, 0);
-  facts.resync = circumstances.resync;
-  Repair steps(folder, given, plan_repair(facts), progress);
+  const RepairFacts facts{.state = node.control->state(),
+                          .log_end = node.log ? std::optional(node.log->end()) : std::nullopt,
+                          .primary = given,
+                          .resync = circumstances.resync};
+  const RepairPlan plan = plan_repair(facts);
+  Repair steps(folder, given, plan, progress);
   TRY(steps.prepare_log([] {}, {}));
   TRY(steps.copy_pages(primary.cache->source(), {}));
-  return steps.finish();
+  TRY(steps.finish());
+  const bool resync_follows = plan.pages == PagesToCopy::kDiverged && facts.resync == ResyncCause::kAsked;
+  return resync_follows ? repair(node, primary, progress, circumstances) : Result<>();
 }
 
 // The old primary runs on alone, far enough to write diverged pages, while its standby takes over.
@@ -73,7 +93,7 @@ class Rewind : public testing::Test {
   }
 
   Result<RewindPlan> rewind_from(TestStorage& source) {
-    return rewind(*old_.control, *old_.log, source.cache->source(), progress_, {});
+    return rewind(old_, source.cache->source(), progress_);
   }
 
   Result<> resync(CopyProgress& progress) {
@@ -86,7 +106,7 @@ class Rewind : public testing::Test {
   }
 
   Result<bool> catch_up(Lsn log_from) {
-    return catch_up_by_pages(*old_.control, *old_.log, next_.cache->source(), log_from, progress_, {});
+    return catch_up_by_pages(old_, next_.cache->source(), log_from, progress_);
   }
 
   void expect_it_rejoins(TestStorage& primary) {
@@ -179,12 +199,36 @@ INSTANTIATE_TEST_SUITE_P(EachStep, InterruptedRewind,
                          testing::Values("rewind.planned", "rewind.marked", "rewind.batch_copied",
                                          "rewind.before_sync", "rewind.before_cut", "rewind.finished"));
 
-TEST_F(Rewind, ALongAbsenceIsMadeUpByPagesAndAShortOneByLog) {
+// Version 0.3.0 kept the list only in the reason, and so leaves a mending without the file.
+TEST_F(Rewind, AMendingFinishesOnlyWithTheListThatBelongsToItsReason) {
+  diverge();
+  Control& control = *old_.control;
+  const Path list = old_.dir.path() / "damaged-pages";
+  const auto give_up_on = [&](PageId page) {
+    mark_unusable(control, {ErrorCode::kCorrupt, describe_damage({&page, 1})}, {&page, 1});
+    must(begin_mending(control, damaged_pages(control)));
+    return must(read_file(list));
+  };
+  const Bytes earlier = give_up_on(PageId{3});
+  const Bytes present = give_up_on(PageId{7});
+  damage_page_on_disk(old_, PageId{7});
+  must(remove_file(list));
+  EXPECT_TRUE(fails_with(rewind_from(next_), ErrorCode::kNotFound));
+  must(replace_file(list, earlier));
+  EXPECT_TRUE(fails_with(rewind_from(next_), ErrorCode::kNotFound));
+  EXPECT_EQ(control.state().condition, Condition::kRewinding);
+  must(replace_file(list, present));
+  EXPECT_EQ(must(rewind_from(next_)).pages.front(), PageId{7});
+  expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, ACatchUpByPagesDropsNoLogThatOthersNeed) {
   diverge();
   must(rewind_from(next_));
-  EXPECT_FALSE(must(catch_up(Lsn::max())));
   be_long_absent();
-  EXPECT_FALSE(must(catch_up(fork_))) << "another member still needs the log";
+  EXPECT_TRUE(must(catch_up(fork_)));
+  EXPECT_EQ(old_.log->start(), Lsn()) << "another member still needs the log";
+  EXPECT_EQ(old_.log->end(), fork_);
   EXPECT_TRUE(must(catch_up(Lsn::max())));
   EXPECT_GT(old_.log->start(), fork_);
   expect_it_rejoins(next_);
@@ -241,15 +285,27 @@ TEST_F(RewindWithPatches, CatchingUpByPagesCopiesThosePatchedTooThoughTheyChange
     change_pages(*next_.cache, random_, {PageId{1500}, 100}, 1000);
   ASSERT_TRUE(next_.log->saved().wait(next_.log->end()));
   must(old_.log->adopt(next_.log->history()));
-  EXPECT_TRUE(
-      must(catch_up_by_pages(*old_.control, *old_.log, next_.cache->source(), Lsn::max(), progress_, {})));
+  EXPECT_TRUE(must(catch_up_by_pages(old_, next_.cache->source(), Lsn::max(), progress_)));
+  expect_it_rejoins();
+}
+
+TEST_F(RewindWithPatches, CatchingUpByPagesSparesTheReplayOfLogThatItKeeps) {
+  lose_the_old_primary();
+  change_pages(*next_.cache, random_, {PageId{500}, 1000}, 1000);
+  must(old_.log->adopt(next_.log->history()));
+  const Lsn end = old_.log->end();
+  EXPECT_FALSE(must(catch_up_by_pages(old_, next_.cache->source(), Lsn(), progress_, 1100 * kPageBytes)))
+      << "the patched pages count too";
+  EXPECT_TRUE(must(catch_up_by_pages(old_, next_.cache->source(), Lsn(), progress_)));
+  EXPECT_EQ(old_.log->end(), end);
+  EXPECT_EQ(old_.control->state().redo, end);
   expect_it_rejoins();
 }
 
 TEST_F(RewindWithPatches, AnAcceptedLossOfSavedChangesTakesTheirPatchesAway) {
   touch_pages(*old_.cache, random_, {PageId{500}, 1000}, 3000);
   lose_the_old_primary();
-  must(rewind(*old_.control, *old_.log, next_.cache->source(), progress_, {}));
+  must(rewind(old_, next_.cache->source(), progress_));
   expect_it_rejoins();
 }
 
@@ -312,13 +368,13 @@ TEST_F(Rewind, DrawsOnThePrimaryOnlyOnceNoStandbyIsLeft) {
   Flaky second(next_.cache->source(), 1);
   Flaky primary(next_.cache->source(), 100);
   const std::array<PageSource*, 2> standbys{&first, &second};
-  SpreadPages pages(standbys, primary, next_.log->history(), fork_);
+  SpreadPages pages(standbys, primary, next_.log->history());
   const AlignedBuffer buffer(kPageBytes);
   const PageId page{1};
   must(pages.begin({}));
   must(pages.read({&page, 1}, buffer.span()));
   EXPECT_EQ(primary.reads, 0);
-  must(rewind(*old_.control, *old_.log, pages, progress_, {}));
+  must(rewind(old_, pages, progress_));
   EXPECT_EQ(first.reads, 1);
   EXPECT_GT(primary.reads, 0);
   expect_it_rejoins(next_);
@@ -357,7 +413,7 @@ TEST_F(Rewind, ResyncRepairsALostControlFileAndWrongPositionsWithoutCopyingTheRe
   old_.control = must(Control::open(old_.dir.path(), Control::IfDamaged::kAwaitResync));
   CopyProgress repair;
   must(resync(repair));
-  EXPECT_EQ(repair.bytes_copied, 3 * kPageBytes);
+  EXPECT_EQ(repair.bytes_copied, 0U);
   expect_it_rejoins(next_);
 }
 

@@ -91,6 +91,14 @@ TEST_F(Peers, RefuseAWrongSecretOrShard) {
   EXPECT_TRUE(fails_with(connect({"shard-2", "the secret", "n2"}), ErrorCode::kDenied));
 }
 
+TEST_F(Peers, RefuseAReleaseThatIsTooOld) {
+  PeerIdentity old = member("n2");
+  old.features = 0;
+  const auto refused = connect(old);
+  ASSERT_TRUE(fails_with(refused, ErrorCode::kUnsupported));
+  EXPECT_TRUE(refused.error().message.ends_with("n2 runs a release before 0.3.0; upgrade through 0.3.0"));
+}
+
 TEST_F(Peers, RefuseAServerThatDoesNotKnowTheSecret) {
   const auto listener = must(Listener::listen({"127.0.0.1", 0}));
   const std::jthread impostor([&] {

@@ -11,23 +11,30 @@
 namespace tideline {
 namespace {
 
-// Stands between a standby and its feeder's log, and counts what it is asked for.
+PeerIdentity member_of_0_3_0(std::string name) {
+  PeerIdentity self = member(std::move(name));
+  self.features = std::to_underlying(Feature::kFeeds);
+  return self;
+}
+
+// Stands between a standby and its feeder's log. As 0.3.0 it is asked for each stripe, and counts what it is
+// asked for.
 struct Tap {
   enum class Mood : std::uint8_t { kHonest, kSilent, kBroken, kGarbling, kLosingOne };
 
   explicit Tap(Log& log) : feed(*unused, log, {}) {
-    service =
-        server->serve(Purpose::kFeed, [this](PeerConnection& lane, const std::stop_token& stop) -> Result<> {
+    service = server->serve(
+        Purpose::kFeed, [this](PeerConnection& conduit, const std::stop_token& stop) -> Result<> {
           Bytes buffer(stream::kChunkBytes, 'x');
           while (true) {
-            const auto want = TRY(stream::decode<stream::Want>(TRY(lane.receive())));
+            const auto want = TRY(stream::decode<stream::Want>(TRY(conduit.receive())));
             ++asked;
             if (mood == Mood::kBroken) return fail(ErrorCode::kIo, "broken");
             if (mood == Mood::kGarbling)
-              TRY(stream::send(lane, stream::Chunk{want.from, 1}, kNever, Bytes(99, 'x')));
+              TRY(stream::send(conduit, stream::Chunk{want.from, 1}, kNever, Bytes(99, 'x')));
             if (Mood losing = Mood::kLosingOne; mood.compare_exchange_strong(losing, Mood::kHonest)) continue;
             if (mood != Mood::kHonest) continue;
-            TRY(feed.send(lane, want, buffer, stop));
+            TRY(feed.send(conduit, want, buffer, stop));
             sent += want.until.bytes_since(want.from);
           }
         });
@@ -38,7 +45,7 @@ struct Tap {
   std::atomic<std::uint64_t> sent = 0;
   std::unique_ptr<PeerServer> unused = start_server();
   Feed feed;
-  std::unique_ptr<PeerServer> server = start_server();
+  std::unique_ptr<PeerServer> server = start_server(member_of_0_3_0("tap"));
   std::unique_ptr<PeerService> service;
 };
 
@@ -154,6 +161,15 @@ TEST_F(Relay, MissedLogComesFromSeveralStandbys) {
   EXPECT_GT(taps.at("b").sent, 16 * kMiB);
 }
 
+TEST_F(Relay, MissedLogComesThoughNoneOfItIsSaved) {
+  primary.sender->count({"a node that is gone"});
+  const Lsn end = primary.write_random(2 * kMiB, random);
+  ASSERT_TRUE(a.log->flushed().wait(end, generously()) && b.log->flushed().wait(end, generously()));
+  await_fitness();
+  start_c();
+  EXPECT_TRUE(c.log->flushed().wait(end, generously()));
+}
+
 TEST_F(Relay, RoutesMayChangeAtAnyMoment) {
   start_c(5ms);
   const std::vector<std::vector<std::string>> sets{{"a", "b"}, {"a", "c"}, {"b"}, {}, {"a", "b"}};
@@ -168,10 +184,23 @@ TEST_F(Relay, RoutesMayChangeAtAnyMoment) {
 
 TEST(Feed, RefusesAStandbyOfAnotherTimeline) {
   const Primary primary;
-  const auto lane =
+  const auto conduit =
       must(PeerConnection::connect(member("n2"), primary.server->address(), Purpose::kFeed, generously()));
-  must(stream::send(*lane, stream::Want{{1, 12}, Lsn(), Lsn(kMiB), 0}, generously()));
-  EXPECT_TRUE(fails_with(lane->receive(generously()), ErrorCode::kUnavailable));
+  must(stream::send(*conduit, stream::Want{{1, 12}, Lsn(), Lsn(kMiB), 0}, generously()));
+  EXPECT_TRUE(fails_with(conduit->receive(generously()), ErrorCode::kUnavailable));
+}
+
+TEST(Feed, RefusesAShareOfAnotherTimelineOrOfNoShape) {
+  const Primary primary;
+  const auto refuses = [&](Timeline timeline, stream::Share share, ErrorCode code) {
+    const auto conduit =
+        must(PeerConnection::connect(member("n2"), primary.server->address(), Purpose::kFeed, generously()));
+    must(stream::send(*conduit, stream::Subscribe{timeline, Lsn(), share, 1}, generously()));
+    return fails_with(conduit->receive(generously()), code);
+  };
+  EXPECT_TRUE(refuses({1, 12}, {kKiB, 0, 1}, ErrorCode::kUnavailable));
+  for (const stream::Share share : {stream::Share{0, 0, 1}, {kKiB, 0, 0}, {kKiB, 2, 2}, {kGiB, 0, 1}})
+    EXPECT_TRUE(refuses({1, 11}, share, ErrorCode::kInvalid));
 }
 
 TEST(Assembler, TakesChunksInAnyOrderAndTwice) {
@@ -191,9 +220,32 @@ TEST(Assembler, TakesChunksInAnyOrderAndTwice) {
   Assembler assembler(*standby.log);
   must(parallel_for("deliver", 4, chunks.size(), [&](std::size_t index) {
     const auto [at, size] = chunks[index];
-    Bytes room = Bytes(kMaxRecordBytes, '\0') + all.substr(at, size);
-    return assembler.deliver({Lsn(at), 0}, ByteSpan(room).last(size), {});
+    return assembler.deliver({Lsn(at), 0}, ByteView(all).substr(at, size), {});
   }));
+  EXPECT_EQ(standby.flush(), end);
+  EXPECT_TRUE(standby.contents() == all);
+}
+
+TEST(Assembler, GoesRoundItsWindowWhileChunksWait) {
+  std::mt19937_64 random(4);
+  const Primary primary;
+  const Lsn end = primary.write_random(Assembler::kWindowBytes + 4 * kMiB, random, 250'000);
+  const Bytes all = primary.contents();
+  const Standby standby("n2");
+  must(standby.log->adopt(primary.log->history()));
+  Assembler assembler(*standby.log);
+  const auto deliver = [&](std::size_t at, std::size_t size) {
+    if (at < all.size()) must(assembler.deliver({Lsn(at), 0}, ByteView(all).substr(at, size), {}));
+  };
+  constexpr std::size_t kStep = 300'000;
+  Bytes passed_on(10, '\0');
+  for (std::size_t at = 0; at < all.size(); at += kStep) {
+    const std::size_t early = std::min(at + 40 * kStep + 7, all.size() - passed_on.size());
+    deliver(early, passed_on.size());
+    ASSERT_EQ(assembler.copy_out(Lsn(early), passed_on), passed_on.size());
+    ASSERT_EQ(passed_on, all.substr(early, passed_on.size()));
+    deliver(at, kStep);
+  }
   EXPECT_EQ(standby.flush(), end);
   EXPECT_TRUE(standby.contents() == all);
 }

@@ -188,7 +188,7 @@ TEST(Stream, StandbysEndByteForByteEqualThroughRestarts) {
   std::mt19937_64 random(4);
   for (std::size_t round = 0; round < 12; ++round) {
     primary.write_random(random() % (6 * kMiB), random, round % 2 == 0 ? 300 : 250'000);
-    standby.follow(primary.server->address(), {.silence_limit = 60s, .lanes = 1 + round % 5});
+    standby.follow(primary.server->address(), {.silence_limit = 60s, .conduits = 1 + round % 5});
     primary.write_random(random() % kMiB, random);
     standby.receiver.reset();
     if (round % 3 == 0) standby.reopen();
@@ -197,21 +197,6 @@ TEST(Stream, StandbysEndByteForByteEqualThroughRestarts) {
   EXPECT_EQ(standby.receiver->greeting().log_end, primary.log->end());
   ASSERT_TRUE(standby.log->flushed().wait(primary.log->end(), generously()));
   EXPECT_TRUE(standby.contents() == primary.contents());
-}
-
-TEST(Stream, WorksWithoutFeedsAtEitherEnd) {
-  for (const bool old_primary : {false, true}) {
-    PeerIdentity self = member("n1");
-    Standby standby("n2");
-    (old_primary ? self : standby.self).features = 0;
-    Primary primary({.silence_limit = 60s}, self);
-    primary.sender->count({"n2"});
-    std::mt19937_64 random(8);
-    primary.write_random(5 * kMiB, random);
-    standby.follow(primary.server->address());
-    EXPECT_TRUE(primary.log->saved().wait(primary.write_random(kMiB, random), generously()));
-    EXPECT_TRUE(standby.contents() == primary.contents());
-  }
 }
 
 TEST(Stream, CarriesProgressBothWays) {
@@ -262,13 +247,27 @@ void delete_log_before(LogNode& node, Lsn position) {
 TEST(Stream, TakesDeletedLogFromTheArchive) {
   PrimaryWithArchive shard;
   delete_log_before(shard.primary, shard.middle);
-  for (const std::uint64_t features : {kAllFeatures, 0UL}) {
-    Standby standby("n2");
-    standby.self.features = features;
-    standby.follow(shard.primary.server->address());
-    ASSERT_TRUE(standby.log->flushed().wait(shard.end, generously()));
-    EXPECT_TRUE(standby.contents() == shard.archive.contents());
-  }
+  Standby standby("n2");
+  standby.follow(shard.primary.server->address());
+  ASSERT_TRUE(standby.log->flushed().wait(shard.end, generously()));
+  EXPECT_TRUE(standby.contents() == shard.archive.contents());
+}
+
+TEST(Stream, LooksAtTheArchiveAgainBeforeItSaysThatLogIsGone) {
+  PrimaryWithArchive shard;
+  delete_log_before(shard.primary, shard.middle);
+  const LogNode old_copy;
+  std::atomic<bool> put_right = false;
+  const auto open = [&](const std::stop_token&) {
+    return std::make_unique<Borrowed>(put_right.exchange(true) ? *shard.archive.log : *old_copy.log);
+  };
+  shard.primary.sender.reset();
+  const auto sender = LogSender::start(*shard.primary.server, *shard.primary.log, {.open_archive = open});
+  Standby standby("n2");
+  standby.follow(shard.primary.server->address());
+  ASSERT_TRUE(
+      eventually([&] { return standby.log->flushed().get() == shard.end || standby.receiver->failure(); }));
+  EXPECT_FALSE(standby.receiver->failure());
 }
 
 TEST(Stream, TakesDamagedLogFromTheArchive) {
@@ -335,10 +334,10 @@ TEST(Stream, ArbitraryMessagesSaveNothingAndHarmNobody) {
   const std::array<std::pair<MessageType, Bytes>, 3> sound{
       {{stream::Start::kType, Bytes(bytes_of(stream::Start{}))},
        {stream::Ack::kType, Bytes(bytes_of(stream::Ack{}))},
-       {stream::JoinLane::kType, Bytes(bytes_of(stream::JoinLane{}))}}};
+       {stream::Want::kType, Bytes(bytes_of(stream::Want{}))}}};
   std::mt19937_64 random(1);
   for (int round = 0; round < 200; ++round) {
-    const Purpose purpose = round % 4 == 0 ? Purpose::kStreamLane : Purpose::kStream;
+    const Purpose purpose = round % 4 == 0 ? Purpose::kFeed : Purpose::kStream;
     const auto peer =
         must(PeerConnection::connect(member("n3"), primary.server->address(), purpose, generously()));
     if (purpose == Purpose::kStream) (void)peer->send(stream::kZoneType, "");

@@ -50,7 +50,10 @@ class CopiedShard : public testing::Test {
 
     stop_copy();
     must(claim(*shard.repository, shard.first.log->history(), {}));
-    ASSERT_TRUE(eventually([&] { return !in_conflict(); }));
+    // A pulse that was under way may yet name the copy.
+    const std::uint64_t under_way = pulses().at(0).count + 1;
+    ASSERT_TRUE(eventually([&] { return pulses().at(0).count > under_way; }));
+    ASSERT_FALSE(in_conflict());
     must(expire(*shard.repository, 1, false, {}));
     shard.commit_many(5);
     EXPECT_TRUE(shard.restores({}, shard.archive_all()));
@@ -82,7 +85,7 @@ TEST_F(CopiedShard, IsForgottenEvenIfItsLastPulseArrivesAfterTheClaim) {
   stop_copy();
   const Pulse last = pulses().back();
   must(claim(*shard.repository, shard.first.log->history(), {}));
-  must(shard.repository->put(last.key(), last.encode(), {}));
+  must(store_pulse(*shard.repository, last, {}));
   EXPECT_TRUE(eventually([&] { return !in_conflict(); }));
 }
 
@@ -102,7 +105,7 @@ TEST_F(CopiedShard, CannotExpireBeforeTheOriginalHasNoticed) {
   Pulse pulse = pulses().at(0);
   pulse.interval = 1min;
   ++pulse.count;
-  must(shard.repository->put(pulse.key(), pulse.encode(), {}));
+  must(store_pulse(*shard.repository, pulse, {}));
   start_copy();
   shard.back_up({.id = "copy"}, &shard.second);
   const std::stop_source impatience;

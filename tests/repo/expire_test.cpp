@@ -4,6 +4,7 @@
 
 #include "repo/archive_index.h"
 #include "repo/fixture.h"
+#include "repo/manifest.h"
 #include "repo/names.h"
 #include "repo/scheduler.h"
 #include "repo/verify.h"
@@ -110,7 +111,7 @@ TEST(Expire, HonoursARunningBackupsLease) {
   Shard shard;
   take(shard, "parent");
   shard.commit_many(20);
-  const auto runner = shard.runner_on(shard.first, {.lease = 1h});
+  const auto runner = shard.runner_on(shard.first, {.lease = 40s});
   {
     const ArmedFault cut = failing("backup.after_plan");
     must(runner->start({.id = "slow", .incremental = true}));
@@ -125,7 +126,7 @@ TEST(Expire, HonoursARunningBackupsLease) {
 TEST(Expire, AStalledBackupThatItRemovedNeverCompletes) {
   Shard shard;
   take(shard, "kept");
-  const auto runner = shard.runner_on(shard.first, {.lease = 1h});
+  const auto runner = shard.runner_on(shard.first, {.lease = 40s});
   const Gate stall("backup.before_manifest");
   must(runner->start({.id = "stalled"}));
   stall.await_visitor();
@@ -135,6 +136,28 @@ TEST(Expire, AStalledBackupThatItRemovedNeverCompletes) {
   stall.open();
   EXPECT_EQ(must(runner->wait("stalled", {})).phase, Phase::kFailed);
   EXPECT_EQ(shard.listed("stalled").state, BackupState::kFailed);
+}
+
+TEST(Expire, ALeaseFromTheFutureCountsOnlyWhileItIsRenewed) {
+  Shard shard;
+  take(shard, "kept");
+  const auto runner = shard.runner_on(shard.first);
+  {
+    const ArmedFault cut = failing("backup.after_plan");
+    must(runner->start({.id = "ahead"}));
+    must(runner->wait("ahead", {}));
+  }
+  for (const std::string& lease : keys_in(shard.root(), "lease-")) must(remove_file(shard.root() / lease));
+  const auto renew = [&] {
+    must(
+        shard.repository->put("backups/ahead/" + LeaseName{wall_now() + 5h, wall_now()}.to_string(), "", {}));
+  };
+  renew();
+  EXPECT_EQ(shard.listed("ahead").state, BackupState::kFailed);
+  const std::jthread node([&](const std::stop_token& stop) {
+    while (sleep_for(20ms, stop)) renew();
+  });
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
 }
 
 TEST(Expire, ABrokenBackupDoesNotPushOutAWholeOne) {
@@ -251,7 +274,7 @@ TEST(Expire, OnScheduleKeepsItsWindowWhateverElseWasTaken) {
 }
 
 // No turn falls due while the test runs.
-ScheduleOptions yearly() { return {.every = 24h * 365, .at = wall_now().time_since_epoch() - 1h, .keep = 1}; }
+ScheduleOptions yearly() { return {.every = 24h * 365, .at = wall_now().time_since_epoch() - 1h}; }
 
 bool has_only_a_scheduled_backup(const Shard& shard) {
   const auto ids = must(list_backup_ids(*shard.repository, {}));
@@ -260,11 +283,15 @@ bool has_only_a_scheduled_backup(const Shard& shard) {
          backups[0].scheduled();
 }
 
+Scheduler::Policy fixed(const ScheduleOptions& schedule, std::optional<Keep> keep = {}) {
+  return {[=] { return schedule; }, [=](const std::stop_token&) { return keep; }};
+}
+
 TEST(Schedule, TakesOneBackupATurnAcrossFailoversAndExpires) {
   Shard shard;
   shard.second.follow(shard.first);
   take(shard, "manual");
-  const ScheduleOptions schedule = yearly();
+  const Scheduler::Policy schedule = fixed(yearly(), Keep(1, {}));
   {
     const ArmedFault cut = failing("backup.after_pieces");
     const auto runner = shard.runner_on(shard.first);
@@ -293,12 +320,12 @@ TEST(Schedule, TakesOneBackupATurnAcrossFailoversAndExpires) {
 
 TEST(Schedule, TakesATurnAgainThatAWrongClockTookEarly) {
   Shard shard;
-  const ScheduleOptions schedule{.every = yearly().every, .at = yearly().at, .keep = 0};
+  const ScheduleOptions schedule{.every = yearly().every, .at = yearly().at};
   const WallTime turn(std::chrono::floor<std::chrono::seconds>(schedule.at));
   take(shard, time_name(turn) + kScheduledSuffix);
   take(shard, time_name(turn - 24h * 365) + kScheduledSuffix);
   const auto runner = shard.runner_on(shard.first);
-  const auto scheduler = Scheduler::start(shard.repository, *runner, schedule);
+  const auto scheduler = Scheduler::start(shard.repository, *runner, fixed(schedule));
   EXPECT_TRUE(eventually([&] { return must(list_backups(*shard.repository, {})).size() == 3; }));
 }
 
@@ -308,9 +335,9 @@ TEST(Schedule, MakesEveryNthBackupFull) {
   const auto runner = shard.runner_on(shard.first);
   std::vector<bool> full;
   for (std::size_t turn = 1; turn <= 4; ++turn) {
-    const auto scheduler = Scheduler::start(
-        shard.repository, *runner,
-        {.every = yearly().every, .at = yearly().at + turn * 1min, .full_every = 3, .keep = 0});
+    const auto scheduler =
+        Scheduler::start(shard.repository, *runner,
+                         fixed({.every = yearly().every, .at = yearly().at + turn * 1min, .full_every = 3}));
     ASSERT_TRUE(eventually([&] {
       return std::ranges::count(must(list_backups(*shard.repository, {})), BackupState::kComplete,
                                 &BackupInfo::state) == std::ssize(full) + 1;

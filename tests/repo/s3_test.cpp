@@ -1,6 +1,9 @@
 // What a real server seldom does, from a scripted one.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
+#include "repo/expire.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
 #include "repo/s3_client.h"
@@ -130,8 +133,7 @@ TEST(S3, NamesWrongCredentialsAndAMissingBucket) {
   EXPECT_THAT(refused.error().message, testing::Not(testing::HasSubstr("not-the-secret")));
 }
 
-// Gives how many versions and delete markers are left after one small and one large object were removed.
-std::size_t versions_left(const std::string& bucket, bool locked) {
+RepositoryOptions versioned_place(const std::string& bucket, bool locked) {
   RepositoryOptions options = Minio::shared()->place();
   options.url = "s3://" + bucket;
   const auto client = must(S3Client::open(bucket, options.s3));
@@ -143,6 +145,14 @@ std::size_t versions_left(const std::string& bucket, bool locked) {
         "<Mode>COMPLIANCE</Mode><Days>1</Days></DefaultRetention></Rule></ObjectLockConfiguration>";
     must(client->send({"PUT", "", {{"object-lock", ""}}, rule}, reply, {}));
   }
+  return options;
+}
+
+// Gives how many versions and delete markers are left after one small and one large object were removed.
+std::size_t versions_left(const std::string& bucket, bool locked) {
+  const RepositoryOptions options = versioned_place(bucket, locked);
+  const auto client = must(S3Client::open(bucket, options.s3));
+  Blob reply;
   const auto store = must(Store::open(options));
   const std::vector<std::string> keys = {"log/large", "log/small"};
   must(store->put(keys[0], Blob(Bytes(17 * kMiB, 'x')), {}));
@@ -168,6 +178,61 @@ TEST(S3, TellsLapsedCredentialsFromABodyDamagedOnItsWay) {
                                reply(400, "<Error><Code>ExpiredToken</Code></Error>")});
   EXPECT_TRUE(fails_with(server.store(4)->put("key", Blob("x"), {}), ErrorCode::kDenied));
   EXPECT_EQ(server.requests, 3);
+}
+
+TEST(S3, WaitsForCredentialsThatAreRenewedLate) {
+  const ScratchDir dir;
+  const ScriptedServer server({reply(400, "<Error><Code>ExpiredToken</Code></Error>"),
+                               reply(403, "<Error><Code>AccessDenied</Code></Error>")});
+  RepositoryOptions options = server.place(1);
+  options.s3.access_key = options.s3.secret_key = "";
+  options.s3.credentials_file = dir.path() / "key";
+  must(replace_file(options.s3.credentials_file, R"({"AccessKeyId": "a", "SecretAccessKey": "b"})"));
+  const auto store = must(Store::open(options));
+  EXPECT_TRUE(fails_with(store->put("key", Blob("x"), {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(store->put("key", Blob("x"), {}), ErrorCode::kDenied));
+}
+
+TEST(S3, SignsWithTheDefaultOrTheOnlyProfile) {
+  const auto profile = [](std::string_view name) {
+    return fmt::format("[{0}]\r\naws_access_key_id = {0}\r\naws_secret_access_key = s\r\n", name);
+  };
+  const std::string other = profile("other") + "aws_session_token = theirs\n";
+  EXPECT_EQ(must(S3Key::parse(other + profile("default"))), (S3Key{"default", "s"}));
+  EXPECT_EQ(must(S3Key::parse(profile("default") + other)), (S3Key{"default", "s"}));
+  EXPECT_EQ(must(S3Key::parse(other)).id, "other");
+  EXPECT_TRUE(fails_with(S3Key::parse(other + profile("third")), ErrorCode::kInvalid));
+}
+
+TEST(S3, UnderObjectLockNothingPilesUpInOneFolder) {
+  if (Minio::shared() == nullptr) GTEST_SKIP() << "minio is not installed";
+  const RepositoryOptions options = versioned_place("piles", true);
+  Shard shard(options);
+  const auto versions_under = [client =
+                                   must(S3Client::open("piles", options.s3))](const std::string& prefix) {
+    Blob reply;
+    must(client->send({"GET", "", {{"versions", ""}, {"prefix", prefix}}}, reply, {}));
+    return std::ranges::distance(std::views::split(reply.view(), std::string_view("<Version>"))) - 1;
+  };
+  Pulse pulse{.history = shard.first.log->history(), .interval = 1ms, .admitted = true};
+  for (const std::uint64_t count : {1, 2, 3, 127, 128, 129, 16'383, 16'384, 16'385}) {
+    pulse.count = count;
+    must(store_pulse(*shard.repository, pulse, {}));
+    if (count == 2) continue;  // Its removal of the first one shows the lock.
+    ASSERT_EQ(must(read_pulses(*must(Repository::open(options)), {})).at(0).count, count);
+  }
+  EXPECT_EQ(versions_under("pulses/"), 2);
+  EXPECT_EQ(versions_under("pulses-0/"), 2);
+  must(remove_pulses(*shard.repository, pulse.timeline(), {}));
+  EXPECT_TRUE(must(read_pulses(*shard.repository, {})).empty());
+
+  shard.back_up();
+  shard.commit_many(1);
+  shard.back_up();
+  ASSERT_EQ(must(expire(*shard.repository, 1, false, {})).removed.size(), 1);
+  const auto before = versions_under("backups/");
+  must(expire(*shard.repository, 1, false, {}));
+  EXPECT_EQ(versions_under("backups/"), before);
 }
 
 TEST(S3, RefusesToWriteToAServerThatOverwrites) {

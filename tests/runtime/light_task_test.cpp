@@ -1,5 +1,6 @@
 #include <stdexcept>
 
+#include "runtime/fixture.h"
 #include "runtime/net.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -8,22 +9,6 @@
 
 namespace tideline {
 namespace {
-
-// Runs `body` on `count` light tasks, and waits for them all.
-void on_light_tasks(std::size_t count, const std::function<void(std::size_t)>& body) {
-  Mutex mutex;
-  CondVar ended;
-  std::size_t running = count;
-  for (std::size_t index = 0; index < count; ++index) {
-    must(start_light_task([&, index] {
-      body(index);
-      const std::lock_guard lock(mutex);
-      if (--running == 0) ended.notify_all();
-    }));
-  }
-  std::unique_lock lock(mutex);
-  ended.wait(lock, [&] { return running == 0; });
-}
 
 TEST(LightTask, AMutexMayBeHeldAcrossAWaitOrAMove) {
   Mutex mutex;

@@ -126,6 +126,13 @@ TEST(Candidacy, AmongNearlyEqualLogsTheFirstMemberGoesFirst) {
   EXPECT_EQ(candidacy("n4", reports).rank, 2);
 }
 
+TEST(Candidacy, AMachineThatCouldNotCarryTheLoadGoesLater) {
+  std::vector reports = {standby("n2", 90), standby("n3", 80)};
+  reports[0].vitals.too_weak = true;
+  EXPECT_EQ(candidacy("n3", reports).rank, 0);
+  EXPECT_EQ(candidacy("n2", reports).rank, 1);
+}
+
 TEST(Candidacy, TheWarmNodeWithTheBestLogGoesFirst) {
   const std::vector reports = {restarted("n1", 99 * kMiB), standby("n2", 80 * kMiB), standby("n3", 90 * kMiB),
                                standby("n4", 90 * kMiB)};

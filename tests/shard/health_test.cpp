@@ -41,6 +41,23 @@ TEST_F(Judging, StallsThatComeAndGoAreNoSymptom) {
   }
 }
 
+TEST_F(Judging, WaitingForAProcessorIsNotTheDisksFault) {
+  for (Vitals& peer : peers_) peer.delays.of(kProcessor) = 40ms;
+  Slice slice{};
+  slice.of(kProcessor).delay = 40ms;
+  slice.of(kLogDisk).delay = 30ms;
+  for (int i = 0; i < 10; ++i) chart_.add(slice);
+  EXPECT_FALSE(chart_.judge(peers_));
+}
+
+TEST_F(Judging, APrimaryThatHoldsWritersBackDoesLittleForThatReason) {
+  Slice slice{};
+  slice.of(kLogDisk) = kCapped;
+  slice.held_back = true;
+  for (int i = 0; i < 10; ++i) chart_.add(slice);
+  EXPECT_TRUE(chart_.judge(peers_).value_or(Symptom()).overloaded);
+}
+
 TEST_F(Judging, AHangCountsAfterOneTimeout) {
   EXPECT_TRUE(after(4, kPageDisk, {.delay = 250ms, .stuck = true}).value_or(Symptom()).hung);
 }
@@ -65,12 +82,18 @@ class Relieving : public testing::Test {
     for (const char* name : {"n2", "n3", "n4"})
       reports_.push_back({.name = name, .incarnation = Incarnation{1}, .serving = true});
   }
-  std::string successor() { return choose_relief(record_, symptom_, Lsn(), reports_).value_or("nobody"); }
+  std::string successor() { return choose_relief(record_, symptom_, behind_, reports_).value_or("nobody"); }
 
   ShardRecord record_ = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}, {"n4"}});
   Symptom symptom_{.resource = kLogDisk, .delay = 200ms};
   std::vector<NodeReport> reports_;
+  Names behind_;
 };
+
+TEST_F(Relieving, PassesOverAStandbyThatIsBehind) {
+  behind_ = {"n2"};
+  EXPECT_EQ(successor(), "n3");
+}
 
 TEST_F(Relieving, TakesTheFirstMemberThatIsWellAndHasAPartner) {
   EXPECT_EQ(successor(), "n2");

@@ -134,7 +134,8 @@ class Shard {
   std::deque<Node> nodes_;  // The members, and then perhaps a twin of one.
   Node* twin_ = nullptr;
   const bool draws_twin_ = below(4) == 0;
-  // As while version 0.2.1 leads. Only trust then tells a restarted node from the one that was counted.
+  // As under a record that version 0.2.1 wrote. Only trust then tells a restarted node from the one that was
+  // counted.
   const bool goes_by_names_ = !draws_twin_ && below(2) == 0;
   ShardRecord etcd_;
   std::vector<std::function<void()>> in_flight_;

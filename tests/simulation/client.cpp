@@ -92,6 +92,7 @@ Result<Client::Rows> Client::read_until_ready() {
     const Message message = TRY(receive());
     if (message.type == 'Z') return rows;
     if (message.type == 'D') rows->push_back(row_in(message.body));
+    if (message.type == 'C') tag_ = message.body.substr(0, message.body.find('\0'));
     if (message.type == 'E') rows = fail(error_in(message.body));
     if (!rows && rows.error().code != ErrorCode::kInvalid) return rows;
   }

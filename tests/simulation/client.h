@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "node/config.h"
+#include "node/config/config.h"
 
 namespace tideline::simulation {
 
@@ -16,6 +16,8 @@ class Client {
   // The rows of all its statements. An error of the server is kInvalid, and its message starts with the
   // SQLSTATE. After any other, the connection is of no use.
   Result<Rows> query(std::string_view sql, Duration patience);
+  // Of the last statement that succeeded.
+  [[nodiscard]] const std::string& tag() const { return tag_; }
 
  private:
   struct Message {
@@ -30,6 +32,7 @@ class Client {
 
   std::unique_ptr<Stream> stream_;
   Instant deadline_;
+  std::string tag_;
 };
 
 }  // namespace tideline::simulation

@@ -1,4 +1,4 @@
-// An operator who gives any command at any time, but never accepts a loss of data.
+// An operator who gives any command at any time, but leaves those that accept a loss to disasters.h.
 #pragma once
 
 #include "simulation/restores.h"

@@ -8,12 +8,31 @@ namespace {
 constexpr std::size_t kMostHosts = 9;
 
 // The starts of fault points' names.
-constexpr auto kDelicateSteps = std::to_array<std::string_view>(
-    {"election.", "election.fenced", "fence.",      "promotion.",       "promotion.recorded",
-     "sync_set.", "switchover.",     "follow.",     "rewind.",          "rewind.before_",
-     "resync.",   "catch_up.",       "checkpoint.", "pages.",           "control.",
-     "log.sync",  "log.segment.",    "log.before_", "log.restart.",     "archive.",
-     "backup.",   "expire.",         "txn.clean.",  "stream.before_ack"});
+constexpr auto kDelicateSteps = std::to_array<std::string_view>({"election.",
+                                                                 "election.fenced",
+                                                                 "fence.",
+                                                                 "promotion.",
+                                                                 "promotion.recorded",
+                                                                 "sync_set.",
+                                                                 "switchover.",
+                                                                 "follow.",
+                                                                 "rewind.",
+                                                                 "rewind.before_",
+                                                                 "resync.",
+                                                                 "catch_up.",
+                                                                 "checkpoint.",
+                                                                 "pages.",
+                                                                 "control.",
+                                                                 "log.sync",
+                                                                 "log.segment.",
+                                                                 "log.before_",
+                                                                 "log.restart.",
+                                                                 "archive.",
+                                                                 "backup.",
+                                                                 "expire.",
+                                                                 "txn.clean.",
+                                                                 "stream.before_ack",
+                                                                 "stream.relay."});
 
 void later(Duration delay, std::function<void()> action) {
   start_task("timer", [delay, action = std::move(action)](const std::stop_token&) {
@@ -24,13 +43,56 @@ void later(Duration delay, std::function<void()> action) {
 
 void extend(Time& until, Time to) { until = std::max(until, to); }
 
+Bytes bytes_in(const simulated::Entry& file) {
+  Bytes bytes(file.contents.size(), '\0');
+  file.contents.read(0, bytes);
+  return bytes;
+}
+
+std::vector<std::uint64_t> differing_blocks(const simulated::Contents& one,
+                                            const simulated::Contents& other) {
+  std::vector<std::uint64_t> blocks;
+  for (std::uint64_t block = 0; block * simulated::Contents::kBlockBytes < std::min(one.size(), other.size());
+       ++block) {
+    const auto left = one.block(block);
+    const auto right = other.block(block);
+    if (left != right && (!left || !right || *left != *right)) blocks.push_back(block);
+  }
+  return blocks;
+}
+
+// Those that differ, by the name in the data folder that they are under.
+std::map<std::string, std::vector<Path>> changed_files(const Path& data_dir, const simulated::Volume& present,
+                                                       const simulated::Volume& older) {
+  std::map<std::string, std::vector<Path>> changed;
+  for (const auto& [name, entry] : present.find(data_dir)->names) {
+    std::vector<Path> paths{data_dir / name};
+    for (const auto& inner : entry->names) paths.push_back(data_dir / name / inner.first);
+    for (const Path& path : paths) {
+      const auto then = older.find(path);
+      if (then && !differing_blocks(then->contents, present.find(path)->contents).empty())
+        changed[name].push_back(path);
+    }
+  }
+  return changed;
+}
+
 }  // namespace
 
 Faults::Faults(Shard& shard) : shard_(shard) {
   for (const Kind& kind : kinds()) {
     if (chosen_.empty() || !dice().one_in(2)) chosen_.insert(chosen_.end(), kind.weight, kind);
   }
-  world().at_fault_point = [this](std::string_view point) -> Result<> {
+  // So little log never fills a link, so it is said to, for three spells in four.
+  const Duration spell = dice().one_in(3) ? Duration::max() : dice().spread(300ms, 20s);
+  world().at_fault_point = [this, spell](std::string_view point) -> Result<> {
+    if (point == "routes.links_have_room" && true_time() / spell % 4 != 0)
+      return fail(ErrorCode::kUnavailable, "full");
+    if (point.starts_with("stream.relay.") || point == "stream.fetch")
+      count(fmt::format("passes of {}", point));
+    if (point == "pages.merge") count("merges of pending edits");
+    if (point == "checkpoint.patches_written") count("patch files written");
+    if (point == "pages.read_patches") count("patch files read");
     spring_traps(point);
     return {};
   };
@@ -65,6 +127,10 @@ std::vector<Faults::Kind> Faults::kinds() {
      }},
     {"full disk", 1, [this](Host& host, Duration lasts) { fill_disk(host, lasts); }},
     {"lost folder", 3, [this](Host& host, Duration lasts) { lose_folder(host, lasts / 4); }},
+    {"older file", 2, [this](Host& host, Duration) {
+       const auto old = old_folders_.find(&host);
+       if (old != old_folders_.end() && old->second.folders == host.folders) turn_back(host, old->second.volume, Files::kHarmless);
+     }},
     {"replaced machine", 1, [this](Host& host, Duration lasts) { replace_machine(host, lasts); }},
     {"copied folder", 1, [this](Host& host, Duration lasts) { run_copy(host, lasts); }},
     {"one-way cut", 3, [this](Host& host, Duration lasts) {
@@ -105,7 +171,8 @@ void Faults::inject_one() {
   tell("FAULT {} of {} for {:.2f} s", kind.name, host.machine.name, to_seconds(lasts));
   count(fmt::format("fault: {}", kind.name));
   end_after(lasts);
-  if (dice().one_in(4) && !host.damaged) old_folders_.insert_or_assign(&host, host.disk().volume.copy());
+  if (dice().one_in(4) && !host.damaged)
+    old_folders_.insert_or_assign(&host, OldFolder{host.disk().volume.copy(), host.folders});
   kind.inject(host, lasts);
 }
 
@@ -140,7 +207,7 @@ void Faults::lose_folder(Host& host, Duration down_for) {
   const auto old = old_folders_.find(&host);
   const bool empty = old == old_folders_.end() || dice().one_in(3);
   tell("{} gets an {} folder", host.machine.name, empty ? "empty" : "old");
-  host.replace_folder(empty ? simulated::Volume() : old->second.copy());
+  host.replace_folder(empty ? simulated::Volume() : old->second.volume.copy());
 }
 
 void Faults::damage(Host& host) {
@@ -157,6 +224,39 @@ void Faults::damage(Host& host) {
   host.damaged = true;
   volume.write(*file, at, Bytes(kSectorBytes, '?'));
   volume.sync(*file, volume.last_change());
+}
+
+void Faults::turn_back(Host& host, const simulated::Volume& older, Files files) {
+  if (!host.serves() || !may_lose_disk_of(host)) return;
+  simulated::Volume& volume = host.disk().volume;
+  const auto harms = [&](const std::string& name) {
+    // In a storm a rewind may have lowered notes, and sound pages then seem to be behind the older ones.
+    return volume.find(host.config.data_dir / name)->folder ||
+           (files == Files::kHarmless && name == "positions.1");
+  };
+  host.kill(dice().between(0s, 500ms));
+  auto changed = changed_files(host.config.data_dir, volume, older);
+  if (files == Files::kHarmless) std::erase_if(changed, [&](const auto& kind) { return harms(kind.first); });
+  if (changed.empty()) return;
+  // Other nodes and backups rely on this one, and each has few chances to show it.
+  const auto notes = changed.find("positions.1");
+  const auto& [name, paths] = notes != changed.end() && dice().one_in(4) ? *notes : dice().pick(changed);
+  const Path& path = dice().pick(paths);
+  simulated::Entry& file = *volume.find(path);
+  const Bytes bytes = bytes_in(*older.find(path));
+  if (dice().one_in(2)) {
+    tell("OLDER {}", path.string());
+    volume.resize(file, bytes.size());
+    volume.write(file, 0, bytes);
+  } else {
+    const auto blocks = differing_blocks(file.contents, older.find(path)->contents);
+    const std::uint64_t at = dice().pick(blocks) * simulated::Contents::kBlockBytes;
+    tell("OLDER block of {} at {}", path.string(), at);
+    volume.write(file, at, ByteView(bytes).substr(at, simulated::Contents::kBlockBytes));
+  }
+  volume.sync(file, volume.last_change());
+  count(fmt::format("fault: older {}", name));
+  host.damaged = harms(name);
 }
 
 void Faults::replace_machine(Host& host, Duration lasts) {

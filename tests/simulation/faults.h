@@ -21,6 +21,10 @@ class Faults {
   Host* run_copy(Host& host, Duration lasts);
   // Spoils a sector of its pages or log.
   void damage(Host& host);
+  // A disk that loses writes needs no repair unless they were of pages, patches or log.
+  enum class Files : bool { kAny, kHarmless };
+  // Restarts a node that serves, with one file or one block as it is in `older`.
+  void turn_back(Host& host, const simulated::Volume& older, Files files);
   void cut(Machine& from, Machine& to, Duration lasts);
   // Does that to the next node that passes a fault point whose name starts so.
   void set_trap(std::string_view prefix, std::function<void(Host&)> action);
@@ -39,6 +43,11 @@ class Faults {
     std::function<void(Host&)> action;
   };
 
+  struct OldFolder {
+    simulated::Volume volume;
+    std::uint64_t folders;  // The host's count at the time.
+  };
+
   std::vector<Kind> kinds();
   Host& victim();
   Time end_after(Duration lasts);
@@ -51,7 +60,7 @@ class Faults {
   Shard& shard_;
   std::vector<Kind> chosen_;  // Each as often as its weight.
   std::vector<Trap> traps_;
-  std::map<const Host*, simulated::Volume> old_folders_;
+  std::map<const Host*, OldFolder> old_folders_;
   Host* without_disk_ = nullptr;  // Until it serves again.
   Time calm_at_{};
 };

@@ -40,7 +40,8 @@ std::size_t Ledger::establish(std::size_t till, TransferId id, const std::string
 }
 
 void Ledger::acknowledged(TransferId id, std::uint64_t serial) {
-  establish(transfers_[id].till, id, "the primary");
+  const std::size_t till = transfers_[id].till;
+  acknowledged_[till] = std::max(acknowledged_[till], establish(till, id, "the primary"));
   if (!serials_.insert(serial).second)
     broken("sequence value reused", "{} went to transfer {} too", serial, id);
 }
@@ -54,6 +55,15 @@ void Ledger::refused(TransferId id) {
 
 void Ledger::found_last(std::size_t till, TransferId id, const std::string& where) {
   establish(till, id, where);
+}
+
+void Ledger::told_of(TransferId id, bool exists, const Reach& before, const std::string& where) {
+  const Transfer& transfer = transfers_[id];
+  if (exists) {
+    establish(transfer.till, id, where);
+  } else if (transfer.depth <= before[transfer.till] && saved_[transfer.till][transfer.depth - 1] == id) {
+    broken("stale read", "{} denies transfer {} as a primary, after it was saved", where, id);
+  }
 }
 
 Reach Ledger::shown(const Snapshot& snapshot, const std::string& where) {
@@ -76,6 +86,7 @@ Reach Ledger::shown(const Snapshot& snapshot, const std::string& where) {
 }
 
 Reach Ledger::saved() const {
+  if (kept_) return *kept_;
   Reach reach{};
   std::ranges::transform(saved_, reach.begin(), std::ranges::size);
   return reach;

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -38,10 +39,16 @@ class Ledger {
   void refused(TransferId id);
   // A writer has locked its till, and found this.
   void found_last(std::size_t till, TransferId id, const std::string& where);
+  // An answer has told whether the transfer exists, to a question that was sent when `before` was saved.
+  void told_of(TransferId id, bool exists, const Reach& before, const std::string& where);
   Reach shown(const Snapshot& snapshot, const std::string& where);
 
-  // All that was acknowledged or shown so far.
+  // An operator accepts the loss of the rest. No transfer may follow.
+  void give_up_all_but(const Reach& kept) { kept_ = kept; }
+
+  // All that was acknowledged or shown so far, and not given up.
   [[nodiscard]] Reach saved() const;
+  [[nodiscard]] Reach acknowledged() const { return acknowledged_; }
   [[nodiscard]] TransferId next_id() const { return transfers_.size(); }
   [[nodiscard]] std::uint64_t acknowledgements() const { return serials_.size(); }
   [[nodiscard]] std::set<TransferId> transfers_in(const Reach& reach) const;
@@ -61,6 +68,8 @@ class Ledger {
   std::array<std::vector<TransferId>, kTills> saved_;
   std::map<std::size_t, Reach> snapshots_;  // By their count of transfers.
   std::set<std::uint64_t> serials_;
+  Reach acknowledged_{};
+  std::optional<Reach> kept_;
 };
 
 }  // namespace tideline::simulation

@@ -2,14 +2,22 @@
 
 #include <fmt/ranges.h>
 
+#include "simulation/enquiries.h"
+
 namespace tideline::simulation {
 namespace {
 
 constexpr Duration kLoginPatience = 1s;
 constexpr Duration kPatience = 3s;
 
-// Tills and accounts. The filler spreads them over several pages.
-constexpr const char* kReadBooks = "SELECT value FROM books ORDER BY id";
+// See the table in docs/guarantees.md.
+bool is_refusal(const Error& error) {
+  return error.code == ErrorCode::kInvalid &&
+         std::ranges::any_of(std::array{"40001", "40P01", "23", "53100", "57014"},
+                             [&](const char* state) { return error.message.starts_with(state); });
+}
+
+}  // namespace
 
 Snapshot snapshot_in(std::span<const std::vector<std::string>> rows, const std::string& where) {
   if (rows.size() != kTills + kAccounts)
@@ -20,13 +28,6 @@ Snapshot snapshot_in(std::span<const std::vector<std::string>> rows, const std::
   return snapshot;
 }
 
-// See the table in docs/guarantees.md.
-bool is_refusal(const Error& error) {
-  return error.code == ErrorCode::kInvalid &&
-         std::ranges::any_of(std::array{"40001", "40P01", "23", "53100", "57014"},
-                             [&](const char* state) { return error.message.starts_with(state); });
-}
-
 // No fault excuses these: bad SQL, a missing table, a duplicate key, an internal error or damage.
 void require_excusable(const Error& error, const Host& host) {
   const bool wrong = std::ranges::any_of(std::array{"22", "23", "42", "XX"},
@@ -34,8 +35,6 @@ void require_excusable(const Error& error, const Host& host) {
   if (wrong && !host.disk_has_failed && !(host.damaged && error.message.starts_with("XX001")))
     broken("wrong error", "{}: {}", host.machine.name, error.message);
 }
-
-}  // namespace
 
 Load::Load(Shard& shard) : shard_(shard), pause_(dice().spread(30ms, 300ms)) {
   create_tables();
@@ -107,6 +106,14 @@ Result<> Load::transfer(Client& client, std::size_t till, const Host& host) {
   return {};
 }
 
+void Load::pay_at(const Host& host) {
+  auto client = Client::connect(host.config, kLoginPatience);
+  for (std::size_t till = 0; client && till < kTills; ++till) {
+    if (const Result<> paid = transfer(*client, till, host); !paid)
+      return require_excusable(paid.error(), host);
+  }
+}
+
 void Load::await_writes(std::string_view after) {
   tell("AWAIT writes after {}", after);
   const std::uint64_t wanted = shard_.ledger.acknowledgements() + kTills + 1;
@@ -121,6 +128,7 @@ void Load::await_end_of_burst() {
 
 void Load::read_from(Host& host) {
   start_task("reader", [this, &host](const std::stop_token&) { read(host); }).detach();
+  start_enquiries(host, shard_.ledger);
 }
 
 void Load::read(Host& host) {

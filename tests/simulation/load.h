@@ -7,6 +7,12 @@
 
 namespace tideline::simulation {
 
+// Tills and accounts. The filler spreads them over several pages.
+inline constexpr const char* kReadBooks = "SELECT value FROM books ORDER BY id";
+
+Snapshot snapshot_in(std::span<const std::vector<std::string>> rows, const std::string& where);
+void require_excusable(const Error& error, const Host& host);
+
 class Load {
  public:
   // Returns once the tables exist.
@@ -17,6 +23,8 @@ class Load {
   void stop_writing() { writers_.clear(); }
   // Ends the run unless some are acknowledged that begin from now on.
   void await_writes(std::string_view after);
+  // Tries one more transfer for each till.
+  void pay_at(const Host& host);
   // Reads and checks all that a node holds.
   Result<Reach> audit(const Config& node, const std::string& where);
 

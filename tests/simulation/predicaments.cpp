@@ -6,11 +6,12 @@ void Predicaments::play_one() {
   // Once a node has deleted log, an empty one has to clone.
   if (dice().one_in(2)) write_and_checkpoint(3 * kMiB);
   using P = Predicaments;
-  (this->*dice().pick(std::array{&P::lose_one_node, &P::lose_primary_beside_stall,
+  (this->*dice().pick(std::array{&P::lose_one_node, &P::lose_primary_beside_stall, &P::depose_unawares,
                                  &P::restart_one_of_the_last_two, &P::restart_one_of_the_last_two,
                                  &P::impersonate_the_last_standby, &P::resync_the_last_standby,
                                  &P::leave_a_standby_behind, &P::lose_etcd, &P::leave_the_sync_set_in_doubt,
-                                 &P::lend_the_last_standbys_address}))();
+                                 &P::lose_etcd_and_hide_a_newcomer, &P::turn_etcd_back_behind_its_witnesses,
+                                 &P::lend_the_last_standbys_address, &P::outrun_replay}))();
   bring_all_back();
 }
 
@@ -20,6 +21,16 @@ void Predicaments::lose_one_node() {
   load_.await_writes("the loss of one node");
 }
 
+// Writers are waiting for their turns when the node goes.
+void Predicaments::outrun_replay() {
+  const Duration batch_time = shard_.settings.failover_timeout * 2 / 5;
+  for (std::size_t batch = 0; batch < 6 * standbys().size(); ++batch)
+    faults_.set_trap("replay.batch", [batch_time](Host&) { pass(batch_time); });
+  load_.burst(6 * kMiB);
+  pass(batch_time);
+  lose_one_node();
+}
+
 void Predicaments::lose_primary_beside_stall() {
   const std::vector<Host*> others = standbys();
   if (others.size() < 3) return lose_one_node();
@@ -27,6 +38,23 @@ void Predicaments::lose_primary_beside_stall() {
   if (dice().one_in(2)) pass(dice().spread(10ms, 2s));
   take_away(shard_.primary());
   load_.await_writes("the loss of the primary beside a stalled standby");
+}
+
+// Only its clients still reach it.
+void Predicaments::depose_unawares() {
+  Host& primary = shard_.primary();
+  tell("CUT OFF {}", primary.machine.name);
+  std::vector<Machine*> others{&shard_.etcd.machine};
+  for (Host& host : shard_.hosts) others.push_back(&host.machine);
+  for (Machine* other : others) {
+    faults_.cut(primary.machine, *other, 4s);
+    faults_.cut(*other, primary.machine, 4s);
+  }
+  // The writers wait for it for longer than it goes on believing.
+  if (eventually(4s,
+                 [&] { return &shard_.primary() != &primary && shard_.primary().is(NodeState::kPrimary); }))
+    load_.pay_at(shard_.primary());
+  load_.await_writes("the primary was cut off");
 }
 
 void Predicaments::restart_one_of_the_last_two() {
@@ -125,10 +153,74 @@ void Predicaments::lose_etcd() {
         .cut_power(dice().spread(100ms, 2s));
   }
   pass(dice().between(0s, 2s));
+  recover_etcd({});
+}
+
+// Only one disk is lost, but the nodes that answer at first have never heard of the one that has the other
+// copy.
+void Predicaments::lose_etcd_and_hide_a_newcomer() {
+  Host& primary = shard_.primary();
+  for (Host* host : standbys()) take_away(*host);
+  Host* const added = commands_.add_member();
+  if (added == nullptr) return;
+  load_.await_writes("a newcomer replaced all standbys");
+  if (!eventually(kRecoveryTime, [&] { return added->serves(); }))
+    broken("stuck", "a new member does not serve: {}", shard_.describe());
+  await_archive();
+  tell("ETCD loses its data, and {} its disk", primary.machine.name);
+  primary.cut_power(1000h);
+  added->kill(dice().between(1s, 4s));
+  shard_.etcd.entries.clear();
+  if (dice().one_in(2)) faults_.take_repository_away(dice().between(1s, 4s));
+  bring_all_back();
+  recover_etcd({{primary.config.name}});
+}
+
+// The old sync set never learns that it was replaced, and those who know are down when etcd forgets it.
+void Predicaments::turn_etcd_back_behind_its_witnesses() {
+  if (standbys().size() < 3) return lose_etcd();
+  constexpr Duration kCut = 10s;
+  const Time healed = true_time() + kCut;
+  const auto snapshot = shard_.etcd.entries;
+  std::vector<Host*> witnesses = shard_.members();
+  std::erase_if(witnesses, [&](const Host* host) { return shard_.record().is_sync(host->config.name); });
+  for (Host* host : standbys()) {
+    if (std::ranges::count(witnesses, host) > 0) continue;
+    faults_.cut(host->machine, shard_.etcd.machine, kCut);
+    faults_.cut(shard_.etcd.machine, host->machine, kCut);
+    for (Host* witness : witnesses) {
+      faults_.cut(host->machine, witness->machine, kCut);
+      faults_.cut(witness->machine, host->machine, kCut);
+    }
+  }
+  pass(2s);
+  load_.await_writes("the loss of the sync set");
+  await_archive();
+  if (true_time() >= healed) return;
+  tell("ETCD goes back to a snapshot");
+  for (Host* host : witnesses) {
+    host->cut_power(1h);
+    away_.push_back(host);
+  }
+  pass(100ms);
+  shard_.etcd.entries = snapshot;
+  pass(healed - true_time() + dice().between(1s, 6s));
+  bring_all_back();
+  recover_etcd({});
+}
+
+Reach Predicaments::await_archive() {
+  const Reach saved = shard_.ledger.saved();
+  if (!eventually(kRecoveryTime, [&] { return restores_.make_restore_point().has_value(); }))
+    broken("stuck", "the archive does not catch up: {}", shard_.describe());
+  return saved;
+}
+
+void Predicaments::recover_etcd(const Losses& losses) {
   Result<ShardRecord> recovered;
   const auto recover = [&] {
-    recovered = dice().pick(shard_.members())->ask<ShardRecord>(kRecoveryTime, [](Node& node) {
-      return node.recover_record({});
+    recovered = dice().pick(shard_.members())->ask<ShardRecord>(kRecoveryTime, [losses](Node& node) {
+      return node.recover_record(losses, false);
     });
     return recovered || recovered.error().message.contains("nothing to recover");
   };

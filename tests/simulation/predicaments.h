@@ -16,18 +16,25 @@ class Predicaments {
   void play_one();
   Host& leave_one_standby();
   void bring_all_back();
+  // Gives what was saved before the call, once that is archived.
+  Reach await_archive();
 
  private:
   void lose_one_node();
+  void outrun_replay();
   void lose_primary_beside_stall();
+  void depose_unawares();
   void restart_one_of_the_last_two();
   void impersonate_the_last_standby();
   void lend_the_last_standbys_address();
   void resync_the_last_standby();
   void leave_a_standby_behind();
   void lose_etcd();
+  void lose_etcd_and_hide_a_newcomer();
+  void turn_etcd_back_behind_its_witnesses();
   void leave_the_sync_set_in_doubt();
 
+  void recover_etcd(const Losses& losses);
   void lead_with_a_newcomer();
   void write_and_checkpoint(std::uint64_t bytes);
   std::vector<Host*> standbys();

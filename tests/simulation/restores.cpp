@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "repo/expire.h"
+#include "repo/incremental_check.h"
 
 namespace tideline::simulation {
 namespace {
@@ -25,8 +26,8 @@ Result<> Restores::start_backup(Host& host) {
   return host.ask<void>(kPatience, [request](Node& node) { return node.start_backup(request); });
 }
 
-std::string Restores::back_up(Host& host) {
-  const repo::BackupRequest request{.id = repo::new_backup_id()};
+std::string Restores::back_up(Host& host, bool incremental) {
+  const repo::BackupRequest request{.id = repo::new_backup_id(), .incremental = incremental};
   must("a backup", host.ask<void>(kPatience, [request](Node& node) { return node.start_backup(request); }));
   const auto ask = [id = request.id](Node& node) { return node.backup_progress(id); };
   repo::BackupProgress progress;
@@ -65,13 +66,25 @@ Reach Restores::restore(const repo::RestoreTarget& target, const std::string& wh
   world().network.route_to(host.machine);
 
   const Promise<Result<>> restored;
-  world().scheduler.start(world().start_process(host.machine), "restore", [&] {
-    const auto repository = shard_.repository();
-    repo::Progress progress;
-    const repo::RestorePlan plan = must("planning " + what, repo::plan_restore(*repository, target, {}));
-    restored.keep(
-        repo::restore(repository, plan, host.config.data_dir, {.cache_bytes = 16 * kMiB}, progress, {}));
-  });
+  const auto start = [&] {
+    world().scheduler.start(world().start_process(host.machine), "restore", [&] {
+      const auto repository = shard_.repository();
+      repo::Progress progress;
+      const repo::RestorePlan plan = must("planning " + what, repo::plan_restore(*repository, target, {}));
+      // The power may have gone just after the last step.
+      const repo::RestoreOptions options{.cache_bytes = 16 * kMiB, .noting_bytes = 16 * kKiB, .reuse = true};
+      restored.keep(repo::restore(repository, plan, host.config.data_dir, options, progress, {}));
+      count("restores that kept pages", progress.kept != 0 ? 1 : 0);
+    });
+  };
+  start();
+  // A lease that is left behind would hold up the expiry that `meanwhile` runs.
+  for (Duration life = 1ms; !meanwhile && life < 2s && !restored.wait_until(deadline_in(life));
+       life += dice().between(Duration(), 2 * life)) {
+    world().cut_power(host.machine, true_time());
+    count("power cuts in restores");
+    start();
+  }
   if (meanwhile) {
     while (!host.disk().volume.find(host.config.data_dir) && !restored.wait_until(deadline_in(1ms))) {
     }
@@ -85,6 +98,12 @@ Reach Restores::restore(const repo::RestoreTarget& target, const std::string& wh
   must("registering", ShardStore(EtcdOptions()).create(ShardRecord::fresh(config.shard, {host.member()})));
   host.down_until = {};
   if (!eventually(30s, [&] { return host.serves(); })) broken("wrong restore", "{} does not serve", what);
+  if (last_rows_) {
+    pass(1s);  // Clean-up must do no harm either.
+    const bool is_at_end = !target.lsn && !target.name;
+    if (Turnover::audit(host.config, what) != *last_rows_ && is_at_end)
+      broken("wrong restore", "{} has other rows than the shard", what);
+  }
   const Reach reach = must("reading " + what, load_.audit(host.config, what));
   host.kill(1000h);
   return reach;
@@ -99,7 +118,24 @@ void Restores::restore_beside_expiry() {
   });
 }
 
+void Restores::check_incrementals(const repo::Overview& overview) {
+  const auto repository = shard_.repository();
+  for (const repo::BackupInfo& backup : overview.backups) {
+    if (backup.parent.empty() || !backup.restorable_on(overview.history)) continue;
+    count("incrementals");
+    const repo::Outcome manifest =
+        must("a manifest", repo::BackupFolder(*repository, backup.id, {}).manifest());
+    if (!manifest.exact()) broken("wrong restore", "{} would be passed over", backup.id);
+    const auto checked = repo::check_against_log(repository, backup.id, manifest.plan, overview.history, {});
+    if (!checked) broken("wrong restore", "{}", checked.error().message);
+  }
+}
+
 void Restores::check() {
+  if (dice().one_in(3)) {
+    Turnover(shard_).play([&](bool incremental) { back_up(*dice().pick(shard_.members()), incremental); });
+    last_rows_ = Turnover::audit(shard_.primary().config, "the shard");
+  }
   const Reach saved = shard_.ledger.saved();
   if (!eventually(60s, [&] { return make_restore_point().has_value(); }))
     broken("stuck", "the archive does not catch up: {}", shard_.describe());
@@ -119,7 +155,11 @@ void Restores::check() {
                 [](const repo::BackupInfo& backup) { return backup.state != repo::BackupState::kComplete; });
   count("complete backups", overview.backups.size());
 
-  const std::string backup = overview.backups.empty() ? "" : dice().pick(overview.backups).id;
+  check_incrementals(overview);
+
+  const std::string backup = overview.backups.empty()         ? ""
+                             : last_rows_ && dice().one_in(2) ? overview.backups.back().id
+                                                              : dice().pick(overview.backups).id;
   if (const Reach reach =
           restore({.backup = backup}, "the archive's end from " + (backup.empty() ? "its start" : backup));
       !covers(reach, saved))

@@ -3,6 +3,7 @@
 
 #include "repo/restore.h"
 #include "simulation/load.h"
+#include "simulation/turnover.h"
 
 namespace tideline::simulation {
 
@@ -12,10 +13,11 @@ class Restores {
 
   Result<> start_backup(Host& host);
   // Gives its id once it is complete.
-  std::string back_up(Host& host);
+  std::string back_up(Host& host, bool incremental = false);
   Result<> expire(std::size_t keep);
   Result<> make_restore_point();
   void restore_beside_expiry();
+  Reach restore_the_end() { return restore({}, "the archive's end"); }
 
   // Once the writers have stopped and the shard is well.
   void check();
@@ -28,6 +30,7 @@ class Restores {
     TransferId first_after;
   };
 
+  void check_incrementals(const repo::Overview& overview);
   // Starts a shard of one node from it.
   Reach restore(const repo::RestoreTarget& target, const std::string& what,
                 const std::function<void()>& meanwhile = {});
@@ -36,6 +39,8 @@ class Restores {
   Load& load_;
   const Lsn has_tables_;
   std::vector<Point> points_;
+  std::optional<Client::Rows>
+      last_rows_;  // Of the turnover's tables on the shard, once that has been played.
   std::size_t numbers_ = 0;
 };
 

@@ -2,7 +2,10 @@
 #include <fmt/ranges.h>
 
 #include "base/logging.h"
-#include "simulation/predicaments.h"
+#include "simulation/disasters.h"
+#include "simulation/mounts.h"
+#include "simulation/older_files.h"
+#include "simulation/rejoins.h"
 #include "simulation/runs.h"
 #include "simulation/watch.h"
 
@@ -40,6 +43,9 @@ class Scenario {
       faults_.wait_out();
       await_health("the faults");
     }
+    if (dice().one_in(4)) disturb_a_rejoin_and_compare();
+    if (dice().one_in(10)) storm_on_wrong_mounts();
+    if (dice().one_in(6)) return Disasters(shard_, load_, faults_, restores_, predicaments_).play_one();
     check_the_end();
   }
 
@@ -60,9 +66,33 @@ class Scenario {
     predicaments_.bring_all_back();
   }
 
-  void storm_with_damage() {
+  void disturb_a_rejoin_and_compare() {
+    disturb_a_rejoin(shard_, load_, faults_);
+    faults_.wait_out();
+    await_health("a disturbed rejoin");
+    watch_.check_pages();
+  }
+
+  void storm_on_wrong_mounts() {
+    mounts_.mislead([this] {
+      if (dice().one_in(2)) storm();
+    });
+    faults_.wait_out();
+    await_health("the wrong mounts");
+  }
+
+  Host& damage_one() {
     Host& host = *dice().pick(shard_.members());
     faults_.damage(host);
+    if (!host.is(NodeState::kPrimary) || dice().one_in(2)) return host;
+    // An operator who mistakes which node is damaged.
+    for (Host* member : shard_.members()) member->launch([](Node& node) { (void)node.resync({}); });
+    return host;
+  }
+
+  void storm_with_damage() {
+    Host& host =
+        dice().one_in(2) ? lean_on_an_older_file(shard_, load_, faults_, commands_, restores_) : damage_one();
     storm();
     faults_.wait_out();
     undo_restrictions();
@@ -120,6 +150,7 @@ class Scenario {
   Watch watch_{shard_};
   Load load_{shard_};
   Faults faults_{shard_};
+  Mounts mounts_{shard_, load_};
   Restores restores_{shard_, load_};
   Commands commands_{shard_, restores_};
   Predicaments predicaments_{shard_, load_, faults_, commands_, restores_};

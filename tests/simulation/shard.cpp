@@ -1,6 +1,6 @@
 #include "simulation/shard.h"
 
-#include "node/repo_settings.h"
+#include "node/config/repo_settings.h"
 
 namespace tideline::simulation {
 namespace {
@@ -19,6 +19,7 @@ Config choose_settings() {
   config.repo_compression = dice().below(2);
   config.archive_interval = one_of<Duration>({200ms, 1s});
   config.cache_size = one_of({2 * kMiB, 4 * kMiB, 16 * kMiB});
+  config.edit_memory = one_of<std::uint64_t>({0, 8 * kKiB, 32 * kKiB});
   config.log_buffer = 4 * kMiB;
   config.standby_log_limit = one_of<std::uint64_t>({0, 0, 0, kMiB});
   config.redo_distance = one_of({kMiB, kGiB});

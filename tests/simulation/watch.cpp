@@ -44,6 +44,12 @@ void Watch::check_second_copy(const Host& host, const NodeStatus& status) {
 }
 
 void Watch::hear(const Host& host, std::string_view event, std::string_view message) {
+  if (event == "follow.copied_pages") count("catch-ups by pages");
+  if (event == "catch_up.chosen") count("absences weighed");
+  if (event == "rewind.done") count("rewinds that copied");
+  if (event == "rewind.rows_listed") count("listings of discarded rows");
+  if (event == "resync.given_up") count("resyncs given up");
+  if (event == "flow.limited") count("limits on the flow");
   if (event == "follow.log_gone" && host.has_served && host.folders == 0 &&
       std::ranges::count(shard_.members(), &host) > 0)
     broken("log deleted", "{} is {}", host.machine.name, message);

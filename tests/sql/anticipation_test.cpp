@@ -8,6 +8,10 @@ class Anticipation : public EngineTest {
   void SetUp() override {
     given("CREATE TABLE t (a bigint, b text, n int, pad text, PRIMARY KEY (a, b))");
     given("INSERT INTO t SELECT i, 'k', 0, repeat('x', 500) FROM generate_series(1, 2000) i");
+    write_out();
+  }
+
+  void write_out() {
     ASSERT_TRUE(node.storage.log->saved().wait(node.storage.log->end()));
     must(node.storage.cache->checkpoint());
   }
@@ -20,7 +24,7 @@ class Anticipation : public EngineTest {
 
   static void anticipate(TestSession& session, std::string_view statement,
                          const std::vector<BoundParameter>& parameters) {
-    session.session->anticipate(statement, parameters);
+    session.session->anticipate(statement, parameters, false);
     session.session->read_anticipated();
   }
 };
@@ -36,6 +40,27 @@ TEST_F(Anticipation, ReadsTheLeafSoThatTheStatementNeedNot) {
   EXPECT_GT(anticipated, before);
   EXPECT_EQ(cold.execute("add", {"k", "1500"}), "UPDATE 1");
   EXPECT_EQ(Reading::of_this_task().last_miss, anticipated);
+}
+
+TEST_F(Anticipation, CoversComputedKeysSecondaryKeysAndParents) {
+  given(R"(CREATE UNIQUE INDEX by_a ON t (a); CREATE TABLE u (name text PRIMARY KEY, pad text);
+           INSERT INTO u SELECT 'u' || i, repeat('x', 500) FROM generate_series(1, 2000) i;
+           CREATE TABLE child (id int PRIMARY KEY, name text REFERENCES u))");
+  write_out();
+  for (const std::string_view text :
+       {"SELECT pad FROM u WHERE name = 'u' || $1::int", "SELECT a FROM t WHERE a = $1::text::bigint",
+        "INSERT INTO child VALUES (-$1::int, 'u1'), ($1::int, 'u' || $1::int)"}) {
+    sql.session.reset();
+    node.restart();
+    TestSession cold(node);
+    ASSERT_TRUE(cold.session->parse("s", text, {}));
+    cold.execute("s", {"1"});
+    anticipate(cold, "s", {{"1900"}});
+    const Instant anticipated = Reading::of_this_task().last_miss;
+    ASSERT_TRUE(cold.session->bind("", "s", std::array<BoundParameter, 1>{{{"1900"}}}, {}));
+    EXPECT_TRUE(cold.session->execute("", 0));
+    EXPECT_EQ(Reading::of_this_task().last_miss, anticipated) << text;
+  }
 }
 
 TEST_F(Anticipation, HasNoOtherEffectWhateverItIsGiven) {

@@ -163,7 +163,7 @@ class EngineTest : public testing::Test {
   std::future<std::string> blocked(TestSession& waiter, std::string text) {
     auto answer = std::async(std::launch::async, [&waiter, text = std::move(text)] { return waiter(text); });
     const auto waits = [&](const SessionInfo& info) {
-      return info.id == waiter.session->id() && info.waiting_for_lock;
+      return info.id == waiter.session->id() && !info.blockers.empty();
     };
     while (std::ranges::none_of(node.engine->sessions(), waits)) {
       if (answer.wait_for(100us) == std::future_status::ready) panic("it did not wait: " + answer.get());

@@ -12,6 +12,24 @@ class SessionTest : public EngineTest {
   Session& session;
 };
 
+TEST_F(SessionTest, TakesAPipelineForABlockFromItsSecondStatement) {
+  const auto pipeline = [&](std::initializer_list<std::string_view> texts) {
+    std::string last;
+    for (const std::string_view text : texts) {
+      EXPECT_TRUE(session.parse("", text, {}));
+      last = sql.execute("");
+    }
+    EXPECT_TRUE(session.sync());
+    return last;
+  };
+  EXPECT_EQ(pipeline({"SELECT 1", "SET LOCAL lock_timeout = 5", "SET CONSTRAINTS ALL DEFERRED",
+                      "DECLARE c CURSOR FOR SELECT 1", "LOCK t"}),
+            "LOCK TABLE");
+  EXPECT_TRUE(sql.notices.empty());
+  EXPECT_EQ(pipeline({"LOCK t"}), "25P01");
+  EXPECT_EQ(pipeline({"BEGIN", "COMMIT", "LOCK t"}), "25P01");
+}
+
 TEST_F(SessionTest, FollowsTransactionBlocksAndSavepoints) {
   expect({{"", "(empty)"},
           {"SAVEPOINT s", "25P01"},
@@ -145,15 +163,15 @@ TEST_F(SessionTest, ListsSessionsWithoutPasswords) {
 }
 
 // Whether output would be held. A cancel turns the wait into a failure.
-bool is_held(TestSession& client) {
+bool is_held(TestSession& client, Output output = Output::kOnlyCompletions) {
   client.session->cancel();
-  const Outcome<> released = client.session->release_output();
+  const Outcome<> released = client.session->release_output(output);
   if (!released) client.error = released.error();
   return !released;
 }
 
 TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output());
+  ASSERT_TRUE(session.release_output(Output::kAnything));
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0); UPDATE t SET n = 1 WHERE id = 1; DELETE FROM t WHERE id = 2");
   EXPECT_TRUE(is_held(sql));
@@ -175,8 +193,64 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
   EXPECT_TRUE(is_held(writer));
 }
 
+// The sessions of a test run on one thread, so all but the first borrow its statement and plan.
+TEST_F(SessionTest, HoldsWhatABorrowedPlanShowsOfAnUnsavedCommit) {
+  ASSERT_TRUE(session.release_output(Output::kAnything));
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (4, 0)");
+  for (const std::string_view form : {"SELECT max(id) FROM t", "SELECT (SELECT id FROM t WHERE id = 4), {}",
+                                      "INSERT INTO t VALUES (4, {})"}) {
+    for (const int n : {1, 2, 3}) {
+      const std::string text = fmt::format(fmt::runtime(form), n);
+      TestSession simple(node);
+      simple(text);
+      EXPECT_TRUE(is_held(simple)) << text;
+      TestSession extended(node);
+      ASSERT_TRUE(extended.session->parse("", fmt::format(fmt::runtime(form), 1), {}));
+      EXPECT_FALSE(is_held(extended)) << text;
+      extended.execute("");
+      EXPECT_TRUE(is_held(extended)) << text;
+    }
+  }
+}
+
+TEST_F(SessionTest, HoldsWhateverFollowsAReceiptThatRestsOnAnUnsavedCommit) {
+  ASSERT_TRUE(session.release_output(Output::kAnything));
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (4, 0)");
+  for (const std::string_view next : {"ROLLBACK", "ROLLBACK; BEGIN", "ROLLBACK TO s", "SELECT 1 / 0", ""}) {
+    TestSession asker(node);
+    EXPECT_EQ(asker("BEGIN; SAVEPOINT s; UPDATE t SET n = 1 WHERE id = 4"), "UPDATE 1");
+    EXPECT_FALSE(is_held(asker));
+    asker(next);
+    EXPECT_TRUE(is_held(asker, next.empty() ? Output::kAnything : Output::kOnlyCompletions)) << next;
+  }
+}
+
+TEST_F(SessionTest, HoldsEachOutcomeOfADebitThatTestedAnUnsavedBalance) {
+  ASSERT_TRUE(session.release_output(Output::kAnything));
+  node.storage.stop_saving();
+  given("UPDATE t SET n = 5000 WHERE id = 1");
+  const auto debit = [](int amount) {
+    return fmt::format("UPDATE t SET n = n - {0} WHERE id = 1 AND n >= {0}", amount);
+  };
+  int amount = 4000;
+  for (const std::string_view end : {"ROLLBACK", "ROLLBACK", "COMMIT"}) {
+    TestSession refused(node);
+    refused("BEGIN");
+    EXPECT_EQ(refused(debit(amount + 2000)), "UPDATE 0");
+    EXPECT_TRUE(is_held(refused));
+    TestSession payer(node);
+    payer("BEGIN");
+    EXPECT_EQ(payer(debit(++amount)), "UPDATE 1");
+    EXPECT_FALSE(is_held(payer));
+    EXPECT_EQ(payer(end), end);
+    EXPECT_TRUE(is_held(payer));
+  }
+}
+
 TEST_F(SessionTest, HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked) {
-  ASSERT_TRUE(session.release_output());
+  ASSERT_TRUE(session.release_output(Output::kAnything));
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   TestSession locker(node);
@@ -187,7 +261,7 @@ TEST_F(SessionTest, HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked) {
 }
 
 TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output());
+  ASSERT_TRUE(session.release_output(Output::kAnything));
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   TestSession cursor(node);
@@ -211,7 +285,7 @@ TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
 
 TEST_F(SessionTest, HoldsSequenceValuesOfAnUnsavedRange) {
   given("CREATE SEQUENCE s");
-  ASSERT_TRUE(session.release_output());
+  ASSERT_TRUE(session.release_output(Output::kAnything));
   node.storage.stop_saving();
   for (const std::string_view text :
        {"SELECT nextval('s')", "SELECT nextval('s')", "SELECT setval('s', 5000)"}) {
@@ -222,7 +296,7 @@ TEST_F(SessionTest, HoldsSequenceValuesOfAnUnsavedRange) {
 }
 
 TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
-  ASSERT_TRUE(session.release_output());
+  ASSERT_TRUE(session.release_output(Output::kAnything));
   node.storage.stop_saving();
   given("DROP TABLE t; CREATE ROLE clerk LOGIN PASSWORD 'secret'");
   TestSession other(node);  // Loads the new catalog for all who follow.
@@ -238,7 +312,7 @@ TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
 TEST_F(SessionTest, ShowsThatAnAnswerIsHeld) {
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (9, 0)");
-  const std::jthread releasing([&] { EXPECT_FALSE(session.release_output()); });
+  const std::jthread releasing([&] { EXPECT_FALSE(session.release_output(Output::kAnything)); });
   const Instant give_up = now() + 60s;
   const auto state = [&] { return node.engine->sessions().at(0).state; };
   while (state() == "idle" && now() < give_up) sleep_for(1ms);
@@ -246,22 +320,29 @@ TEST_F(SessionTest, ShowsThatAnAnswerIsHeld) {
   session.cancel();
 }
 
-TEST(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
-  int asked = 0;
-  bool deposed = false;
-  const auto confirm = [&](std::uint64_t, Instant, const std::stop_token&) -> Result<> {
+class Leadership : public EngineTest {
+ protected:
+  Leadership()
+      : EngineTest(
+            {.leadership = {.ask = [] { return 1; }, .confirm = [this](auto&&...) { return confirm(); }}}) {
+    given("CREATE TABLE t (a int PRIMARY KEY, b int); INSERT INTO t VALUES (1); CREATE SEQUENCE s");
+  }
+  Result<> confirm() {
     ++asked;
     return deposed ? fail(ErrorCode::kStopped, "deposed") : Result<>();
-  };
-  TestNode node({.leadership = {.ask = [] { return 1; }, .confirm = confirm}});
-  node.lead();
-  TestSession sql(node);
-  const auto confirmations = [&](std::string_view text) {
+  }
+  int confirmations(std::string_view text, Output output = Output::kAnything) {
     sql(text);
-    EXPECT_TRUE(sql.session->release_output());
+    EXPECT_TRUE(sql.session->release_output(output));
     return std::exchange(asked, 0);
-  };
-  EXPECT_EQ(confirmations("CREATE TABLE t (a int PRIMARY KEY); INSERT INTO t VALUES (1)"), 0);
+  }
+
+  int asked = 0;
+  bool deposed = false;
+};
+
+TEST_F(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
+  EXPECT_EQ(confirmations("SELECT * FROM t FOR UPDATE; INSERT INTO t VALUES (3) RETURNING a"), 0);
   EXPECT_EQ(confirmations("SELECT * FROM t; SELECT * FROM t"), 1);
   EXPECT_EQ(confirmations("INSERT INTO t VALUES (1)"), 1);
   EXPECT_EQ(confirmations("DELETE FROM t WHERE a = 2"), 1);
@@ -274,7 +355,70 @@ TEST(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   sql.pipelines = false;
   deposed = true;
   sql("ROLLBACK; SELECT * FROM t");
-  EXPECT_FALSE(sql.session->release_output());
+  EXPECT_FALSE(sql.session->release_output(Output::kAnything));
+}
+
+TEST_F(Leadership, IsNotAskedForByAPaymentThatCommitsStepByStep) {
+  for (const std::string_view step :
+       {"BEGIN", "SET LOCAL lock_timeout = 5", "INSERT INTO t VALUES (2)", "SAVEPOINT s",
+        "UPDATE t SET b = 1 WHERE a = 1", "INSERT INTO t SELECT a + 9, b FROM t WHERE a = 1", "COMMIT"})
+    EXPECT_EQ(confirmations(step, Output::kOnlyCompletions), 0) << step;
+}
+
+TEST_F(Leadership, IsConfirmedForATransactionThatHasWritten) {
+  for (const std::string_view begin : {"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"}) {
+    const auto prepare = [&] {
+      confirmations(fmt::format("ROLLBACK; {}; INSERT INTO t VALUES (2); SAVEPOINT s", begin));
+    };
+    for (const std::string_view text :
+         {"SELECT * FROM t FOR UPDATE", "SELECT * FROM t FOR SHARE", "UPDATE t SET b = 1 RETURNING b",
+          "SELECT nextval('s')", "INSERT INTO t VALUES (1)"}) {
+      prepare();
+      EXPECT_EQ(confirmations(text), 1) << begin << "; " << text;
+    }
+    for (const std::string_view text :
+         {"UPDATE t SET b = 1", "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
+          "DELETE FROM t WHERE a = 7", "INSERT INTO t SELECT 9 FROM t WHERE a < 2",
+          "INSERT INTO t SELECT generate_series(8, 9) FROM t WHERE a = 1", "LOCK t",
+          "CREATE TABLE u (a int)"}) {
+      prepare();
+      EXPECT_EQ(confirmations(text, Output::kOnlyCompletions), 1) << begin << "; " << text;
+    }
+    for (const std::string_view end : {"ROLLBACK", "ROLLBACK TO s"}) {
+      prepare();
+      EXPECT_EQ(confirmations("DELETE FROM t WHERE a = 1", Output::kOnlyCompletions), 0);
+      EXPECT_EQ(confirmations(end, Output::kOnlyCompletions), 1) << begin << "; " << end;
+    }
+  }
+}
+
+TEST_F(Leadership, IsConfirmedForEachSessionThatBorrowsAPlan) {
+  for (const std::string_view form :
+       {"SELECT b FROM t", "SELECT b FROM t WHERE a = {}", "UPDATE t SET b = 1 WHERE a = 1 AND b >= {}"}) {
+    for (const int n : {1, 2, 3, 4}) {
+      TestSession borrower(node);
+      borrower("BEGIN");
+      borrower(fmt::format(fmt::runtime(form), n));
+      EXPECT_TRUE(borrower.session->release_output(Output::kOnlyCompletions));
+      EXPECT_EQ(std::exchange(asked, 0), 1) << form << n;
+    }
+  }
+}
+
+TEST_F(Leadership, IsConfirmedForWhatParseLearnsOfTheCatalog) {
+  confirmations("");
+  for (const std::string_view text : {"SELECT * FROM t", "SELECT * FROM t", "SELECT * FROM absent"}) {
+    (void)sql.session->parse("", text, {});
+    EXPECT_TRUE(sql.session->release_output(Output::kOnlyCompletions));
+    EXPECT_EQ(std::exchange(asked, 0), 1) << text;
+  }
+}
+
+TEST_F(Leadership, IsConfirmedBeforeALoginIsRefused) {
+  const auto refusal = [&] { return node.engine->connect({.user = "newcomer"}, sql).error().sqlstate; };
+  EXPECT_EQ(refusal(), "28000");
+  deposed = true;
+  EXPECT_EQ(refusal(), "57P03");
 }
 
 }  // namespace

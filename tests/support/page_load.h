@@ -48,7 +48,7 @@ inline void touch_pages(PageCache& cache, std::mt19937_64& random, PageRange ran
 
 // For a cache whose sweep is quick, and stores patches.
 inline PageOptions patching(std::uint64_t cache_bytes) {
-  return {.cache_bytes = cache_bytes, .redo_time = 20ms, .patch_bytes = cache_bytes / 2};
+  return {.cache_bytes = cache_bytes, .redo_time = 20ms};
 }
 
 inline void await_redo(const TestStorage& node, Lsn position) {

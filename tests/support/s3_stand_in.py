@@ -14,6 +14,7 @@ import urllib.parse
 from xml.sax.saxutils import escape
 
 PAGE = 1000
+IMAGINED_BYTES = 1 << 20  # An empty chunk would count as damaged.
 
 
 class StandIn(http.server.ThreadingHTTPServer):
@@ -107,7 +108,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         entries = [f"<IsTruncated>{str(first + PAGE < len(names)).lower()}</IsTruncated>"]
         entries.append(f"<NextContinuationToken>{first + PAGE}</NextContinuationToken>")
         for name in names[first : first + PAGE]:
-            key, size = escape(prefix + name), len(self.server.objects.get(prefix + name, b""))
+            stored = self.server.objects.get(prefix + name)
+            key, size = escape(prefix + name), IMAGINED_BYTES if stored is None else len(stored)
             if name.endswith("/"):
                 entries.append(f"<CommonPrefixes><Prefix>{key}</Prefix></CommonPrefixes>")
             else:

@@ -42,9 +42,6 @@ def parse() -> argparse.Namespace:
         each.add_argument("--port", type=int, default=0, help="the first of 200; by default, free ones")
         each.add_argument("--patience", type=float, default=60, help="seconds that recovery may take")
         each.add_argument("--rate", type=int, default=500, help="of pgbench's transfers, beside the clients")
-        each.add_argument(
-            "--plain", action="store_true", help="no foreign keys or migrations, which 0.2.1 lacks"
-        )
     run.add_argument("--rounds", type=int, default=1, help="each has a new shard and the next seed")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
     run.add_argument(
@@ -98,9 +95,7 @@ def main() -> Verdict:
 
     def plan(seed: int) -> Plan:
         folder = options.dir.resolve() / f"seed-{seed}"
-        return Plan(
-            folder, seed, options.seconds, options.port, 4, options.patience, options.rate, not options.plain
-        )
+        return Plan(folder, seed, options.seconds, options.port, 4, options.patience, options.rate)
 
     if options.command == "watch":
         return watch(["--config", options.config], plan(options.seed))

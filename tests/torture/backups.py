@@ -18,6 +18,7 @@ import psycopg
 from .clients import Load, Reader, Watchdog, connect
 from .record import Event, lsn_text, position
 from .shard import Observer, Shard, Stuck, fault_points, is_whole
+from .turnover import Turnover, differences
 
 
 @dataclass
@@ -55,6 +56,10 @@ class Restorer:
                     name = f"the restore of {backup} {' '.join(target.flags)}"
                     reader = Reader(name, 0, self.copy.recorder, self.watchdog)
                     reader.audit(connection, self.copy.patience, **facts)
+                    if not connection.closed:
+                        with self.watchdog.limit(connection, self.copy.patience):
+                            for difference in differences(connection):
+                                self.copy.recorder.add("unmet", what=f"{name} {difference}")
         finally:
             if (self.folder / "n1.log").exists():
                 self.copy.run("cluster", "down")
@@ -84,17 +89,21 @@ class Backups:
         self.restore_what_is_new()
 
     def _run(self) -> None:
-        while not self.stopping.wait(self.rng.uniform(0.5, 3)):
-            self._create()
-            with self.reading:
-                self.restore_what_is_new()
-                self._expire()
-                if self._restored and self.rng.random() < 0.2:
-                    self.shard.run("backup", "verify", "--work-dir", self.restorer.folder.parent, must=True)
+        with contextlib.closing(Turnover(self.shard, self.restorer.watchdog, self.rng)) as turnover:
+            while not self.stopping.wait(self.rng.uniform(0.5, 3)):
+                self._create(incremental=turnover.step() or self.rng.random() < 0.2)
+                self._use()
 
-    def _create(self) -> None:
+    def _use(self) -> None:
+        with self.reading:
+            self.restore_what_is_new()
+            self._expire()
+            if self._restored and self.rng.random() < 0.2:
+                self.shard.run("backup", "verify", "--work-dir", self.restorer.folder.parent, must=True)
+
+    def _create(self, incremental: bool) -> None:
         rng = self.rng
-        flags = ["--incremental"] if rng.random() < 0.4 else []
+        flags = ["--incremental"] if incremental else []
         flags += ["--from", rng.choice(list(self.load.nodes))] if rng.random() < 0.5 else []
         flags += ["--max-rate", rng.choice(["15MB/s", "40MB/s"])] if rng.random() < 0.6 else []
         flags += ["--checkpoint-spread", "3s"] if rng.random() < 0.2 else []

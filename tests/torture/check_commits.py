@@ -51,7 +51,7 @@ def check_outcomes(
             yield "lost write", f"{write}"
     for duplicate in duplicates:
         if duplicate["id"] not in present:
-            yield "lost write", f"a duplicate key was reported for an entry that is gone: {duplicate}"
+            yield "lost write", f"a duplicate key or a count was given for an entry that is gone: {duplicate}"
     for row in rows:
         write = writes.get(row["id"])
         if write is None or write["outcome"] == "refused":

@@ -145,10 +145,18 @@ class Writer:
             connection.execute(f"SET statement_timeout = {self.rng.choice([50, 300])}")
 
     def ask_whether_it_exists(self, connection: Connection, entry: int, seconds: float) -> None:
-        """As a payer who retries: a duplicate key is a promise that the payment is there."""
+        """As a payer who retries: a duplicate key, or a count, is a promise that the payment is there."""
         try:
             with self.watchdog.limit(connection, seconds):
-                connection.execute(f"BEGIN; {ledger.stray_insert(entry, self.client)}; ROLLBACK")
+                connection.execute("BEGIN")
+                counted = 0
+                if self.rng.random() < 0.5:
+                    connection.execute(ledger.stray_insert(entry, self.client))
+                else:
+                    counted = connection.execute(ledger.TOUCH_ENTRY, [entry]).rowcount
+                connection.execute("ROLLBACK")
+                if counted:
+                    self.recorder.add("duplicate", id=entry)
         except psycopg.Error as error:
             if error.sqlstate == UNIQUE_VIOLATION:
                 self.recorder.add("duplicate", id=entry)
@@ -174,11 +182,22 @@ class Reader:
             with self.watchdog.limit(connection, seconds):
                 [(in_recovery,)] = connection.execute("SELECT pg_is_in_recovery()")
                 read["primary"] = not in_recovery
-                ask(connection, read["answers"])
+                if read["primary"] and "audit" not in facts and self.rng.random() < 0.01:
+                    self._read_after_writing(connection, read, seconds)
+                else:
+                    ask(connection, read["answers"])
         except psycopg.Error as error:
             read |= describe(error)
             connection.close()
         self.recorder.add("read", **read)
+
+    def _read_after_writing(self, connection: Connection, read: Event, seconds: float) -> None:
+        """No commit proves this answer, and the node may be deposed in the pause."""
+        connection.execute("BEGIN READ WRITE; INSERT INTO movements VALUES (0)")
+        time.sleep(self.rng.uniform(0, seconds / 2))
+        read["began"] = time.monotonic()
+        read["answers"].append(self._ask(connection, "head"))
+        connection.execute("ROLLBACK")
 
     def _ask(self, connection: Connection, name: str, *arguments: int) -> list[Any]:
         return [name, arguments, connection.execute(ledger.QUERIES[name], arguments).fetchall()]
@@ -240,11 +259,8 @@ class Migrator:
 class Load:
     """The clients' processes, and pgbench beside them."""
 
-    def __init__(
-        self, folder: Path, nodes: dict[str, str], seed: int, patience: float, rate: int, migrates: bool
-    ) -> None:
+    def __init__(self, folder: Path, nodes: dict[str, str], seed: int, patience: float, rate: int) -> None:
         self.folder, self.nodes, self.seed, self.patience, self.rate = folder, nodes, seed, patience, rate
-        self.migrates = migrates
         context = multiprocessing.get_context("spawn")
         self.stopping, self.resting = context.Event(), context.Event()
         self.in_flight = context.RawArray("q", ledger.BULK_CLIENTS.start)  # Each writer's entry, or 0.
@@ -286,7 +302,7 @@ class Load:
             jobs = [(self._write, Writer(client, self.seed, recorder, watchdog)) for client in clients]
         else:
             jobs = [(self._read, Reader(node, self.seed, recorder, watchdog)) for node in self.nodes]
-            jobs += [(self._migrate, Migrator(self.seed, recorder, watchdog))] if self.migrates else []
+            jobs += [(self._migrate, Migrator(self.seed, recorder, watchdog))]
             jobs += [(self._background, random.Random(self.seed))] if self.rate else []
         threads = [threading.Thread(target=job, args=(actor,)) for job, actor in jobs]
         for thread in threads:
@@ -323,7 +339,7 @@ class Load:
             while not connection.closed and self._goes_on(rng.expovariate(100)):
                 if self.resting.is_set():
                     continue
-                if rng.random() < 0.003 and (rival := rng.choice(self.in_flight)):
+                if rng.random() < 0.01 and (rival := rng.choice(self.in_flight)):
                     writer.ask_whether_it_exists(connection, rival, self.patience)
                     continue
                 write = writer.next_transfer() | ledger.random_extras(rng)

@@ -12,10 +12,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 KNOBS = """disk_full failing_sync delay_microseconds bytes_per_second clock_seconds repository_errno
-           repository_hangs log_stalls disk_stalls journaling generation""".split()
+           repository_hangs repository_elsewhere log_stalls disk_stalls journaling generation""".split()
 WRITE, CREATE, RENAME, REMOVE = range(4)
 ENTRY = struct.Struct("4q")
 SECTOR = 512
+BLOCK = 4096
 FATES = ("keep", "drop", "tear")
 
 Entry = tuple[int, int, int, bytes]  # Kind, offset, the file's size before, and the bytes that follow.
@@ -57,6 +58,27 @@ class Disk:
         """All that was written counts as synced. The node must be down."""
         for file in [*self._journals.glob("*.*"), *self._victims.iterdir()]:
             file.unlink()
+
+    def contents(self, pattern: str) -> dict[Path, bytes]:
+        found = {}
+        for path in sorted(self.data.glob(pattern))[-8:]:
+            with contextlib.suppress(FileNotFoundError):  # The node may be deleting log.
+                found[path] = path.read_bytes()
+        return found
+
+    def turn_back(self, earlier: dict[Path, bytes], rng: random.Random) -> None:
+        """One of these files that has changed, or one block of it, is as it was. The node must be down."""
+        self.settle()
+        changed = [path for path, old in earlier.items() if path.exists() and path.read_bytes() != old]
+        if not changed:
+            return
+        path = rng.choice(changed)
+        old, new = earlier[path], path.read_bytes()
+        blocks = [at for at in range(0, len(old), BLOCK) if old[at : at + BLOCK] != new[at : at + BLOCK]]
+        if blocks and rng.random() < 0.5:
+            at = rng.choice(blocks)
+            old = new[:at] + old[at : at + BLOCK] + new[at + BLOCK :]
+        path.write_bytes(old)
 
     def lose_power(self, rng: random.Random, fates: tuple[str, ...] = FATES) -> int:
         """Gives each unsynced operation one of `fates`, and counts them. The node must be down."""

@@ -12,6 +12,16 @@ from .machines import ETCD
 from .shard import Stuck, fault_points
 
 PAGE = 8192
+NEEDS_NO_REPAIR = (
+    "control",
+    "control.twin",
+    "position-seals.1",
+    "holes.1",
+    "members-need",
+    "shard.json",
+    "position-changes.*",
+)
+MAY_NEED_REPAIR = ("positions.1", "pages/*.pages", "log/*[0-9a-f].log", "patches/*.patches")
 
 
 def diverge(driver: Driver) -> str:
@@ -357,6 +367,43 @@ def forgetful_disk(driver: Driver) -> None:
     insist(driver, "resync", name)
 
 
+def older_file(driver: Driver) -> None:
+    """One file of a node, or one block of it, goes back in time. Then others draw on that node."""
+    rng, machines = driver.rng, driver.machines
+    name = rng.choice([driver.primary(), driver.primary(), driver.victim()])
+    disk, part = machines.disks[name], rng.choice([*NEEDS_NO_REPAIR, *MAY_NEED_REPAIR])
+    driver.shard.run("backup", "create", "--from", name, "--checkpoint-spread", "100ms")
+    earlier = disk.contents(part)
+    driver.write(driver.prepare_write(driver.primary()), bulk=True).result()
+    absent = rng.choice([diverge, fall_far_behind])(driver)
+    driver.crash(name)
+    damage = part in MAY_NEED_REPAIR
+    machines.note("older " + part.split("/")[0], name, damage=damage)
+    disk.turn_back(earlier, rng)
+    machines.links.heal(deliver_late=False)
+    machines.start(name)
+    if driver.observer.until(lambda sample: sample["nodes"][name]["state"] in ("primary", "standby"), 5):
+        driver.switch_over(name)
+        driver.shard.run("backup", "create", "--incremental", "--from", name)
+    bring_back(driver, absent)
+    driver.sleep(1, 3)
+    if damage:
+        insist(driver, "resync", name)
+
+
+def older_control_file(driver: Driver) -> None:
+    """The old primary's control file is from before it wrote pages that it must rewind."""
+    name = driver.primary()
+    disk = driver.machines.disks[name]
+    earlier = (disk.data / "control").read_bytes()
+    diverge(driver)
+    driver.crash(name)
+    disk.settle()
+    driver.machines.note("older control", name)
+    (disk.data / "control").write_bytes(earlier)
+    bring_back(driver, name)
+
+
 def lost_control_file(driver: Driver) -> None:
     rng, machines = driver.rng, driver.machines
     name = diverge(driver) if rng.random() < 0.3 else driver.victim()
@@ -470,6 +517,8 @@ WEIGHTS: dict[Episode, int] = {
     lost_disk: 2,
     damaged_disk: 1,
     forgetful_disk: 2,
+    older_file: 3,
+    older_control_file: 1,
     lost_control_file: 1,
     replaced_node: 1,
     crash_at_a_fault_point: 6,

@@ -84,6 +84,8 @@ COMMIT;
 \\endpipeline
 """
 
+TOUCH_ENTRY = "UPDATE entries SET amount = amount WHERE id = %s"
+
 ENTRY_COLUMNS = "id client client_version payer payer_version payee payee_version amount ticket".split()
 
 QUERIES = {

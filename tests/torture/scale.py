@@ -10,6 +10,7 @@ from .backups import Backups
 from .clients import connect
 from .driver import Driver
 from .episodes import bring_back
+from .ledger import BALLAST_ROWS
 from .litter import littering
 from .record import position
 from .shard import Stuck
@@ -104,17 +105,25 @@ def depose_while_busy(driver: Driver, old: str, killed: bool) -> None:
     disk, connection = driver.machines.disks[old], driver.prepare_write(old)
     disk["repository_hangs"] = 1
     driver.write(driver.prepare_write(old), bulk=False).result()
+    # The bulk write may wait for a client's row lock, which the cut leaves held. This one needs none, and
+    # never commits.
+    doomed = connect(driver.conninfos[old])
+    doomed.execute("BEGIN")
+    doomed.execute("INSERT INTO ballast VALUES (0, 0, '')")
     time.sleep(1)
     # Without etcd nobody is elected, so the primary has all the time it needs to run ahead.
     driver.cut(driver.names, ["etcd"], both_ways=True)
     driver.cut([old], driver.others(old), both_ways=True)
     driver.write(connection, bulk=True, seconds=driver.shard.patience, repads=True)
+    rows = f"SELECT -n, 0, repeat(md5(n::text), 32) FROM generate_series(1, {BALLAST_ROWS}) AS n"
+    doomed.pgconn.send_query(f"INSERT INTO ballast {rows}".encode())
     await_quiet_log(driver, old)
     if killed:
         driver.machines.lose_power(driver.rng, old)
     driver.machines.links.mend([(name, "etcd") for name in driver.others(old)])
     if not driver.await_new_primary(old, driver.shard.patience):
         raise Stuck(f"nobody took over from {old}")
+    doomed.close()
     disk["bytes_per_second"] = 20_000_000
     bring_back(driver, old)
     driver.await_serving(old, 3)

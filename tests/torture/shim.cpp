@@ -4,6 +4,7 @@
 // A journal is named "<inode>.<generation>". A sync starts a new generation, and removes the older
 // ones when it succeeds. Journals outlive the process, as unsynced writes do. Since they decide
 // what survives, the real disk is spared direct I/O and syncs, and many shards can share it.
+#include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -56,6 +57,7 @@ struct Control {
   std::atomic<std::int64_t> clock_seconds;
   std::atomic<std::int64_t> repository_errno;
   std::atomic<std::int64_t> repository_hangs;
+  std::atomic<std::int64_t> repository_elsewhere;  // Its path leads to "<path>.decoy".
   std::atomic<std::int64_t> log_stalls;
   std::atomic<std::int64_t> disk_stalls;
   std::atomic<std::int64_t> journaling;
@@ -136,6 +138,20 @@ bool repository_fails(std::string_view path) {
   const std::int64_t number = state->control->repository_errno;
   return number != 0 && failure(number) != 0;
 }
+
+class Mounted {
+ public:
+  explicit Mounted(const char* path) : path_(path) {
+    if (state == nullptr || state->control->repository_elsewhere == 0) return;
+    if (path != state->repository && !within(path, state->repository)) return;
+    path_ = (decoy_ = std::string(path).insert(state->repository.size(), ".decoy")).c_str();
+  }
+  [[nodiscard]] const char* path() const { return path_; }
+
+ private:
+  std::string decoy_;
+  const char* path_;
+};
 
 struct stat facts_of(int descriptor) {
   struct stat facts{};
@@ -295,14 +311,27 @@ extern "C" {
 
 int open(const char* path, int flags, ...) {
   if ((flags & O_CREAT) == 0 && (flags & O_TMPFILE) != O_TMPFILE) {
-    return repository_fails(path) ? -1 : REAL(open)(path, flags);
+    return repository_fails(path) ? -1 : REAL(open)(Mounted(path).path(), flags);
   }
   va_list rest;
   va_start(rest, flags);
   const mode_t mode = va_arg(rest, mode_t);
   va_end(rest);
-  return create(path, [&] { return REAL(open)(path, flags, mode); });
+  return create(path, [&] { return REAL(open)(Mounted(path).path(), flags, mode); });
 }
+
+// The C++ library lists a folder through one of these two.
+DIR* opendir(const char* path) { return REAL(opendir)(Mounted(path).path()); }
+int openat(int folder, const char* path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  const mode_t mode = (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE ? va_arg(rest, mode_t) : 0;
+  va_end(rest);
+  return REAL(openat)(folder, Mounted(path).path(), flags, mode);
+}
+
+int stat(const char* path, struct stat* facts) { return REAL(stat)(Mounted(path).path(), facts); }
+int rmdir(const char* path) { return REAL(rmdir)(Mounted(path).path()); }
 
 int fcntl(int descriptor, int command, ...) {
   va_list rest;
@@ -314,7 +343,7 @@ int fcntl(int descriptor, int command, ...) {
 }
 
 int mkdir(const char* path, mode_t mode) {
-  return create(path, [&] { return REAL(mkdir)(path, mode); });
+  return create(path, [&] { return REAL(mkdir)(Mounted(path).path(), mode); });
 }
 
 int rename(const char* from, const char* to) {
@@ -322,12 +351,13 @@ int rename(const char* from, const char* to) {
 }
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) {
-  return change_folder(Kind::kRename, from, to,
-                       [&] { return REAL(renameat2)(from_folder, from, to_folder, to, flags); });
+  return change_folder(Kind::kRename, from, to, [&] {
+    return REAL(renameat2)(from_folder, Mounted(from).path(), to_folder, Mounted(to).path(), flags);
+  });
 }
 
 int unlink(const char* path) {
-  return change_folder(Kind::kRemove, "", path, [&] { return REAL(unlink)(path); });
+  return change_folder(Kind::kRemove, "", path, [&] { return REAL(unlink)(Mounted(path).path()); });
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t offset) {

@@ -12,7 +12,12 @@ STORIES = {
         episodes.crash_at_a_fault_point,
     ],
     "disks": [episodes.whole_shard_crash, episodes.full_disks, episodes.lost_disk, episodes.damaged_disk],
-    "damage": [episodes.forgetful_disk, episodes.lost_control_file, episodes.forgetful_disk],
+    "damage": [
+        episodes.forgetful_disk,
+        episodes.lost_control_file,
+        episodes.forgetful_disk,
+        episodes.older_control_file,
+    ],
     "storms": [episodes.storm, episodes.switchovers, episodes.long_absence],
     "trouble": [
         predicaments.stray_node,

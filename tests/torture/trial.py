@@ -13,7 +13,7 @@ import psycopg
 from bench.tools import free_ports
 from tests.support.stalls import Stalled, Steps
 
-from . import episodes, ledger, predicaments
+from . import disasters, episodes, ledger, mounts, predicaments
 from .backups import Backups, Restorer
 from .clients import Load, Reader, Watchdog, connect
 from .driver import Driver
@@ -23,7 +23,7 @@ from .record import Event, Recorder, load, position
 from .shard import Observer, Shard, Stuck, is_whole
 from .verdict import Verdict, judge
 
-WEIGHTS = episodes.WEIGHTS | predicaments.WEIGHTS
+WEIGHTS = disasters.WEIGHTS | episodes.WEIGHTS | mounts.WEIGHTS | predicaments.WEIGHTS
 WAITS_IN_A_STEP = 15  # More than any step has, so that a wait's own limit comes first, and says more.
 
 
@@ -36,7 +36,6 @@ class Plan:
     standbys: int = 4
     patience: float = 60  # Seconds after which the shard counts as stuck.
     background_rate: int = 500
-    migrates: bool = True  # The books have foreign keys, and their schema changes under load.
     settings: Sequence[str] = ()
     unshimmed: Sequence[str] = ()
     episodes: Sequence[Episode] = ()  # Each is played once. If there are none, they are drawn.
@@ -47,6 +46,7 @@ def seeded_settings(rng: random.Random) -> list[str]:
     choices = {
         "cache_size": ["16MiB"],
         "log_buffer": ["16MiB", "32MiB"],
+        "edit_memory": ["0", "64KiB", "512KiB"],
         "log_limit": ["96MiB", "256MiB", "512MiB"],
         "redo_distance": ["2MiB", "16MiB", "64MiB"],
         "redo_time": ["300ms", "2s", "60s"],
@@ -90,7 +90,7 @@ class Trial:
 
     def create_ledger(self) -> None:
         with self.on_primary() as connection:
-            for statement in ledger.SETUP + (ledger.FOREIGN_KEYS if self.plan.migrates else []):
+            for statement in ledger.SETUP + ledger.FOREIGN_KEYS:
                 connection.execute(statement)
         self.await_replay()
 
@@ -103,7 +103,6 @@ class Trial:
             plan.seed,
             plan.patience / 20,
             plan.background_rate,
-            plan.migrates,
         )
         try:
             yield clients

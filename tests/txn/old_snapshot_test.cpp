@@ -150,9 +150,9 @@ TEST_P(OldSnapshotTest, RowsThatWereFarLargerComeBackWhole) {
   constexpr std::uint64_t kRows = 3000;
   fill_and_take_snapshot(kRows, 1900);
   for (std::uint64_t row = 0; row < kRows; ++row) set(row * 7919 % kRows, "");
-  const std::int64_t budget = reading_node().database->parts().rewind_budget;
+  const std::int64_t budget = reading_node().database->parts().past_rows_budget;
   EXPECT_GT(pages_read_by([&] { EXPECT_TRUE(reader->all(table) == expected); }), 0);
-  EXPECT_EQ(reading_node().database->parts().rewind_budget, budget);
+  EXPECT_EQ(reading_node().database->parts().past_rows_budget, budget);
 
   const Bytes first = numbered_key(7);
   const Bytes last = numbered_key(2);

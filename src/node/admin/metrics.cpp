@@ -65,6 +65,10 @@ void add_role(Metrics& metrics, const NodeStatus& status) {
   metrics.add("sessions", "Open SQL sessions.", status.sessions);
   metrics.add_histogram("commit_seconds", "From a commit's place in the log until it may be answered.",
                         status.commit_times);
+  for (const Wait wait : kWaits) {
+    metrics.add("waited_seconds_total", "What sessions have waited for inside the node, added up.",
+                to_seconds(total_waited(wait)), Label{"for", std::string(name_of(wait))});
+  }
   if (status.record)
     metrics.add("failover_paused", "1 while automatic failover is off.", status.record->paused);
   if (status.last_rejoin) {
@@ -72,6 +76,29 @@ void add_role(Metrics& metrics, const NodeStatus& status) {
                 to_seconds(status.last_rejoin->took),
                 Label{"method", std::string(name_of(status.last_rejoin->method))});
   }
+}
+
+void add_work(Metrics& metrics, const NodeStatus& status, const Holdups& holdups) {
+  for (std::size_t cause = 0; cause < Holdups::kNames.size(); ++cause) {
+    metrics.add("sessions_waiting", "Sessions whose commit is held up now.", holdups.sessions(cause),
+                Label{"cause", std::string(Holdups::kNames.at(cause))});
+  }
+  metrics.add("oldest_transaction_seconds", "The age of the oldest open transaction.",
+              to_seconds(holdups.oldest_transaction()));
+  const auto& holder = holdups.holder();
+  metrics.add("blocking_transaction_seconds", "The age of the oldest transaction that keeps others waiting.",
+              to_seconds(holder ? holder->transaction_age.value_or(Duration()) : Duration()));
+  metrics.add("rollbacks_total", "Writing transactions that failed or rolled back.", status.rollbacks);
+  metrics.add("deadlocks_total", "Deadlocks that were broken.", status.deadlocks);
+  metrics.add("cores", "The processors that the node may use.", cpu_count());
+  const auto left = [](const WorkProgress& work) {
+    return work.bytes_total - std::min(work.bytes_done, work.bytes_total);
+  };
+  std::uint64_t of_backups = 0;
+  for (const auto& [id, work] : status.running_backups) of_backups += left(work);
+  for (const auto& [work, bytes] :
+       {std::pair{"backup", of_backups}, {"repair", left(status.copy.value_or(WorkProgress()))}})
+    metrics.add("copy_left_bytes", "What running work has yet to copy.", bytes, Label{"work", work});
 }
 
 void add_concerns(Metrics& metrics, const NodeStatus& status) {
@@ -83,6 +110,10 @@ void add_concerns(Metrics& metrics, const NodeStatus& status) {
   for (const auto& [setting, end] : status.certificate_ends) {
     metrics.add("certificate_end_timestamp_seconds", "When a loaded certificate stops being valid.",
                 to_seconds(end.time_since_epoch()), Label{"setting", setting});
+  }
+  if (const auto& found = status.rehearsal) {
+    metrics.add("rehearsal_passed", "1 if a standby could take over, or a primary could lose any standby.",
+                found->weakness.empty(), Label{"as", found->as_primary ? "primary" : "standby"});
   }
   metrics.add("limping", "1 while the node is much slower than its peers.", status.vitals.limping());
   for (const Resource resource : kResources) {
@@ -117,7 +148,7 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
       status.time_until_full ? to_seconds(*status.time_until_full) : std::numeric_limits<double>::infinity());
   metrics.add("refusing_writes", "1 while writes are refused for lack of space.",
               !status.refusing_writes.empty());
-  metrics.add("data_bytes", "The size of the page files.", status.pages.page_count * kPageBytes);
+  metrics.add("data_bytes", "The disk space that the page files take.", status.pages.disk_bytes);
   metrics.add("cache_pages", "Pages in the cache.", status.pages.cached_pages);
   metrics.add("cache_dirty_pages", "Cached pages that are not yet written.", status.pages.dirty_pages);
   metrics.add("pages_read_total", "Pages read from disk.", status.pages.pages_read);
@@ -152,7 +183,8 @@ void add_backups(Metrics& metrics, const repo::Inspection& inspection) {
   WallTime newest;
   std::size_t failed_since = 0;
   for (const repo::BackupInfo& backup : overview.backups) {
-    if (backup.state == repo::BackupState::kComplete) newest = backup.ended_at.value_or(newest);
+    if (backup.restorable_on(overview.history) && !inspection.why_broken(backup))
+      newest = backup.ended_at.value_or(newest);
   }
   for (const repo::BackupInfo& backup : overview.backups) {
     if (backup.state == repo::BackupState::kFailed && backup.started_at > newest) ++failed_since;
@@ -167,9 +199,10 @@ void add_backups(Metrics& metrics, const repo::Inspection& inspection) {
 
 }  // namespace
 
-std::string metrics_of(const NodeStatus& status) {
+std::string metrics_of(const NodeStatus& status, const Holdups& holdups) {
   Metrics metrics({{"shard", status.record ? status.record->name : ""}, {"node", status.name}});
   add_role(metrics, status);
+  add_work(metrics, status, holdups);
   add_storage(metrics, status);
   add_concerns(metrics, status);
   if (status.state == NodeState::kPrimary) {

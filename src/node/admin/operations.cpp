@@ -1,8 +1,10 @@
 // The admin API: each operation turns JSON into one call of the node.
+#include <set>
+
 #include "base/crypto.h"
 #include "base/logging.h"
 #include "node/admin/routes.h"
-#include "node/units.h"
+#include "node/config/units.h"
 
 namespace tideline::admin {
 namespace {
@@ -32,22 +34,37 @@ Result<Json> add_member(Node& node, const Json& given, Stop /*stop*/) {
 Result<Json> plan_failover(Node& node, const Json& /*given*/, Stop /*stop*/) {
   const FailoverPlan plan = TRY(node.plan_failover());
   return Json{{"silent", plan.silent},
+              {"unheard", plan.unheard},
               {"may_lose", plan.may_lose},
               {"log_end_lsn", plan.log_end.to_string()},
               {"best_owner", plan.best_owner}};
 }
 
+Losses losses_in(const Json& given) {
+  const auto members = given.value("without", std::set<std::string>());
+  return {{members.begin(), members.end()}, given.value("without_repository", false)};
+}
+
+Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
+  if (!given.value("accept_data_loss", false)) return nothing(node.failover(std::nullopt));
+  Losses losses = losses_in(given);
+  if (!given.contains("without")) losses.members = TRY(node.plan_failover()).unheard;
+  return nothing(node.failover(losses));
+}
+
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
-  Names without = given.at("without");
-  std::ranges::sort(without);
-  const ShardRecord record = TRY(node.recover_record(without));
+  const ShardRecord record =
+      TRY(node.recover_record(losses_in(given), given.value("accept_data_loss", false)));
   return Json{{"shard", record.name}, {"members", record.members.size()}};
 }
 
 Json json_of_writes(const std::vector<sql::DescribedWrite>& writes) {
   Json all = Json::array();
-  for (const auto& [action, table, key] : writes)
+  for (const auto& [action, table, key, before, after] : writes) {
     all.push_back({{"action", action}, {"table", table}, {"key", key}});
+    if (!before.empty()) all.back()["before"] = before;
+    if (!after.empty()) all.back()["after"] = after;
+  }
   return all;
 }
 
@@ -71,22 +88,37 @@ Result<Json> discarded(Node& node, const Json& /*given*/, Stop /*stop*/) {
               {"transactions", transactions}};
 }
 
+Json json_of_session(const sql::SessionInfo& session) {
+  const auto& age = session.transaction_age;
+  return {{"id", session.id},
+          {"user", session.user},
+          {"application", session.application},
+          {"client_address", session.client_address},
+          {"state", session.state},
+          {"statement", session.statement},
+          {"connected_seconds", to_seconds(session.connected_for)},
+          {"transaction_seconds", age ? Json(to_seconds(*age)) : Json()},
+          {"waiting_for_lock", !session.blockers.empty()},
+          {"holds_back_cleanup", session.holds_snapshot}};
+}
+
 Result<Json> list_sessions(Node& node, const Json& /*given*/, Stop /*stop*/) {
   Json sessions = Json::array();
-  for (const sql::SessionInfo& session : node.sessions()) {
-    const auto& age = session.transaction_age;
-    sessions.push_back({{"id", session.id},
-                        {"user", session.user},
-                        {"application", session.application},
-                        {"client_address", session.client_address},
-                        {"state", session.state},
-                        {"statement", session.statement},
-                        {"connected_seconds", to_seconds(session.connected_for)},
-                        {"transaction_seconds", age ? Json(to_seconds(*age)) : Json()},
-                        {"waiting_for_lock", session.waiting_for_lock},
-                        {"holds_back_cleanup", session.holds_snapshot}});
-  }
+  for (const sql::SessionInfo& session : node.sessions()) sessions.push_back(json_of_session(session));
   return sessions;
+}
+
+Result<Json> describe_commits(Node& node, const Json& /*given*/, Stop /*stop*/) {
+  const auto [holdups, per_second, cores_used] = TRY(node.watch_commits());
+  Json waiting;
+  for (std::size_t cause = 0; cause < Holdups::kNames.size(); ++cause)
+    waiting[Holdups::kNames.at(cause)] = holdups.sessions(cause);
+  const auto& holder = holdups.holder();
+  return Json{{"per_second", per_second},
+              {"waiting", waiting},
+              {"holder", holder && holder->transaction_age ? json_of_session(*holder) : Json()},
+              {"cores_used", cores_used},
+              {"cores", cpu_count()}};
 }
 
 Result<Json> kill_session(Node& node, const Json& given, Stop /*stop*/) {
@@ -94,6 +126,21 @@ Result<Json> kill_session(Node& node, const Json& given, Stop /*stop*/) {
   if (std::in_range<std::uint32_t>(id) && node.kill_session(static_cast<std::uint32_t>(id)))
     return Json::object();
   return fail(ErrorCode::kNotFound, "there is no session {}; `tideline sessions list` shows them", id);
+}
+
+Result<Json> show_settings(Node& node, const Json& /*given*/, Stop /*stop*/) {
+  const SettingsView view = node.settings();
+  return Json{{"version", view.shard.version},
+              {"shard", view.shard.values},
+              {"file", view.file},
+              {"running", view.running}};
+}
+
+Result<Json> change_settings(Node& node, const Json& given, Stop stop) {
+  SettingChanges changes;
+  for (const auto& [key, value] : given.items())
+    changes[key] = value.is_null() ? std::nullopt : std::optional(value.get<std::string>());
+  return nothing(node.change_settings(changes, stop));
 }
 
 // A read is only answered; a change is also logged; long work also streams progress.
@@ -108,13 +155,15 @@ struct Entry {
 // clang-format off
 constexpr auto kOperations = std::to_array<Entry>({
   {"status", Kind::kRead, [](Node& node, const Json&, Stop) -> Result<Json> { return json_of(node.status()); }},
+  {"rehearse", Kind::kRead, [](Node& node, const Json&, Stop) -> Result<Json> {
+     const Rehearsal found = TRY(node.rehearse());
+     return Json{{"as_primary", found.as_primary}, {"weakness", found.weakness}};
+   }},
   {"switchover", Kind::kLongWork, [](Node& node, const Json& given, Stop) -> Result<Json> {
      return Json{{"primary", TRY(node.switchover(given.value("to", "")))}};
    }},
   {"failover.plan", Kind::kLongWork, plan_failover},
-  {"failover", Kind::kLongWork, [](Node& node, const Json& given, Stop) {
-     return nothing(node.failover(given.value("accept_data_loss", false)));
-   }},
+  {"failover", Kind::kLongWork, failover},
   {"pause", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(true)); }},
   {"resume", Kind::kChange, [](Node& node, const Json&, Stop) { return nothing(node.set_paused(false)); }},
   {"member.add", Kind::kLongWork, add_member},
@@ -149,26 +198,34 @@ constexpr auto kOperations = std::to_array<Entry>({
    }},
   {"discarded", Kind::kRead, discarded},
   {"describe", Kind::kRead, describe},
+  {"settings.show", Kind::kRead, show_settings},
+  {"settings.change", Kind::kLongWork, change_settings},
+  {"commits", Kind::kRead, describe_commits},
   {"sessions.list", Kind::kRead, list_sessions},
   {"sessions.kill", Kind::kChange, kill_session},
 });
 // clang-format on
 
 Operation operation_for(Node& node, const Entry& entry) {
-  Operation operation{[&node, &entry](const Json& given, Stop stop) {
-    if (entry.kind != Kind::kRead) report_info("admin.request", "{} {}", entry.name, given.dump());
+  Operation operation{[&node, &entry](Json given, Stop stop) {
+    const std::string caller = given.value(kCallerField, "an unnamed caller");
+    given.erase(kCallerField);
+    if (entry.kind != Kind::kRead)
+      report_info("admin.request", "{} {} by {}", entry.name, given.dump(), caller);
     return entry.run(node, given, stop);
   }};
   if (entry.kind == Kind::kLongWork) operation.progress = [&node] { return progress_of(node.status()); };
   return operation;
 }
 
-// 200 in one of these states, and 503 in any other.
+// 200 in one of these states, and 503 in any other, or once what a standby shows may be long out of date.
 std::function<Page()> health(Node& node, std::vector<NodeState> healthy) {
   return [&node, healthy = std::move(healthy)] {
-    const NodeState state = node.status().state;
-    return Page{.status = std::ranges::count(healthy, state) > 0 ? 200 : 503,
-                .body = fmt::format("{}\n", name_of(state))};
+    const NodeStatus status = node.status();
+    if (status.state == NodeState::kStandby && status.cut_off)
+      return Page{.status = 503, .body = "cut off\n"};
+    return Page{.status = std::ranges::count(healthy, status.state) > 0 ? 200 : 503,
+                .body = fmt::format("{}\n", name_of(status.state))};
   };
 }
 
@@ -184,7 +241,9 @@ Routes routes_for(Node& node) {
       {"/health/alive", [] { return Page{.body = "alive\n"}; }},
       {"/metrics",
        [&node] {
-         return Page{.content_type = "text/plain; version=0.0.4", .body = metrics_of(node.status())};
+         Holdups holdups;
+         holdups.look_at(node.sessions());
+         return Page{.content_type = "text/plain; version=0.0.4", .body = metrics_of(node.status(), holdups)};
        }},
   };
   return routes;

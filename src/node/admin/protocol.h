@@ -11,6 +11,8 @@ namespace tideline::admin {
 using Json = nlohmann::json;
 
 inline constexpr std::string_view kOperationPrefix = "/v1/";
+// Beside any operation's arguments: who the caller says that it is.
+inline constexpr const char* kCallerField = "by";
 
 [[nodiscard]] std::string line_of(const Json& value);
 [[nodiscard]] std::string last_line(const Result<Json>& outcome);

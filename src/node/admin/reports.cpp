@@ -32,6 +32,7 @@ Json health_of(const Vitals& vitals) {
     delays[key] = to_seconds(vitals.delays.of(resource));
   }
   return {{"delay_seconds", delays},
+          {"too_weak_to_lead", vitals.too_weak},
           {"limping", vitals.limping() ? Json(vitals.symptom->describe()) : Json()}};
 }
 
@@ -48,6 +49,13 @@ Json concerns_of(const NodeStatus& status) {
         {{"kind", concern.name()}, {"text", concern.text}, {"about_repo", concern.is_about_repository()}});
   }
   return concerns;
+}
+
+Json backups_of(const NodeStatus& status) {
+  Json backups = Json::array();
+  for (const auto& [id, work] : status.running_backups)
+    backups.push_back({{"id", id}, {"bytes_done", work.bytes_done}, {"bytes_total", work.bytes_total}});
+  return backups;
 }
 
 Json log_of(const NodeStatus& status) {
@@ -139,15 +147,17 @@ Json json_of(const NodeStatus& status) {
       {"etcd_error", text_or_null(status.etcd_error)},
       {"etcd_troubles", status.etcd_troubles},
       {"refusing_writes", text_or_null(status.refusing_writes)},
+      {"writes_wait_for", status.flow_limit ? Json(status.flow_limit->describe()) : Json()},
       {"disk_free_bytes", status.disk_free_bytes},
       {"seconds_until_full", status.time_until_full ? Json(seconds_of(*status.time_until_full)) : Json()},
-      {"data_bytes", status.pages.page_count * kPageBytes},
+      {"data_bytes", status.pages.disk_bytes},
       {"sessions", status.sessions},
       {"log", log_of(status)},
       {"standbys", standbys_of(status)},
       {"health", health_of(status.vitals)},
       {"strays", strays_of(status)},
       {"copy", copy ? Json{{"bytes_done", copy->bytes_done}, {"bytes_total", copy->bytes_total}} : Json()},
+      {"running_backups", backups_of(status)},
       {"last_rejoin", status.last_rejoin ? json_of(*status.last_rejoin) : Json()},
       {"timelines", json_of(status.history)},
       {"record", status.record ? Json(status.record->encode()) : Json()}};

@@ -18,6 +18,6 @@ namespace tideline::admin {
 [[nodiscard]] repo::Losses losses_in(const Json& json);
 
 // In Prometheus's text format.
-[[nodiscard]] std::string metrics_of(const NodeStatus& status);
+[[nodiscard]] std::string metrics_of(const NodeStatus& status, const Holdups& holdups);
 
 }  // namespace tideline::admin

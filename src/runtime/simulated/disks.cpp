@@ -1,4 +1,5 @@
 #include "runtime/simulated/disks.h"
+#include "base/memory.h"
 
 #include <fcntl.h>
 
@@ -98,6 +99,13 @@ class Disks final : public FileSystem {
     if (offset + length > open.entry->contents.size()) open.disk->volume.resize(*open.entry, offset + length);
     return 0;
   }
+  // It is torn and lost like a write, but makes no room.
+  int punch_hole(int file, std::uint64_t offset, std::uint64_t length) override {
+    const AlignedBuffer zeros(length, AlignedBuffer::Pages::kSmall);
+    std::ranges::fill(zeros.span(), 0);
+    return pwrite(file, {zeros.data(), length}, offset) < 0 ? -1 : 0;
+  }
+  off_t occupied(int file) override { return size(file); }
   int ftruncate(int file, std::uint64_t size) override {
     const Open& open = files_.at(file);
     if (!work(open, 0)) return refuse(EIO);

@@ -201,12 +201,6 @@ void CatalogWriter::erase(const StoredRole& role) { erase_row(key_of(ObjectKind:
 Bytes CatalogWriter::object_key(ObjectKind kind, Oid oid) { return key_of(kind, bytes_of(oid)); }
 
 void CatalogWriter::put_row(ByteView key, ByteView record) {
-  const bool is_new_kind = outdated_standby_ && RecordReader(record).version() != RecordVersion::kPlain;
-  if (const std::string standby = is_new_kind ? outdated_standby_() : ""; !standby.empty()) {
-    throw SqlError(sqlstate::kNotInPrerequisiteState,
-                   "standby {} runs release 0.2.1, which could not read this schema", standby)
-        .with_hint("Upgrade every node first.");
-  }
   const txn::Snapshot snapshot = must(transaction_.latest_snapshot());
   txn::Row existing;
   if (must(transaction_.insert(snapshot, kObjectTree, key, record, &existing))) return;

@@ -35,9 +35,7 @@ class CatalogCache {
 // Callers hold the lock of each object that they replace or erase.
 class CatalogWriter {
  public:
-  // While `outdated_standby` names one, a record that it could not read is refused with 55000.
-  explicit CatalogWriter(txn::Transaction& transaction, std::function<std::string()> outdated_standby = {})
-      : transaction_(transaction), outdated_standby_(std::move(outdated_standby)) {}
+  explicit CatalogWriter(txn::Transaction& transaction) : transaction_(transaction) {}
 
   [[nodiscard]] Oid new_oid();
   // Waits for a transaction that is creating or dropping the same name. Throws 42P07.
@@ -66,7 +64,6 @@ class CatalogWriter {
   void erase_row(ByteView key);
 
   txn::Transaction& transaction_;
-  std::function<std::string()> outdated_standby_;
 };
 
 // The names in a CHECK or an index predicate; without a table, in a DEFAULT.

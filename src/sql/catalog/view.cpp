@@ -26,6 +26,15 @@ const View* find_view(const Catalog& catalog, Oid oid) {
   return found == catalog.views.end() ? nullptr : found->second.get();
 }
 
+const Object* find_object_with_oid(const Catalog& catalog, Oid oid) {
+  const Object* found = nullptr;
+  const auto look_in = [&](const auto&... kinds) {
+    ((found = kinds.contains(oid) ? kinds.at(oid).get() : found), ...);
+  };
+  look_in(catalog.tables, catalog.sequences, catalog.views, catalog.schemas, catalog.types);
+  return found;
+}
+
 std::set<Oid> types_used_by(const View& view) {
   std::set<Oid> types;
   const auto add = [&](TypeId type) {

@@ -1,5 +1,7 @@
 // A view is its query's text, with gaps where that named an object or gave a value that depends on settings.
-// The gaps are filled in for each reader, so a view follows whatever is renamed, under any search path.
+// Each gap is bound: to an oid, with the name and the columns that the relation had, or to a value. Readers
+// look up no relation or column by today's names, so nothing that is renamed or added changes what a view
+// means.
 #pragma once
 
 #include "sql/catalog/namespaces.h"
@@ -54,6 +56,8 @@ void fields(auto& io, Is<View> auto& x) {
 }
 
 [[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent.
+// A table, sequence, view, schema or type. Null when absent.
+[[nodiscard]] const Object* find_object_with_oid(const Catalog& catalog, Oid oid);
 [[nodiscard]] std::set<Oid> types_used_by(const View& view);
 // Those of a table or a view, as they are now. None for anything else.
 [[nodiscard]] std::vector<MentionedColumn> columns_of(const Catalog& catalog, Oid relation);

@@ -23,6 +23,7 @@ std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&,
   runtime.require_writable(tag);
   (void)runtime.take_snapshot();
   SchemaChange change(runtime);
+  change.is_drop = tag.starts_with("DROP ");
   action(change, *statement);
   // A definition that cannot be loaded must fail now, and not for every later session.
   (void)change.catalog();
@@ -115,16 +116,21 @@ std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const Transac
 
 void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
   refuse_other_fields(statement.base, {"relations", "mode"});
+  constexpr int kRowExclusive = 3;
   const bool reading = statement.mode == 1;  // ACCESS SHARE
   if (!reading && runtime.in_recovery()) runtime.require_writable("LOCK TABLE");
   for (const Node* name : NODES(statement, relations)) {
     for (Oid locked = 0;;) {
       const Catalog& catalog = *runtime.latest_catalog();
+      const RelationName* found =
+          runtime.resolve(catalog, name->range_var->schemaname, name->range_var->relname);
+      if (found != nullptr && found->kind == RelationKind::kView) throw unsupported("LOCK of a view");
       const Table& table = find_table(runtime, catalog, *name->range_var);
-      if (std::exchange(locked, table.oid) == table.oid) break;
       runtime.require(catalog, table,
                       privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
-                          (reading ? privilege::kSelect : 0));
+                          (reading ? privilege::kSelect : 0) |
+                          (statement.mode <= kRowExclusive ? privilege::kInsert : 0));
+      if (std::exchange(locked, table.oid) == table.oid) break;
       SchemaChange(runtime).lock_in_mode(locked, statement.mode);
     }
   }

@@ -1,6 +1,7 @@
 // DROP and TRUNCATE. A dropped tree stays readable for older snapshots, whose catalog still names it.
 #include <algorithm>
 
+#include "sql/catalog/view.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/types/text.h"
@@ -8,21 +9,33 @@
 namespace tideline::sql {
 namespace {
 
+void add_relations(const StoredExpr& expr, std::set<Oid>& relations) {
+  if (!expr.bound) return;
+  (void)any_node(*expr.bound, [&](const Expr& node) {
+    if (node.kind == ExprKind::kConstant && node.type.id == TypeId::kRegclass &&
+        !node.constant.get().is_null())
+      relations.insert(static_cast<Oid>(node.constant.get().as_integer()));
+    return false;
+  });
+}
+
 bool mentions(const StoredExpr& expr, Oid relation) {
-  return expr && any_node(*expr.bound, [&](const Expr& node) {
-           return node.kind == ExprKind::kConstant && node.type.id == TypeId::kRegclass &&
-                  node.constant.get().as_integer() == relation;
-         });
+  std::set<Oid> relations;
+  add_relations(expr, relations);
+  return relations.contains(relation);
 }
 
 void release_dependents(SchemaChange& change, Oid relation, const std::string& name, Oid except,
                         bool cascade) {
+  // For an index, only its table is locked so far.
+  must(change.runtime.transaction.lock_table(relation, txn::LockMode::kExclusive));
   release_views(change, relation, name, cascade);
   for (const auto& [oid, seen] : change.catalog().tables) {
     if (oid == except || !uses_relation(*seen, relation)) continue;
     if (!cascade)
       throw has_dependents(name).with_detail(
           fmt::format("A default or a check of table {} uses it.", seen->name));
+    const SchemaChange::Round round(change);
     change.lock(oid, txn::LockMode::kExclusive);
     if (change.catalog().find_table(oid) == nullptr) continue;
     Table table = *change.catalog().find_table(oid);
@@ -55,36 +68,56 @@ void add_children(SchemaChange& change, const Table& table, bool cascade, std::v
   }
 }
 
+// The catalog is loaded anew after each change, so it is asked about all objects before any is removed.
 class Dropper {
  public:
   Dropper(SchemaChange& change, std::set<Oid> going, bool cascade)
       : change_(change), going_(std::move(going)), cascade_(cascade) {}
 
-  void drop(const RelationName& found, const std::string& name) {
-    if (std::ranges::count(dropped_, found.oid, &Dropped::first) > 0) return;
+  void add(const RelationName& found, const std::string& name) {
+    if (!added_.insert(found.oid).second) return;
+    const SchemaChange::Round round(change_);
     if (found.kind == RelationKind::kSequence)
-      return drop_sequence(*change_.catalog().find_sequence(found.oid));
+      return add_sequence(*change_.catalog().find_sequence(found.oid));
     const Table& table = *change_.catalog().find_table(found.table);
     change_.require_owner(table, "table");
-    found.kind == RelationKind::kIndex ? drop_index(table, name) : drop_table(table);
+    if (found.kind == RelationKind::kIndex) return drop_index(table, name);
+    drop_foreign_keys_of(change_, table.oid, going_, cascade_);
+    tables_.insert(table.oid);
   }
 
-  // After all are gone, since one may depend on another.
-  void check_dependents() {
-    for (const auto& [oid, name] : dropped_) release_dependents(change_, oid, name, 0, cascade_);
+  void drop_all() {
+    std::ranges::move(change_.lock_owned_sequences(tables_), std::back_inserter(sequences_));
+    const Catalog& before = change_.catalog();
+    for (const Sequence& sequence : sequences_) remove(sequence);
+    for (const Oid oid : tables_) drop_table(*before.find_table(oid));
+    check_dependents();
   }
 
  private:
   using Dropped = std::pair<Oid, std::string>;
 
+  // After all are gone, since one may depend on another.
+  void check_dependents() {
+    for (const auto& [oid, name] : dropped_)
+      must(change_.runtime.transaction.lock_table(oid, txn::LockMode::kExclusive));
+    std::set<Oid> needed;
+    const Catalog& rest = change_.catalog();
+    for (const auto& [oid, table] : rest.tables) needed.merge(relations_used_by(*table));
+    for (const auto& [oid, view] : rest.views) needed.merge(std::set(view->needs()));
+    for (const auto& [oid, name] : dropped_) {
+      const SchemaChange::Round round(change_);
+      if (needed.contains(oid)) release_dependents(change_, oid, name, 0, cascade_);
+    }
+  }
+
   void remove(const auto& object) {
+    change_.runtime.check_interrupts();
     remove_object(change_, object);
     dropped_.emplace_back(object.oid, object.name);
   }
 
   void drop_table(const Table& table) {
-    drop_foreign_keys_of(change_, table.oid, going_, cascade_);
-    for (const Sequence& sequence : change_.lock_owned_sequences(table.oid)) remove(sequence);
     for (const Index& index : table.indexes) {
       if (!index.primary) change_.drop_tree(index.tree);
       change_.release(table.schema, index.name);
@@ -92,10 +125,10 @@ class Dropper {
     remove(table);
   }
 
-  void drop_sequence(const Sequence& sequence) {
+  void add_sequence(const Sequence& sequence) {
     if (sequence.for_identity)
       throw has_dependents("sequence " + sequence.name).with_hint("Drop its column's identity instead.");
-    remove(sequence);
+    sequences_.push_back(sequence);
   }
 
   void drop_index(const Table& table, const std::string& name) {
@@ -115,6 +148,9 @@ class Dropper {
   SchemaChange& change_;
   std::set<Oid> going_;
   bool cascade_;
+  std::set<Oid> added_;
+  std::set<Oid> tables_;
+  std::vector<Sequence> sequences_;
   std::vector<Dropped> dropped_;
 };
 
@@ -126,12 +162,14 @@ SqlError has_dependents(const std::string& object) {
       .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
 }
 
-bool uses_relation(const Table& table, Oid relation) {
-  return std::ranges::any_of(
-             table.columns, [&](const Column& column) { return mentions(column.default_value, relation); }) ||
-         std::ranges::any_of(table.checks,
-                             [&](const Check& check) { return mentions(check.condition, relation); });
+std::set<Oid> relations_used_by(const Table& table) {
+  std::set<Oid> relations;
+  for (const Column& column : table.columns) add_relations(column.default_value, relations);
+  for (const Check& check : table.checks) add_relations(check.condition, relations);
+  return relations;
 }
+
+bool uses_relation(const Table& table, Oid relation) { return relations_used_by(table).contains(relation); }
 
 void forget_relation(Table& table, Oid relation) {
   for (Column& column : table.columns) {
@@ -178,8 +216,8 @@ void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
   std::set<Oid> going;
   for (const auto& [found, name] : doomed) going.insert(found.oid);
   Dropper dropper(change, std::move(going), cascade);
-  for (const auto& [found, name] : doomed) dropper.drop(found, name);
-  dropper.check_dependents();
+  for (const auto& [found, name] : doomed) dropper.add(found, name);
+  dropper.drop_all();
 }
 
 void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement) {
@@ -198,8 +236,9 @@ void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statemen
   const Catalog& locked = change.catalog();
   for (const Sequence& sequence : restarted) change.require_owner(sequence, "sequence");
   for (const Oid oid : emptied) {
+    const SchemaChange::Round round(change);
     Table table = *locked.find_table(oid);
-    change.runtime.key_checks.require_none_deferred(table, "TRUNCATE");
+    change.runtime.require_unused(table, "TRUNCATE");
     change.drop_tree(std::exchange(table.tree, change.create_tree()), table.name);
     for (Index& index : table.indexes) {
       if (!index.primary) change.drop_tree(index.tree);
@@ -209,6 +248,7 @@ void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statemen
     change.save(table);
   }
   for (Sequence& sequence : restarted) {
+    const SchemaChange::Round round(change);
     renew_sequence(change, sequence, std::nullopt);
     change.save(sequence);
   }

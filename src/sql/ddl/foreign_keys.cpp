@@ -303,7 +303,7 @@ void TableEditor::verify_foreign_keys() {
 
 void drop_foreign_keys_of(SchemaChange& change, Oid oid, const std::set<Oid>& going, bool cascade) {
   const Table& table = *change.catalog().tables.at(oid);
-  change.runtime.key_checks.require_none_deferred(table, "DROP TABLE");
+  change.runtime.require_unused(table, "DROP TABLE");
   std::vector<Oid> staying = table.children;
   std::erase_if(staying, [&](Oid child) { return going.contains(child); });
   const auto doomed = [oid](const ForeignKey& key) { return key.parent == oid; };

@@ -114,6 +114,7 @@ class Grant {
   }
 
   void on_relation(const QualifiedName& name, bool as_sequence) {
+    const SchemaChange::Round round(change_);
     const auto found = change_.lock(name, txn::LockMode::kRead);
     if (!found) throw change_.missing_relation(name);
     if (found->kind == RelationKind::kSequence)

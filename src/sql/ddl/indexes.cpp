@@ -3,6 +3,7 @@
 
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
+#include "sql/expr/function.h"
 
 namespace tideline::sql {
 namespace {
@@ -70,6 +71,8 @@ void check_key_part(const KeyPart& part) {
 
 void require_immutable(const StoredExpr& expr) {
   if (!expr || expr.bound->volatility == Volatility::kImmutable) return;
+  if (any_node(*expr.bound, [](const Expr& node) { return function_name(node) == kDomainCheck; }))
+    throw unsupported("a cast to a domain in an index");
   throw SqlError(kInvalidObjectDefinition,
                  "functions in an index's expression or predicate must be marked IMMUTABLE");
 }
@@ -182,6 +185,8 @@ void TableEditor::adopt_index(const PgQuery__Constraint& constraint) {
   require_new_constraint(index->name);
   index->constraint_oid = change_.new_oid();
   if (constraint.contype != PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY) return;
+  if (index->nulls_not_distinct)
+    throw SqlError(sqlstate::kInvalidTableDefinition, "primary keys cannot use NULLS NOT DISTINCT indexes");
   Index adopted = *index;
   make_primary(adopted);
   change_.drop_tree(adopted.tree);

@@ -164,6 +164,8 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
     }
     const StoredRole& role = find_role(change, *node->role_spec);
     if (role.oid == change.user().oid) throw SqlError(kObjectInUse, "current user cannot be dropped");
+    // Whoever gives it an object or a privilege holds this weakly.
+    must(change.runtime.transaction.lock_table(role.oid, txn::LockMode::kExclusive));
     require_unused(change.catalog().tables, role);
     require_unused(change.catalog().sequences, role);
     require_unused(change.catalog().views, role);

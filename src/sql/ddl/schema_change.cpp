@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/task.h"
 #include "sql/catalog/view.h"
 #include "sql/plan/planner.h"
 #include "sql/types/text.h"
@@ -46,13 +47,21 @@ std::uint16_t require_column(const Table& table, const std::string& name) {
 }
 
 const Catalog& SchemaChange::catalog() {
+  constexpr std::size_t kBytesPerName = 400;  // With its share of the other maps and the records.
+  count_step();
   const CatalogPtr& latest = runtime.latest_catalog();
-  if (seen_.empty() || seen_.back() != latest) seen_.push_back(latest);
+  if (seen_.empty() || seen_.back().first != latest) {
+    // Only the one that this outdates is kept for this statement alone.
+    if (!seen_.empty()) seen_.back().second.resize(seen_.back().first->names.size() * kBytesPerName);
+    seen_.emplace_back(latest, MemoryCharge(runtime.memory));
+  }
   return *latest;
 }
 
 void SchemaChange::require_owner(const Object& object, std::string_view kind) {
   if (user().superuser || user().oid == object.owner) return;
+  const auto& schemas = catalog().schemas;
+  if (is_drop && schemas.contains(object.schema) && schemas.at(object.schema)->owner == user().oid) return;
   throw SqlError(sqlstate::kInsufficientPrivilege, "must be owner of {} {}", kind, object.name);
 }
 
@@ -76,6 +85,26 @@ void SchemaChange::rely_on(Oid schema_or_type) {
   if (type == nullptr && !catalog().schemas.contains(schema_or_type))
     throw SqlError(sqlstate::kUndefinedObject, "a schema or a type that this needs was dropped concurrently");
   if (type != nullptr) rely_on(type->base_domain);
+}
+
+void SchemaChange::rely_on_others(const Object& object, std::set<Oid> relations) {
+  std::set<Oid> needed = std::move(relations);
+  needed.insert(object.owner);
+  for (const auto& [grantee, held] : object.grants) needed.insert(grantee);
+  for (const Oid oid : needed) {
+    if (oid < kFirstUserOid || !relied_on_.insert(oid).second) continue;
+    must(runtime.transaction.lock_table(oid, txn::LockMode::kRead));
+    const Catalog& now = catalog();
+    if (now.find_role(oid) != nullptr || now.name_of(oid)) continue;
+    // What it needed before is on its way out with it, or was lost by an earlier release.
+    const Object* before = find_object_with_oid(now, object.oid);
+    const Table* table = now.find_table(object.oid);
+    if ((before != nullptr && (before->owner == oid || before->grants.contains(oid))) ||
+        (table != nullptr && uses_relation(*table, oid)))
+      continue;
+    throw SqlError(sqlstate::kUndefinedObject,
+                   "a role or a relation that this needs was dropped concurrently");
+  }
 }
 
 NamedType SchemaChange::use_type(const PgQuery__TypeName& name) {
@@ -134,6 +163,7 @@ void SchemaChange::lock_for_long(Oid relation) {
 }
 
 void SchemaChange::lock(Oid relation, txn::LockMode mode) {
+  runtime.check_interrupts();
   must(runtime.transaction.lock_table(kLongWorkLock | relation, txn::LockMode::kRead));
   must(runtime.transaction.lock_table(relation, mode, patience_));
   must(runtime.transaction.lock_table(kDefinitionLock | relation, txn::LockMode::kExclusive));
@@ -149,9 +179,9 @@ std::optional<RelationName> SchemaChange::lock(const QualifiedName& name, txn::L
   for (Oid locked = 0;;) {
     const RelationName* found = runtime.resolve(catalog(), name.schema, name.name);
     if (found == nullptr) return std::nullopt;
-    if (found->table == locked) return *found;
-    locked = found->table;
-    // Nobody may keep others waiting for a relation that he could not change.
+    const bool has_lock = std::exchange(locked, found->table) == found->table;
+    // Nobody may keep others waiting for a relation that he could not change. It may change hands in the
+    // wait.
     if (const Table* table = catalog().find_table(locked)) {
       if (!runtime.may(catalog(), *table, privilege::kTruncate)) require_owner(*table, "table");
     } else if (const Sequence* sequence = catalog().find_sequence(locked)) {
@@ -159,6 +189,7 @@ std::optional<RelationName> SchemaChange::lock(const QualifiedName& name, txn::L
     } else if (const View* view = find_view(catalog(), locked)) {
       require_owner(*view, "view");
     }
+    if (has_lock) return *found;
     lock(locked, mode);
   }
 }
@@ -181,13 +212,13 @@ Sequence SchemaChange::lock_sequence(const QualifiedName& name) {
   return *catalog().find_sequence(found->oid);
 }
 
-std::vector<Sequence> SchemaChange::lock_owned_sequences(Oid table) {
+std::vector<Sequence> SchemaChange::lock_owned_sequences(const std::set<Oid>& tables) {
   std::vector<Sequence> owned;
   for (const auto& [oid, sequence] : catalog().sequences) {
-    if (sequence->owning_table != table) continue;
+    if (!tables.contains(sequence->owning_table)) continue;
     lock(oid, txn::LockMode::kExclusive);
     const Sequence* now = catalog().find_sequence(oid);
-    if (now != nullptr && now->owning_table == table) owned.push_back(*now);
+    if (now != nullptr && tables.contains(now->owning_table)) owned.push_back(*now);
   }
   return owned;
 }

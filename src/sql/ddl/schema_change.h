@@ -23,12 +23,28 @@ struct QualifiedName {
 // A key is both a relation and a constraint.
 enum class NameOf : std::uint8_t { kRelation, kConstraint, kKey };
 
+// Those that its defaults and checks name.
+[[nodiscard]] std::set<Oid> relations_used_by(const Table& table);
+
 class SchemaChange {
  public:
-  explicit SchemaChange(Runtime& session)
-      : runtime(session), writer_(session.transaction, session.services.outdated_standby) {}
+  explicit SchemaChange(Runtime& session) : runtime(session), writer_(session.transaction) {}
 
-  // The newest, with this transaction's changes. Stays valid as long as this object.
+  // One round of a loop that changes many objects. The catalogs that were first seen in it end with it.
+  class Round {
+   public:
+    explicit Round(SchemaChange& change) : change_(change), kept_(change.seen_.size()) {}
+    Round(const Round&) = delete;
+    Round& operator=(const Round&) = delete;
+    ~Round() { change_.seen_.resize(kept_); }
+
+   private:
+    SchemaChange& change_;
+    std::size_t kept_;
+  };
+
+  // The newest, with this transaction's changes: after each it is loaded anew. Stays valid as long as this
+  // object, or the present Round.
   const Catalog& catalog();
   const StoredRole& user() { return runtime.role(catalog()); }
   void require_owner(const Object& object, std::string_view kind);
@@ -60,7 +76,8 @@ class SchemaChange {
   // A copy to edit. Throws unless it exists, and is of this kind.
   Table lock_table(const QualifiedName& name, txn::LockMode mode);
   Sequence lock_sequence(const QualifiedName& name);
-  std::vector<Sequence> lock_owned_sequences(Oid table);
+  std::vector<Sequence> lock_owned_sequences(const std::set<Oid>& tables);
+  std::vector<Sequence> lock_owned_sequences(Oid table) { return lock_owned_sequences(std::set{table}); }
 
   // Gives the new relation's oid. Throws 42P07.
   Oid claim(Oid schema, const std::string& name);
@@ -78,6 +95,11 @@ class SchemaChange {
   template <class T>
   void save(const T& object) {
     if constexpr (std::derived_from<T, Object>) rely_on(object.schema);
+    if constexpr (std::same_as<T, Table>) {
+      rely_on_others(object, relations_used_by(object));
+    } else if constexpr (std::derived_from<T, Object>) {
+      rely_on_others(object, {});
+    }
     if constexpr (requires { types_used_by(object); }) {
       for (const Oid type : types_used_by(object)) rely_on(type);
     }
@@ -92,12 +114,16 @@ class SchemaChange {
   [[nodiscard]] SqlError missing_relation(const QualifiedName& name);
 
   Runtime& runtime;
+  bool is_drop = false;  // Then the owner of a schema counts as the owner of what it holds.
 
  private:
+  // As rely_on(), for its owner, its grantees and these relations.
+  void rely_on_others(const Object& object, std::set<Oid> relations);
+
   CatalogWriter writer_;
   Duration patience_{};
   std::set<Oid> locked_;
-  std::vector<CatalogPtr> seen_;
+  std::vector<std::pair<CatalogPtr, MemoryCharge>> seen_;
   std::set<std::pair<Oid, std::string>> claimed_;
   std::set<Oid> relied_on_;
 };

@@ -59,7 +59,7 @@ void check_storage_options(NodeList options, bool of_table) {
 
 TableEditor::TableEditor(SchemaChange& change, Table table, std::string_view action)
     : change_(change), before_(table), table_(std::move(table)) {
-  change.runtime.key_checks.require_none_deferred(table_, action);
+  change.runtime.require_unused(table_, action);
   for (const Column& column : table_.columns)
     sources_.push_back(make_column(column.type, static_cast<std::uint32_t>(sources_.size())));
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/plan/view_notes.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/text.h"
 
@@ -62,27 +63,47 @@ bool lock_what_it_needs(SchemaChange& change, const View& view) {
   return std::ranges::all_of(view.needs(), [&](Oid oid) { return record(seen, oid) == record(latest, oid); });
 }
 
+std::vector<OutputColumn> bind_query(Runtime& runtime, const Node& query, ViewNotes& notes) {
+  Execution execution(runtime);
+  execution.catalog = runtime.shared_catalog();
+  ParameterTypes no_parameters;
+  const Planning planning{.execution = execution,
+                          .parameters = no_parameters,
+                          .is_top = false,
+                          .defines_view = true,
+                          .view_notes = &notes};
+  return plan_select(planning, *query.select_stmt, nullptr).query->columns;
+}
+
+// Binds what is to be stored, and compares that with what was written.
+void require_same_meaning(Runtime& runtime, const View& view, const ViewNotes& written,
+                          const std::vector<OutputColumn>& columns) {
+  try {
+    const Script stored(view_query(view, runtime), runtime.memory);
+    ViewNotes notes(runtime, stored.text(), stored.text());
+    if (std::ranges::equal(bind_query(runtime, *stored.statements()[0], notes), columns, {},
+                           &OutputColumn::type, &OutputColumn::type) &&
+        notes.means_the_same(written))
+      return;
+  } catch (SqlError& error) {
+    error.location = -1;  // It is not in the client's text.
+    throw;
+  }
+  throw unsupported(
+      fmt::format("the query of view \"{}\", which cannot be kept with the same meaning,", view.name));
+}
+
 View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStmt& statement) {
   Runtime& runtime = change.runtime;
   for (;;) {
     (void)runtime.take_snapshot();
-    Execution execution(runtime);
-    execution.catalog = runtime.shared_catalog();
-    ParameterTypes no_parameters;
     ViewNotes notes(runtime, runtime.statement_text, query_of_view(runtime.statement_text, statement));
-    const Planning planning{.execution = execution,
-                            .parameters = no_parameters,
-                            .is_top = false,
-                            .defines_view = true,
-                            .view_notes = &notes};
+    const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, notes);
     View view = before;
-    name_columns(view, plan_select(planning, *statement.query->select_stmt, nullptr).query->columns,
-                 strings_of(NODES(statement, aliases)));
+    name_columns(view, columns, strings_of(NODES(statement, aliases)));
     notes.fill(view, *statement.query);
     if (lock_what_it_needs(change, view)) {
-      // What is stored must give the same columns again.
-      QueryScope reader({.execution = execution, .parameters = no_parameters, .defines_view = true}, nullptr);
-      (void)add_view(reader, view);
+      require_same_meaning(runtime, view, notes, columns);
       return view;
     }
     if (runtime.mode.repeatable())
@@ -94,6 +115,9 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__ViewStmt& statement = *node.view_stmt;
   refuse_other_fields(statement.base, {"view", "aliases", "query", "replace"});
+  if (const PgQuery__WithClause* with = statement.query->select_stmt->with_clause;
+      with != nullptr && with->location < 0)
+    throw unsupported("CREATE RECURSIVE VIEW");
   QualifiedName name(change.runtime, *statement.view);
   const Oid schema = change.schema_to_create_in(name.schema);
   name.schema = schema_name(change.catalog(), schema);
@@ -173,8 +197,13 @@ void set_owner(SchemaChange& change, const Node& node) {
       lock_view(change, {change.runtime, *statement.relation}, statement.missing_ok != 0);
   if (!view) return;
   for (const Node* command : NODES(statement, cmds)) {
-    if (command->alter_table_cmd->subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
-      if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) throw wrong_kind(view->name, "table");
+    const PgQuery__AlterTableType action = command->alter_table_cmd->subtype;
+    if (action != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
+      const bool suits_views = action == PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault ||
+                               action == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+                               action == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions;
+      if (!suits_views && statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_VIEW)
+        throw wrong_kind(view->name, "table");
       throw unsupported("this form of ALTER VIEW");
     }
     view->owner = new_owner(change, *command->alter_table_cmd->newowner);
@@ -233,6 +262,7 @@ void drop_view(SchemaChange& change, Oid view) {
   for (std::vector<Oid> doomed{view}; !doomed.empty();) {
     const Oid oid = doomed.back();
     doomed.pop_back();
+    const SchemaChange::Round round(change);
     change.lock(oid, txn::LockMode::kExclusive);
     const View* now = find_view(change.catalog(), oid);
     if (now == nullptr) continue;

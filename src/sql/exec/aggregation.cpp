@@ -23,14 +23,14 @@ class Aggregation final : public Operator {
       : Operator(slots, std::move(input)),
         keys_(std::move(keys)),
         grouped_input_(grouped_input || keys_.empty()),
-        table_(workspace(), runtime()),
-        overflow_(workspace(), runtime()) {
+        table_(workspace(), overseer()),
+        overflow_(workspace(), overseer()) {
     width_ = keys_.size();
     for (const Assignment& key : keys_) key_slots_.push_back(key.slot);
     for (Assignment& call : calls) {
       const Expr& expr = *call.value;
       auto sorter =
-          expr.distinct || !expr.order.empty() ? std::make_unique<Sorter>(workspace(), runtime()) : nullptr;
+          expr.distinct || !expr.order.empty() ? std::make_unique<Sorter>(workspace(), overseer()) : nullptr;
       hashable_ = hashable_ && !sorter && !collects(expr);
       current_.push_back(make_accumulator(expr));
       aggregates_.push_back(

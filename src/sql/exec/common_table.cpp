@@ -83,7 +83,7 @@ class RecursiveUnion final : public Operator {
   RecursiveUnion(Slots& slots, Recursion plan)
       : Operator(slots),
         plan_(std::move(plan)),
-        rounds_{{{workspace(), runtime()}, {workspace(), runtime()}}} {}
+        rounds_{{{workspace(), overseer()}, {workspace(), overseer()}}} {}
 
   void open() override {
     forget();
@@ -154,7 +154,7 @@ class RecursiveUnion final : public Operator {
 Spool::Spool(QueryPtr query, bool writes)
     : query_(std::move(query)),
       writes_(writes),
-      rows_(query_->slots.execution.runtime.services.workspace, query_->slots.execution.runtime) {}
+      rows_(query_->slots.execution.runtime().services.workspace, query_->slots.execution.overseer()) {}
 
 void Spool::restart(const EvalContext& outer) {
   outer_ = &outer;

@@ -1,5 +1,6 @@
 // A planned statement is a tree of operators that is opened again for each execution, so that a
-// prepared statement allocates nothing once it is warm. It belongs to one session.
+// prepared statement allocates nothing once it is warm. Each execution may be another session's, so no part
+// of a plan keeps anything of a session past close(): it asks its Execution.
 #pragma once
 
 #include <memory>
@@ -10,8 +11,8 @@
 
 namespace tideline::sql {
 
+struct BoundView;
 class Query;
-class Script;
 class Subquery;
 class TableScan;
 
@@ -34,22 +35,33 @@ class Assumptions {
 
 // What all parts of one statement share.
 struct Execution {
+ private:
+  struct Borrower final : Overseer {
+    Borrower(Runtime& session, MemoryAccount* account) : runtime(&session) { memory = account; }
+    void check_interrupts() override { runtime->check_interrupts(); }
+
+    Runtime* runtime;
+  };
+
+  // First, as all else may be charged to it.
+  MemoryAccount account_;
+  Borrower session_;
+  txn::Transaction* transaction_;
+
+ public:
   struct TableUse {
     const Table* table;
     txn::LockMode mode;
   };
 
-  struct Permission {
-    const Object* relation;
-    Privileges any_of;
-    Oid role;  // A view's owner, or the session's.
-  };
-
-  // A row that parameters alone name by its primary key, or the place of a new one in any index.
+  // A row that parameters alone name by a unique key, or the place of a new one in any index.
   struct KnownRow {
+    // Whether it takes little work, and nothing but the parameters.
+    [[nodiscard]] static bool can_hold(const Expr& value);
+
     const Table* table;
     const Index* key;
-    std::vector<std::uint32_t> parameters;  // For the first parts of the key.
+    std::vector<ExprPtr> values;  // For the first parts of the key.
   };
 
   explicit Execution(Runtime& session);
@@ -59,7 +71,14 @@ struct Execution {
   Execution& operator=(const Execution&) = delete;
   ~Execution();
 
-  [[nodiscard]] txn::Transaction& transaction() const { return transaction_; }
+  // Before an execution. Until then, an idle plan belongs to no session.
+  void lend_to(Runtime& session);
+
+  [[nodiscard]] Runtime& runtime() const { return *session_.runtime; }
+  [[nodiscard]] txn::Transaction& transaction() const { return *transaction_; }
+  // These two last as long as the plan, and stand for whichever session has it.
+  [[nodiscard]] MemoryAccount* memory() const { return session_.memory; }
+  [[nodiscard]] Overseer& overseer() { return session_; }
   // Call for each row.
   void tick() {
     if (--ticks_left_ == 0) [[unlikely]]
@@ -67,6 +86,7 @@ struct Execution {
   }
   // Queries may read one another through WITH and views, to any depth, and all work on them is by recursion.
   void mark_stack() { stack_start_ = static_cast<const char*>(__builtin_frame_address(0)); }
+  void share_stack(const Execution& caller) { stack_start_ = caller.stack_start_; }
   void check_stack() const {
     if (stack_start_ - static_cast<const char*>(__builtin_frame_address(0)) > kMostStackBytes) [[unlikely]]
       refuse_depth();
@@ -92,14 +112,12 @@ struct Execution {
   // Then it is better to plan again than to keep the plan.
   [[nodiscard]] bool has_large_buffers() const { return buffers_.bytes() > kMiB; }
 
-  Runtime& runtime;
-
   // Set by planning.
   CatalogPtr catalog;
   std::vector<TableUse> tables;
-  std::vector<Permission> permissions;
+  std::vector<TreeId> written_indexes;
   std::vector<KnownRow> known_rows;
-  std::vector<std::shared_ptr<const Script>> view_queries;
+  std::vector<std::shared_ptr<const BoundView>> views;
   std::vector<std::unique_ptr<StatementPart>> parts;  // Each after those inside it.
   std::vector<Subquery*> subqueries;                  // Some of those.
   std::unique_ptr<Assumptions> assumptions;           // Null if there are none.
@@ -115,22 +133,38 @@ struct Execution {
   const Value* parameters = nullptr;
   std::uint64_t rows_written = 0;
   bool skipped_rows = false;
+  std::uint32_t checks = 0;  // For interrupts: a measure of its work that no waiting adds to.
 
  private:
   static constexpr std::uint32_t kTicksPerCheck = 256;
   static constexpr std::size_t kUnchargedBytes = 4 * kKiB;
+  // The rest of 8 MiB is for one query level, whose syntax and expressions have limits of their own.
   static constexpr std::ptrdiff_t kMostStackBytes = 5 * kMiB;
 
   [[noreturn]] static void refuse_depth();
   void check_interrupts();
   void grow(Bytes& buffer, std::size_t more);
 
-  txn::Transaction& transaction_;
   const char* stack_start_ = nullptr;
   MemoryCharge plan_memory_;
-  MemoryCharge buffers_{runtime.memory};
+  MemoryCharge buffers_{memory()};
   std::uint32_t ticks_per_check_ = kTicksPerCheck;
   std::uint32_t ticks_left_ = kTicksPerCheck;
+};
+
+// For its lifetime, names and privileges are those of another role. Zero changes nothing.
+class ActingRole {
+ public:
+  ActingRole(Runtime& runtime, Oid role) : runtime_(runtime), own_(runtime.role_oid) {
+    if (role != 0) runtime.role_oid = role;
+  }
+  ActingRole(const ActingRole&) = delete;
+  ActingRole& operator=(const ActingRole&) = delete;
+  ~ActingRole() { runtime_.role_oid = own_; }
+
+ private:
+  Runtime& runtime_;
+  Oid own_;
 };
 
 using Slot = std::uint32_t;
@@ -148,7 +182,7 @@ class Slots {
     return static_cast<Slot>(values_.size() - count);
   }
   void start(const EvalContext* outer) {
-    context_ = {&execution.runtime, nullptr, values_.data(), execution.parameters, outer};
+    context_ = {&execution.runtime(), nullptr, values_.data(), execution.parameters, outer};
   }
 
   Value& operator[](Slot slot) { return values_[slot]; }
@@ -181,7 +215,7 @@ class Slots {
  private:
   std::vector<Value> values_;
   EvalContext context_;
-  Arena scratch_{execution.runtime.memory};
+  Arena scratch_{execution.memory()};
 };
 
 // The making of a helper thread's copy of some operators: see gather.h.
@@ -225,9 +259,10 @@ class Operator {
   static bool is_shareable(const ExprPtr& expr) { return !expr || !contains(*expr, ExprKind::kSubquery); }
   void tick() const { execution().tick(); }
   [[nodiscard]] Operator& input() const { return *input_; }
-  [[nodiscard]] Runtime& runtime() const { return slots_.execution.runtime; }
+  [[nodiscard]] Runtime& runtime() const { return slots_.execution.runtime(); }
   [[nodiscard]] Workspace& workspace() const { return runtime().services.workspace; }
-  [[nodiscard]] MemoryAccount* memory() const { return runtime().memory; }
+  [[nodiscard]] MemoryAccount* memory() const { return execution().memory(); }
+  [[nodiscard]] Overseer& overseer() const { return execution().overseer(); }
 
  private:
   Slots& slots_;
@@ -240,6 +275,7 @@ struct OutputColumn {
   Type type;
   Oid table = 0;  // Where a plain column comes from.
   std::int16_t column_number = 0;
+  Oid domain = 0;  // Whose base `type` is.
 };
 
 // One level of a statement: operators, and the expressions that make its output.
@@ -254,6 +290,7 @@ class Query {
     root->open();
   }
   bool next() {
+    slots.execution.check_stack();
     if (!root->next()) return false;
     arena_.reset();
     for (std::size_t i = 0; i < row_.size(); ++i) row_[i] = slots.evaluate(*outputs[i], arena_);
@@ -272,7 +309,7 @@ class Query {
 
  private:
   std::vector<Value> row_;
-  Arena arena_{slots.execution.runtime.memory};
+  Arena arena_{slots.execution.memory()};
 };
 using QueryPtr = std::unique_ptr<Query>;
 

@@ -40,7 +40,7 @@ struct Stretch {
 // One thread's copy of the operators, reading with the statement's snapshot.
 struct Helper {
   explicit Helper(Slots& original)
-      : transaction(original.execution.runtime.services.database),
+      : transaction(original.execution.runtime().services.database),
         execution(original.execution, transaction),
         slots(execution) {
     execution.snapshot = transaction.share(original.execution.transaction(), original.execution.snapshot);
@@ -124,7 +124,7 @@ class Team {
   void work(Helper& helper) {
     helper.execution.mark_stack();
     while (Stretch* stretch = take_stretch(helper)) {
-      Chunk chunk(helper.execution.runtime.memory);
+      Chunk chunk(helper.execution.memory());
       std::exception_ptr failure;
       try {
         read(helper, *stretch, chunk);
@@ -153,7 +153,7 @@ class Team {
   }
 
   void read(Helper& helper, Stretch& stretch, Chunk& chunk) {
-    helper.execution.runtime.check_interrupts();
+    helper.execution.runtime().check_interrupts();
     helper.driver->confine({stretch.from, stretch.until});
     for (helper.root->open(); helper.root->next();) {
       if (chunk.rows++ == 0)
@@ -171,7 +171,7 @@ class Team {
     std::unique_lock lock(mutex_);
     room_.wait(lock, [&] { return stopped_ || stretch.chunks.size() < kChunksPerStretch; });
     if (!stopped_) stretch.chunks.push_back(std::move(chunk));
-    chunk = Chunk(helper.execution.runtime.memory);
+    chunk = Chunk(helper.execution.memory());
     if (&stretch == &stretches_.front()) rows_.notify_one();
   }
 

@@ -16,7 +16,7 @@ class GroupTable {
  public:
   using Group = const char*;
 
-  GroupTable(Workspace& workspace, Environment& session) : grant_(workspace, session) {}
+  GroupTable(Workspace& workspace, Overseer& session) : grant_(workspace, session) {}
   GroupTable(const GroupTable&) = delete;
   GroupTable& operator=(const GroupTable&) = delete;
   ~GroupTable() { clear(); }

@@ -22,7 +22,7 @@ bool next_match(Slots& slots, const Lookup::Plan& plan, Next next_with_key) {
 class Join final : public Operator {
  public:
   Join(Slots& slots, JoinPlan plan)
-      : Operator(slots), plan_(std::move(plan)), sorted_(workspace(), runtime()) {
+      : Operator(slots), plan_(std::move(plan)), sorted_(workspace(), overseer()) {
     if (plan_.sortable_for != nullptr) plan_.sortable_for->may_sort_probes = true;
   }
 

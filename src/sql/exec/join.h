@@ -22,7 +22,8 @@ class Lookup final : public Operator {
     SlotList kept;
   };
 
-  Lookup(Slots& slots, Plan plan) : Operator(slots), plan_(std::move(plan)), store_(workspace(), runtime()) {}
+  Lookup(Slots& slots, Plan plan)
+      : Operator(slots), plan_(std::move(plan)), store_(workspace(), overseer()) {}
 
   void open() override;
   bool next() override;

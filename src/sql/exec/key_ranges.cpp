@@ -28,11 +28,11 @@ bool AccessPath::all_values(const std::function<bool(const ExprPtr&)>& test) con
 
 KeyRanges::KeyRanges(Slots& slots, const AccessPath& path, Seek seek)
     : slots_(slots), path_(path), seek_(std::move(seek)), single_parts_(path.single_parts()) {
-  Runtime& runtime = slots.execution.runtime;
+  Execution& execution = slots.execution;
   for (const AccessPath::Part& part : std::span(path.parts).subspan(single_parts_)) {
     Level& level = levels_.emplace_back();
     if (part.kind == AccessPath::Part::kAnyOf)
-      level.list = std::make_unique<Sorter>(runtime.services.workspace, runtime);
+      level.list = std::make_unique<Sorter>(execution.runtime().services.workspace, execution.overseer());
   }
 }
 

@@ -11,11 +11,11 @@ bool same_key_value(TypeId type, Value left, Value right) {
   return compare(type, left, right) == 0;
 }
 
-KeyWatcher::KeyWatcher(Runtime& runtime, const Catalog& catalog, const Table& table)
-    : checks_(runtime.key_checks), table_(table) {
+KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
+    : execution_(execution), table_(table) {
   for (const ForeignKey& key : table.foreign_keys) as_child_.push_back({&key, table.oid, key.columns});
   for (const Oid child : table.children) {
-    for (const ForeignKey& key : catalog.tables.at(child)->foreign_keys) {
+    for (const ForeignKey& key : execution.catalog->tables.at(child)->foreign_keys) {
       if (key.parent == table.oid) as_parent_.push_back({&key, child, parent_columns(table, key)});
     }
   }
@@ -46,7 +46,8 @@ void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView ro
   if (watch.key->match_full ? nulls == std::ssize(watch.columns) : nulls > 0) return;
   values_.clear();
   pack(watch, row);
-  checks_.add(*watch.key, {{KeyEvent::kChildWritten, watch.child, watch.key->oid}, row_key, values_});
+  execution_.runtime().key_checks.add(
+      *watch.key, {{KeyEvent::kChildWritten, watch.child, watch.key->oid}, row_key, values_});
 }
 
 void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const Value* after) {
@@ -54,7 +55,7 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
   pack(watch, before);
   if (after != nullptr) pack(watch, after);
   const KeyEvent::Kind kind = after != nullptr ? KeyEvent::kParentUpdated : KeyEvent::kParentErased;
-  checks_.add(*watch.key, {{kind, watch.child, watch.key->oid}, {}, values_});
+  execution_.runtime().key_checks.add(*watch.key, {{kind, watch.child, watch.key->oid}, {}, values_});
 }
 
 void KeyWatcher::inserted(const Value* row, ByteView row_key) {

@@ -1,13 +1,13 @@
 // Tells the session's KeyChecks of those writes to one table that concern a foreign key.
 #pragma once
 
-#include "sql/exec/runtime.h"
+#include "sql/exec/execution.h"
 
 namespace tideline::sql {
 
 class KeyWatcher {
  public:
-  KeyWatcher(Runtime& runtime, const Catalog& catalog, const Table& table);
+  KeyWatcher(const Execution& execution, const Table& table);
 
   void limit_updates_to(const std::vector<bool>& assigned);
   [[nodiscard]] bool watches_updates() const;
@@ -29,7 +29,7 @@ class KeyWatcher {
   void add_for_child(const Watch& watch, const Value* row, ByteView row_key);
   void add_for_parent(const Watch& watch, const Value* before, const Value* after);
 
-  KeyChecks& checks_;
+  const Execution& execution_;
   const Table& table_;
   std::vector<Watch> as_parent_;
   std::vector<Watch> as_child_;

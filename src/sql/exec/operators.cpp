@@ -152,7 +152,7 @@ class Sort final : public Operator {
         keys_(std::move(keys)),
         kept_(std::move(kept)),
         presorted_(presorted),
-        sorter_(workspace(), runtime()) {}
+        sorter_(workspace(), overseer()) {}
 
   void expect_at_most(std::uint64_t rows) override { wanted_ = rows; }
   void open() override {

@@ -10,13 +10,6 @@ namespace {
 
 constexpr SqlState kRestrictViolation = "23001";
 
-const Index& referenced_index(const Table& parent, const ForeignKey& key) {
-  const auto index = std::ranges::find(parent.indexes, key.parent_index, &Index::oid);
-  if (index == parent.indexes.end())
-    throw SqlError(sqlstate::kDataCorrupted, "foreign key \"{}\" has lost its index", key.name);
-  return *index;
-}
-
 std::vector<bool> marked(const Table& table, std::span<const std::uint16_t> columns) {
   std::vector<bool> marks(table.columns.size());
   for (const std::uint16_t column : columns) marks[column] = true;
@@ -35,6 +28,13 @@ bool breaks_match_full(const ForeignKey& key, std::span<const Value> values) {
 }
 
 }  // namespace
+
+const Index& referenced_index(const Table& parent, const ForeignKey& key) {
+  const auto index = std::ranges::find(parent.indexes, key.parent_index, &Index::oid);
+  if (index == parent.indexes.end())
+    throw SqlError(sqlstate::kDataCorrupted, "foreign key \"{}\" has lost its index", key.name);
+  return *index;
+}
 
 std::vector<std::uint16_t> parent_columns(const Table& parent, const ForeignKey& key) {
   const Index& index = referenced_index(parent, key);
@@ -291,6 +291,7 @@ txn::Outcome Reference::update_child(txn::Row& row, TableWriter& writer, KeyActi
   new_row_ = row_;
   EvalContext context{&runtime_, &arena_, of_parent.data()};
   for (std::size_t i = 0; i < columns.size(); ++i) {
+    const ActingRole acting(runtime_, child_.owner);  // A default may draw from a sequence.
     ExprPtr value;
     if (action == KeyAction::kCascade) value = to_child_[i];
     if (action == KeyAction::kSetDefault) value = child_.columns[columns[i]].default_value.folded;

@@ -5,6 +5,8 @@
 
 namespace tideline::sql {
 
+[[nodiscard]] const Index& referenced_index(const Table& parent, const ForeignKey& key);
+
 inline constexpr SqlState kForeignKeyViolation = "23503";
 
 // The column of the parent that each of the key's columns refers to.

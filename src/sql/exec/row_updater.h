@@ -51,7 +51,7 @@ class RowUpdater {
   TableWriter& writer_;
   std::vector<ColumnAssignment> assignments_;
   std::vector<Value> after_;
-  Arena arena_{slots_.execution.runtime.memory};
+  Arena arena_{slots_.execution.memory()};
 };
 
 }  // namespace tideline::sql

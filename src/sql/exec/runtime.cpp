@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "sql/catalog/view.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/subquery.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
+namespace {
+
+constexpr Privileges kToDraw = privilege::kUsage | privilege::kUpdate;
+
+}  // namespace
 
 SqlError terminated() {
   return {sqlstate::kAdminShutdown, "terminating connection due to administrator command"};
@@ -22,7 +28,7 @@ Runtime::Runtime(Services& shared, Client& its_client, std::uint32_t session, st
       session_(session),
       killed_(std::move(killed)) {
   memory = &account;
-  transaction.on_delay([this] { client.send_overdue(); });
+  transaction.on_delay([this] { client.send_overdue(statement_started); });
 }
 
 bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
@@ -43,6 +49,11 @@ txn::Snapshot Runtime::take_snapshot() {
   mode.has_queried = true;
   if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
     refresh(statement_view_, snapshot);
+  if (mode.repeatable() && latest_catalog()->version > snapshot.catalog_version()) [[unlikely]] {
+    if (newer_rights_ != latest_view_.catalog) newer_rights_ = latest_view_.catalog;
+  } else if (newer_rights_) {
+    newer_rights_.reset();
+  }
   return snapshot;
 }
 
@@ -66,8 +77,22 @@ void Runtime::require_unchanged(const Catalog& seen, const Table& table) {
   }
 }
 
+const Catalog& Runtime::rights(const Catalog& in) const {
+  return newer_rights_ && newer_rights_->version > in.version ? *newer_rights_ : in;
+}
+
+const Object* Runtime::with_rights(const Catalog& in, const Object& object) const {
+  const Catalog& newest = rights(in);
+  return &newest == &in || object.oid < kFirstUserOid ? &object : find_object_with_oid(newest, object.oid);
+}
+
+Oid Runtime::owner_of(const Catalog& in, const Object& object) const {
+  const Object* now = with_rights(in, object);
+  return now != nullptr ? now->owner : role_oid;
+}
+
 const StoredRole& Runtime::role(const Catalog& in) const {
-  const StoredRole* found = in.find_role(role_oid);
+  const StoredRole* found = rights(in).find_role(role_oid);
   if (found == nullptr)
     throw SqlError(sqlstate::kInvalidAuthorization, "the role of this session was dropped");
   return *found;
@@ -75,20 +100,32 @@ const StoredRole& Runtime::role(const Catalog& in) const {
 
 bool Runtime::may(const Catalog& in, const Object& object, Privileges any_of) const {
   const StoredRole& user = role(in);
-  if (user.superuser || object.owner == user.oid) return true;
+  // Who lost what before an object was dropped is not known, so its own grants end with it.
+  const Object* now = with_rights(in, object);
+  if (user.superuser || (now != nullptr && now->owner == user.oid)) return true;
   Privileges held = user.reads_all ? privilege::kSelect : 0;
   if (user.writes_all) held |= privilege::kInsert | privilege::kUpdate | privilege::kDelete;
+  if (now == nullptr) return (held & any_of) != 0;
   for (const Oid grantee : {user.oid, kEveryRole}) {
-    if (const auto grant = object.grants.find(grantee); grant != object.grants.end()) held |= grant->second;
+    if (const auto grant = now->grants.find(grantee); grant != now->grants.end()) held |= grant->second;
   }
   return (held & any_of) != 0;
 }
 
 void Runtime::require(const Catalog& in, const Object& table, Privileges any_of) const {
   if (!may(in, table, any_of)) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}",
-                   in.views.contains(table.oid) ? "view" : "table", table.name);
+    std::string_view kind = in.views.contains(table.oid) ? "view" : "table";
+    if (in.sequences.contains(table.oid)) kind = "sequence";
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", kind, table.name);
   }
+}
+
+void Runtime::require_unused(const Table& table, std::string_view action) const {
+  if (has_cursor_on && has_cursor_on(table.oid)) {
+    throw SqlError("55006", "cannot {} \"{}\" because it is being used by active queries in this session",
+                   action, table.name);
+  }
+  key_checks.require_none_deferred(table, action);
 }
 
 void Runtime::require_writable(std::string_view action) const {
@@ -102,7 +139,7 @@ void Runtime::require_writable(std::string_view action) const {
 void Runtime::check_interrupts() {
   if (killed_.stop_requested()) throw terminated();
   must(transaction.check_interrupt());
-  if (current_task() == task_) client.send_overdue();  // Helpers come here too.
+  if (current_task() == task_) client.send_overdue(statement_started);  // Helpers come here too.
 }
 
 void Runtime::grow_plan(std::ptrdiff_t bytes) {
@@ -154,7 +191,7 @@ const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
     throw SqlError(sqlstate::kWrongObjectType, "\"{}\" is not a sequence", *name);
   }
   // Whoever may insert into a table may draw from its identity columns.
-  const bool through_table = sequence->for_identity && (any_of & privilege::kUsage) != 0 &&
+  const bool through_table = sequence->for_identity && any_of == kToDraw &&
                              may(latest, *latest.find_table(sequence->owning_table), privilege::kInsert);
   if (!through_table && !may(latest, *sequence, any_of)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}", sequence->name);
@@ -164,7 +201,7 @@ const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
 
 std::int64_t Runtime::next_value(Oid oid) {
   require_writable("nextval()");
-  const Sequence& sequence = open_sequence(oid, privilege::kUsage | privilege::kUpdate);
+  const Sequence& sequence = open_sequence(oid, kToDraw);
   const auto value = must(transaction.next_value(sequence.tree, sequence.rules));
   if (!value) {
     const bool rising = sequence.rules.increment > 0;

@@ -25,7 +25,6 @@ struct Services {
   txn::Database& database;
   CatalogCache catalogs;
   Workspace workspace;
-  std::function<std::string()> outdated_standby;  // See EngineOptions.
 };
 
 // What BEGIN and SET TRANSACTION choose.
@@ -58,10 +57,18 @@ class Runtime final : public Environment {
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
   void require_unchanged(const Catalog& seen, const Table& table);
 
+  // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
+  // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its
+  // rights.
+  [[nodiscard]] const CatalogPtr& newer_rights() const { return newer_rights_; }
+  // The session's own role for an object that has since been dropped.
+  [[nodiscard]] Oid owner_of(const Catalog& in, const Object& object) const;
   // The session's role; 28000 if it has been dropped.
   [[nodiscard]] const StoredRole& role(const Catalog& in) const;
   [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
   void require(const Catalog& in, const Object& table, Privileges any_of) const;
+  // Throws 55006 if the session has a cursor or deferred checks on it.
+  void require_unused(const Table& table, std::string_view action) const;
   void require_writable(std::string_view action) const;
 
   [[nodiscard]] bool may_in_schema(const Catalog& in, Oid schema, Privileges any_of) const;
@@ -118,6 +125,8 @@ class Runtime final : public Environment {
   TransactionMode mode;
   Settings settings;
   KeyChecks key_checks{*this};
+  std::function<bool(Oid table)> has_cursor_on;
+  Instant statement_started;
   std::string_view statement_text;  // In which the locations of the running statement lie.
   Execution* execution = nullptr;   // The statement that is running.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
@@ -132,6 +141,9 @@ class Runtime final : public Environment {
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
   [[nodiscard]] std::vector<Oid> schemas_meant(const Catalog& in, std::string_view schema) const;
+  [[nodiscard]] const Catalog& rights(const Catalog& in) const;
+  [[nodiscard]] const Object* with_rights(const Catalog& in,
+                                          const Object& object) const;  // Null once dropped.
   const Sequence& open_sequence(Oid oid, Privileges any_of);
   void send_notice(std::string_view severity, SqlState state, std::string message);
 
@@ -142,6 +154,7 @@ class Runtime final : public Environment {
   const void* const task_ = current_task();
   CatalogView statement_view_;
   CatalogView latest_view_;
+  CatalogPtr newer_rights_;
   std::uint64_t catalog_edits_ = 1;
   std::map<Oid, std::int64_t> sequence_values_;
   Oid last_sequence_ = 0;

@@ -14,7 +14,7 @@ class SetComparer final : public Operator {
       : Operator(slots),
         plan_(std::move(plan)),
         columns_(plan_.types.size()),
-        sorter_(workspace(), runtime()) {
+        sorter_(workspace(), overseer()) {
     std::iota(columns_.begin(), columns_.end(), plan_.first);
   }
 

@@ -15,7 +15,7 @@ bool tests_membership(const Expr& expr) {
 Subquery::Subquery(QueryPtr query, OuterReferences references)
     : query_(std::move(query)),
       references_(std::move(references)),
-      members_(query_->slots.execution.runtime.services.workspace, query_->slots.execution.runtime) {}
+      members_(query_->slots.execution.runtime().services.workspace, query_->slots.execution.overseer()) {}
 
 void Subquery::probe_first(QueryPtr probe, std::uint64_t tests) {
   probe_ = std::move(probe);

@@ -54,7 +54,7 @@ class Subquery final : public StatementPart {
   bool empty_ = true;
   bool has_null_ = false;
   Bytes key_;
-  Arena arena_{query_->slots.execution.runtime.memory};
+  Arena arena_{query_->slots.execution.memory()};
   std::size_t charged_ = 0;
 };
 

@@ -31,15 +31,17 @@ void mark_columns_to_write(const Table& table, std::vector<bool>& columns) {
   }
 }
 
-TableWriter::TableWriter(Execution& execution, const Table& table)
-    : execution_(execution), transaction_(execution.transaction()), table_(table) {
+TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(execution), table_(table) {
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
     if (table.columns[i].domain != 0) domain_columns_.push_back(static_cast<std::uint16_t>(i));
   }
-  for (const Index& index : table.secondary_indexes()) transaction_.leave_out_of_summaries(index.tree);
+  for (const Index& index : table.secondary_indexes()) {
+    transaction().leave_out_of_summaries(index.tree);
+    execution.written_indexes.push_back(index.tree);
+  }
   if (!table.foreign_keys.empty() || !table.children.empty())
-    keys_ = std::make_unique<KeyWatcher>(execution.runtime, *execution.catalog, table);
+    keys_ = std::make_unique<KeyWatcher>(execution, table);
 }
 
 void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
@@ -77,10 +79,11 @@ void TableWriter::validate(const Value* row) {
     fail_row(std::move(error), row);
   }
   arena_.reset();
-  EvalContext context{&execution_.runtime, &arena_, row};
+  EvalContext context{&execution_.runtime(), &arena_, row};
   // By the newest catalog: a domain can gain a constraint while its tables' records stay the same.
   for (const std::uint16_t column : domain_columns_) {
-    if (const CatalogPtr& latest = execution_.runtime.latest_catalog(); latest != domains_) domains_ = latest;
+    if (const CatalogPtr& latest = execution_.runtime().latest_catalog(); latest != domains_)
+      domains_ = latest;
     check_domain(*domains_, table_.columns[column].domain, row[column], context);
   }
   for (const Check& check : table_.checks) {
@@ -99,11 +102,11 @@ void TableWriter::prepare(const Value* row, bool with_key) {
   table_.codec.encode({row, table_.columns.size()}, value_);
   if (!with_key) return;
   key_.clear();
-  append_row_key(transaction_, table_, row, key_);
+  append_row_key(transaction(), table_, row, key_);
 }
 
 void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key) {
-  EvalContext context{&execution_.runtime, &arena_, row};
+  EvalContext context{&execution_.runtime(), &arena_, row};
   entry.build(index, context, row_key);
 }
 
@@ -120,12 +123,12 @@ TableWriter::Pending TableWriter::pending(const Index& index) const {
 
 txn::Insertion TableWriter::try_insert(const Index& index, txn::Row* existing) {
   const auto [tree, key, value] = pending(index);
-  return must(transaction_.try_insert(execution_.snapshot, tree, key, value, existing));
+  return must(transaction().try_insert(execution_.snapshot, tree, key, value, existing));
 }
 
 void TableWriter::insert_or_fail(const Index& index) {
   const auto [tree, key, value] = pending(index);
-  while (!must(transaction_.insert(execution_.snapshot, tree, key, value))) {
+  while (!must(transaction().insert(execution_.snapshot, tree, key, value))) {
     txn::Row owner;
     if (index.primary || find_owner(index, owner)) fail_duplicate(index, key);
   }
@@ -135,7 +138,7 @@ void TableWriter::insert_or_fail(const Index& index) {
 bool TableWriter::find_owner(const Index& index, txn::Row& owner) {
   const Pending wanted = pending(index);
   const auto newest = [&](TreeId tree, ByteView key, txn::Row& row) {
-    return must(transaction_.get_newest(execution_.snapshot, tree, key, row));
+    return must(transaction().get_newest(execution_.snapshot, tree, key, row));
   };
   if (index.primary) return newest(wanted.tree, wanted.key, owner);
   bool found = false;
@@ -151,7 +154,7 @@ bool TableWriter::find_owner(const Index& index, txn::Row& owner) {
 
 void TableWriter::insert_keyless_row() {
   if (table_.primary_key() != nullptr) return;
-  CHECK(must(transaction_.insert(execution_.snapshot, table_.tree, key_, value_)));
+  CHECK(must(transaction().insert(execution_.snapshot, table_.tree, key_, value_)));
 }
 
 void TableWriter::insert(const Value* row) {
@@ -173,7 +176,7 @@ bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::
 // duplicate in another index.
 bool TableWriter::insert_unless_arbitrated(const Value* row, Arbiters arbiters, txn::Row& existing) {
   prepare(row, true);
-  const txn::Savepoint before = transaction_.savepoint();
+  const txn::Savepoint before = transaction().savepoint();
   for (;; execution_.tick()) {
     txn::Insertion outcome = txn::Insertion::kDone;
     const auto blocks = [&](const Index* index) {
@@ -185,14 +188,14 @@ bool TableWriter::insert_unless_arbitrated(const Value* row, Arbiters arbiters, 
       insert_keyless_row();
       if (std::ranges::none_of(table_.indexes, blocks_too)) return true;
     } else if ((*arbiter)->primary || entry_.is_unique()) {
-      must(transaction_.rollback_to(before));  // Nothing is held while waiting for an arbiter.
+      must(transaction().rollback_to(before));  // Nothing is held while waiting for an arbiter.
       if ((*arbiter)->primary && outcome == txn::Insertion::kTaken) return false;
       if (find_owner(**arbiter, existing)) return false;
       continue;
     }
-    must(transaction_.rollback_to(before));
+    must(transaction().rollback_to(before));
     if (insert_in_order(row, arbiters)) return true;
-    must(transaction_.rollback_to(before));
+    must(transaction().rollback_to(before));
   }
 }
 
@@ -217,13 +220,13 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
   const bool moves = key_may_change_ && key_ != stored.key;
   if (!updated_indexes_.empty()) old_key_ = stored.key;
   const bool own =
-      keys_ && !stored.header.has(txn::RowHeader::kLockOnly) && transaction_.wrote(stored.header);
+      keys_ && !stored.header.has(txn::RowHeader::kLockOnly) && transaction().wrote(stored.header);
   const bool changes_keys = std::ranges::any_of(
       assigned_keys_, [&](std::uint16_t column) { return !identical(before[column], after[column]); });
   const txn::RowLock mode = changes_keys ? txn::RowLock::kUpdate : txn::RowLock::kNoKeyUpdate;
   const txn::Outcome outcome =
-      must(moves ? transaction_.erase(execution_.snapshot, table_.tree, stored, key_)
-                 : transaction_.update(execution_.snapshot, table_.tree, stored, value_, mode));
+      must(moves ? transaction().erase(execution_.snapshot, table_.tree, stored, key_)
+                 : transaction().update(execution_.snapshot, table_.tree, stored, value_, mode));
   if (outcome != txn::Outcome::kDone) return outcome;
   if (moves) insert_or_fail(table_.indexes[0]);
   for (const Index* index : updated_indexes_) {
@@ -236,7 +239,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
 }
 
 txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
-  const txn::Outcome outcome = must(transaction_.erase(execution_.snapshot, table_.tree, stored));
+  const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored));
   if (outcome != txn::Outcome::kDone) return outcome;
   arena_.reset();
   entry_.present = false;
@@ -252,7 +255,7 @@ void TableWriter::replace_entry(const Index& index, ByteView old_row_key) {
   if (old_entry_.present && !index.is_valid()) {
     retract_from_build(index, old_row_key);
   } else if (old_entry_.present &&
-             !must(transaction_.erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
+             !must(transaction().erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
     throw damaged_index(index);
   }
   if (entry_.present) insert_or_fail(index);
@@ -263,9 +266,9 @@ void TableWriter::replace_entry(const Index& index, ByteView old_row_key) {
 void TableWriter::retract_from_build(const Index& index, ByteView row_key) {
   const txn::Snapshot& snapshot = execution_.snapshot;
   const bool inserted =
-      must(transaction_.insert(snapshot, index.tree, old_entry_.key, old_entry_.value, &found_entry_));
+      must(transaction().insert(snapshot, index.tree, old_entry_.key, old_entry_.value, &found_entry_));
   if (inserted || row_key_of(index, found_entry_) == row_key)
-    must(transaction_.erase_key(snapshot, index.tree, old_entry_.key));
+    must(transaction().erase_key(snapshot, index.tree, old_entry_.key));
 }
 
 bool TableWriter::can_defer_inserts() const {
@@ -282,7 +285,8 @@ bool TableWriter::can_defer_erasures(const Table& table) {
 }
 
 TableWriter::Deferred& TableWriter::deferred() {
-  if (!deferred_) deferred_.reset(new Deferred{{}, {execution_.runtime, table_}});  // NOLINT(*-owning-memory)
+  if (!deferred_)
+    deferred_.reset(new Deferred{{}, {execution_.runtime(), table_}});  // NOLINT(*-owning-memory)
   return *deferred_;
 }
 
@@ -323,7 +327,7 @@ void TableWriter::defer_erase(ByteView key, const txn::RowHeader& version, const
 
 void TableWriter::flush(const WriteBuffer::Fallback& redo) {
   if (!deferred_) return;
-  deferred_->rows.flush(execution_.runtime, execution_.snapshot, table_.tree,
+  deferred_->rows.flush(execution_.runtime(), execution_.snapshot, table_.tree,
                         [&](std::size_t row, const txn::BatchWrite& write) {
                           if (write.action != txn::BatchWrite::kInsert) deferred_->entries.withdraw(row);
                           redo(row, write);
@@ -332,7 +336,7 @@ void TableWriter::flush(const WriteBuffer::Fallback& redo) {
 }
 
 void TableWriter::insert_deferred(const txn::BatchWrite& write) {
-  if (must(transaction_.insert(execution_.snapshot, table_.tree, write.key, write.value))) return;
+  if (must(transaction().insert(execution_.snapshot, table_.tree, write.key, write.value))) return;
   fail_duplicate(table_.indexes.at(0), write.key);
 }
 
@@ -348,9 +352,9 @@ void TableWriter::release_buffers() noexcept {
 void TableWriter::fail_duplicate(const Index& index, ByteView key) const {
   SqlError error(sqlstate::kUniqueViolation, "duplicate key value violates unique constraint \"{}\"",
                  index.name);
-  if (execution_.runtime.may(*execution_.catalog, table_, privilege::kSelect)) {
+  if (execution_.runtime().may(*execution_.catalog, table_, privilege::kSelect)) {
     error.detail =
-        fmt::format("Key {} already exists.", describe_key(table_, index, key, execution_.runtime));
+        fmt::format("Key {} already exists.", describe_key(table_, index, key, execution_.runtime()));
   }
   error.table = table_.name;
   error.constraint = index.name;
@@ -360,10 +364,10 @@ void TableWriter::fail_duplicate(const Index& index, ByteView key) const {
 void TableWriter::fail_row(SqlError error, const Value* row) const {
   constexpr std::size_t kShownBytes = 64;
   error.table = table_.name;
-  if (execution_.runtime.may(*execution_.catalog, table_, privilege::kSelect)) {
+  if (execution_.runtime().may(*execution_.catalog, table_, privilege::kSelect)) {
     std::string values;
     for (std::size_t i = 0; i < table_.columns.size(); ++i) {
-      const std::string text = to_text(table_.columns[i].type.id, row[i], execution_.runtime);
+      const std::string text = to_text(table_.columns[i].type.id, row[i], execution_.runtime());
       values.append(i == 0 ? "" : ", ").append(clip_to_bytes(text, kShownBytes));
       if (text.size() > kShownBytes) values += "...";
     }

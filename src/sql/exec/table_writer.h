@@ -59,6 +59,7 @@ class TableWriter {
     DeferredEntries entries;
   };
 
+  [[nodiscard]] txn::Transaction& transaction() const { return execution_.transaction(); }
   Deferred& deferred();
   void prepare(const Value* row, bool with_key);
   void validate(const Value* row);
@@ -80,7 +81,6 @@ class TableWriter {
   [[noreturn]] void fail_row(SqlError error, const Value* row) const;
 
   Execution& execution_;
-  txn::Transaction& transaction_;
   const Table& table_;
   std::vector<std::uint16_t> required_columns_;
   std::vector<std::uint16_t> domain_columns_;

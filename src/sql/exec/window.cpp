@@ -61,7 +61,7 @@ class BufferedAggregate final : public RunningAggregate {
   BufferedAggregate(Slots& slots, OperatorPtr input, Window window, SlotList kept)
       : RunningAggregate(slots, std::move(input), std::move(window)),
         kept_(std::move(kept)),
-        rows_(workspace(), runtime()) {}
+        rows_(workspace(), overseer()) {}
 
   void open() override {
     RunningAggregate::open();

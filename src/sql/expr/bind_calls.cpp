@@ -54,6 +54,10 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
   std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
   const std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
+  const std::string_view schema = node.n_funcname > 1 ? node.funcname[node.n_funcname - 2]->string->sval : "";
+  if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty() &&
+      binder_.environment_.find_user_type(schema, name))
+    throw unsupported("the name of an enum or a domain as a function", node.location);
   // gen_random_bytes is pgcrypto's in PostgreSQL, so dumps put it in the public schema.
   if (!built_in_name({node.funcname, node.n_funcname}, binder_.environment_, node.location) &&
       !name.starts_with("gen_random_")) {

@@ -59,6 +59,9 @@ NamedType find_named_type(const PgQuery__TypeName& written, const Environment& e
   if (const auto id = schema.empty() || schema == "pg_catalog" ? find_type(name) : std::nullopt) return {*id};
   if (const auto found = environment.find_user_type(schema, name)) return *found;
   (void)built_in_name({written.names, written.n_names}, environment, written.location);
+  if (environment.find_relation(schema.empty() ? quote_identifier(name)
+                                               : quote_identifier(schema) + "." + quote_identifier(name)))
+    throw unsupported("a table's row as a type", written.location);
   throw_unknown_type(name, written.location);
 }
 

@@ -12,8 +12,6 @@ namespace {
 
 using enum TypeId;
 
-// The parser's own limit is lower; this one guards trees built in other ways.
-constexpr int kMaxDepth = 2000;
 constexpr int kMaxParameters = 65'535;
 
 // A number that the lexer did not take for an integer may still be one, once its sign is known.
@@ -82,13 +80,6 @@ ExprPtr Scope::window_call(const PgQuery__FuncCall& call) {
 }
 
 ExprPtr ExprBinder::bind(const PgQuery__Node& node) {
-  struct Level {
-    ~Level() { --depth; }
-    int& depth;
-  } const level{++depth_};
-  if (depth_ > kMaxDepth)
-    throw SqlError(sqlstate::kStatementTooComplex, "expression is nested more than {} levels deep",
-                   kMaxDepth);
   environment_.grow_plan(sizeof(Expr));
   return NodeBinder(*this).bind(node);
 }
@@ -110,7 +101,7 @@ std::vector<ExprPtr> NodeBinder::bind_all(ParsedNodes nodes) {
 ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_A_CONST:
-      return literal(*node.a_const);
+      return constant(node);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
       return column(*node.column_ref);
     case PG_QUERY__NODE__NODE_PARAM_REF:
@@ -166,6 +157,16 @@ ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
   }
 }
 
+ExprPtr NodeBinder::constant(const PgQuery__Node& node) {
+  ParameterTypes& parameters = binder_.parameters_;
+  const auto found = parameters.lifted.find(&node);
+  if (found == parameters.lifted.end()) return literal(*node.a_const);
+  // A string has no type yet, even if it was bound before, so that a second one is noticed.
+  const auto [index, type] = found->second;
+  if (type != kUnknown) parameters.types[index] = type;
+  return make_parameter(type, index, node.a_const->location);
+}
+
 ExprPtr NodeBinder::column(const PgQuery__ColumnRef& node) {
   std::array<std::string_view, 3> names;
   if (node.n_fields > names.size())
@@ -201,8 +202,10 @@ ExprPtr NodeBinder::cast(const PgQuery__TypeCast& node) {
   const ExprPtr source = of_array
                              ? array(*node.arg->a_array_expr, Type(info_of(type.id).element, type.modifier))
                              : binder_.bind(*node.arg);
-  if (is_numbered_type(*node.type_name) && source->kind == ExprKind::kConstant && source->type.id == kUnknown)
-    return numbered_constant(*source, type, binder_.environment_);
+  if (is_numbered_type(*node.type_name) && source->type.id == kUnknown) {
+    if (source->kind == ExprKind::kConstant) return numbered_constant(*source, type, binder_.environment_);
+    if (!binder_.parameters_.lifted.empty()) throw unsupported("a rank that varies", node.location);
+  }
   ExprPtr value = of_array ? source : explicit_cast(source, type, node.location);
   if (domain == 0) return value;
   Expr checked = *binder_.bind_function(kDomainCheck, {value, make_constant(kOid, Value::integer(domain))},

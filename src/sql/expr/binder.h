@@ -1,6 +1,7 @@
 // Turns parsed expressions into bound ones, by PostgreSQL's rules for types, casts and overloads.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
@@ -19,8 +20,24 @@ struct PgQuery__FuncCall;
 namespace tideline::sql {
 
 struct ParameterTypes {
-  std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
-  bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
+  void add(NamedType named) {
+    if (named.domain != 0) domains[types.size()] = named.domain;
+    types.push_back(named.type.id);
+  }
+
+  std::vector<TypeId> types;           // kUnknown where the client gave none; binding fills those in.
+  bool may_grow = false;               // True for a Parse message; otherwise a $n past the end is 42P02.
+  std::map<std::size_t, Oid> domains;  // Of those whose type is a domain's base.
+  // If set, what its dates and times meant when the statement was prepared. No later SET changes that.
+  std::optional<std::map<std::pair<TypeId, std::string>, OwnedValue>> literals;
+
+  // Literals that are bound as parameters, each with the type that it has by itself.
+  struct Lifted {
+    std::uint32_t index;
+    TypeId type;
+  };
+  std::map<const PgQuery__Node*, Lifted> lifted;
+  std::vector<ExprPtr>* folded = nullptr;  // If set, it gets each expression before and after folding.
 };
 
 struct BoundSubquery {
@@ -35,7 +52,8 @@ class Scope {
   // `names` is {column}, {table, column} or {schema, table, column}. See make_column().
   virtual ExprPtr column(std::span<const std::string_view> names, int location);
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
-  virtual void note_literal(const Expr& /*constant*/) {}  // Once it has been read as its type.
+  // Once it has been read as its type.
+  virtual void note_literal(const Expr& /*constant*/, std::string_view /*written*/) {}
   // Told of each kAggregate and kSetCall. Returns if they are allowed here, else throws.
   virtual void allow_aggregate(int location);
   virtual void allow_set_call(int location);
@@ -80,13 +98,15 @@ class ExprBinder {
   Scope& scope_;
   ParameterTypes& parameters_;
   Environment& environment_;
-  int depth_ = 0;
 };
 
 // The type that unify() would choose. If there is none it throws, or for an empty `construct` gives nothing.
 [[nodiscard]] std::optional<TypeId> common_type(std::span<const ExprPtr> exprs,
                                                 std::string_view construct = {},
                                                 const FormatContext* names = nullptr);
+
+// Whether TimeZone and DateStyle have a say in what its literals mean.
+[[nodiscard]] bool depends_on_settings(TypeId type);
 
 // 42704 for a type that PostgreSQL lacks too, else 0A000. "serial" is the caller's to handle.
 [[nodiscard]] NamedType bind_type(const PgQuery__TypeName& name, const Environment& environment);

@@ -52,6 +52,10 @@ ExprPtr saturating_cast(const ExprPtr& expr, TypeId type) {
 
 }  // namespace
 
+bool depends_on_settings(TypeId type) {
+  return info_of(is_array(type) ? info_of(type).element : type).category == 'D';
+}
+
 std::optional<TypeId> common_type(std::span<const ExprPtr> exprs, std::string_view construct,
                                   const FormatContext* names) {
   TypeId common = kUnknown;
@@ -81,6 +85,8 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
           .with_detail(fmt::format("{} versus {}", name_of(known), name_of(type.id)))
           .at(expr.location);
     }
+    if (type.id == kInterval && type.modifier >= 0 && !parameters_.lifted.empty())
+      throw unsupported("an interval that varies, under a modifier", expr.location);
     known = type.id;
     return make_parameter(type.id, expr.index, expr.location);
   }
@@ -91,10 +97,17 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
   if (literal.is_null()) return make_constant(type, {}, expr.location);
   try {
     Arena arena(environment_.memory);
-    const Value value = parse_text(type, literal.as_bytes(), environment_, arena);
+    const auto read = [&] { return parse_text(type, literal.as_bytes(), environment_, arena); };
+    const auto read_once = [&](auto& known) {
+      const std::pair key(type.id, std::string(literal.as_bytes()));
+      const auto found = known.find(key);
+      return (found != known.end() ? found : known.emplace(key, OwnedValue(read())).first)->second.get();
+    };
+    const Value value =
+        parameters_.literals && depends_on_settings(type.id) ? read_once(*parameters_.literals) : read();
     if (value.has_bytes()) environment_.grow_plan(std::ssize(value.as_bytes()));
     ExprPtr constant = make_constant(type, value, expr.location);
-    scope_.note_literal(*constant);
+    scope_.note_literal(*constant, literal.as_bytes());
     return constant;
   } catch (SqlError& error) {
     error.location = expr.location;

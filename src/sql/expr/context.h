@@ -22,11 +22,19 @@ struct NamedType {
   Oid domain = 0;  // Whose base type that is.
 };
 
-// The session, as functions see it. Each default refuses with 0A000, or does nothing.
-class Environment : public FormatContext {
+// Whom long work answers to.
+class Overseer {
  public:
+  virtual ~Overseer() = default;
   // Throws if the statement was cancelled or has timed out. Called within long loops.
   virtual void check_interrupts() {}
+
+  MemoryAccount* memory = nullptr;
+};
+
+// The session, as functions see it. Each default refuses with 0A000, or does nothing.
+class Environment : public FormatContext, public Overseer {
+ public:
   // Told of the memory that binding and folding add to a plan, or free again. Throws as that does, or 53200.
   virtual void grow_plan(std::ptrdiff_t /*bytes*/) {}
   virtual void sleep(Duration duration);  // Interruptible likewise.
@@ -54,7 +62,6 @@ class Environment : public FormatContext {
   virtual Runtime& session();  // For the functions and views of sql/system.
 
   std::int64_t statement_time = 0;
-  MemoryAccount* memory = nullptr;  // The session's.
 };
 
 struct EvalContext {

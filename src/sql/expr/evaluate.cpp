@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "runtime/task.h"
 #include "sql/expr/casts.h"
 #include "sql/expr/function.h"
 #include "sql/types/array.h"
@@ -30,10 +31,17 @@ Value misplaced(const Expr& node, EvalContext& /*context*/) {
   throw unsupported(fmt::format("{}() at this place in a statement", function_name(node)), node.location);
 }
 
-// One row may hold any number of calls, so each that may take long checks for a cancel.
+// One row may hold any number of calls, so each that may take long checks for a cancel. No call takes turns
+// within itself, so the longest must not run among payments.
+[[gnu::noinline]] void before_call_on_large(Value value, const EvalContext& context) {
+  constexpr std::size_t kLongCallBytes = 256 * kKiB;
+  if (value.as_bytes().size() >= kLongCallBytes) step_aside();
+  context.environment->check_interrupts();
+}
+
 Value checked(Value value, const EvalContext& context) {
   if (value.is_large()) [[unlikely]]
-    context.environment->check_interrupts();
+    before_call_on_large(value, context);
   return value;
 }
 
@@ -282,6 +290,12 @@ bool compares(const Expr& node) {
 }  // namespace
 
 ExprPtr finish(Expr node) {
+  constexpr int kMaxDepth = 2100;  // Casts may double the levels that the parser allows.
+  node.depth = node.filter ? node.filter->depth : 0;
+  for (const ExprPtr& arg : node.args) node.depth = std::max(node.depth, arg->depth);
+  if (++node.depth > kMaxDepth)
+    throw SqlError(sqlstate::kStatementTooComplex, "expression is nested more than {} levels deep",
+                   kMaxDepth);
   node.volatility = node.kind == ExprKind::kSubquery ? Volatility::kStable : Volatility::kImmutable;
   if (node.function != nullptr) node.volatility = node.function->volatility;
   if (node.kind == ExprKind::kCast) {

@@ -78,6 +78,7 @@ struct Expr {
   bool explicit_cast = false;                      // kCast
   bool saturating = false;  // kCast between dates and times for a comparison, which cannot overflow.
   std::uint16_t levels_up = 0;
+  std::uint16_t depth = 1;  // Of the whole subtree.
   std::uint32_t index = 0;
   Type type;
   int location = -1;
@@ -100,7 +101,8 @@ struct Expr {
 [[nodiscard]] ExprPtr make_and(std::vector<ExprPtr> terms);  // TRUE for none.
 [[nodiscard]] ExprPtr make_or(std::vector<ExprPtr> terms);
 [[nodiscard]] ExprPtr make_not(ExprPtr operand);
-// Completes any node: sets its evaluator, comparator and volatility.
+// Completes any node: sets its evaluator, comparator and volatility. Every walk of a tree is by recursion,
+// and every node comes from here, so this is where one that is too deep is refused, with 54001.
 [[nodiscard]] ExprPtr finish(Expr node);
 
 [[nodiscard]] CompareOp commute(CompareOp op);  // a < b is b > a.

@@ -12,20 +12,22 @@ using enum ExprKind;
 bool is_constant(const ExprPtr& expr) { return expr->kind == kConstant; }
 bool is_null_constant(const ExprPtr& expr) { return is_constant(expr) && expr->constant.get().is_null(); }
 
-ExprPtr with_args(const Expr& node, std::vector<ExprPtr> args) {
+// What needs a large frame is kept out of line, so that it is not on the stack at each level of a deep tree.
+[[gnu::noinline]] ExprPtr with_args(const Expr& node, std::vector<ExprPtr> args, ExprPtr filter = nullptr) {
   Expr copy = node;
+  copy.filter = std::move(filter);
   copy.args = std::move(args);
   return finish(std::move(copy));
 }
 
 // What is left of `node` must keep its type, modifier included.
-ExprPtr in_place_of(const Expr& node, ExprPtr rest) {
+[[gnu::noinline]] ExprPtr in_place_of(const Expr& node, ExprPtr rest) {
   if (rest->type == node.type) return rest;
   if (is_constant(rest)) return make_constant(node.type, rest->constant.get(), node.location);
   return finish({.kind = kCast, .type = node.type, .location = node.location, .args = {std::move(rest)}});
 }
 
-ExprPtr fold_junction(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_junction(const Expr& node, Environment* session) {
   const bool decisive = node.kind == kOr;
   std::vector<ExprPtr> terms;
   for (const ExprPtr& arg : node.args) {
@@ -48,7 +50,7 @@ ExprPtr fold_with_operand(const ExprPtr& condition, const ExprPtr& operand, Envi
   return fold_constants(with_args(*condition, {left, condition->args[1]}), session);
 }
 
-ExprPtr fold_case(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_case(const Expr& node, Environment* session) {
   std::vector<ExprPtr> args;
   const ExprPtr operand =
       node.kind == kCaseOf ? args.emplace_back(fold_constants(node.args[0], session)) : nullptr;
@@ -68,7 +70,7 @@ ExprPtr fold_case(const Expr& node, Environment* session) {
   return args.size() == first + 1 ? in_place_of(node, args.back()) : with_args(node, std::move(args));
 }
 
-ExprPtr fold_coalesce(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_coalesce(const Expr& node, Environment* session) {
   std::vector<ExprPtr> args;
   for (const ExprPtr& arg : node.args) {
     ExprPtr folded = fold_constants(arg, session);
@@ -79,7 +81,7 @@ ExprPtr fold_coalesce(const Expr& node, Environment* session) {
   return is_constant(args[0]) ? in_place_of(node, args[0]) : with_args(node, std::move(args));
 }
 
-ExprPtr fold_null_if(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_null_if(const Expr& node, Environment* session) {
   const ExprPtr value = fold_constants(node.args[0], session);
   const ExprPtr equal = fold_with_operand(node.args[1], value, session);
   if (!is_constant(equal)) return with_args(node, {value, equal});
@@ -116,9 +118,8 @@ bool may_take_long(const Expr& node) {
   return node.kind == kCall && node.args.size() >= 2 && length(0) * length(1) > kMostSteps;
 }
 
-ExprPtr fold_plain(const ExprPtr& root, Environment* session) {
-  const ExprPtr node =
-      rewrite(root, [&](const ExprPtr& arg) { return arg == root ? nullptr : fold_constants(arg, session); });
+// `node` is `root` with its arguments folded.
+[[gnu::noinline]] ExprPtr evaluate_if_constant(const ExprPtr& root, ExprPtr node, Environment* session) {
   if (session != nullptr && node != root && !node->sorted.empty())
     session->grow_plan(std::ssize(node->sorted) * std::ptrdiff_t{sizeof(Value)});
   if (node->kind == kAggregate || node->kind == kSetCall || node->kind == kSubquery) return node;
@@ -141,6 +142,16 @@ ExprPtr fold_plain(const ExprPtr& root, Environment* session) {
   }
   if (session != nullptr) session->grow_plan(growth);
   return result;
+}
+
+ExprPtr fold_plain(const ExprPtr& root, Environment* session) {
+  std::vector<ExprPtr> args = root->args;
+  // The inner operand of a subquery belongs to that query's row.
+  for (std::size_t i = 0; i < args.size() && (i == 0 || root->kind != kSubquery); ++i)
+    args[i] = fold_constants(args[i], session);
+  const ExprPtr filter = fold_constants(root->filter, session);
+  const bool same = args == root->args && filter == root->filter;
+  return evaluate_if_constant(root, same ? root : with_args(*root, std::move(args), filter), session);
 }
 
 }  // namespace

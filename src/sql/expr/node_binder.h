@@ -26,6 +26,7 @@ class NodeBinder {
   std::vector<ExprPtr> bind_all(ParsedNodes nodes);
 
   // bind_nodes.cpp
+  ExprPtr constant(const PgQuery__Node& node);
   ExprPtr column(const PgQuery__ColumnRef& node);
   ExprPtr parameter(const PgQuery__ParamRef& node);
   ExprPtr cast(const PgQuery__TypeCast& node);

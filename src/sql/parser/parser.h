@@ -24,6 +24,8 @@ class Script {
   // Throws 42601, 53200, or 54001 past the limits of nesting and tokens. A client's text needs an account.
   explicit Script(std::string_view text, MemoryAccount* account = nullptr);
 
+  void charge_to(MemoryAccount& account) { charge_.move_to(&account); }
+
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] const std::vector<const Node*>& statements() const { return statements_; }
 

@@ -64,7 +64,7 @@ class PathFinder {
 
   PathChoice best() {
     if (add_paths(table_.primary_key())) return std::move(paths_.back());
-    if (!scope_.planning.execution.runtime.mode.built_index) {
+    if (!scope_.planning.execution.runtime().mode.built_index) {
       for (const Index& index : table_.secondary_indexes()) {
         if (index.is_valid() && covers_rows(index) && add_paths(&index)) return std::move(paths_.back());
       }
@@ -98,7 +98,7 @@ class PathFinder {
                                      [this](const PathChoice& choice) { return cost_of(choice); });
   }
   void add_weighed(PathChoice choice) {
-    if (scope_.planning.execution.runtime.settings.effects().avoids_whole_tables && choice.arms.empty() &&
+    if (scope_.planning.execution.runtime().settings.effects().avoids_whole_tables && choice.arms.empty() &&
         !choice.path.is_secondary() && !is_restricted(choice.path)) {
       choice.estimate.cost += kCostOfForbiddenScan;
     }
@@ -175,8 +175,8 @@ class PathFinder {
     PathChoice all{.estimate = {.rows = 0}};
     std::vector<ExprPtr> earlier_are_false;
     for (const ExprPtr& arm : choice.expr->args) {
-      scope_.planning.execution.runtime.grow_plan(sizeof(TableScan) +
-                                                  earlier_are_false.size() * sizeof(ExprPtr));
+      scope_.planning.execution.runtime().grow_plan(sizeof(TableScan) +
+                                                    earlier_are_false.size() * sizeof(ExprPtr));
       std::vector<ExprPtr> terms;
       split_and(arm, terms);
       std::deque<Conjunct> own;

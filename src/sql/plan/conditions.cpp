@@ -95,6 +95,27 @@ bool is_indexed(const QueryScope& scope, Slot slot) {
          });
 }
 
+// A date or a timestamp that is compared as a finer type lies in a range of its own type.
+void add_time_hints(const QueryScope& scope, const Expr& term, std::vector<ExprPtr>& hints) {
+  if (term.kind != kCompare || term.op == CompareOp::kNotEqual || term.volatility == Volatility::kVolatile)
+    return;
+  const std::size_t side = term.args[0]->saturating ? 0 : 1;
+  if (!term.args[side]->saturating) return;
+  const ExprPtr& column = term.args[side]->args[0];
+  if (column->kind != kColumn || column->levels_up > 0 || !is_indexed(scope, column->index)) return;
+  Scope no_names;
+  ExprBinder binder(no_names, scope.planning.parameters, scope.planning.execution.runtime());
+  for (const bool upper : {false, true}) {
+    if (satisfies(side == 0 ? term.op : commute(term.op), upper ? 1 : -1)) continue;
+    ExprPtr bound = term.args[1 - side];
+    if (bound->type.id == TypeId::kTimestampTz)
+      bound = binder.bind_function("pg_clock_bound",
+                                   {bound, make_constant(TypeId::kBool, Value::boolean(upper))});
+    hints.push_back(make_compare(upper ? CompareOp::kLessOrEqual : CompareOp::kGreaterOrEqual, column,
+                                 binder.try_coerce(bound, column->type.id, Coercion::kAssignment)));
+  }
+}
+
 void add_hints_of_exists(QueryScope& scope, const PgQuery__SelectStmt& select, JoinGroup& group) {
   constexpr std::size_t kMostHints = 3;
   Execution& execution = scope.planning.execution;
@@ -190,6 +211,7 @@ JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group) {
     for (const ExprPtr& condition : side->conditions) add_terms(scope, condition, simple.conditions);
     i += side->items.size();
   }
+  for (const ExprPtr& term : simple.conditions) add_time_hints(scope, *term, simple.hints);
   return simple;
 }
 

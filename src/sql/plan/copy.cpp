@@ -102,7 +102,7 @@ class CopyOutput final : public Operator {
 };
 
 PlannedStatement plan_copy_in(Planning planning, const PgQuery__CopyStmt& copy) {
-  const Table& table = find_table(planning.execution.runtime, *planning.execution.catalog, *copy.relation);
+  const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
   planning.execution.write_action = "COPY FROM";
   planning.use(table, txn::LockMode::kWrite, privilege::kInsert);
   auto query = std::make_unique<Query>(planning.execution);
@@ -131,7 +131,7 @@ QueryPtr plan_copied_rows(Planning planning, const PgQuery__CopyStmt& copy) {
       throw SqlError(sqlstate::kFeatureNotSupported, "COPY query must have a RETURNING clause");
     return std::move(planned.query);
   }
-  const Table& table = find_table(planning.execution.runtime, *planning.execution.catalog, *copy.relation);
+  const Table& table = find_table(planning.execution.runtime(), *planning.execution.catalog, *copy.relation);
   planning.use(table, txn::LockMode::kRead, privilege::kSelect);
   QueryScope scope(planning, nullptr);
   Relation& relation = scope.add_table(table, table.name);

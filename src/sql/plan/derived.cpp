@@ -123,8 +123,12 @@ std::vector<OutputColumn> unify_branches(QueryScope& scope, std::deque<DerivedSe
                                          std::string_view operation) {
   std::vector<OutputColumn> columns = branches[0].bound().columns();
   for (const DerivedSelect& branch : branches) {
-    if (branch.bound().columns().size() != columns.size())
+    const std::vector<OutputColumn> own = branch.bound().columns();
+    if (own.size() != columns.size())
       throw SqlError(sqlstate::kSyntaxError, "each {} query must have the same number of columns", operation);
+    for (std::size_t i = 0; i < own.size(); ++i) {
+      if (own[i].domain != columns[i].domain) columns[i].domain = 0;
+    }
   }
   for (std::size_t i = 0; i < columns.size(); ++i) {
     // Two at a time, as PostgreSQL does. That decides the type of a bare literal.
@@ -135,7 +139,7 @@ std::vector<OutputColumn> unify_branches(QueryScope& scope, std::deque<DerivedSe
       if (next == 1) branches[0].convert_output(i, sides[0]->type);
       branches[next].convert_output(i, sides[1]->type);
     }
-    columns[i] = {columns[i].name, so_far->type};
+    columns[i] = {.name = columns[i].name, .type = so_far->type, .domain = columns[i].domain};
     for (DerivedSelect& branch : branches) branch.convert_output(i, so_far->type);
   }
   return columns;

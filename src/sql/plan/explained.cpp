@@ -85,12 +85,12 @@ PlanNode* node_of(const Operator& root) {
 
 std::string describe(const QueryScope& scope, const ExprPtr& expr) {
   if (!expr) return {};
-  scope.planning.execution.runtime.check_interrupts();
+  scope.planning.execution.runtime().check_interrupts();
   std::string text = deparse(
-      *expr, [&](const Expr& node) { return name_of(scope, node); }, &scope.planning.execution.runtime);
+      *expr, [&](const Expr& node) { return name_of(scope, node); }, &scope.planning.execution.runtime());
   if (contains(*expr, ExprKind::kCase) || contains(*expr, ExprKind::kCaseOf))
     std::ranges::replace(text, '\n', ' ');
-  scope.planning.execution.runtime.grow_plan(std::ssize(text));
+  scope.planning.execution.runtime().grow_plan(std::ssize(text));
   return text;
 }
 

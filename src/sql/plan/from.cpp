@@ -5,15 +5,17 @@
 #include <array>
 
 #include "sql/expr/function.h"
+#include "sql/plan/view_notes.h"
 #include "sql/plan/view_text.h"
 #include "sql/plan/with.h"
+#include "sql/system/objects.h"
 
 namespace tideline::sql {
 namespace {
 
 void apply_alias(Relation& relation, const PgQuery__Alias* alias) {
   if (alias == nullptr) return;
-  relation.name = alias->aliasname;
+  if (std::exchange(relation.name, alias->aliasname) != alias->aliasname) relation.schema = 0;
   const std::vector<std::string> names = strings_of(NODES(*alias, colnames));
   if (names.size() > relation.columns.size()) {
     throw SqlError(sqlstate::kInvalidColumnReference,
@@ -57,6 +59,28 @@ void merge(JoinGroup& into, JoinGroup from) {
   std::ranges::move(from.conditions, std::back_inserter(into.conditions));
 }
 
+// The privilege is tested with the plan, since in a view it is the owner's.
+class SequenceScan final : public Operator {
+ public:
+  SequenceScan(Slots& slots, Slot first, const Sequence& sequence)
+      : Operator(slots), first_(first), sequence_(sequence) {}
+
+  void open() override { given_ = false; }
+  bool next() override {
+    if (std::exchange(given_, true)) return false;
+    const auto [value, called] = read_sequence(runtime(), sequence_);
+    slots()[first_] = Value::integer(value);
+    slots()[first_ + 1] = Value::integer(0);
+    slots()[first_ + 2] = Value::boolean(called);
+    return true;
+  }
+
+ private:
+  Slot first_;
+  const Sequence& sequence_;
+  bool given_ = false;
+};
+
 class FromBinder {
  public:
   explicit FromBinder(QueryScope& scope) : scope_(scope), execution_(scope.planning.execution) {}
@@ -65,6 +89,7 @@ class FromBinder {
   Names bind(const Node& item, const Names& preceding, JoinGroup& group) {
     if (NODE_IS(item, JOIN_EXPR)) return bind_join(*item.join_expr, preceding, group);
     Relation& relation = bind_relation(item, preceding);
+    if (ViewNotes* notes = scope_.planning.view_notes) notes->note_name(relation);
     group.add(relation);
     Names names;
     names.add(relation);
@@ -84,45 +109,55 @@ class FromBinder {
       apply_alias(*common, name.alias);
       return *common;
     }
-    const SystemView* view =
-        execution_.runtime.resolve_system_view(*execution_.catalog, name.schemaname, name.relname);
-    Relation& relation = view != nullptr ? add_system_view(*view) : add_table(name);
-    relation.is_system_view = view != nullptr;
-    apply_alias(relation, name.alias);
-    if (ViewNotes* notes = scope_.planning.view_notes) {
-      const Runtime& runtime = execution_.runtime;
-      notes->note_relation(name,
-                           view != nullptr
-                               ? view->oid
-                               : runtime.resolve(*execution_.catalog, name.schemaname, name.relname)->oid,
-                           relation);
+    const Catalog& catalog = *execution_.catalog;
+    if (const BoundView* view = scope_.planning.view) {
+      const Mention& mention = *view->relations.at(name.location);
+      Relation& relation = add_stored(mention.oid);
+      name_as_mentioned(relation, mention, catalog);
+      return relation;
     }
+    const Oid oid = resolve(name);
+    Relation& relation = add_stored(oid);
+    apply_alias(relation, name.alias);
+    if (ViewNotes* notes = scope_.planning.view_notes) notes->note_relation(name, oid, relation);
     return relation;
   }
 
-  Relation& add_table(const PgQuery__RangeVar& name) {
-    const RelationName* found =
-        execution_.runtime.resolve(*execution_.catalog, name.schemaname, name.relname);
-    if (found != nullptr && found->kind == RelationKind::kSequence)
-      return add_sequence(*execution_.catalog->find_sequence(found->oid));
-    if (found != nullptr && found->kind == RelationKind::kView)
-      return add_view(scope_, *find_view(*execution_.catalog, found->oid));
-    const Table& table = find_table(execution_.runtime, *execution_.catalog, name);
-    scope_.planning.use(table, txn::LockMode::kRead, privilege::kSelect);
-    return scope_.add_table(table, table.name);
+  [[nodiscard]] Oid resolve(const PgQuery__RangeVar& name) const {
+    const Runtime& runtime = execution_.runtime();
+    const Catalog& catalog = *execution_.catalog;
+    if (const SystemView* view = runtime.resolve_system_view(catalog, name.schemaname, name.relname))
+      return view->oid;
+    const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
+    if (found != nullptr && (found->kind == RelationKind::kSequence || found->kind == RelationKind::kView))
+      return found->oid;
+    return find_table(runtime, catalog, name).oid;
+  }
+
+  Relation& add_stored(Oid oid) {
+    const Catalog& catalog = *execution_.catalog;
+    const auto in_schema = [](Relation& relation, Oid schema) -> Relation& {
+      relation.schema = schema;
+      return relation;
+    };
+    if (const Table* table = catalog.find_table(oid)) {
+      scope_.planning.use(*table, txn::LockMode::kRead, privilege::kSelect);
+      return scope_.add_table(*table, table->name);
+    }
+    if (const View* view = find_view(catalog, oid)) return in_schema(add_view(scope_, *view), view->schema);
+    if (const Sequence* sequence = catalog.find_sequence(oid))
+      return in_schema(add_sequence(*sequence), sequence->schema);
+    const ListedRelation& listed = *relation_with_oid(catalog, oid);
+    return in_schema(add_system_view(*find_system_view(listed.schema, listed.name)), listed.schema);
   }
 
   Relation& add_sequence(const Sequence& sequence) {
-    if (!execution_.runtime.may(*execution_.catalog, sequence, privilege::kSelect))
-      throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for sequence {}", sequence.name);
-    const ExprPtr oid = make_constant(TypeId::kRegclass, Value::integer(sequence.oid));
-    std::vector<ExprPtr> row = fields_of(*scope_.binder.bind_function("pg_get_sequence_data", {oid}));
-    row.insert(row.begin() + 1, make_constant(TypeId::kInt8, Value::integer(0)));
+    scope_.planning.require(sequence, privilege::kSelect);
     execution_.is_volatile = true;
     Relation& relation = scope_.add_relation(
         sequence.name,
         {{"last_value", TypeId::kInt8}, {"log_cnt", TypeId::kInt8}, {"is_called", TypeId::kBool}});
-    relation.source = make_values(scope_.slots(), relation.first, {row});
+    relation.source = std::make_unique<SequenceScan>(scope_.slots(), relation.first, sequence);
     return relation;
   }
 
@@ -135,6 +170,7 @@ class FromBinder {
     Relation& relation = scope_.add_relation(std::string(view.name), std::move(columns));
     relation.derived = make_catalog_scan(view);
     relation.kind = "Catalog Scan";
+    relation.is_system_view = true;
     return relation;
   }
 

@@ -4,7 +4,7 @@
 
 #include "sql/exec/gather.h"
 #include "sql/plan/explained.h"
-#include "sql/plan/view_text.h"
+#include "sql/plan/view_notes.h"
 
 namespace tideline::sql {
 namespace {
@@ -63,7 +63,7 @@ ExprPtr Grouping::add_aggregate(const ExprPtr& call) {
   if (call->distinct)
     std::ranges::for_each(call->args,
                           [](const ExprPtr& arg) { require_comparable(arg->type.id, "equality"); });
-  scope_.planning.execution.runtime.check_interrupts();
+  scope_.planning.execution.runtime().check_interrupts();
   auto same = std::ranges::find_if(aggregates_, [&](const Assignment& other) {
     return call->volatility != Volatility::kVolatile && same_expr(*other.value, *call);
   });

@@ -128,7 +128,7 @@ Conjuncts JoinOrder::conjuncts_of(const JoinGroup::Item& item, RelationSet joine
 }
 
 JoinStep JoinOrder::step_for(const JoinGroup::Item& item, RelationSet joined, const WantedOrder& order) {
-  scope_.planning.execution.runtime.check_interrupts();
+  scope_.planning.execution.runtime().check_interrupts();
   JoinStep step{.item = &item, .conjuncts = conjuncts_of(item, joined)};
   if (item.relation == nullptr) {
     const auto [known, added] = known_sides_.try_emplace({item.optional_side.get(), item.after});

@@ -114,11 +114,11 @@ class JoinBuilder {
   }
 
   void note_known_row(const AccessPath& path) {
-    if (path.index == nullptr || !path.index->primary || !path.whole_keys) return;
+    if (path.index == nullptr || !path.whole_keys) return;
     Execution::KnownRow row{path.table, path.index, {}};
     for (const auto& [kind, value] : path.parts) {
-      if (value->kind != ExprKind::kParameter) return;
-      row.parameters.push_back(value->index);
+      if (kind != AccessPath::Part::kEqual || !Execution::KnownRow::can_hold(*value)) return;
+      row.values.push_back(value);
     }
     slots_.execution.known_rows.push_back(std::move(row));
   }

@@ -9,8 +9,7 @@
 namespace tideline::sql {
 
 void Planning::require(const Object& table, Privileges needed) const {
-  execution.runtime.require(*execution.catalog, table, needed);
-  execution.permissions.push_back({&table, needed, execution.runtime.role_oid});
+  if (!defines_view) execution.runtime().require(*execution.catalog, table, needed);
 }
 
 void Planning::use(const Table& table, txn::LockMode mode, Privileges needed) const {

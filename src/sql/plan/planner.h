@@ -13,7 +13,7 @@ struct CommonTable;
 
 // What the levels of one statement share while it is planned.
 struct Planning {
-  // Checks privileges, and notes them for when the catalog that was planned with is no longer the newest.
+  // Checks privileges.
   void require(const Object& table, Privileges needed) const;
   // The same, and has the table locked before each execution.
   void use(const Table& table, txn::LockMode mode, Privileges needed) const;
@@ -38,24 +38,9 @@ struct Planning {
   std::size_t expression_depth = 0;  // How many subqueries in expressions it lies in.
   std::size_t view_depth = 0;
   Oid owner = 0;                    // Of the view that it lies in.
-  bool defines_view = false;        // Then nothing is read, and no view's owner needs any privilege.
+  bool defines_view = false;        // Then nothing is read, and nobody needs any privilege.
+  const BoundView* view = nullptr;  // That it lies in.
   ViewNotes* view_notes = nullptr;  // While the text of a new view is bound.
-};
-
-// For its lifetime, names and privileges are those of another role. Zero changes nothing.
-class ActingRole {
- public:
-  ActingRole(Runtime& runtime, Oid role) : runtime_(runtime), own_(runtime.role_oid) {
-    if (role != 0) runtime.role_oid = role;
-  }
-  explicit ActingRole(const Planning& planning) : ActingRole(planning.execution.runtime, planning.owner) {}
-  ActingRole(const ActingRole&) = delete;
-  ActingRole& operator=(const ActingRole&) = delete;
-  ~ActingRole() { runtime_.role_oid = own_; }
-
- private:
-  Runtime& runtime_;
-  Oid own_;
 };
 
 struct PlannedStatement {

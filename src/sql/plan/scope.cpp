@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "sql/plan/view_text.h"
+#include "sql/expr/function.h"
+#include "sql/plan/view_notes.h"
 #include "sql/plan/window.h"
 
 namespace tideline::sql {
@@ -36,10 +37,7 @@ void refuse_system_column(std::string_view name, int location) {
 
 // Tables that go by their own name can be told apart by their schemas.
 bool names_clash(const Relation& one, const Relation& other) {
-  const auto own_name = [](const Relation& each) {
-    return each.table != nullptr && each.table->name == each.name;
-  };
-  return one.name == other.name && !(own_name(one) && own_name(other) && one.table != other.table);
+  return one.name == other.name && (one.schema == 0 || other.schema == 0 || one.schema == other.schema);
 }
 
 }  // namespace
@@ -63,11 +61,11 @@ void Names::add(const Names& other) {
 
 QueryScope::QueryScope(Planning statement, QueryScope* parent)
     : planning(statement),
-      binder(*this, statement.parameters, statement.execution.runtime),
+      binder(*this, statement.parameters, statement.execution.runtime()),
       query(std::make_unique<Query>(statement.execution)),
       parent_(parent) {
   planning.execution.check_stack();
-  planning.execution.runtime.grow_plan(kLevelBytes);
+  planning.execution.runtime().grow_plan(kLevelBytes);
 }
 
 Slot QueryScope::add_slot(const ExprPtr& expr) {
@@ -82,7 +80,7 @@ Relation& QueryScope::add_relation(std::string name, std::vector<OutputColumn> c
                    kMaxRelations);
   }
   count_relation(planning.execution);
-  planning.execution.runtime.grow_plan(kRelationBytes + kColumnBytes * std::ssize(columns));
+  planning.execution.runtime().grow_plan(kRelationBytes + kColumnBytes * std::ssize(columns));
   Relation& relation = relations.emplace_back();
   relation.name = std::move(name);
   relation.bit = RelationSet{1} << (relations.size() - 1);
@@ -98,9 +96,11 @@ Relation& QueryScope::add_table(const Table& table, std::string name) {
   for (const Column& column : table.columns) {
     columns.push_back(
         {column.name, column.type, table.oid,
-         static_cast<std::int16_t>(table.number_of(static_cast<std::uint16_t>(columns.size())) + 1)});
+         static_cast<std::int16_t>(table.number_of(static_cast<std::uint16_t>(columns.size())) + 1),
+         column.domain});
   }
   Relation& relation = add_relation(std::move(name), std::move(columns));
+  if (relation.name == table.name) relation.schema = table.schema;
   relation.table = &table;
   return relation;
 }
@@ -150,6 +150,28 @@ std::string QueryScope::heading_of(const Node& written, const Expr& bound) const
   return column_heading(written);
 }
 
+// As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
+Oid QueryScope::domain_of(const Expr& expr) const {
+  using enum ExprKind;
+  if (expr.kind == kColumn) {
+    const QueryScope* level = this;
+    for (std::uint16_t up = 0; up < expr.levels_up; ++up) level = level->parent_;
+    const Relation* from = level->relation_of(expr.index);
+    return from != nullptr ? from->columns[expr.index - from->first].domain : 0;
+  }
+  if (function_name(expr) == kDomainCheck) return static_cast<Oid>(expr.args[1]->constant.get().as_integer());
+  if (expr.kind == kSubquery && expr.subquery == SubqueryKind::kScalar)
+    return planning.execution.subqueries[expr.index]->query().columns[0].domain;
+  const bool is_case = expr.kind == kCase || expr.kind == kCaseOf;
+  if (!is_case && expr.kind != kCoalesce && expr.kind != kGreatest && expr.kind != kLeast) return 0;
+  const Oid domain = domain_of(*expr.args.back());
+  const std::size_t first = !is_case ? 0 : 1 + static_cast<std::size_t>(expr.kind == kCaseOf);
+  for (std::size_t i = first; domain != 0 && i + 1 < expr.args.size(); i += is_case ? 2 : 1) {
+    if (domain_of(*expr.args[i]) != domain) return 0;
+  }
+  return domain;
+}
+
 void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<ExprPtr>& exprs,
                                   std::vector<OutputColumn>& columns) {
   const auto add = [&](ExprPtr expr, std::string name) {
@@ -159,6 +181,7 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
       column = from->columns[expr->index - from->first];
     column.name = std::move(name);
     column.type = expr->type;
+    column.domain = domain_of(*expr);
     exprs.push_back(std::move(expr));
     check_target_count(columns.size());
   };
@@ -173,7 +196,7 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
     if (planning.view_notes != nullptr) planning.view_notes->note_star(*target.val->column_ref, starred);
     for (const VisibleColumn& column : starred)
       add(reference(column, levels_up, target.location), column.description().name);
-    planning.execution.runtime.grow_plan(std::ssize(starred) * std::ptrdiff_t{sizeof(Expr)});
+    planning.execution.runtime().grow_plan(std::ssize(starred) * std::ptrdiff_t{sizeof(Expr)});
   }
 }
 
@@ -183,7 +206,7 @@ ExprPtr QueryScope::reference(const VisibleColumn& column, int location) {
 
 ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_up, int location) {
   column.relation->used[column.column] = true;
-  if (planning.view_notes != nullptr) planning.view_notes->note_use(*column.relation, column.column);
+  if (planning.view_notes != nullptr) planning.view_notes->note_use(column, levels_up, location);
   const auto slot = static_cast<Slot>(column.relation->first + column.column);
   QueryScope* inside = this;
   for (std::uint16_t level = 1; level < levels_up; ++level, inside = inside->parent_)
@@ -209,8 +232,7 @@ Relation* QueryScope::find_relation(std::span<const std::string_view> qualifier)
   Relation* found = nullptr;
   for (Relation* relation : names.relations) {
     if (relation->name != qualifier.back() || qualifier.size() > 2) continue;
-    if (qualifier.size() == 2 && relation->table != nullptr &&
-        qualifier[0] != schema_name(*planning.execution.catalog, relation->table->schema))
+    if (qualifier.size() == 2 && qualifier[0] != schema_name(*planning.execution.catalog, relation->schema))
       continue;
     if (found != nullptr) throw SqlError("42P09", "table reference \"{}\" is ambiguous", relation->name);
     found = relation;
@@ -219,8 +241,10 @@ Relation* QueryScope::find_relation(std::span<const std::string_view> qualifier)
 }
 
 SqlError QueryScope::missing_relation(std::string_view name, int location) const {
-  if (clause_.name == "RETURNING" && (name == "old" || name == "new"))
-    return unsupported("OLD or NEW in RETURNING", location);
+  for (const QueryScope* scope = this; scope != nullptr && (name == "old" || name == "new");
+       scope = scope->parent_) {
+    if (scope->clause_.name == "RETURNING") return unsupported("OLD or NEW in RETURNING", location);
+  }
   const bool hidden = std::ranges::any_of(relations, [&](const Relation& relation) {
     return relation.name == name || (relation.table != nullptr && relation.table->name == name);
   });
@@ -248,6 +272,8 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
       if (matches > 1) {
         throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name).at(location);
       }
+      if (planning.view_notes != nullptr)
+        planning.view_notes->note_qualifier(location, qualifier.size(), *relation);
       const auto found = std::ranges::find(relation->columns, name, &OutputColumn::name);
       return reference({relation, static_cast<std::size_t>(found - relation->columns.begin()), {}}, levels_up,
                        location);
@@ -286,8 +312,8 @@ BoundSubquery QueryScope::add_subquery(PlannedSelect planned) const {
   return bound;
 }
 
-void QueryScope::note_literal(const Expr& constant) {
-  if (planning.view_notes != nullptr) planning.view_notes->note_literal(constant);
+void QueryScope::note_literal(const Expr& constant, std::string_view written) {
+  if (planning.view_notes != nullptr) planning.view_notes->note_literal(constant, written);
 }
 
 void QueryScope::allow_aggregate(int location) {

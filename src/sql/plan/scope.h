@@ -28,6 +28,7 @@ struct References {
 
 struct Relation {
   std::string name;
+  Oid schema = 0;  // Set while it goes by its own name, which a schema may qualify.
   RelationSet bit = 0;
   Slot first = 0;
   std::vector<OutputColumn> columns;
@@ -90,7 +91,10 @@ class QueryScope final : public Scope {
   // The clause lasts until the next call.
   ExprPtr bind(const Node& node, Clause clause);
   [[nodiscard]] ExprPtr fold(const ExprPtr& expr) const {
-    return fold_constants(expr, &planning.execution.runtime);
+    ExprPtr folded = fold_constants(expr, &planning.execution.runtime());
+    if (folded && planning.parameters.folded != nullptr)
+      planning.parameters.folded->insert(planning.parameters.folded->end(), {expr, folded});
+    return folded;
   }
   // Appends the terms of a condition, which may be null.
   void bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms);
@@ -118,7 +122,7 @@ class QueryScope final : public Scope {
 
   ExprPtr column(std::span<const std::string_view> parts, int location) override;
   BoundSubquery subquery(const Node& select, int location) override;
-  void note_literal(const Expr& constant) override;
+  void note_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
   void allow_set_call(int location) override;
   ExprPtr window_call(const PgQuery__FuncCall& call) override;
@@ -139,6 +143,7 @@ class QueryScope final : public Scope {
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);
   [[nodiscard]] std::string heading_of(const Node& written, const Expr& bound) const;
+  [[nodiscard]] Oid domain_of(const Expr& expr) const;
   // The columns, and how many levels out they are.
   std::pair<std::vector<VisibleColumn>, std::uint16_t> expand_star(const PgQuery__ColumnRef& star);
 

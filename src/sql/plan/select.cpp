@@ -8,10 +8,12 @@
 
 #include "sql/exec/gather.h"
 #include "sql/exec/modify.h"
+#include "sql/parser/parser.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/grouping.h"
 #include "sql/plan/sizes.h"
+#include "sql/plan/view_notes.h"
 #include "sql/plan/window.h"
 #include "sql/plan/with.h"
 
@@ -21,6 +23,19 @@ namespace {
 constexpr Clause kSelectList{"SELECT", true, true, true};
 constexpr Clause kOrderBy{"ORDER BY", true, true, true};
 constexpr Clause kGroupBy{"GROUP BY"};
+
+constexpr std::size_t kMostKeptEstimates = 256;
+
+// As far as an estimate goes.
+bool asks_the_same(const Demand& one, const Demand& other) {
+  const auto same = [](const ExprPtr& a, const ExprPtr& b) { return same_expr(*a, *b); };
+  const auto same_key = [&](const SortKey& a, const SortKey& b) {
+    return a.order == b.order && same(a.expr, b.expr);
+  };
+  return one.precision == other.precision && one.order.limit == other.order.limit &&
+         std::ranges::equal(one.conditions, other.conditions, same) &&
+         std::ranges::equal(one.order.keys, other.order.keys, same_key);
+}
 
 class SelectPlanner final : public BoundSelect {
  public:
@@ -94,12 +109,18 @@ class SelectPlanner final : public BoundSelect {
 
   [[nodiscard]] Estimate estimate(const Demand& demand) const override {
     scope_.planning.execution.check_stack();
+    // Each level of stacked views asks several times, so without this the work would multiply.
+    const auto known = std::ranges::find_if(
+        estimates_, [&](const auto& entry) { return asks_the_same(entry.first, demand); });
+    if (known != estimates_.end()) return known->second;
     JoinGroup from = from_;
     add_conditions(demand, from);
     const WantedOrder order = wanted_order(demand);
     Estimate rows = estimate_joins(scope_, from, order, demand.precision);
     if (is_grouped() || distinct_) rows = estimate_groups(rows, distinct_ || !group_keys_.empty());
-    return final_estimate(rows, order, demand);
+    const Estimate result = final_estimate(rows, order, demand);
+    if (estimates_.size() < kMostKeptEstimates) estimates_.emplace_back(demand, result);
+    return result;
   }
 
   PlannedSelect plan(const Demand& demand) override {
@@ -108,6 +129,7 @@ class SelectPlanner final : public BoundSelect {
     add_conditions(demand, from_);
     drop_unused(demand.used);
     const bool sets_come_last = can_postpone_sets();
+    const bool plain = passes_rows_on();
     const Estimate estimate = plan_rows(demand);
     if (!scope_.windows.empty()) root_ = plan_windows(scope_, std::move(root_), slots_of(targets_));
     if (!sets_come_last) plan_set_calls();
@@ -131,7 +153,8 @@ class SelectPlanner final : public BoundSelect {
       const ExprPtr& output = scope_.query->outputs.emplace_back(scope_.fold(converted(i)));
       columns_[i].type = output->type;
     }
-    return {std::move(scope_.query), scope_.outer, estimate, driver_};
+    return {std::move(scope_.query), scope_.outer, estimate, driver_,
+            plain && only_scan_ != nullptr && only_scan_->gives_one_row_at_most()};
   }
 
  private:
@@ -341,6 +364,8 @@ class SelectPlanner final : public BoundSelect {
                        "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
                        name->range_var->relname);
       }
+      if (ViewNotes* notes = scope_.planning.view_notes)
+        notes->note_qualifier(name->range_var->location, 1, *found);
       lock(*found, how);
     }
     if (clause.n_locked_rels > 0) return;
@@ -399,10 +424,11 @@ class SelectPlanner final : public BoundSelect {
     bool possible = !offset_ && !count_ && locks_.empty() && (!is_grouped() || !group_keys_.empty());
     const ExprPtr moved = rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
       if (!possible || node->kind != ExprKind::kColumn || node->levels_up > 0) return nullptr;
-      possible = follows_from_rows(node->index);
+      possible = follows_from_rows(node->index) && expr->depth + targets_[node->index]->depth <= kMaxNesting;
+      if (!possible) return nullptr;
       // Views over views could double an expression at each level.
       (void)any_node(*targets_[node->index], [&](const Expr&) {
-        scope_.planning.execution.runtime.grow_plan(sizeof(Expr));
+        scope_.planning.execution.runtime().grow_plan(sizeof(Expr));
         return false;
       });
       return converted(node->index);
@@ -611,6 +637,8 @@ class SelectPlanner final : public BoundSelect {
   ExprPtr count_;
   std::vector<std::pair<Relation*, RowLocking>> locks_;
 
+  mutable std::vector<std::pair<Demand, Estimate>> estimates_;
+
   OperatorPtr root_;
   TableScan* only_scan_ = nullptr;
   TableScan* driver_ = nullptr;
@@ -621,7 +649,7 @@ class SelectPlanner final : public BoundSelect {
 
 BoundSelectPtr bind_select(Planning planning, const PgQuery__SelectStmt& select, QueryScope* parent,
                            Untyped untyped) {
-  const ActingRole acting(planning);
+  const ActingRole acting(planning.execution.runtime(), planning.owner);
   return std::make_unique<SelectPlanner>(planning, select, parent, untyped);
 }
 

@@ -20,7 +20,8 @@ struct PlannedSelect {
   QueryPtr query;
   OuterReferences outer;
   Estimate estimate;
-  TableScan* driver = nullptr;  // Set if helpers could share its work by this scan: see gather.h.
+  TableScan* driver = nullptr;     // Set if helpers could share its work by this scan: see gather.h.
+  bool is_one_row_by_key = false;  // Or none.
 };
 
 // A SELECT whose names and types are known. It is planned later, when it is known how it will be read.

@@ -65,13 +65,13 @@ double Sizes::attempt(const std::function<double()>& measure) {
   try {
     return measure();
   } catch (const SqlError&) {
-    execution_.runtime.check_interrupts();
+    execution_.runtime().check_interrupts();
     return kUnknown;
   }
 }
 
 double Sizes::assume(std::function<double()> measure, bool each_time, double indifferent_below) {
-  execution_.runtime.grow_plan(sizeof(Assumption) + 2 * sizeof(AccessPath));
+  execution_.runtime().grow_plan(sizeof(Assumption) + 2 * sizeof(AccessPath));
   const double size = attempt(measure);
   const double floor = std::max(indifferent_below, kFewRows);
   assumptions_.push_back({std::move(measure), size / kTolerance > floor ? size / kTolerance : kUnknown,
@@ -92,7 +92,7 @@ bool Sizes::still_hold() {
 }
 
 double Sizes::count(TreeId tree, txn::KeyRange range) const {
-  return must(txn::count_entries(execution_.runtime.services.database, tree, range));
+  return must(txn::count_entries(execution_.runtime().services.database, tree, range));
 }
 
 double Sizes::table_rows(const Table& table) {
@@ -173,7 +173,7 @@ double Sizes::listed_ranges(const AccessPath& path) {
 double Sizes::sample_group(const AccessPath& path, std::size_t parts) const {
   std::vector<double> groups;
   for (const double share : {0.17, 0.51, 0.86}) {
-    const auto key = must(txn::sample_key(execution_.runtime.services.database, path.tree(), share));
+    const auto key = must(txn::sample_key(execution_.runtime().services.database, path.tree(), share));
     if (!key) continue;
     ByteView rest = *key;
     Arena arena;
@@ -202,7 +202,7 @@ PathSize Sizes::measure(const AccessPath& path) {
   double skips = 0;
   KeyRanges ranges(slots_, path, [&](txn::KeyRange range) -> std::optional<Bytes> {
     if (++skips > most_skips) return std::nullopt;
-    return must(txn::first_key(execution_.runtime.services.database, path.tree(), range));
+    return must(txn::first_key(execution_.runtime().services.database, path.tree(), range));
   });
   PathSize size{0, 0};
   for (ranges.open(); size.ranges < kAssumedTableRows && ranges.next(); ++size.ranges) {

@@ -74,7 +74,7 @@ OperatorPtr plan_windows(QueryScope& scope, OperatorPtr input, SlotList wanted) 
     for (const SortKey& key : window.keys) scope.collect_slots(*key.expr, wanted);
   }
   for (Window window : scope.windows) {
-    scope.planning.execution.runtime.grow_plan(kKiB + 2 * wanted.size() * sizeof(Slot));
+    scope.planning.execution.runtime().grow_plan(kKiB + 2 * wanted.size() * sizeof(Slot));
     const Slot computed = window.slot;
     window.aggregate = scope.fold(window.aggregate);
     input = make_sort(scope.slots(), std::move(input), window.keys, wanted);

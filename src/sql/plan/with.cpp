@@ -182,6 +182,10 @@ void WithClause::bind_select(CommonTable& table, const PgQuery__CommonTableExpr&
 void WithClause::bind_recursion(CommonTable& table, const PgQuery__CommonTableExpr& definition) {
   const PgQuery__SelectStmt& select = *definition.ctequery->select_stmt;
   if (select.op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
+    for_each_node(select.base, [&](const Node& node) {
+      if (NODE_IS(node, COMMON_TABLE_EXPR) && node.common_table_expr->ctename == table.name)
+        throw unsupported("a WITH query that hides a RECURSIVE one", node.common_table_expr->location);
+    });
     throw SqlError(
         kInvalidRecursion,
         "recursive query \"{}\" does not have the form non-recursive-term UNION [ALL] recursive-term",

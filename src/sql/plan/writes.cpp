@@ -1,8 +1,10 @@
 // Plans INSERT, UPDATE and DELETE.
 #include <algorithm>
+#include <ranges>
 
 #include "sql/exec/insert.h"
 #include "sql/exec/modify.h"
+#include "sql/exec/reference.h"
 #include "sql/exec/table_writer.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/explained.h"
@@ -16,11 +18,12 @@ namespace {
 
 const Table& find_target(const Execution& execution, const PgQuery__RangeVar& name) {
   if (!execution.catalog->views.empty()) {
-    const RelationName* found = execution.runtime.resolve(*execution.catalog, name.schemaname, name.relname);
+    const RelationName* found =
+        execution.runtime().resolve(*execution.catalog, name.schemaname, name.relname);
     if (found != nullptr && found->kind == RelationKind::kView)
       throw unsupported("writing through a view", name.location);
   }
-  return find_table(execution.runtime, *execution.catalog, name);
+  return find_table(execution.runtime(), *execution.catalog, name);
 }
 
 // What the three have in common: a target table, and RETURNING.
@@ -166,6 +169,8 @@ class InsertPlanner {
   }
 
  private:
+  using KnownValues = std::map<std::uint16_t, ExprPtr>;  // By column.
+
   OperatorPtr plan_source() {
     if (insert_.select_stmt == nullptr) return make_single_row(scope_.slots());
     const PgQuery__SelectStmt& select = *insert_.select_stmt->select_stmt;
@@ -175,33 +180,52 @@ class InsertPlanner {
     return plain_values ? plan_values(NODES(select, values_lists)) : plan_query(select);
   }
 
-  // The value of a column, if a parameter gives it as it is.
-  void note_parameter(std::uint16_t column, const Expr& value) {
-    const Expr& given = value.kind == ExprKind::kCast && value.converter == nullptr ? *value.args[0] : value;
-    if (given.kind == ExprKind::kParameter) parameters_[column] = given.index;
+  void note_value(std::uint16_t column, const ExprPtr& value, std::size_t row = 0) {
+    if (Execution::KnownRow::can_hold(*value)) known_values_[row][column] = value;
   }
 
-  // The same, if it is copied from the key of a row that parameters name.
+  // If the column is copied from the key of a row that parameters name.
   void note_copied_key(std::uint16_t column, const OutputColumn& source) {
     if (source.type.id != table_.columns[column].type.id) return;
     for (const Execution::KnownRow& row : scope_.planning.execution.known_rows) {
-      for (std::size_t part = 0; row.table->oid == source.table && part < row.parameters.size(); ++part) {
-        if (row.table->number_of(row.key->parts[part].column) + 1 == source.column_number)
-          parameters_[column] = row.parameters[part];
+      for (std::size_t part = 0; row.table->oid == source.table && part < row.values.size(); ++part) {
+        const KeyPart& held = row.key->parts[part];
+        if (!held.expression && row.table->number_of(held.column) + 1 == source.column_number)
+          known_values_[0][column] = row.values[part];
       }
     }
   }
 
+  // `columns` are this table's, for the parts of `index`.
+  void note_known_row(const KnownValues& known, const Table& table, const Index& index,
+                      std::span<const std::uint16_t> columns) {
+    Execution::KnownRow row{&table, &index, {}};
+    for (const KeyPart& part : index.parts) {
+      const auto found = known.find(columns[row.values.size()]);
+      if (found == known.end() ||
+          info_of(found->second->type.id).representation != info_of(part.type).representation)
+        break;
+      row.values.push_back(found->second);
+    }
+    if (index.is_valid() && !row.values.empty() && !index.predicate)
+      scope_.planning.execution.known_rows.push_back(std::move(row));
+  }
+
   void note_known_rows() {
-    for (const Index& index : table_.indexes) {
-      Execution::KnownRow row{&table_, &index, {}};
-      for (const KeyPart& part : index.parts) {
-        const auto found = parameters_.find(part.column);
-        if (found == parameters_.end()) break;
-        row.parameters.push_back(found->second);
+    std::vector<std::uint16_t> columns;
+    for (const KnownValues& known : std::views::values(known_values_)) {
+      for (const Index& index : table_.indexes) {
+        columns.clear();
+        for (const KeyPart& part : index.parts) columns.push_back(part.column);
+        note_known_row(known, table_, index, columns);
       }
-      if (index.is_valid() && !row.parameters.empty() && !index.predicate)
-        scope_.planning.execution.known_rows.push_back(std::move(row));
+    }
+    for (const ForeignKey& key : table_.foreign_keys) {
+      const Table& parent = *scope_.planning.execution.catalog->tables.at(key.parent);
+      columns.resize(key.columns.size());
+      for (std::size_t i = 0; i < columns.size(); ++i) columns[key.parent_parts[i]] = key.columns[i];
+      for (const KnownValues& known : std::views::values(known_values_))
+        note_known_row(known, parent, referenced_index(parent, key), columns);
     }
   }
 
@@ -252,21 +276,23 @@ class InsertPlanner {
                                 : given_value(scope_.bind(*items[i], {"VALUES"}), column));
       }
     }
-    if (rows.size() > 1) return make_values(scope_.slots(), add_source_slots(), std::move(rows));
-    for (std::size_t i = 0; i < columns_.size(); ++i) {
-      plan_.values[columns_[i]] = rows[0][i];
-      note_parameter(columns_[i], *rows[0][i]);
+    // A batch reads ahead by itself.
+    for (std::size_t row = 0; row < std::min<std::size_t>(rows.size(), kRowsBeforeBatches); ++row) {
+      for (std::size_t i = 0; i < columns_.size(); ++i) note_value(columns_[i], rows[row][i], row);
     }
+    if (rows.size() > 1) return make_values(scope_.slots(), add_source_slots(), std::move(rows));
+    for (std::size_t i = 0; i < columns_.size(); ++i) plan_.values[columns_[i]] = rows[0][i];
     return make_single_row(scope_.slots());
   }
 
   OperatorPtr plan_query(const PgQuery__SelectStmt& select) {
-    QueryPtr query = plan_select(scope_.planning.inside(), select, &scope_, Untyped::kLeftToCaller).query;
+    PlannedSelect source = plan_select(scope_.planning.inside(), select, &scope_, Untyped::kLeftToCaller);
+    QueryPtr query = std::move(source.query);
     match_width(query->outputs.size());
-    write_.count_is_given = false;
+    write_.count_is_given = source.is_one_row_by_key;
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       query->outputs[i] = given_value(query->outputs[i], table_.columns[columns_[i]]);
-      note_parameter(columns_[i], *query->outputs[i]);
+      note_value(columns_[i], query->outputs[i]);
       note_copied_key(columns_[i], query->columns[i]);
     }
     return make_query_scan(scope_.slots(), add_source_slots(), std::move(query));
@@ -361,8 +387,8 @@ class InsertPlanner {
   QueryScope& scope_;
   const Table& table_;
   InsertPlan plan_;
-  std::vector<std::uint16_t> columns_;                 // Those that the source gives, in its order.
-  std::map<std::uint16_t, std::uint32_t> parameters_;  // By column.
+  std::vector<std::uint16_t> columns_;               // Those that the source gives, in its order.
+  std::map<std::size_t, KnownValues> known_values_;  // By row.
 };
 
 }  // namespace

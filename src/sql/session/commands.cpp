@@ -69,33 +69,44 @@ constexpr int kHeldCursor = 0x20;
 }  // namespace
 
 void Commands::add_statement(std::string_view name, std::shared_ptr<Prepared> prepared) {
-  if (!name.empty()) {
-    prepared->memory = MemoryCharge(
-        runtime_.memory, sizeof(Prepared) + name.size() + prepared->parameters.types.size() * sizeof(TypeId));
+  if (name.empty()) {
+    unnamed_ = std::move(prepared);
+    return;
   }
-  std::shared_ptr<Prepared>& entry = statements_[std::string(name)];
-  if (entry && !name.empty())
+  MemoryCharge memory(runtime_.memory,
+                      sizeof(Prepared) + name.size() + prepared->parameters.types.size() * sizeof(TypeId));
+  if (!statements_.try_emplace(std::string(name), Named{std::move(prepared), std::move(memory)}).second)
     throw SqlError(sqlstate::kDuplicateStatement, "prepared statement \"{}\" already exists", name);
-  entry = std::move(prepared);
 }
 
-const std::shared_ptr<Prepared>& Commands::find_statement(std::string_view name) const {
+std::shared_ptr<Prepared>& Commands::find_statement(std::string_view name) {
+  if (name.empty() && unnamed_) return unnamed_;
   const auto found = statements_.find(name);
-  if (found != statements_.end()) return found->second;
+  if (found != statements_.end()) return found->second.prepared;
   if (name.empty())
     throw SqlError(sqlstate::kInvalidStatementName, "unnamed prepared statement does not exist");
   throw SqlError(sqlstate::kInvalidStatementName, "prepared statement \"{}\" does not exist", name);
 }
 
-void Commands::close_statement(std::string_view name) { statements_.erase(name); }
+const Prepared* Commands::statement_if_any(std::string_view name) const {
+  if (name.empty()) return unnamed_.get();
+  const auto found = statements_.find(name);
+  return found != statements_.end() ? found->second.prepared.get() : nullptr;
+}
+
+void Commands::close_statement(std::string_view name) {
+  name.empty() ? unnamed_.reset() : void(statements_.erase(name));
+}
 
 void Commands::describe(Prepared& prepared) {
   const Node* node = prepared.node;
   prepared.parameters.may_grow = true;
   std::unique_ptr<Plan> plan;
   if (prepared.plannable) {
+    prepared.parameters.literals.emplace();
     (void)runtime_.take_snapshot();
     plan = prepared.plan(runtime_);
+    prepared.note_description(runtime_);
   } else if (node != nullptr && NODE_IS(*node, DECLARE_CURSOR_STMT)) {
     Prepared query(prepared.script, node->declare_cursor_stmt->query);
     query.parameters = prepared.parameters;
@@ -113,7 +124,7 @@ void Commands::describe(Prepared& prepared) {
                    untyped - types.begin() + 1);
   }
   if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
-  if (prepared.plannable) prepared.idle_plan = std::move(plan);
+  if (prepared.plannable) prepared.keep_plan(std::move(plan));
   prepared.described = true;
 }
 
@@ -142,9 +153,10 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   runtime_.statement_text = portal.prepared->script->text();
-  const bool in_block = among_others || block_.state() == TransactionBlock::State::kExplicit;
+  const bool in_written_block = among_others || block_.state() == TransactionBlock::State::kExplicit;
+  const bool in_block = in_written_block || block_.has_run_statement();
   const auto refuse_in_block = [&](std::string_view what) {
-    if (in_block)
+    if (in_written_block)
       throw SqlError(sqlstate::kActiveTransaction, "{} cannot run inside a transaction block", what);
   };
   switch (node.node_case) {
@@ -155,7 +167,7 @@ std::string Commands::run(Portal& portal, bool among_others) {
       return "PREPARE";
     case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
       if (*node.deallocate_stmt->name == '\0') {
-        erase_if(statements_, [](const auto& entry) { return !entry.first.empty(); });
+        statements_.clear();
         return "DEALLOCATE ALL";
       }
       (void)find_statement(node.deallocate_stmt->name);
@@ -243,6 +255,7 @@ std::string Commands::discard(const PgQuery__DiscardStmt& statement) {
     portals_.close_all();
     runtime_.transaction.unlock_all_advisory();
     statements_.clear();
+    unnamed_.reset();
     runtime_.settings.reset_all();
   }
   return "DISCARD " + enum_name(pg_query__discard_mode__descriptor, statement.target);
@@ -253,7 +266,7 @@ void Commands::prepare(const Portal& portal, const PgQuery__PrepareStmt& stateme
   auto prepared = std::make_shared<Prepared>(portal.prepared->script, statement.query);
   (void)runtime_.take_snapshot();
   for (const Node* type : NODES(statement, argtypes))
-    prepared->parameters.types.push_back(bind_type(*type->type_name, runtime_).type.id);
+    prepared->parameters.add(bind_type(*type->type_name, runtime_));
   describe(*prepared);
   add_statement(statement.name, std::move(prepared));
 }

@@ -7,13 +7,6 @@
 
 namespace tideline::sql {
 
-struct TextHash {
-  using is_transparent = void;  // NOLINT(readability-identifier-naming)
-  std::size_t operator()(std::string_view text) const { return std::hash<std::string_view>()(text); }
-};
-using PreparedMap =
-    boost::unordered_flat_map<std::string, std::shared_ptr<Prepared>, TextHash, std::equal_to<>>;
-
 class Commands {
  public:
   Commands(Runtime& runtime, Portals& portals, TransactionBlock& block)
@@ -30,10 +23,20 @@ class Commands {
   // Only the unnamed one may be replaced. Throws 42P05.
   void add_statement(std::string_view name, std::shared_ptr<Prepared> prepared);
   // Throws 26000.
-  [[nodiscard]] const std::shared_ptr<Prepared>& find_statement(std::string_view name) const;
+  [[nodiscard]] std::shared_ptr<Prepared>& find_statement(std::string_view name);
+  [[nodiscard]] const Prepared* statement_if_any(std::string_view name) const;
   void close_statement(std::string_view name);
 
  private:
+  struct TextHash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    std::size_t operator()(std::string_view text) const { return boost::hash<std::string_view>()(text); }
+  };
+  struct Named {
+    std::shared_ptr<Prepared> prepared;
+    MemoryCharge memory;
+  };
+
   std::string run(Portal& portal, bool among_others);
   std::string set(const PgQuery__VariableSetStmt& statement, bool in_block);
   void prepare(const Portal& portal, const PgQuery__PrepareStmt& statement);
@@ -47,7 +50,8 @@ class Commands {
   Runtime& runtime_;
   Portals& portals_;
   TransactionBlock& block_;
-  PreparedMap statements_;
+  std::shared_ptr<Prepared> unnamed_;
+  boost::unordered_flat_map<std::string, Named, TextHash, std::equal_to<>> statements_;
 };
 
 }  // namespace tideline::sql

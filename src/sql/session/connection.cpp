@@ -12,6 +12,7 @@ namespace {
 constexpr SqlState kIdleInTransactionTimeout = "25P03";
 constexpr SqlState kTransactionTimeout = "25P04";
 constexpr SqlState kIdleSessionTimeout = "57P05";
+constexpr std::uint32_t kChecksOfLongRun = 8;  // About two thousand rows.
 
 Diagnostic fatal(SqlState state, std::string message) {
   return {.severity = "FATAL", .sqlstate = std::string(state), .message = std::move(message)};
@@ -25,8 +26,9 @@ bool is_read_by_catalog(TypeId type) { return is_user_type(type) || (is_oid(type
 
 }  // namespace
 
-Connection::Connection(Services& services, SlowLog& slow_log, const EngineOptions& options, std::uint32_t id,
-                       const Login& login, Client& client, std::function<void()> on_close)
+Connection::Connection(Services& services, SharedStatements& statements, SlowLog& slow_log,
+                       const EngineOptions& options, std::uint32_t id, const Login& login, Client& client,
+                       std::function<void()> on_close)
     : id_(id),
       on_close_(std::move(on_close)),
       runtime_(services, client, id, login.database.empty() ? login.user : login.database,
@@ -35,6 +37,7 @@ Connection::Connection(Services& services, SlowLog& slow_log, const EngineOption
       portals_(runtime_),
       block_(runtime_, portals_, gate_),
       commands_(runtime_, portals_, block_),
+      shared_(statements),
       slow_log_(slow_log),
       shown_(id, login) {}
 
@@ -85,6 +88,8 @@ Diagnostic Connection::handle_failure(const SqlError& error) {
 void Connection::abort_transaction() {
   portals_.leave(true);
   runtime_.transaction.set_limits({});
+  // That forgot the cancel of a kill, which must stop a long rollback to a savepoint.
+  if (killed_.stop_requested()) runtime_.transaction.cancel();
   // The error may have to wait until what it shows is saved, and that wait must time out too.
   const Instant deadline = deadline_after(now(), runtime_.settings.effects().statement_timeout);
   block_.fail();
@@ -113,6 +118,7 @@ Outcome<> Connection::log_in(const Login& login) {
     settings.keep_as_defaults();
     block_.end_implicit();
     become_idle();
+    gate_.logged_in();
   });
   if (!outcome) outcome.error().severity = "FATAL";
   return outcome;
@@ -126,22 +132,16 @@ Instant Connection::transaction_deadline() const {
 void Connection::begin_statement(const Node* statement) {
   const bool first = block_.state() == TransactionBlock::State::kNone;
   block_.admit(statement);
-  statement_started_ = first ? block_.started_at() : now();
-  runtime_.statement_time =
-      runtime_.transaction_time +
-      std::chrono::duration_cast<std::chrono::microseconds>(statement_started_ - block_.started_at()).count();
-  note_arrival();
+  runtime_.statement_started = first ? block_.started_at() : now();
+  runtime_.statement_time = runtime_.transaction_time + std::chrono::duration_cast<std::chrono::microseconds>(
+                                                            runtime_.statement_started - block_.started_at())
+                                                            .count();
   const Settings::Effects& effects = runtime_.settings.effects();
   runtime_.transaction.set_limits(
-      {effects.lock_timeout,
-       std::min(deadline_after(statement_started_, effects.statement_timeout), transaction_deadline())});
+      {effects.lock_timeout, std::min(deadline_after(runtime_.statement_started, effects.statement_timeout),
+                                      transaction_deadline())});
   // After set_limits(), which forgets the cancel that came with a kill.
   if (killed_.stop_requested()) throw terminated();
-}
-
-void Connection::note_arrival() {
-  if (!runtime_.mode.has_queried || !runtime_.mode.repeatable())
-    snapshot_arrival_ = runtime_.client.arrivals();
 }
 
 void Connection::become_idle() {
@@ -157,13 +157,13 @@ void Connection::become_idle() {
   shown_.rest(status(), statement_ended_);
 }
 
-std::shared_ptr<const Script> Connection::parse_text(std::string_view text) {
+std::shared_ptr<Script> Connection::parse_text(std::string_view text) {
   if (text.size() > kMaxStatementBytes) {
     throw SqlError(sqlstate::kLimitExceeded, "query text is longer than {} MiB", kMaxStatementBytes / kMiB);
   }
   check_utf8(text);
   error_text_ = text;
-  return std::make_shared<const Script>(text, runtime_.memory);
+  return std::make_shared<Script>(text, runtime_.memory);
 }
 
 Outcome<> Connection::query(std::string_view text) {
@@ -173,17 +173,24 @@ Outcome<> Connection::query(std::string_view text) {
       run(portals_.create("", std::move(prepared)), 0, protocol);
       portals_.close("");
     };
-    const std::string_view key = RecentTexts::key_of_query(text);
-    if (std::shared_ptr<Prepared> known = recent_texts_.find(key)) {
+    SharedStatements::key_of_query(runtime_, text, key_);
+    if (std::shared_ptr<Prepared> known = shared_.find(key_)) {
       run_one(std::move(known), Protocol::kOnlyStatement);
       return become_idle();
     }
-    const std::shared_ptr<const Script> script = parse_text(text);
+    const bool has_shape = key_.empty();
+    if (has_shape) SharedStatements::key_of_shape(runtime_, text, key_, literals_);
+    const std::shared_ptr<const Shape> shape = has_shape ? shared_.find_shape(key_) : nullptr;
+    if (shape && run_by_shape(shape, text)) return become_idle();
+
+    const std::shared_ptr<Script> script = parse_text(text);
     const std::vector<const Node*>& statements = script->statements();
     if (statements.size() <= 1) {
       auto prepared = std::make_shared<Prepared>(script, statements.empty() ? nullptr : statements[0]);
-      recent_texts_.remember(key, prepared);
+      const bool is_new_shape = has_shape && !shape && !key_.empty() && prepared->plannable;
+      if (!has_shape) shared_.offer(key_, prepared, *script, false);
       run_one(std::move(prepared), Protocol::kOnlyStatement);
+      if (is_new_shape && !ran_long_) shared_.offer_shape(std::make_shared<Shape>(key_, literals_));
       return become_idle();
     }
     for (const Node* statement : statements) {
@@ -194,18 +201,72 @@ Outcome<> Connection::query(std::string_view text) {
   });
 }
 
+std::shared_ptr<const Shape> Connection::widen(const Shape& shape, std::string_view text) {
+  const auto wider = std::make_shared<Shape>(shape, literals_);
+  const std::shared_ptr<Script> script = parse_text(text);
+  shape.rest();  // In case of an error.
+  wider->prepare(script, text, literals_, runtime_, [&](Prepared& prepared) {
+    begin_statement(prepared.node);
+    commands_.describe(prepared);
+  });
+  shared_.offer_shape(wider, script.get());
+  if (!wider->prepared) wider->rest();
+  return wider;
+}
+
+Portal* Connection::bind_shape(std::shared_ptr<const Shape>& shape, std::string_view text) try {
+  bool fits = shape->prepared && shape->covers(literals_);
+  if (fits) {
+    begin_statement(shape->prepared->node);
+    (void)runtime_.take_snapshot();
+    fits = shape->prepared->was_described_as_for(runtime_);
+  }
+  if (!fits) shape = widen(*shape, text);
+  if (!shape->prepared) return nullptr;
+  Portal& portal = portals_.create("", shape->prepared);
+  for (const TypeId type : shape->prepared->parameters.types) {
+    const std::string_view value = shape->parameter(portal.parameters.size(), literals_, portal.arena);
+    portal.parameters.push_back(read_parameter(type, {value}, portal.arena));
+  }
+  return shape->folds_alike({&runtime_, &portal.arena, nullptr, portal.parameters.data()}) ? &portal
+                                                                                           : nullptr;
+} catch (const SqlError& error) {
+  if (error.state.starts_with("57")) throw;  // A cancel would not come again, as any other error does.
+  (void)runtime_.take_plan_memory();
+  return nullptr;
+}
+
+bool Connection::run_by_shape(std::shared_ptr<const Shape> shape, std::string_view text) {
+  Portal* portal = shape->rests() ? nullptr : bind_shape(shape, text);
+  if (portal == nullptr) return false;
+  if (const auto known = shape->prepared->known_keys(); known && known->keys.size() > 1) {
+    expect(*known, portal->parameters.data());
+    read_anticipated();
+  }
+  try {
+    run(*portal, 0, Protocol::kOnlyStatement, text);
+  } catch (const Prepared::Outdated&) {
+    portals_.leave(true);
+    return false;
+  }
+  portals_.close("");
+  // Then planning is the lesser cost, and constants are evaluated only once.
+  if (ran_long_) shape->rest();
+  return true;
+}
+
 Outcome<> Connection::parse(std::string_view statement, std::string_view text,
                             std::span<const std::uint32_t> parameter_types) {
   return guarded([&] {
     if (statement.empty()) commands_.close_statement("");
-    const std::string key = statement.empty() ? RecentTexts::key_of_parse(text, parameter_types) : "";
-    if (std::shared_ptr<Prepared> known = recent_texts_.find(key)) {
+    SharedStatements::key_of_parse(runtime_, text, parameter_types, key_);
+    if (std::shared_ptr<Prepared> known = shared_.find(key_)) {
       begin_statement(known->node);
       if (known->plannable) (void)runtime_.take_snapshot();
-      if (!known->plannable || (known->idle_plan && known->idle_plan->is_current()))
-        return commands_.add_statement("", std::move(known));
+      if (!known->plannable || known->was_described_as_for(runtime_))
+        return commands_.add_statement(statement, std::move(known));
     }
-    const std::shared_ptr<const Script> script = parse_text(text);
+    const std::shared_ptr<Script> script = parse_text(text);
     if (script->statements().size() > 1) {
       throw SqlError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
     }
@@ -216,13 +277,13 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
       if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
       const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
       if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
-      prepared->parameters.types.push_back(type->type.id);
+      prepared->parameters.add(*type);
     }
-    gate_.statement_ended(!prepared->plannable);  // Its description tells of the catalog.
     commands_.describe(*prepared);
     const bool reusable =
-        prepared->plannable || (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT));
-    if (reusable) recent_texts_.remember(key, prepared);
+        prepared->plannable ||
+        (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT) && parameter_types.empty());
+    if (reusable) shared_.offer(key_, prepared, *script, !statement.empty());
     commands_.add_statement(statement, std::move(prepared));
   });
 }
@@ -258,7 +319,8 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                            std::span<const BoundParameter> parameters,
                            std::span<const WireFormat> result_formats) {
   return guarded([&] {
-    const std::shared_ptr<Prepared>& prepared = commands_.find_statement(statement);
+    std::shared_ptr<Prepared>& prepared = commands_.find_statement(statement);
+    shared_.bring_home(prepared);
     const std::vector<TypeId>& types = prepared->parameters.types;
     if (parameters.size() != types.size()) {
       throw SqlError(sqlstate::kProtocolViolation,
@@ -272,7 +334,6 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                      prepared->columns->size());
     }
     block_.admit(prepared->node);
-    note_arrival();
     Portal& portal = portals_.create(name, prepared);
     if (!prepared->plannable) commands_.describe_again(portal);
     if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
@@ -282,26 +343,53 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
   });
 }
 
-void Connection::anticipate(std::string_view statement, std::span<const BoundParameter> parameters) try {
-  const Prepared& prepared = *commands_.find_statement(statement);
-  const std::vector<TypeId>& types = prepared.parameters.types;
-  if (!prepared.idle_plan || parameters.size() != types.size()) return;
-  for (const Execution::KnownRow& row : prepared.idle_plan->execution.known_rows) {
-    Bytes key;
-    for (std::size_t part = 0; part < row.parameters.size(); ++part) {
-      const std::uint32_t at = row.parameters[part];
-      // Taking a snapshot would be an effect.
-      if (is_read_by_catalog(types[at]) || parameters[at].bytes.value_or("").size() > kMaxKeyBytes) return;
-      anticipated_values_.reset();
-      const Value value = read_parameter(types[at], parameters[at], anticipated_values_);
-      append_key(row.key->parts[part].type, value, row.key->parts[part].order, key);
-    }
-    const std::size_t known_bytes = key.size();
-    // New rows mostly come last among those that share the start of a key.
-    if (row.parameters.size() < row.key->parts.size()) key += kAfterKeyPrefix;
-    runtime_.transaction.expect(row.key->primary ? row.table->tree : row.key->tree, key, known_bytes);
+void Connection::anticipate(std::string_view statement, std::span<const BoundParameter> parameters,
+                            bool alone) try {
+  if (parameters.empty()) return;
+  const Prepared* prepared = statement.empty() && anticipated_unnamed_
+                                 ? anticipated_unnamed_->get()
+                                 : commands_.statement_if_any(statement);
+  if (prepared == nullptr) return;
+  const std::vector<TypeId>& types = prepared->parameters.types;
+  const std::shared_ptr<const KnownKeys> known = prepared->known_keys();
+  if (!known || parameters.size() != types.size() || (alone && known->keys.size() == 1)) return;
+  anticipated_arena_.reset();
+  anticipated_values_.resize(std::max(types.size(), anticipated_values_.size()));
+  for (const std::uint32_t at : known->parameters) {
+    // Taking a snapshot would be an effect.
+    if (is_read_by_catalog(types[at]) || parameters[at].bytes.value_or("").size() > kMaxKeyBytes) return;
+    anticipated_values_[at] = read_parameter(types[at], parameters[at], anticipated_arena_);
   }
+  expect(*known, anticipated_values_.data());
 } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): bind() reports it, in its turn.
+}
+
+void Connection::expect(const KnownKeys& known, const Value* parameters) try {
+  EvalContext context{&runtime_, &anticipated_arena_, nullptr, parameters};
+  for (const KnownKey& key : known.keys) {
+    key_.clear();
+    for (const KnownKey::Part& part : key.parts) {
+      const Value value = part.value->evaluate(context);
+      if (value.is_large()) return;
+      append_key(part.type, value, part.order, key_);
+    }
+    const std::size_t known_bytes = key_.size();
+    // New rows mostly come last among those that share the start of a key.
+    if (!key.whole) key_ += kAfterKeyPrefix;
+    runtime_.transaction.expect(key.tree, key_, known_bytes);
+  }
+} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): the statement reports it, if it comes so far.
+}
+
+void Connection::anticipate_unnamed(std::string_view text, std::span<const std::uint32_t> types) {
+  SharedStatements::key_of_parse(runtime_, text, types, key_);
+  anticipated_unnamed_ = shared_.find(key_);
+}
+
+void Connection::read_anticipated() {
+  anticipated_unnamed_.reset();
+  anticipated_arena_.reset();
+  runtime_.transaction.read_expected();
 }
 
 Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
@@ -315,16 +403,17 @@ Outcome<> Connection::sync() {
   });
 }
 
-PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
+PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol,
+                            std::string_view text) {
   begin_statement(portal.prepared->node);
-  error_text_ = portal.prepared->script->text();
-  shown_.run(portal.prepared->script, block_.started_at(), statement_started_);
+  error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
+  shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
   running_ = true;
   portals_.enter(portal);
   gate_.statement_started();
-  bool early = true;
+  bool receipt = false;
   if (portal.state() == Portal::State::kReady) {
-    early = start(portal, row_limit, protocol);
+    receipt = start(portal, row_limit, protocol);
   } else if (portal.state() == Portal::State::kFinished) {
     if (portal.finished_tag.empty())
       throw SqlError(sqlstate::kNotInPrerequisiteState, "portal cannot be run again");
@@ -343,13 +432,14 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
       gate_.statement_ended(false);
       return PortalState::kSuspended;
     }
-    early = finish(portal, rows);
+    receipt = finish(portal, rows);
   }
   note_end(tag_);
+  if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
   if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) block_.end_implicit();
-  gate_.statement_ended(early);
+  gate_.statement_ended(receipt);
   must(tag_.empty() ? runtime_.client.empty_query() : runtime_.client.command_complete(tag_));
   return PortalState::kComplete;
 }
@@ -357,7 +447,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
 void Connection::note_end(std::string_view outcome) {
   running_ = false;
   statement_ended_ = now();
-  const Duration took = statement_ended_ - statement_started_;
+  const Duration took = statement_ended_ - runtime_.statement_started;
   if (slow_log_.is_slow(took)) [[unlikely]]
     shown_.report_slow(slow_log_, took, outcome);
 }
@@ -367,16 +457,17 @@ bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protoco
   if (node == nullptr || NODE_IS(*node, TRANSACTION_STMT)) {
     tag_ = node == nullptr ? "" : block_.run(*node->transaction_stmt);
     portal.finish();
-    return true;  // The gate knows of a commit.
+    return tag_ != "COMMIT" && tag_ != "ROLLBACK";
   }
-  const bool session_only = NODE_IS(*node, VARIABLE_SET_STMT) || NODE_IS(*node, VARIABLE_SHOW_STMT);
   const bool among_others = protocol == Protocol::kOneOfSeveral || protocol == Protocol::kLastOfSeveral;
-  if (!session_only) gate_.reads(snapshot_arrival_);
-  if (NODE_IS(*node, SELECT_STMT) && node->select_stmt->n_locking_clause == 0) gate_.ask_early();
+  const bool selects = NODE_IS(*node, SELECT_STMT);
+  const bool is_step =
+      gate_.stepwise() && portal.prepared->plannable && (selects || portal.prepared->columns);
+  if (is_step || (selects && node->select_stmt->n_locking_clause == 0)) gate_.ask_early();
   if (std::optional<std::string> tag = commands_.start(portal, among_others)) {
     tag_ = *std::move(tag);
     portal.finish();
-    return session_only;
+    return NODE_IS(*node, VARIABLE_SET_STMT);
   }
   const PlannedStatement& planned = portal.plan().statement;
   if (!planned.returns_rows) return false;
@@ -390,6 +481,7 @@ bool Connection::finish(Portal& portal, std::uint64_t rows) {
   const PlannedStatement& planned = portal.plan().statement;
   const Execution& execution = portal.plan().execution;
   if (planned.counts_writes && !planned.returns_rows) rows = execution.rows_written;
+  ran_long_ = execution.checks > kChecksOfLongRun;
   tag_ = planned.tag;
   if (tag_ != "SHOW" && tag_ != "EXPLAIN") {
     const fmt::format_int count(rows);
@@ -398,9 +490,8 @@ bool Connection::finish(Portal& portal, std::uint64_t rows) {
   const bool bare_write =
       planned.count_is_given && !planned.returns_rows && rows > 0 && !execution.skipped_rows;
   if (planned.returns_rows) portal.finished_tag = planned.tag;
-  const bool early = bare_write || tag_ == "SHOW";
   portal.finish();
-  return early;
+  return bare_write;
 }
 
 TransactionStatus Connection::status() const {
@@ -416,9 +507,20 @@ Instant Connection::idle_deadline() const {
   return std::min(timeout == Duration() ? kNever : now() + timeout, transaction_deadline());
 }
 
+Instant Connection::stall_deadline() const {
+  if (block_.state() == TransactionBlock::State::kNone) return kNever;
+  if (!running_) return idle_deadline();
+  // A client that is only slow gets an error instead, and keeps its session.
+  constexpr Duration kGrace = 1s;
+  const Instant timeout =
+      deadline_after(runtime_.statement_started, runtime_.settings.effects().statement_timeout);
+  return std::min(timeout == kNever ? kNever : std::max(timeout, now()) + kGrace, transaction_deadline());
+}
+
 Diagnostic Connection::idle_timeout() const {
   if (now() >= transaction_deadline())
     return fatal(kTransactionTimeout, "terminating connection due to transaction timeout");
+  if (running_) return fatal(sqlstate::kQueryCanceled, "terminating connection due to statement timeout");
   if (block_.state() == TransactionBlock::State::kNone) {
     return fatal(kIdleSessionTimeout, "terminating connection due to idle-session timeout");
   }

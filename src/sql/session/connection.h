@@ -3,8 +3,8 @@
 
 #include "sql/engine.h"
 #include "sql/session/commands.h"
-#include "sql/session/recent_texts.h"
 #include "sql/session/result_encoder.h"
+#include "sql/session/shared_statements.h"
 #include "sql/session/shown_activity.h"
 
 namespace tideline::sql {
@@ -12,8 +12,9 @@ namespace tideline::sql {
 class Connection final : public Session {
  public:
   // `on_close` is called first thing in the destructor.
-  Connection(Services& services, SlowLog& slow_log, const EngineOptions& options, std::uint32_t id,
-             const Login& login, Client& client, std::function<void()> on_close);
+  Connection(Services& services, SharedStatements& statements, SlowLog& slow_log,
+             const EngineOptions& options, std::uint32_t id, const Login& login, Client& client,
+             std::function<void()> on_close);
   ~Connection() override;
 
   // Finds the role, and applies its settings and then the client's.
@@ -26,9 +27,10 @@ class Connection final : public Session {
   Outcome<> bind(std::string_view portal, std::string_view statement,
                  std::span<const BoundParameter> parameters,
                  std::span<const WireFormat> result_formats) override;
-  void anticipate(std::string_view statement, std::span<const BoundParameter> parameters) override;
-  void read_anticipated() override { runtime_.transaction.read_expected(); }
-  [[nodiscard]] bool anticipation_pays() const override { return txn::Transaction::prefetching_pays(); }
+  void anticipate(std::string_view statement, std::span<const BoundParameter> parameters,
+                  bool alone) override;
+  void anticipate_unnamed(std::string_view text, std::span<const std::uint32_t> types) override;
+  void read_anticipated() override;
   Outcome<const std::vector<ColumnDescription>*> describe_portal(std::string_view portal) override;
   Outcome<PortalState> execute(std::string_view portal, std::uint32_t row_limit) override;
   void close_statement(std::string_view statement) override { commands_.close_statement(statement); }
@@ -36,10 +38,13 @@ class Connection final : public Session {
   Outcome<> sync() override;
   void abort_transaction() override;
   [[nodiscard]] TransactionStatus status() const override;
-  Outcome<> release_output() override { return gate_.release(); }
+  Outcome<> release_output(Output output) override {
+    return gate_.release(output == Output::kOnlyCompletions && status() == TransactionStatus::kOpen);
+  }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
   [[nodiscard]] Instant idle_deadline() const override;
+  [[nodiscard]] Instant stall_deadline() const override;
   [[nodiscard]] Diagnostic idle_timeout() const override;
   void cancel() override { runtime_.transaction.cancel(); }
   [[nodiscard]] std::uint32_t id() const override { return id_; }
@@ -54,16 +59,21 @@ class Connection final : public Session {
   Diagnostic handle_failure(const SqlError& error);
 
   void begin_statement(const Node* statement);
-  void note_arrival();
   void note_end(std::string_view outcome);
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
-  std::shared_ptr<const Script> parse_text(std::string_view text);
+  std::shared_ptr<Script> parse_text(std::string_view text);
+  void expect(const KnownKeys& known, const Value* parameters);
   Value read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena);
 
+  // False, having done nothing that shows, if the text must be planned by itself.
+  bool run_by_shape(std::shared_ptr<const Shape> shape, std::string_view text);
+  std::shared_ptr<const Shape> widen(const Shape& shape, std::string_view text);
+  Portal* bind_shape(std::shared_ptr<const Shape>& shape, std::string_view text);
+
   enum class Protocol : std::uint8_t { kExtended, kOnlyStatement, kOneOfSeveral, kLastOfSeveral };
-  PortalState run(Portal& portal, std::uint32_t row_limit, Protocol protocol);
-  // These set `tag_`, and tell whether it may leave before what the session has seen is saved.
+  PortalState run(Portal& portal, std::uint32_t row_limit, Protocol protocol, std::string_view text = {});
+  // These set `tag_`, and tell whether it is a receipt (see OutputGate).
   bool start(Portal& portal, std::uint32_t row_limit, Protocol protocol);
   bool finish(Portal& portal, std::uint64_t rows);
 
@@ -76,17 +86,20 @@ class Connection final : public Session {
   Portals portals_;
   TransactionBlock block_;
   Commands commands_;
-  RecentTexts recent_texts_;
+  SharedStatements& shared_;
   ResultEncoder results_{runtime_};
 
   std::string_view error_text_;  // What an error's location refers to.
-  Instant statement_started_;
   Instant statement_ended_ = now();
   bool running_ = false;
-  std::uint64_t snapshot_arrival_ = 0;  // Of the request that takes, or took, the snapshot in use.
+  bool ran_long_ = false;  // The last statement that had a plan.
   bool was_in_recovery_ = false;
   std::string tag_;
-  Arena anticipated_values_;
+  std::vector<Value> anticipated_values_;
+  Arena anticipated_arena_{runtime_.memory};
+  std::optional<std::shared_ptr<Prepared>> anticipated_unnamed_;  // Null if its text is new.
+  Literals literals_;
+  Bytes key_;  // Of a shared statement, or of an anticipated row.
 
   SlowLog& slow_log_;
   ShownActivity shown_;

@@ -6,46 +6,54 @@ namespace tideline::sql {
 namespace {
 
 constexpr Duration kInterruptCheckInterval = 50ms;
+// To tell the local flush from a standby's, a session must be woken twice. So only one wait in so many is
+// timed.
+constexpr int kWaitsPerSample = 16;
 
 }  // namespace
 
 void OutputGate::transaction_ended(bool logged_commit) {
-  if (logged_commit) {
-    unconfirmed_ = 0;
-    runtime_.claims_leadership = false;
-    held_ = holds_commit_ = true;
-    if (commits_held_++ == 0) first_commit_at_ = now();
-  }
-  holds_finished_read_ = unconfirmed_ != 0;
+  due_ = true;
+  if (!logged_commit) return;
+  (void)runtime_.transaction.take_look();
+  runtime_.claims_leadership = false;
+  confirmed_ = runtime_.client.arrivals();
+  if (commits_held_++ == 0) first_commit_at_ = now();
 }
 
-Result<> OutputGate::wait_until_saved() const {
-  const Watermark& saved = runtime_.services.database.cache().log().saved();
+std::optional<Wait> OutputGate::waiting() const {
+  const Lsn awaited = awaited_.load(std::memory_order_relaxed);
+  if (awaited == Lsn::max()) return std::nullopt;
+  return runtime_.services.database.cache().log().flushed().get() < awaited ? Wait::kFlush : Wait::kStandby;
+}
+
+Result<> OutputGate::wait_until(const Watermark& mark) const {
   const Lsn needed = runtime_.transaction.dependency();
-  while (saved.get() < needed && !saved.wait(needed, now() + kInterruptCheckInterval, killed_)) {
-    if (saved.closed() || killed_.stop_requested()) return fail(ErrorCode::kStopped, "the session was ended");
+  while (mark.get() < needed && !mark.wait(needed, now() + kInterruptCheckInterval, killed_)) {
+    if (mark.closed() || killed_.stop_requested()) return fail(ErrorCode::kStopped, "the session was ended");
     TRY(runtime_.transaction.check_interrupt());
   }
   return {};
 }
 
-bool OutputGate::needs_confirmation() const {
-  return unconfirmed_ != 0 && (holds_finished_read_ || !runtime_.transaction.has_written()) &&
-         leadership_.ask && !runtime_.in_recovery();
-}
-
 void OutputGate::ask() {
   const std::uint64_t arrival = runtime_.client.arrivals();
   question_ = {leadership_.ask(), arrival};
+  question_was_used_ = false;
 }
 
 void OutputGate::ask_early() {
-  // Not if the last question was in vain, as it is for a pipeline that goes on to write.
-  if (question_.arrival == confirmed_ && needs_confirmation()) ask();
+  if (runtime_.mode.repeatable() && runtime_.mode.has_queried) return;  // It has its snapshot.
+  // Not if the last question was in vain, as it is for a pipeline that goes on to commit.
+  if (question_was_used_ && runtime_.client.arrivals() > confirmed_ && can_be_deposed()) ask();
 }
 
 Result<> OutputGate::wait_until_confirmed() {
-  if (question_.arrival < unconfirmed_) ask();
+  const bool looked = runtime_.transaction.take_look();
+  const bool claims = std::exchange(runtime_.claims_leadership, false);
+  const std::uint64_t arrival = runtime_.client.arrivals();
+  if (!(claims || (looked && arrival > confirmed_)) || !can_be_deposed()) return {};
+  if (claims || question_.arrival < arrival) ask();
   while (true) {
     Result<> confirmed = leadership_.confirm(question_.ticket, now() + kInterruptCheckInterval, killed_);
     if (confirmed) break;
@@ -53,42 +61,49 @@ Result<> OutputGate::wait_until_confirmed() {
     TRY(runtime_.transaction.check_interrupt());
   }
   confirmed_ = question_.arrival;
-  unconfirmed_ = 0;
+  question_was_used_ = true;
   return {};
 }
 
-Outcome<> OutputGate::release() {
-  if (std::exchange(runtime_.claims_leadership, false) && leadership_.ask) [[unlikely]] {
-    ask();
-    unconfirmed_ = question_.arrival;
-    held_ = holds_finished_read_ = true;
+Result<> OutputGate::wait_for_proof() {
+  if (runtime_.in_recovery()) return wait_until_confirmed();  // A standby replays only what is saved.
+  Log& log = runtime_.services.database.cache().log();
+  std::optional<Waiting> sample;
+  if (++releases_ % kWaitsPerSample == 0) {
+    sample.emplace(Wait::kFlush, kWaitsPerSample);
+    TRY(wait_until(log.flushed()));
+    sample.emplace(Wait::kStandby, kWaitsPerSample);
   }
-  released_a_read_ = held_ && !holds_commit_ && !runtime_.transaction.has_written();
-  if (!held_ && !running_) return {};
-  waiting_.store(true, std::memory_order_relaxed);
-  // A standby replays only what is saved.
-  Result<> released = runtime_.in_recovery() ? Result<>() : wait_until_saved();
-  if (released && needs_confirmation()) released = wait_until_confirmed();
-  waiting_.store(false, std::memory_order_relaxed);
-  if (released) {
-    if (const std::uint64_t commits = std::exchange(commits_held_, 0);
-        commits > 0 && commit_times_ != nullptr)
-      commit_times_->add(now() - first_commit_at_, commits);
-    held_ = holds_commit_ = holds_finished_read_ = false;
-    return {};
+  TRY(wait_until(log.saved()));
+  return wait_until_confirmed();
+}
+
+Outcome<> OutputGate::release(bool may_be_receipts) {
+  stepwise_ = true;
+  const bool receipts = may_be_receipts && !due_ && !running_ && !runtime_.claims_leadership;
+  released_a_read_ = !receipts && commits_held_ == 0 && !runtime_.transaction.has_written();
+  if (receipts) return {};
+  awaited_.store(runtime_.transaction.dependency(), std::memory_order_relaxed);
+  const Result<> released = wait_for_proof();
+  awaited_.store(Lsn::max(), std::memory_order_relaxed);
+  if (!released) return std::unexpected(explain(released.error()));
+  if (const std::uint64_t commits = std::exchange(commits_held_, 0); commits > 0 && commit_times_ != nullptr)
+    commit_times_->add(now() - first_commit_at_, commits);
+  due_ = false;
+  return {};
+}
+
+Diagnostic OutputGate::explain(const Error& failure) const {
+  if (commits_held_ > 0) {
+    return {.severity = "FATAL",
+            .sqlstate = "08007",
+            .message = "the outcome of the commit is unknown: " + failure.message,
+            .hint = "Reconnect, and find out whether it took effect before you repeat it."};
   }
-  if (holds_commit_) {
-    return std::unexpected(
-        Diagnostic{.severity = "FATAL",
-                   .sqlstate = "08007",
-                   .message = "the outcome of the commit is unknown: " + released.error().message,
-                   .hint = "Reconnect, and find out whether it took effect before you repeat it."});
-  }
-  return std::unexpected(
-      Diagnostic{.severity = "FATAL",
-                 .sqlstate = "08006",
-                 .message = "could not confirm that the answer is current: " + released.error().message,
-                 .hint = "Reconnect, and try again."});
+  return {.severity = "FATAL",
+          .sqlstate = "08006",
+          .message = "could not confirm that the answer is current: " + failure.message,
+          .hint = "Reconnect, and try again."};
 }
 
 }  // namespace tideline::sql

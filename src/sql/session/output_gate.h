@@ -3,18 +3,23 @@
 
 #include <optional>
 
+#include "runtime/watermark.h"
 #include "sql/engine.h"
 #include "sql/exec/runtime.h"
 #include "txn/transaction.h"
 
 namespace tideline::sql {
 
-// G1. Output is held until all that the session has seen or committed is saved. The one exception is
-//     the bare tag of a write in an open transaction: its commit comes later in the log than anything
-//     that it saw, so it cannot be saved first.
-// G2. What a primary has read for a transaction that wrote nothing is held until a sync standby has
-//     confirmed, after the request came, that it is still primary. A saved commit proves the same.
-// G3. News of an advisory lock is held until a confirmation that was asked for after the grant, or a commit.
+// The gate does not ask what a request was. The transaction object knows what the session has looked at, and
+// all output waits for the proof of that:
+//
+// G1. All that the session has seen or committed is saved.
+// G2. If it has looked at a primary's state, a sync standby has confirmed, after the request came, that this
+//     is still the primary. A saved commit proves the same.
+// G3. For news of an advisory lock, the confirmation was asked for after the grant.
+//
+// The one exception is a *receipt*: inside BEGIN, the bare word that a step was done as asked. Its proof is
+// put off, never dropped. The transaction's end, whichever it is, and any other answer wait for it.
 class OutputGate {
  public:
   OutputGate(Runtime& runtime, const EngineOptions& options, std::stop_token killed)
@@ -25,22 +30,26 @@ class OutputGate {
 
   // Around a statement, which may stream output at any time.
   void statement_started() { running_ = true; }
-  void statement_ended(bool output_may_go_early) {
+  void statement_ended(bool tag_is_receipt) {
     running_ = false;
-    held_ = held_ || !output_may_go_early;
-  }
-  // A statement reads with a snapshot that is no older than this one of Client::arrivals().
-  void reads(std::uint64_t arrival) {
-    if (arrival > confirmed_) unconfirmed_ = arrival;
+    due_ = due_ || !tag_is_receipt;
   }
   // The statement that is starting will probably need a confirmation, which can travel while it runs.
   void ask_early();
+  void transaction_began() { stepwise_ = false; }
   void transaction_ended(bool logged_commit);
+  // A login that succeeds only lets the client ask. Each answer then has its own proof.
+  void logged_in() {
+    (void)runtime_.transaction.take_look();
+    due_ = false;
+  }
 
-  [[nodiscard]] Outcome<> release();
+  [[nodiscard]] Outcome<> release(bool may_be_receipts);
+  // Whether the client has awaited an answer since its transaction began.
+  [[nodiscard]] bool stepwise() const { return stepwise_; }
   [[nodiscard]] bool released_a_read() const { return released_a_read_; }
   // For any thread.
-  [[nodiscard]] bool waiting() const { return waiting_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::optional<Wait> waiting() const;
 
  private:
   struct Question {
@@ -48,10 +57,12 @@ class OutputGate {
     std::uint64_t arrival = 0;  // It was put after this.
   };
 
-  [[nodiscard]] bool needs_confirmation() const;
+  [[nodiscard]] bool can_be_deposed() const { return leadership_.ask && !runtime_.in_recovery(); }
   void ask();
-  [[nodiscard]] Result<> wait_until_saved() const;
+  [[nodiscard]] Result<> wait_until(const Watermark& mark) const;
   [[nodiscard]] Result<> wait_until_confirmed();
+  [[nodiscard]] Result<> wait_for_proof();
+  [[nodiscard]] Diagnostic explain(const Error& failure) const;
 
   Runtime& runtime_;
   const Leadership& leadership_;
@@ -60,15 +71,14 @@ class OutputGate {
   std::uint64_t commits_held_ = 0;
   Instant first_commit_at_;
   bool running_ = false;
-  bool held_ = false;
-  bool holds_commit_ = false;
-  bool holds_finished_read_ = false;
+  bool due_ = false;  // The buffer holds a tag that is no receipt, or a transaction has ended.
+  bool stepwise_ = false;
   bool released_a_read_ = false;
-  std::atomic<bool> waiting_ = false;
-  // These count arrivals.
-  std::uint64_t unconfirmed_ = 0;  // Zero for none.
-  std::uint64_t confirmed_ = 0;
-  Question question_;  // The last.
+  std::atomic<Lsn> awaited_ = Lsn::max();  // While an answer is held.
+  unsigned releases_ = 0;
+  std::uint64_t confirmed_ = 0;  // Of Client::arrivals(). It holds once the session's commits are saved.
+  Question question_;            // The last.
+  bool question_was_used_ = true;
 };
 
 }  // namespace tideline::sql

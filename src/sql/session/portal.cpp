@@ -2,55 +2,10 @@
 
 #include <algorithm>
 
-#include "sql/catalog/view.h"
-
 namespace tideline::sql {
-namespace {
-
-// An old snapshot keeps its schema, but not the privileges that have since been taken away.
-void require_still_permitted(const Execution& execution) {
-  const Catalog& latest = *execution.runtime.latest_catalog();
-  if (&latest == execution.catalog.get()) return;
-  for (const auto& [relation, any_of, role] : execution.permissions) {
-    const Object* now = latest.find_table(relation->oid);
-    if (now == nullptr) now = find_view(latest, relation->oid);
-    const ActingRole acting(execution.runtime, role);
-    execution.runtime.require(latest, now != nullptr ? *now : *relation, any_of);
-  }
-}
-
-}  // namespace
-
-bool Plan::is_current() const {
-  const Runtime& runtime = execution.runtime;
-  return execution.catalog == runtime.shared_catalog() &&
-         binding_epoch == runtime.settings.effects().binding_epoch &&
-         avoids_indexes == runtime.mode.built_index;
-}
-
-bool Plan::suits(const Value* values) {
-  execution.parameters = values;
-  return !execution.assumptions || execution.assumptions->still_hold();
-}
-
-std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
-  auto made = std::make_unique<Plan>(runtime);
-  made->execution.catalog = runtime.shared_catalog();
-  made->binding_epoch = runtime.settings.effects().binding_epoch;
-  made->avoids_indexes = runtime.mode.built_index;
-  made->execution.parameters = values;
-  made->statement = plan_statement({made->execution, parameters}, *node);
-  made->execution.keep_plan(runtime.take_plan_memory());
-  if (described && columns &&
-      !std::ranges::equal(*columns, made->statement.query->columns, {}, &OutputColumn::type,
-                          &OutputColumn::type)) {
-    throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
-  }
-  return made;
-}
 
 void Portal::start() {
-  plan_ = std::move(prepared->idle_plan);
+  plan_ = prepared->borrow_plan(runtime_);
   // The snapshot follows the locks, so it sees whatever a DDL statement that held them did.
   for (bool fresh = false;; plan_ = prepared->plan(runtime_, parameters.data()), fresh = true) {
     if (plan_) {
@@ -66,11 +21,12 @@ void Portal::start() {
     }
   }
   if (runtime_.mode.repeatable()) {
-    require_still_permitted(plan_->execution);
     for (const auto& [table, mode] : plan_->execution.tables) {
       if (mode != txn::LockMode::kRead) runtime_.require_unchanged(*plan_->execution.catalog, *table);
     }
   }
+  for (const auto& [index, domain] : prepared->parameters.domains)
+    check_domain(runtime_.catalog(), domain, parameters[index], {&runtime_, &arena});
   open();
 }
 
@@ -85,6 +41,7 @@ void Portal::open() {
   execution.mark_stack();
   execution.rows_written = 0;
   execution.skipped_rows = false;
+  execution.checks = 0;
   runtime_.execution = &execution;
   state_ = State::kRunning;
   at_end_ = false;
@@ -142,7 +99,7 @@ void Portal::finish() noexcept {
   if (!plan_) return;
   spooled_.reset();
   if (!held_) close_execution();
-  if (prepared->plannable && !plan_->execution.has_large_buffers()) prepared->idle_plan = std::move(plan_);
+  if (prepared->plannable) prepared->keep_plan(std::move(plan_));
   plan_.reset();
 }
 
@@ -178,6 +135,15 @@ Portal& Portals::find(std::string_view name, std::string_view kind) {
   if (found == named_.end())
     throw SqlError(sqlstate::kInvalidCursorName, "{} \"{}\" does not exist", kind, name);
   return found->second;
+}
+
+bool Portals::has_cursor_on(Oid table) const {
+  const auto is_it = [table](const Execution::TableUse& use) { return use.table->oid == table; };
+  return std::ranges::any_of(named_, [&](const auto& entry) {
+    const Portal& portal = entry.second;
+    return portal.state() == Portal::State::kRunning && !portal.is_held() &&
+           std::ranges::any_of(portal.plan().execution.tables, is_it);
+  });
 }
 
 bool Portals::defers_closing(const Portal& portal) {

@@ -1,45 +1,13 @@
-// Prepared statements, and portals: statements with parameters, on their way through their rows.
+// Portals: statements with parameters, on their way through their rows.
 #pragma once
 
 #include <map>
 #include <memory>
 
-#include "sql/parser/parser.h"
-#include "sql/plan/planner.h"
+#include "sql/session/prepared.h"
 #include "sql/spill/sorter.h"
 
 namespace tideline::sql {
-
-struct Plan {
-  explicit Plan(Runtime& runtime) : execution(runtime) {}
-  // Whether planning again, under the statement's snapshot, would give the same.
-  [[nodiscard]] bool is_current() const;
-  // Whether it is good for these values of the parameters, and for the data as it is now.
-  [[nodiscard]] bool suits(const Value* values);
-
-  Execution execution;
-  PlannedStatement statement;
-  std::uint64_t binding_epoch = 0;
-  bool avoids_indexes = false;
-};
-
-struct Prepared {
-  // `statement` is a node of `script`, or null for an empty query.
-  Prepared(std::shared_ptr<const Script> of, const Node* statement)
-      : script(std::move(of)), node(statement), plannable(statement != nullptr && is_plannable(*statement)) {}
-
-  // Under the catalog of the last snapshot, and for these values of the parameters if they are known.
-  [[nodiscard]] std::unique_ptr<Plan> plan(Runtime& runtime, const Value* values = nullptr);
-
-  std::shared_ptr<const Script> script;
-  const Node* node;
-  bool plannable;
-  ParameterTypes parameters;
-  bool described = false;  // The client knows `columns`, so they must not change.
-  std::optional<std::vector<OutputColumn>> columns;
-  std::unique_ptr<Plan> idle_plan;  // A portal borrows it.
-  MemoryCharge memory;              // Of one that has a name.
-};
 
 class Portal {
  public:
@@ -94,7 +62,12 @@ class Portal {
 // The portals of a session, cursors included.
 class Portals {
  public:
-  explicit Portals(Runtime& runtime) : runtime_(runtime), unnamed_(runtime) {}
+  explicit Portals(Runtime& runtime) : runtime_(runtime), unnamed_(runtime) {
+    runtime.has_cursor_on = [this](Oid table) { return has_cursor_on(table); };
+  }
+  Portals(const Portals&) = delete;
+  Portals& operator=(const Portals&) = delete;
+  ~Portals() = default;
 
   // Replaces the unnamed portal; throws 42P03 for another name that is in use.
   Portal& create(std::string_view name, std::shared_ptr<Prepared> prepared);
@@ -115,6 +88,7 @@ class Portals {
 
  private:
   bool defers_closing(const Portal& portal);
+  [[nodiscard]] bool has_cursor_on(Oid table) const;
 
   Runtime& runtime_;
   Portal unnamed_;

@@ -15,10 +15,12 @@ void ShownActivity::set_application(std::string name) {
   identity_.application = std::move(name);
 }
 
-void ShownActivity::run(const std::shared_ptr<const Script>& script, Instant transaction_started,
-                        Instant started) {
+void ShownActivity::run(const std::shared_ptr<const Script>& script, std::string_view text,
+                        Instant transaction_started, Instant started) {
   const std::scoped_lock lock(mutex_);
   script_ = script;
+  text_.clear();
+  if (!text.empty()) text_ = clip_to_bytes(text, kShownBytes);
   active_ = true;
   transaction_started_ = transaction_started;
   statement_started_ = state_changed_ = started;
@@ -32,19 +34,22 @@ void ShownActivity::rest(TransactionStatus status, Instant since) {
   if (script_ && script_->text().size() > kMaxKeptBytes) script_.reset();
 }
 
-SessionInfo ShownActivity::read(bool answer_is_held) const {
+SessionInfo ShownActivity::read(std::optional<Wait> answer_awaits) const {
   const std::scoped_lock lock(mutex_);
   SessionInfo info = identity_;
-  info.connected_for = now() - connected_at_;
+  info.seen_at = now();
+  info.connected_for = info.seen_at - connected_at_;
   info.state = "idle";
   if (status_ == TransactionStatus::kOpen) info.state = "idle in transaction";
   if (status_ == TransactionStatus::kFailed) info.state = "idle in transaction (aborted)";
-  if (active_) info.state = "active";
-  if (answer_is_held) info.state = kWaitingForStandby;
-  if (statement_started_) info.statement_age = now() - *statement_started_;
-  info.state_age = now() - state_changed_;
-  if (info.state != "idle") info.transaction_age = now() - transaction_started_;
-  if (script_) info.statement = clip_to_bytes(script_->text(), kShownBytes);
+  info.waits_for = answer_awaits ? answer_awaits : waits_->current();
+  // Pages are read ahead before their statement runs.
+  if (active_ || info.waits_for == Wait::kRead || info.waits_for == Wait::kFrame) info.state = "active";
+  if (answer_awaits) info.state = kWaitingForStandby;
+  if (statement_started_) info.statement_age = info.seen_at - *statement_started_;
+  info.state_age = info.seen_at - state_changed_;
+  if (info.state != "idle") info.transaction_age = info.seen_at - transaction_started_;
+  if (script_) info.statement = text_.empty() ? clip_to_bytes(script_->text(), kShownBytes) : text_;
   if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
     info.statement = info.statement.substr(0, at) + "PASSWORD ...";
   }

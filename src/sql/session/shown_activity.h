@@ -19,7 +19,9 @@ class ShownActivity {
                   .client_address = login.client_address} {}
 
   void set_application(std::string name);
-  void run(const std::shared_ptr<const Script>& script, Instant transaction_started, Instant started);
+  // `text` is empty unless it differs from the script's in its literals.
+  void run(const std::shared_ptr<const Script>& script, std::string_view text, Instant transaction_started,
+           Instant started);
   void rest(TransactionStatus status, Instant since);
   // Only for the session itself.
   void report_slow(SlowLog& log, Duration took, std::string_view outcome) const {
@@ -27,13 +29,15 @@ class ShownActivity {
         {took, identity_.id, identity_.user, script_ ? std::string_view(script_->text()) : "", outcome});
   }
 
-  [[nodiscard]] SessionInfo read(bool answer_is_held) const;
+  [[nodiscard]] SessionInfo read(std::optional<Wait> answer_awaits) const;
 
  private:
   const Instant connected_at_ = now();
+  const std::shared_ptr<const TaskWaits> waits_ = TaskWaits::watch_this_task();
   mutable Mutex mutex_;  // Guards all below.
   SessionInfo identity_;
   std::shared_ptr<const Script> script_;
+  std::string text_;
   bool active_ = false;
   TransactionStatus status_ = TransactionStatus::kIdle;
   Instant transaction_started_ = connected_at_;

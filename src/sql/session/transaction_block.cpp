@@ -10,6 +10,8 @@ void TransactionBlock::begin() {
                                                         : txn::Isolation::kReadCommitted);
   runtime_.transaction_time = timestamp_of(wall_now());
   started_at_ = now();
+  has_run_statement_ = false;
+  gate_.transaction_began();
   state_ = State::kImplicit;
 }
 
@@ -49,7 +51,13 @@ void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
 void TransactionBlock::fail() noexcept {
   if (state_ == State::kNone || state_ == State::kImplicit) return roll_back();
   try {
-    savepoints_.empty() ? roll_back() : roll_back_to(savepoints_.back());
+    if (savepoints_.empty()) {
+      roll_back();
+    } else if (!std::exchange(rolling_back_, false)) {
+      roll_back_to(savepoints_.back());
+    }
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kQueryCanceled) roll_back();
   } catch (const std::exception&) {
     roll_back();
   }
@@ -136,7 +144,9 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
       require_explicit("ROLLBACK TO SAVEPOINT");
       savepoints_.resize(find_savepoint(statement.savepoint_name) + 1);
+      rolling_back_ = true;
       roll_back_to(savepoints_.back());
+      rolling_back_ = false;
       state_ = State::kExplicit;
       return "ROLLBACK";
     default:

@@ -29,6 +29,9 @@ class TransactionBlock {
   std::string_view run(const PgQuery__TransactionStmt& statement);
   // The options of BEGIN or SET TRANSACTION; with a `prefix`, sets the session's defaults instead.
   void set_mode(NodeList options, std::string_view prefix = {});
+  // From its second statement on, a pipeline is a block too.
+  void statement_completed() { has_run_statement_ = true; }
+  [[nodiscard]] bool has_run_statement() const { return has_run_statement_; }
   void require_explicit(std::string_view statement) const;
 
   void end_implicit() {
@@ -61,6 +64,8 @@ class TransactionBlock {
   OutputGate& gate_;
   State state_ = State::kNone;
   Instant started_at_;
+  bool has_run_statement_ = false;
+  bool rolling_back_ = false;  // If ROLLBACK TO is stopped, only the client may ask for the rest.
   std::vector<Savepoint> savepoints_;
 };
 

@@ -30,7 +30,7 @@ void KeyedStore::build_table() {
   duplicates_.resize(1);
   // Backwards, so that matches come in the order in which they were added.
   for (std::size_t number = records_.size(); number-- > 0;) {
-    if (number % kRecordsPerCheck == kRecordsPerCheck - 1) environment_.check_interrupts();
+    if (number % kRecordsPerCheck == kRecordsPerCheck - 1) session_.check_interrupts();
     const ByteView key = records_.at(number).key;
     const std::uint32_t hash = HashIndex::hash_of(key);
     HashIndex::Bucket& bucket = index_[index_.find(key, hash)];
@@ -48,7 +48,7 @@ void KeyedStore::build_file() {
   std::size_t fence_bytes = 0;
   while (records_.next()) {
     if (file_->at_block_start() && blocks++ % blocks_per_fence == 0) {
-      environment_.check_interrupts();
+      session_.check_interrupts();
       fences_.push_back({Bytes(records_.record().key), file_->position()});
       fence_bytes += sizeof(Fence) + fences_.back().key.size();
       index_memory_.resize(fence_bytes + RunFile::kWriteBytes);

@@ -32,11 +32,11 @@ class KeyedStore {
     HashIndex::Bucket next_;
   };
 
-  KeyedStore(Workspace& workspace, Environment& environment)
+  KeyedStore(Workspace& workspace, Overseer& session)
       : workspace_(workspace),
-        environment_(environment),
-        records_(workspace, environment),
-        index_memory_(environment.memory) {}
+        session_(session),
+        records_(workspace, session),
+        index_memory_(session.memory) {}
 
   void reset();
   void add(ByteView key, ByteView payload) { records_.add(key, payload); }
@@ -61,7 +61,7 @@ class KeyedStore {
   void build_file();
 
   Workspace& workspace_;
-  Environment& environment_;
+  Overseer& session_;
   Sorter records_;
   MemoryCharge index_memory_;  // The buckets or the fences.
   HashIndex index_;

@@ -29,7 +29,7 @@ class RowStore {
     MemoryCharge memory_;
   };
 
-  RowStore(Workspace& workspace, Environment& session)
+  RowStore(Workspace& workspace, Overseer& session)
       : workspace_(workspace),
         account_(session.memory),
         grant_(workspace, session),

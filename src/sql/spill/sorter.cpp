@@ -81,11 +81,8 @@ class Sorter::Merger {
   bool started_ = false;
 };
 
-Sorter::Sorter(Workspace& workspace, Environment& environment)
-    : workspace_(workspace),
-      environment_(environment),
-      grant_(workspace, environment),
-      buffers_(environment.memory) {}
+Sorter::Sorter(Workspace& workspace, Overseer& session)
+    : workspace_(workspace), session_(session), grant_(workspace, session), buffers_(session.memory) {}
 
 Sorter::~Sorter() = default;
 
@@ -123,7 +120,7 @@ void Sorter::sort_part(std::span<Entry> entries, std::size_t helpers) const {
   std::uint16_t comparisons = 0;
   const auto before = [&](const Entry& left, const Entry& right) {
     if (++comparisons == 0) [[unlikely]]
-      environment_.check_interrupts();
+      session_.check_interrupts();
     if (left.high == right.high && left.low == right.low) [[unlikely]] {
       return SpillRecord::read(left.record).key < SpillRecord::read(right.record).key;
     }
@@ -153,7 +150,7 @@ void Sorter::sort_part(std::span<Entry> entries, std::size_t helpers) const {
 }
 
 void Sorter::sort_entries() {
-  environment_.check_interrupts();
+  session_.check_interrupts();
   if (entries_.size() < kEntriesWorthAHelper) return sort_part(entries_, 0);
   const HelperTokens helpers(workspace_, kMaxHelpers);
   sort_part(entries_, helpers.count());
@@ -173,7 +170,7 @@ void Sorter::spill() {
   if (!file_) file_ = std::make_unique<RunFile>(workspace_, kBlockBytes);
   sort_entries();
   for (next_entry_ = 0; next();) {
-    if (file_->at_block_start()) environment_.check_interrupts();
+    if (file_->at_block_start()) session_.check_interrupts();
     file_->add(record_);
   }
   runs_.push_back(file_->finish_run());
@@ -200,7 +197,7 @@ void Sorter::merge_pass(std::size_t fan_in) {
   for (std::size_t first = 0; first < runs_.size(); first += fan_in) {
     Merger merger(*file_, std::span(runs_).subspan(first, std::min(fan_in, runs_.size() - first)));
     while (const SpillRecord* record = merger.next()) {
-      if (merged->at_block_start()) environment_.check_interrupts();
+      if (merged->at_block_start()) session_.check_interrupts();
       merged->add(*record);
     }
     longer_runs.push_back(merged->finish_run());

@@ -14,7 +14,7 @@ namespace tideline::sql {
 // add() every record, finish(), then read with next(). Equal keys come in any order.
 class Sorter {
  public:
-  Sorter(Workspace& workspace, Environment& environment);
+  Sorter(Workspace& workspace, Overseer& session);
   Sorter(const Sorter&) = delete;
   Sorter& operator=(const Sorter&) = delete;
   ~Sorter();
@@ -56,7 +56,7 @@ class Sorter {
   void merge_pass(std::size_t fan_in);
 
   Workspace& workspace_;
-  Environment& environment_;
+  Overseer& session_;
   MemoryGrant grant_;
   MemoryCharge buffers_;  // For writing runs and for merging them.
   Arena arena_;

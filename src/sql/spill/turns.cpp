@@ -14,10 +14,10 @@ constexpr Duration kPatience = 100ms;
 Turns::Turns(const MemoryBudget& budget)
     : free_(std::max<std::int64_t>(budget.spilling_mark() / kBytesPerTurn, 1)) {}
 
-void Turns::enter(Environment& session) {
-  if (session.memory->turn_users_++ > 0) return;
+void Turns::enter(Overseer& session) {
+  if (session.memory->payer().turn_users_++ > 0) return;
   take(session);
-  session.memory->has_turn_ = true;
+  session.memory->payer().has_turn_ = true;
 }
 
 void Turns::leave(MemoryAccount& session) noexcept {
@@ -35,7 +35,7 @@ void Turns::serve_first() {
   line_.pop_front();
 }
 
-void Turns::take(Environment& session) {
+void Turns::take(Overseer& session) {
   Waiter self;
   std::unique_lock lock(mutex_);
   if (line_.empty()) moved_at_ = now();
@@ -49,7 +49,7 @@ void Turns::take(Environment& session) {
     } catch (...) {
       lock.lock();
       if (!self.served) line_.erase(place);
-      session.memory->has_turn_ = self.served;
+      session.memory->payer().has_turn_ = self.served;
       throw;
     }
     lock.lock();

@@ -16,7 +16,7 @@ class Turns {
   explicit Turns(const MemoryBudget& budget);
 
   // A session's operators share one turn. Each enter() needs its leave(), even if it throws for a cancel.
-  void enter(Environment& session);
+  void enter(Overseer& session);
   void leave(MemoryAccount& session) noexcept;
 
  private:
@@ -25,7 +25,7 @@ class Turns {
     bool served = false;
   };
 
-  void take(Environment& session);
+  void take(Overseer& session);
   void serve_first();
 
   Mutex mutex_;        // Guards all below.

@@ -57,7 +57,7 @@ class HelperTokens {
 // One operator's share. An operator that is refused spills instead.
 class MemoryGrant {
  public:
-  MemoryGrant(Workspace& workspace, Environment& session)
+  MemoryGrant(Workspace& workspace, Overseer& session)
       : workspace_(workspace), session_(session), charge_(session.memory) {}
   MemoryGrant(const MemoryGrant&) = delete;
   MemoryGrant& operator=(const MemoryGrant&) = delete;
@@ -71,14 +71,14 @@ class MemoryGrant {
   void give_back_memory() { charge_.release(); }
   void release() {
     charge_.release();
-    if (std::exchange(uses_turn_, false)) workspace_.turns_.leave(*session_.memory);
+    if (std::exchange(uses_turn_, false)) workspace_.turns_.leave(session_.memory->payer());
   }
 
  private:
   bool grow(std::uint64_t bytes);
 
   Workspace& workspace_;
-  Environment& session_;
+  Overseer& session_;
   MemoryCharge charge_;
   bool uses_turn_ = false;
 };

@@ -9,6 +9,14 @@ namespace {
 
 using enum TypeId;
 
+constexpr std::array<std::pair<std::string_view, std::string_view>, kWaits.size()> kWaitEvents{
+    {{"IO", "DataFileRead"},
+     {"IO", "DataFileWrite"},
+     {"IPC", "Worker"},
+     {"IO", "WalSync"},
+     {"IPC", "SyncRep"},
+     {"Timeout", "FlowControl"}}};
+
 struct Activity : SessionInfo {
   bool is_open = false;  // To this reader.
   WallTime at;
@@ -20,8 +28,8 @@ struct Activity : SessionInfo {
   [[nodiscard]] bool awaits_standby() const { return state == kWaitingForStandby; }
   [[nodiscard]] std::optional<std::pair<std::string_view, std::string_view>> wait_event() const {
     if (!is_open) return std::nullopt;
-    if (waiting_for_lock) return {{"Lock", "transactionid"}};
-    if (awaits_standby()) return {{"IPC", "SyncRep"}};
+    if (!blockers.empty()) return {{"Lock", "transactionid"}};
+    if (waits_for) return kWaitEvents[std::to_underlying(*waits_for)];
     return state == "active"
                ? std::nullopt
                : std::optional<std::pair<std::string_view, std::string_view>>({"Client", "ClientRead"});
@@ -39,7 +47,9 @@ std::vector<Activity> list_activity(const Catalog& /*catalog*/, Environment& env
   std::vector<Activity> all;
   for (SessionInfo& session : runtime.services.engine.sessions()) {
     const bool is_open = may_reach(runtime, session);
-    all.push_back({std::move(session), is_open, wall_now()});
+    const WallTime seen_at =
+        wall_now() - std::chrono::duration_cast<WallTime::duration>(now() - session.seen_at);
+    all.push_back({std::move(session), is_open, seen_at});
   }
   return all;
 }

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/exec/runtime.h"
+#include "sql/plan/view_text.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
@@ -182,10 +183,12 @@ std::vector<ListedColumn> list_columns(const Catalog& catalog, Environment& envi
     for (const Attribute& attribute : r->attributes) {
       if (attribute.type.id == kUnknown) continue;
       const auto identity = identities.find({r->oid, attribute.number});
-      all.push_back(
-          {r, &attribute,
-           attribute.column != nullptr ? find_user_type(catalog, attribute.column->domain) : nullptr,
-           identity != identities.end() ? identity->second : nullptr});
+      all.push_back({r, &attribute,
+                     find_user_type(catalog, attribute.column != nullptr
+                                                 ? attribute.column->domain
+                                                 : domain_of_view_column(environment.session(), r->oid,
+                                                                         attribute.number - 1)),
+                     identity != identities.end() ? identity->second : nullptr});
     }
   }
   return all;
@@ -359,8 +362,11 @@ std::vector<ConstraintColumn> constraint_columns(const Catalog& catalog, Environ
   for (const Constraint r : visible_constraints<'c', 'n', 'p', 'u', 'f'>(catalog, environment)) {
     if (!OfParent && r->index == nullptr) continue;
     const bool refers = OfParent && r->key != nullptr;
+    const Table* table = refers ? r->parent : r->table;
+    const StoredRole& user = environment.session().role(catalog);
+    if (OfParent && table != nullptr && !user.superuser && table->owner != user.oid) continue;
     for (std::size_t i = 0; i < r->columns.size(); ++i)
-      all.push_back({r, refers ? r->parent : r->table, (refers ? r->parent_columns : r->columns)[i], i});
+      all.push_back({r, table, (refers ? r->parent_columns : r->columns)[i], i});
   }
   return all;
 }

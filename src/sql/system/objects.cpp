@@ -184,16 +184,23 @@ const ListedRelation* relation_with_oid(const Catalog& catalog, Oid oid) {
   return found == relations.end() ? nullptr : &found->second;
 }
 
-std::optional<txn::SequenceState> sequence_state(Environment& environment, Oid oid) {
-  Runtime& runtime = environment.session();
-  must(runtime.transaction.lock_table(oid, txn::LockMode::kRead));
+txn::SequenceState read_sequence(Runtime& runtime, const Sequence& seen) {
+  must(runtime.transaction.lock_table(seen.oid, txn::LockMode::kRead));
   // As its values ignore snapshots, so must the choice of its tree. Once dropped, it is kept for older ones.
   const CatalogPtr latest = runtime.latest_catalog();
-  const Sequence* sequence = latest->find_sequence(oid);
-  if (sequence == nullptr) sequence = runtime.catalog().find_sequence(oid);
-  if (sequence == nullptr || !runtime.may(*latest, *sequence, privilege::kSelect)) return std::nullopt;
-  return must(runtime.transaction.read_sequence(sequence->tree))
-      .value_or(txn::SequenceState{sequence->rules.start, false});
+  const Sequence* now = latest->find_sequence(seen.oid);
+  const Sequence& sequence = now != nullptr ? *now : seen;
+  return must(runtime.transaction.read_sequence(sequence.tree))
+      .value_or(txn::SequenceState{sequence.rules.start, false});
+}
+
+std::optional<txn::SequenceState> sequence_state(Environment& environment, Oid oid) {
+  Runtime& runtime = environment.session();
+  const CatalogPtr catalog =
+      runtime.catalog().sequences.contains(oid) ? runtime.shared_catalog() : runtime.latest_catalog();
+  const Sequence* sequence = catalog->find_sequence(oid);
+  if (sequence == nullptr || !runtime.may(*catalog, *sequence, privilege::kSelect)) return std::nullopt;
+  return read_sequence(runtime, *sequence);
 }
 
 std::string role_name(const Catalog& catalog, Oid role) {

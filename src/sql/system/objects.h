@@ -78,6 +78,8 @@ struct Listing {
   std::map<Oid, ListedRelation> relations;
   std::map<Oid, ListedConstraint> constraints;
   std::map<DescribedObject, std::string_view> descriptions;
+  mutable std::map<Oid, std::vector<Oid>>
+      view_domains;      // Filled as needed, under the catalog's listing_mutex.
   Oid system_owner = 0;  // The first superuser, who owns what is built in.
 };
 
@@ -86,5 +88,7 @@ struct Listing {
 [[nodiscard]] std::string role_name(const Catalog& catalog, Oid role);
 // Nothing if it is no sequence, or the session may not read it.
 [[nodiscard]] std::optional<txn::SequenceState> sequence_state(Environment& environment, Oid oid);
+// For any role.
+[[nodiscard]] txn::SequenceState read_sequence(Runtime& runtime, const Sequence& seen);
 
 }  // namespace tideline::sql

@@ -1,4 +1,5 @@
 // The views of tables, columns, indexes, constraints and sequences.
+#include "sql/plan/view_text.h"
 #include "sql/system/view_builder.h"
 
 namespace tideline::sql {
@@ -57,18 +58,26 @@ SystemView pg_class() {
       .build();
 }
 
+Oid type_oid_of(const RelationAttribute& r, const Reader& reader) {
+  if (r.attribute.type.id == kUnknown) return 0;
+  const Oid domain = r.relation.kind == 'v' ? domain_of_view_column(reader.environment.session(),
+                                                                    r.relation.oid, r.attribute.number - 1)
+                                            : 0;
+  return domain != 0 ? domain : r.attribute.type_oid();
+}
+
 SystemView pg_attribute() {
   using R = const RelationAttribute&;
   const auto dropped = [](R r) { return r.attribute.type.id == kUnknown; };
   return ViewBuilder<RelationAttribute>(1249, "pg_attribute", all_attributes)
       .column("attrelid", kOid, [](R r) { return r.relation.oid; })
       .column("attname", kName, [](R r) { return r.attribute.name; })
-      .column("atttypid", kOid, [=](R r) { return dropped(r) ? 0 : r.attribute.type_oid(); })
+      .column("atttypid", kOid, type_oid_of)
       .column("attlen", kInt2, [](R r) { return declared_length(r.attribute.type.id); })
       .column("attnum", kInt2, [](R r) { return r.attribute.number; })
       .column("atttypmod", kInt4,
-              [](R r) {
-                return r.attribute.type_oid() == r.attribute.type.oid() ? r.attribute.type.modifier : -1;
+              [](R r, const Reader& reader) {
+                return type_oid_of(r, reader) == r.attribute.type.oid() ? r.attribute.type.modifier : -1;
               })
       .column("attndims", kInt2, 0)
       .column("attnotnull", kBool,

@@ -91,7 +91,9 @@ class DatetimeParser {
     if (type == TypeId::kTimestamp) return checked_timestamp(local);
     std::optional<std::int32_t> offset = offset_;
     if (!abbreviation_.empty())
-      offset = context_.time_zone.abbreviation_offset(abbreviation_, date_.to_date() * kSecondsPerDay);
+      offset = context_.time_zone.abbreviation_offset(
+          abbreviation_, date_.to_date() * kSecondsPerDay + time_of_day_ / kMicrosPerSecond,
+          TimeZone::Reading::kLocal);
     return checked_timestamp(offset ? local - kMicrosPerSecond * *offset
                                     : to_instant(local, zone_.value_or(context_.time_zone)));
   }
@@ -266,7 +268,7 @@ class DatetimeParser {
       before_christ_ = text == "bc";
     } else if (text == "j" || text == "jd" || text == "julian" || text == "dst") {
       throw unsupported(fmt::format("\"{}\" in a date", text));
-    } else if (context_.time_zone.abbreviation_offset(text, 0)) {
+    } else if (context_.time_zone.abbreviation_offset(text, 0, TimeZone::Reading::kUtc)) {
       claim(kZone);
       abbreviation_ = text;
     } else if (kWeekdays.contains(" " + text + " ")) {

@@ -24,6 +24,40 @@ int scale_of(Value value) {
                            : static_cast<int>(value.decimal_scale());
 }
 
+// A quotient has 16 more digits than its operands, so money that is divided leaves the word. It still fits
+// two.
+struct Wide {
+  Int128 coefficient;
+  int scale;
+};
+
+constexpr int kWideDigits = 37;  // Then a sum of two fits as well.
+constexpr auto kWidePowers = [] {
+  std::array<Int128, kWideDigits + 1> powers{1};
+  for (std::size_t i = 1; i < powers.size(); ++i) powers[i] = 10 * powers[i - 1];
+  return powers;
+}();
+
+Int128 magnitude_of(Int128 number) { return number < 0 ? -number : number; }
+
+std::optional<Wide> as_wide(Value value) {
+  constexpr std::size_t kMostBytes = 15;
+  if (!value.has_bytes()) return Wide{value.as_integer(), scale_of(value)};
+  const ByteView magnitude = value.as_bytes().substr(kHeaderBytes);
+  if (!is_finite(numeric_class(value)) || magnitude.size() > kMostBytes ||
+      std::cmp_greater(scale_of(value), kMaxWordScale))
+    return std::nullopt;
+  Int128 coefficient = 0;
+  magnitude.copy(reinterpret_cast<char*>(&coefficient), magnitude.size());
+  return Wide{numeric_class(value) == kNegative ? -coefficient : coefficient, scale_of(value)};
+}
+
+// Nothing if that has too many digits.
+std::optional<Int128> with_zeros(Int128 number, int zeros) {
+  if (zeros > kWideDigits || magnitude_of(number) >= kWidePowers[kWideDigits - zeros]) return std::nullopt;
+  return number * kWidePowers[zeros];
+}
+
 struct Aligned {
   Int128 left;
   Int128 right;
@@ -31,8 +65,19 @@ struct Aligned {
 };
 
 // Both at the larger scale, where that can be done without GMP.
+std::optional<Aligned> align_wide(Value left, Value right) {
+  const std::optional<Wide> a = as_wide(left);
+  const std::optional<Wide> b = as_wide(right);
+  if (!a || !b) return std::nullopt;
+  const int scale = std::max(a->scale, b->scale);
+  const std::optional<Int128> x = with_zeros(a->coefficient, scale - a->scale);
+  const std::optional<Int128> y = with_zeros(b->coefficient, scale - b->scale);
+  if (!x || !y) return std::nullopt;
+  return Aligned{*x, *y, static_cast<std::uint32_t>(scale)};
+}
+
 std::optional<Aligned> align_words(Value left, Value right) {
-  if (left.has_bytes() || right.has_bytes()) return std::nullopt;
+  if (left.has_bytes() || right.has_bytes()) return align_wide(left, right);
   const std::uint32_t scale = std::max(left.decimal_scale(), right.decimal_scale());
   if (scale - std::min(left.decimal_scale(), right.decimal_scale()) > kWordDigits) return std::nullopt;
   return Aligned{Int128{left.as_integer()} * kPowersOfTen[scale - left.decimal_scale()],
@@ -70,11 +115,28 @@ Value infinity_with_sign(int sign) {
 
 // The position and value of the first digit in base 10,000, from which PostgreSQL estimates a quotient.
 std::pair<int, int> leading_group(Value value) {
+  if (numeric_class(value) == kZero) return {0, 0};
+  if (const std::optional<Wide> wide = as_wide(value)) {
+    const Int128 magnitude = magnitude_of(wide->coefficient);
+    const auto digits =
+        static_cast<int>(std::ranges::upper_bound(kWidePowers, magnitude) - kWidePowers.begin());
+    const int first_power = digits - 1 - wide->scale;
+    const int dropped = digits - 1 - (first_power & 3);
+    return {first_power >> 2, static_cast<int>(dropped >= 0 ? magnitude / kWidePowers[dropped]
+                                                            : magnitude * kWidePowers[-dropped])};
+  }
   NumericDigits number = numeric_digits(value);
-  if (number.kind == kZero) return {0, 0};
   const int first_power = number.exponent + static_cast<int>(number.digits.size()) - 1;
   number.digits.resize(static_cast<std::size_t>(first_power & 3) + 1, '0');
   return {first_power >> 2, std::stoi(number.digits)};
+}
+
+// With its header filled in.
+char* allocate_numeric(int sign, int scale, std::size_t magnitude_bytes, Arena& arena) {
+  char* bytes = arena.allocate(kHeaderBytes + magnitude_bytes);
+  bytes[0] = static_cast<char>(static_cast<int>(kZero) + sign);
+  store(bytes + 1, static_cast<std::uint16_t>(scale));
+  return bytes;
 }
 
 int quotient_scale(Value left, Value right) {
@@ -123,9 +185,8 @@ Value BigDecimal::to_value(Arena& arena) const {
   if (scale > kMaxNumericScale || (near_limit && abs(coefficient) >= power_of_ten(digit_limit))) {
     throw_numeric_overflow();
   }
-  char* bytes = arena.allocate(kHeaderBytes + mpz_sizeinbase(coefficient.get_mpz_t(), 256));
-  bytes[0] = static_cast<char>(static_cast<int>(kZero) + sgn(coefficient));
-  store(bytes + 1, static_cast<std::uint16_t>(scale));
+  char* bytes =
+      allocate_numeric(sgn(coefficient), scale, mpz_sizeinbase(coefficient.get_mpz_t(), 256), arena);
   std::size_t size = 0;
   mpz_export(bytes + kHeaderBytes, &size, -1, 1, 0, 0, coefficient.get_mpz_t());
   return Value::bytes({bytes, kHeaderBytes + size});
@@ -147,9 +208,15 @@ Value numeric_from_integer(Int128 coefficient, std::uint32_t scale, Arena& arena
   if (fits<std::int64_t>(coefficient) && scale <= kMaxWordScale) [[likely]] {
     return Value::decimal(static_cast<std::int64_t>(coefficient), scale);
   }
-  const mpz_class high(static_cast<std::int64_t>(coefficient >> 64));
-  return BigDecimal{(high << 64) + static_cast<std::uint64_t>(coefficient), static_cast<int>(scale)}.to_value(
-      arena);
+  if (std::cmp_greater(scale, kMaxNumericScale)) throw_numeric_overflow();
+  __extension__ using Magnitude = unsigned __int128;
+  const Magnitude magnitude = coefficient < 0 ? -static_cast<Magnitude>(coefficient) : coefficient;
+  const ByteView low_first = bytes_of(magnitude);
+  const ByteView used = low_first.substr(0, low_first.find_last_not_of('\0') + 1);
+  const int sign = static_cast<int>(coefficient > 0) - static_cast<int>(coefficient < 0);
+  char* bytes = allocate_numeric(sign, static_cast<int>(scale), used.size(), arena);
+  store_raw(bytes + kHeaderBytes, used);
+  return Value::bytes({bytes, kHeaderBytes + used.size()});
 }
 
 std::int64_t numeric_to_integer(Value value, TypeId type) {
@@ -204,6 +271,10 @@ Value numeric_multiply(Value left, Value right, Arena& arena) {
     return numeric_from_integer(Int128{left.as_integer()} * right.as_integer(),
                                 left.decimal_scale() + right.decimal_scale(), arena);
   }
+  const std::optional<Wide> x = as_wide(left);
+  const std::optional<Wide> y = as_wide(right);
+  if (Int128 product = 0; x && y && !__builtin_mul_overflow(x->coefficient, y->coefficient, &product))
+    return numeric_from_integer(product, x->scale + y->scale, arena);
   const NumericClass a = numeric_class(left);
   const NumericClass b = numeric_class(right);
   if (a == kNan || b == kNan) return numeric_special(kNan);
@@ -222,6 +293,11 @@ Value numeric_divide(Value left, Value right, Arena& arena) {
   if (!is_finite(a)) return infinity_with_sign(is_finite(b) ? sign_of(a) * sign_of(b) : 0);
   if (!is_finite(b)) return Value::decimal(0, 0);
   const int scale = quotient_scale(left, right);
+  if (const std::optional<Wide> x = as_wide(left), y = as_wide(right); x && y) {
+    if (const std::optional<Int128> dividend = with_zeros(x->coefficient, scale - x->scale + y->scale))
+      return numeric_from_integer(divide_rounding(*dividend, y->coefficient, Rounding::kHalfAwayFromZero),
+                                  scale, arena);
+  }
   const auto [x, y] = align(left, right);
   const mpz_class dividend = x.coefficient * power_of_ten(scale);
   return BigDecimal{divide_rounding(dividend, y.coefficient, Rounding::kHalfAwayFromZero), scale}.to_value(
@@ -251,6 +327,11 @@ Value numeric_round(Value value, int scale, Rounding rounding, Arena& arena) {
     return numeric_from_integer(
         added > 0 ? Int128{value.as_integer()} * power : divide_rounding(value.as_integer(), power, rounding),
         static_cast<std::uint32_t>(scale), arena);
+  }
+  if (const std::optional<Wide> wide = as_wide(value);
+      wide && scale >= 0 && scale <= wide->scale && wide->scale - scale <= kWideDigits) {
+    return numeric_from_integer(
+        divide_rounding(wide->coefficient, kWidePowers[wide->scale - scale], rounding), scale, arena);
   }
   if (!is_finite(numeric_class(value))) return value;
   BigDecimal number = BigDecimal::of(value);

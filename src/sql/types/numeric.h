@@ -1,5 +1,6 @@
 // Exact decimals with PostgreSQL's rules for scale and rounding. A value whose digits fit a word
-// is held in the Value itself and never allocates; the rest go through GMP (see big_decimal.h).
+// is held in the Value itself and never allocates; those that fit two are computed as such, and the rest go
+// through GMP (see big_decimal.h).
 #pragma once
 
 #include <cstdint>

@@ -166,8 +166,10 @@ std::int32_t TimeZone::offset_for_local(std::int64_t local_seconds) const {
       (unix_time(local_seconds) - std::max(readings.pre, readings.post)).count());
 }
 
-std::optional<std::int32_t> TimeZone::own_offset(std::string_view abbreviation, std::int64_t seconds) const {
+std::optional<std::int32_t> TimeZone::own_offset(std::string_view abbreviation, std::int64_t seconds,
+                                                 Reading reading) const {
   if (!rules_ || !rules_->zone) return std::nullopt;
+  if (reading == Reading::kLocal) seconds -= offset_for_local(seconds);
   for (const std::int64_t days : {0, -122, 122}) {  // To meet both summer and winter.
     const auto used = rules_->zone->lookup(unix_time(seconds + days * kSecondsPerDay));
     if (lowercase(used.abbr) == abbreviation) return used.offset;
@@ -175,9 +177,10 @@ std::optional<std::int32_t> TimeZone::own_offset(std::string_view abbreviation, 
   return std::nullopt;
 }
 
-std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word, std::int64_t seconds) const {
+std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word, std::int64_t seconds,
+                                                          Reading reading) const {
   const std::string lower = lowercase(word);
-  if (const auto own = own_offset(lower, seconds)) return own;
+  if (const auto own = own_offset(lower, seconds, reading)) return own;
   const std::size_t at = kAbbreviations.find(fmt::format(" {}=", lower));
   if (at == std::string_view::npos || !std::ranges::all_of(lower, is_letter)) return std::nullopt;
   const std::string_view rest = kAbbreviations.substr(at + lower.size() + 2);
@@ -185,7 +188,8 @@ std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word,
   if (std::from_chars(rest.begin(), rest.end(), minutes).ec == std::errc()) return 60 * minutes;
   const std::optional<TimeZone> zone = find(rest.substr(0, rest.find(' ')));
   if (!zone) return std::nullopt;
-  return zone->own_offset(lower, seconds).value_or(zone->offset_at(seconds));
+  return zone->own_offset(lower, seconds, reading)
+      .value_or(reading == Reading::kLocal ? zone->offset_for_local(seconds) : zone->offset_at(seconds));
 }
 
 }  // namespace tideline::sql

@@ -31,14 +31,15 @@ class TimeZone {
   // from 2000-01-01. A skipped or repeated clock time resolves as in PostgreSQL.
   [[nodiscard]] std::int32_t offset_at(std::int64_t utc_seconds) const;
   [[nodiscard]] std::int32_t offset_for_local(std::int64_t local_seconds) const;
+  enum class Reading : std::uint8_t { kUtc, kLocal };
   // The offset that "CET" or "pdt" stands for near a time: by this zone's own use, else by custom.
-  [[nodiscard]] std::optional<std::int32_t> abbreviation_offset(std::string_view word,
-                                                                std::int64_t seconds) const;
+  [[nodiscard]] std::optional<std::int32_t> abbreviation_offset(std::string_view word, std::int64_t seconds,
+                                                                Reading reading) const;
 
  private:
   struct Rules;
-  [[nodiscard]] std::optional<std::int32_t> own_offset(std::string_view abbreviation,
-                                                       std::int64_t seconds) const;
+  [[nodiscard]] std::optional<std::int32_t> own_offset(std::string_view abbreviation, std::int64_t seconds,
+                                                       Reading reading) const;
 
   std::shared_ptr<const Rules> rules_;
 };

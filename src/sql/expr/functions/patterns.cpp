@@ -1,8 +1,11 @@
 // LIKE, and regular expressions where RE2 and PostgreSQL agree on their meaning.
 #include <re2/re2.h>
+#include <re2/set.h>
 
 #include <algorithm>
 
+#include "runtime/task.h"
+#include "runtime/task_local.h"
 #include "sql/expr/function.h"
 #include "sql/types/text.h"
 
@@ -85,19 +88,86 @@ void refuse_dialect(std::string_view pattern, bool fold_case) {
   }
 }
 
-bool matches_regex(const Call& call, bool fold_case) {
-  thread_local std::optional<RE2> compiled;  // Most statements use one pattern for all rows.
-  const std::string_view pattern = call.text(1);
-  if (!compiled || compiled->pattern() != pattern || compiled->options().case_sensitive() == fold_case) {
-    refuse_dialect(pattern, fold_case);
-    RE2::Options options(RE2::Quiet);
-    options.set_dot_nl(true);
-    options.set_case_sensitive(!fold_case);
-    compiled.emplace(pattern, options);
+RE2::Options regex_options(bool fold_case) {
+  RE2::Options options(RE2::Quiet);
+  options.set_dot_nl(true);
+  options.set_case_sensitive(!fold_case);
+  return options;
+}
+
+// Most statements use one pattern for all rows. It is the thread's, so it is lost at any wait.
+[[gnu::noinline]] std::optional<RE2>& last_regex() {
+  thread_local std::optional<RE2> compiled;
+  return compiled;
+}
+
+// About how long it is with its counted repetitions written out.
+std::size_t expanded_size(std::string_view pattern) {
+  constexpr std::size_t kMostRepeats = 1000;  // RE2's limit, also for nested ones.
+  std::size_t repeats = 1;
+  std::size_t number = 0;
+  for (const char c : pattern) {
+    if ((c == '}' || c == ',') && number > 0) repeats = std::min(repeats * number, kMostRepeats);
+    number = is_digit(c) ? std::min(10 * number + (c - '0'), kMostRepeats) : 0;
   }
-  if (!compiled->ok())
-    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", compiled->error());
-  return RE2::PartialMatch(call.text(0), *compiled);
+  return pattern.size() * repeats;
+}
+
+const RE2& compile_regex(const Call& call, bool fold_case) {
+  constexpr std::size_t kQuickPatternBytes = 128 * kKiB;
+  const std::string_view pattern = call.text(1);
+  const std::optional<RE2>& last = last_regex();
+  if (!last || last->pattern() != pattern || last->options().case_sensitive() == fold_case) {
+    refuse_dialect(pattern, fold_case);
+    if (expanded_size(pattern) > kQuickPatternBytes) step_aside();
+    call.environment().check_interrupts();
+    last_regex().emplace(pattern, regex_options(fold_case));
+  }
+  const RE2& compiled = *last_regex();
+  if (!compiled.ok())
+    throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", compiled.error());
+  return compiled;
+}
+
+struct LongMatch {
+  Environment* environment = nullptr;
+};
+
+// A plain match falls back on a slow method that nothing can stop. A set keeps to its automaton, which is
+// either fast or keeps filling its cache, and then calls a hook.
+bool match_stoppably(const Call& call, bool fold_case) {
+  [[maybe_unused]] static const bool hooked = [] {
+    re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
+      if (Environment* environment = task_local<LongMatch>().environment) environment->check_interrupts();
+    });
+    return true;
+  }();
+  step_aside();
+  RE2::Options options = regex_options(fold_case);
+  options.set_max_mem(2 * options.max_mem());  // So that a large pattern leaves room for states.
+  const MemoryCharge charge(call.environment().memory, options.max_mem());
+  RE2::Set set(options, RE2::UNANCHORED);
+  RE2::Set::ErrorInfo error{RE2::Set::kOutOfMemory};
+  const std::unique_ptr<LongMatch, decltype([](LongMatch* over) { *over = {}; })> match(
+      &task_local<LongMatch>());
+  match->environment = &call.environment();
+  const bool found =
+      set.Add(call.text(1), nullptr) == 0 && set.Compile() && set.Match(call.text(0), nullptr, &error);
+  if (!found && error.kind != RE2::Set::kNoError)
+    throw SqlError(sqlstate::kInvalidRegularExpression, "regular expression is too complex");
+  return found;
+}
+
+bool matches_regex(const Call& call, bool fold_case) {
+  // At worst each byte meets each instruction, in about 10 ns.
+  constexpr std::size_t kUncheckedSteps = 1 << 14;
+  constexpr std::size_t kUnstoppableSteps = 1 << 21;
+  const RE2& compiled = compile_regex(call, fold_case);
+  const std::size_t steps = call.text(0).size() * compiled.ProgramSize();
+  if (steps > kUnstoppableSteps) return match_stoppably(call, fold_case);
+  const bool found = RE2::PartialMatch(call.text(0), compiled);
+  if (steps > kUncheckedSteps) call.environment().check_interrupts();
+  return found;
 }
 
 template <bool (*Matches)(const Call&, bool), bool FoldCase, bool Wanted>

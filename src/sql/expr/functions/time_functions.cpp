@@ -1,6 +1,8 @@
 // The clock, time zones, and the parts of a time.
 #include <cmath>
 
+#include <algorithm>
+
 #include "sql/expr/function.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
@@ -22,10 +24,29 @@ Value transaction_time(const Call& call) {
 }
 
 TimeZone zone_named(const Call& call, std::string_view name, std::int64_t near) {
-  if (const auto offset = call.environment().time_zone.abbreviation_offset(name, near / kMicrosPerSecond))
+  const auto reading = call.type_of(1) == kTimestamp ? TimeZone::Reading::kLocal : TimeZone::Reading::kUtc;
+  if (const auto offset =
+          call.environment().time_zone.abbreviation_offset(name, near / kMicrosPerSecond, reading))
     return TimeZone::fixed(*offset);
   if (const std::optional<TimeZone> zone = TimeZone::find(name)) return *zone;
   throw SqlError(sqlstate::kInvalidParameterValue, "time zone \"{}\" not recognized", name);
+}
+
+// The earliest, or with a true argument the latest, time on the session's clocks that may stand for an
+// instant.
+Value clock_bound(const Call& call) {
+  constexpr std::int64_t kMargin = 8 * kMicrosPerDay;  // More than any offset.
+  const std::int64_t instant = call.integer(0);
+  const bool latest = call[1].is_true();
+  if (!is_finite_timestamp(instant)) return call[0];
+  if (instant < kFirstTimestamp + kMargin || instant >= kEndOfTimestamps - kMargin)
+    return Value::integer(latest ? kTimestampInfinity : kTimestampMinusInfinity);
+  const auto local = [&](int days) {
+    const std::int64_t shift = days * kMicrosPerDay;
+    return to_local(instant + shift, call.environment().time_zone) - shift;
+  };
+  const auto [least, most] = std::minmax({local(-2), local(0), local(2)});
+  return Value::integer(latest ? most : least);
 }
 
 Value at_time_zone(const Call& call) {
@@ -160,6 +181,7 @@ void add_time_functions(FunctionTable& table) {
   table.add("timezone", {kText, kTimestampTz}, kTimestamp, at_time_zone);
   table.add("timezone", {kText, kTimestamp}, kTimestampTz, at_time_zone);
   table.refuse("timezone", {kInterval, kTimestampTz});
+  table.add("pg_clock_bound", {kTimestampTz, kBool}, kTimestamp, clock_bound).stable();  // For the planner.
 
   table.add("date_trunc", {kText, kTimestamp}, kTimestamp, date_trunc);
   table.add("date_trunc", {kText, kTimestampTz}, kTimestampTz, date_trunc).stable();

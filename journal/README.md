@@ -1,0 +1,126 @@
+# Journal
+
+Why Tideline is as it is: each decision's problem, the options with their figures, and what failed. An entry tells of the commit that it
+names. [The manual](../docs/architecture.md) and the `README.md` of each folder under `src/` tell today's design.
+
+## Log and replication
+
+| Entry | Decides |
+|---|---|
+| [Writing the log](log-writing.md) | How many writers share one order without a lock |
+| [Shipping the log](log-shipping.md) | To ship groups while the primary still flushes them |
+| [The sync set](sync-set.md) | Two synchronous standbys, of which either saves a write |
+| [Confirming reads](confirming-reads.md) | How a primary proves cheaply, without a clock, that it still leads |
+| [Routes](routes.md) | Two copies from the primary, and standbys that feed each other |
+| [The mesh](mesh.md) | One copy in shares when links are full; late shares; the pace of catching up |
+| [Flow control](flow-control.md) | To admit only what replay, checkpoints and the archive can carry |
+| [Order on the links](order-on-links.md) | Commits first, then the archive and rejoins, then backups |
+
+## Failover and repair
+
+| Entry | Decides |
+|---|---|
+| [Electing a primary](failover.md) | Who runs an election, and when; no leases |
+| [Members](members.md) | Which process counts as a member, and what a repair may give up |
+| [Limping](limping.md) | How to tell a slow primary from a loaded one |
+| [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |
+| [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
+| [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
+| [Comparing pages](compare.md) | How to compare nodes that are never at one position |
+| [Mending](mending.md) | To look for bad pages in the background, and fetch just those |
+
+## Pages and disks
+
+| Entry | Decides |
+|---|---|
+| [Torn pages](torn-pages.md) | Physical redo, with no second copy of a page |
+| [Lost writes](lost-writes.md) | A note of where each page was last written |
+| [Checkpoints](checkpoints.md) | To write pages in file order, behind commits |
+| [Patches](patches.md) | Checkpoints that store edits, not whole pages |
+| [Pending edits](pending-edits.md) | One store for those edits, inside the cache |
+| [Pages out of place](out-of-place.md) | Against writing pages in runs elsewhere: built, measured and removed |
+| [Data larger than the cache](small-cache.md) | What held a small cache back |
+| [Cold pages](cold-pages.md) | Fewer transfers for a payment that misses |
+| [Eviction](eviction.md) | That whoever needs a frame turns the clock |
+| [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
+| [Stalls](stalls.md) | To free old log slowly |
+| [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
+
+## Rows and SQL
+
+| Entry | Decides |
+|---|---|
+| [The tree's pages](tree-layout.md) | No sibling links, and a layout whose edits log little |
+| [Row versions](row-versions.md) | Where old versions and the status of transactions live |
+| [Old snapshots](old-snapshots.md) | How a long scan outruns the writers |
+| [Clean-up](clean-up.md) | To strip whole leaves, and make those who erase wait |
+| [Parsing](sql-parsing.md) | To take syntax trees from libpg_query without serializing them |
+| [The catalog](sql-catalog.md) | That a statement sees its snapshot's |
+| [Planning](sql-planning.md) | Counts in the trees, and no stored statistics |
+| [Values](values.md) | How numerics and expressions are held and evaluated |
+| [Bulk writes](sql-bulk-writes.md) | To write many rows in batches |
+| [Foreign keys](foreign-keys.md) | Shared row locks in memory, which log nothing |
+| [Schema changes](online-ddl.md) | How to build an index while writes go on |
+| [Applications](applications.md) | To build what real frameworks send |
+
+## Processor time
+
+| Entry | Decides |
+|---|---|
+| [Client connections](client-connections.md) | A thread for each connection; reversed by the next |
+| [Threads or tasks](threads-or-tasks.md) | Fibers on a worker for each processor |
+| [Protocol and SQL](statement-processor-time.md) | Shared plans, shapes of simple queries, and looking ahead |
+| [Below SQL](engine-processor-time.md) | Descents side by side, and fewer wake-ups; how to measure small gains |
+| [A guided build](profile-guided-build.md) | A profile for the package; no huge pages, and no link-time optimization |
+| [Other schemas](other-ledgers.md) | Which costs the drill's workloads hid |
+
+## Backup and restore
+
+| Entry | Decides |
+|---|---|
+| [The repository](repository.md) | The archive's layout, and how to tell its end from a loss |
+| [At full size](repository-at-full-size.md) | How the archive keeps pace on a slow S3, and listings stay short |
+| [A backup's pace](backup-pace.md) | To back up on a standby, and give way on a primary |
+| [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
+| [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
+
+## Operating
+
+| Entry | Decides |
+|---|---|
+| [The admin port](admin-port.md) | cpp-httplib over our own streams |
+| [The shard's own etcd](local-etcd.md) | Client certificates from the first moment |
+| [Concerns](concerns.md) | That nodes judge their health, for `status` and alerts alike |
+| [Diagnosis](diagnosis.md) | How `status` finds what commits wait for, and rehearses the next fault |
+
+## Checks and measurements
+
+| Entry | Holds |
+|---|---|
+| [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
+| [The checks of 0.4.0](checks-0.4.0.md) | Its fault runs, each failed one, and its figures beside those of 0.3.0 |
+| [The simulation](simulation.md) | How whole real nodes run from a seed |
+| [Removed defences](removed-defences.md) | Which test fails when each defence is taken out |
+| [Tests side by side](tests-side-by-side.md) | Why `make test` has a worker for every three cores |
+| [The baseline](baseline.md) | `cb67008` against later versions |
+| [Separate machines](separate-machines.md) | What limited the first runs with a machine for each node |
+| [Performance](performance-0.2.1.md) and [scale](scale-0.2.1.md) of 0.2.1 | That version's figures and targets |
+| [Performance of 0.3.0](performance-0.3.0.md) | The same |
+
+## Bugs
+
+[`bugs/`](bugs) has a file for each kind of fault, or each check that found some: the cause, the fix and its test. Those that 0.3.0 shipped:
+
+| Entry | Fault |
+|---|---|
+| [Free pages](bugs/free-pages.md) | A restore from an incremental brought a free page back alive |
+| [Silence taken for absence](bugs/silence-taken-for-absence.md) | Commands that accept a loss gave up more than they had to |
+| [The wrong repository](bugs/the-wrong-repository.md) | Log went to an old copy, and one node's settings expired all backups |
+| [Single files](bugs/single-files.md) | One file that went back in time was believed |
+| [Answers without proof](bugs/answers-without-proof.md) | A deposed primary gave stale answers |
+| [Reports that were not so](bugs/reports-that-were-not-so.md) | Plans, listings and `status` said what a restore would not find |
+| [Views, rights and depth](bugs/views-rights-and-depth.md) | Views changed their meaning, rights outlived a revoke, and stacks overflowed |
+| [Linux and the protocol](bugs/linux-and-the-protocol.md) | Wrong beliefs about the kernel, OpenSSL and pipelines |
+| [Work that held workers](bugs/work-that-held-workers.md) | Long statements neither yielded nor stopped |
+
+[Kept pages](bugs/kept-pages.md) has those of resuming a restore and reusing a folder, which were found before 0.4.0.

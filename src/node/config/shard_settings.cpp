@@ -1,0 +1,91 @@
+#include "node/config/shard_settings.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace tideline {
+namespace {
+
+bool is_of_schedule(const std::string& key) { return scope_of(key) == Scope::kSchedule; }
+
+bool has(const SettingValues& values, const std::string& key, const std::string& value) {
+  const auto found = values.find(key);
+  return found != values.end() && found->second == value;
+}
+
+}  // namespace
+
+Config with_values(Config config, const SettingValues& values) {
+  for (const auto& [key, value] : values) (void)config.set_shared(key, value);
+  return config;
+}
+
+StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
+  if (!files.silent.empty()) return shard;
+  for (const auto& [key, value] : files.known.front()) {
+    const auto agrees = [&](const SettingValues& file) { return has(file, key, value); };
+    if (!std::ranges::all_of(files.known, agrees) || has(shard.files, key, value)) continue;
+    const bool edited = shard.files.contains(key);
+    shard.files[key] = value;
+    if (edited) shard.values.erase(key);
+    if (is_of_schedule(key)) shard.values.try_emplace(key, value);
+  }
+  return shard;
+}
+
+Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& changes) {
+  for (const auto& [key, value] : changes) {
+    Config trial;
+    TRY(trial.set_shared(key, value.value_or(trial.shared_values()[key])));
+    shard.values.erase(key);
+    if (value) shard.values[key] = trial.shared_values().at(key);
+    // Else an earlier edit of one file would pass for a later one; see with_shard_settings().
+    if (!value || !is_of_schedule(key)) shard.files.erase(key);
+  }
+  return shard;
+}
+
+StoredSettings inherited_from(const StoredSettings& old_shard) {
+  StoredSettings settings{.values = old_shard.values, .files = Config().shared_values()};
+  std::erase_if(settings.values, [](const auto& entry) { return !is_of_schedule(entry.first); });
+  return settings;
+}
+
+Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const MemberFiles& files) {
+  const bool settled = shard.values.contains("backup_keep") && shard.values.contains("backup_interval");
+  if (!settled && !files.silent.empty()) {
+    return fail(ErrorCode::kUnavailable,
+                "nothing expires until the settings of {} are known, or `tideline settings set` has given "
+                "backup_keep and backup_interval",
+                fmt::join(files.silent, " and "));
+  }
+  std::vector<Config> wishes;
+  for (const SettingValues& file : files.known) {
+    wishes.push_back(with_values(with_values({}, file), shard.values));
+    wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
+  }
+  repo::Keep most(0, {});
+  for (const Config& wish : wishes) {
+    // A span too long to count is as good as for ever.
+    if (wish.backup_keep == 0 ||
+        std::cmp_greater(wish.backup_keep, Duration::max() / 2 / wish.backup_interval))
+      return std::nullopt;
+    most.backups = std::max<std::size_t>(most.backups, wish.backup_keep);
+    most.window =
+        std::max<Duration>(*most.window, static_cast<Duration::rep>(wish.backup_keep - 1) *
+                                             std::chrono::ceil<std::chrono::seconds>(wish.backup_interval));
+  }
+  return most;
+}
+
+SettingValues overruled(const StoredSettings& shard, const SettingValues& file) {
+  SettingValues found;
+  for (const auto& [key, value] : file) {
+    if (!is_of_schedule(key) || !shard.values.contains(key) || !shard.files.contains(key)) continue;
+    if (!has(shard.values, key, value) && !has(shard.files, key, value)) found[key] = value;
+  }
+  return found;
+}
+
+}  // namespace tideline

@@ -1,0 +1,42 @@
+// The rules by which settings belong to the shard, and not to one node's file. No I/O.
+//
+// A value becomes the shard's by `tideline settings set`, or when all members' files change to it. So no
+// single file, however old, can take a backup from the shard.
+#pragma once
+
+#include "node/config/config.h"
+#include "repo/expire.h"
+#include "repo/stored_settings.h"
+
+namespace tideline {
+
+using repo::SettingValues;
+using repo::StoredSettings;
+
+// What the members' files say. `silent` names those that did not tell.
+struct MemberFiles {
+  std::vector<SettingValues> known;
+  std::vector<std::string> silent;
+};
+
+// A key without a value goes back to what the files say.
+using SettingChanges = std::map<std::string, std::optional<std::string>>;
+
+// Keys and values that this release does not know are left out.
+[[nodiscard]] Config with_values(Config config, const SettingValues& values);
+
+// These two leave the version as it is.
+[[nodiscard]] StoredSettings follow_files(StoredSettings shard, const MemberFiles& files);
+[[nodiscard]] Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& changes);
+// The schedule alone, for a new shard whose files may not name one.
+[[nodiscard]] StoredSettings inherited_from(const StoredSettings& old_shard);
+
+// The most that the shard, or an edit that has not reached every file yet, would keep. Nothing for all.
+// Fails if the shard has no such values yet and a member is silent.
+[[nodiscard]] Result<std::optional<repo::Keep>> retention(const StoredSettings& shard,
+                                                          const MemberFiles& files);
+
+// Those of a file's values for the schedule that are neither the shard's nor what all files last agreed on.
+[[nodiscard]] SettingValues overruled(const StoredSettings& shard, const SettingValues& file);
+
+}  // namespace tideline

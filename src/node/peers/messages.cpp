@@ -1,0 +1,115 @@
+#include "node/peers/messages.h"
+
+#include <array>
+
+namespace tideline {
+namespace {
+
+constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
+                                     &NodeReport::hears_primary, &NodeReport::serving};
+
+Result<> finish(const Decoder& in) {
+  if (in.finished()) return {};
+  return fail(ErrorCode::kCorrupt, "a peer sent a malformed message");
+}
+
+void put_vitals(Encoder& out, const Vitals& vitals) {
+  for (const Duration delay : vitals.delays) out.put(delay.count());
+  const Symptom symptom = vitals.symptom.value_or(Symptom());
+  for (const bool flag :
+       {vitals.convalescent, vitals.gave_way, vitals.symptom.has_value(), symptom.hung, symptom.overloaded})
+    out.put(static_cast<std::uint8_t>(flag));
+  out.put(symptom.resource).put(symptom.delay.count()).put(symptom.peers_delay.count());
+}
+
+// The symptom's work stays with its node.
+Vitals get_vitals(Decoder& in) {
+  const auto flag = [&] { return in.get<std::uint8_t>() != 0; };
+  const auto delay = [&] { return std::clamp<Duration>(Duration(in.get<Duration::rep>()), {}, 24h); };
+  Vitals vitals;
+  for (Duration& each : vitals.delays) each = delay();
+  vitals.convalescent = flag();
+  vitals.gave_way = flag();
+  const bool has_symptom = flag();
+  Symptom symptom;
+  symptom.hung = flag();
+  symptom.overloaded = flag();
+  symptom.resource = in.get<Resource>();
+  symptom.delay = delay();
+  symptom.peers_delay = delay();
+  if (has_symptom && symptom.resource <= kResources.back()) vitals.symptom = symptom;
+  return vitals;
+}
+
+}  // namespace
+
+Bytes encode(const NodeReport& report) {
+  Bytes bytes;
+  Encoder out(bytes);
+  out.put_sized(report.name).put(report.promised).put_sized(report.history.encode());
+  out.put(report.end).put(report.ceiling).put(report.archived).put(report.record_generation);
+  out.put(report.start).put(report.replayed);
+  for (const auto flag : kReportFlags) out.put(static_cast<std::uint8_t>(report.*flag));
+  Bytes later;  // A reader takes the fields that it knows from this, and missing ones as zero.
+  Encoder out_later(later);
+  out_later.put(report.incarnation).put(report.owed).put(static_cast<std::uint8_t>(report.starved));
+  put_vitals(out_later, report.vitals);
+  out_later.put(static_cast<std::uint8_t>(report.behind.size()));
+  for (const std::string& name : report.behind) out_later.put_sized(name);
+  out_later.put(report.strain_percent)
+      .put(static_cast<std::uint8_t>(report.vitals.too_weak))
+      .put(report.vitals.load);
+  out.put_sized(later);
+  return bytes;
+}
+
+Result<NodeReport> decode_report(ByteView bytes) {
+  Decoder in(bytes);
+  NodeReport report;
+  report.name = in.get_sized();
+  report.promised = in.get<Timeline>();
+  report.history = TRY(History::decode(in.get_sized()));
+  report.end = in.get<Lsn>();
+  report.ceiling = in.get<Lsn>();
+  report.archived = in.get<Lsn>();
+  report.record_generation = in.get<std::uint64_t>();
+  report.start = in.get<Lsn>();
+  report.replayed = in.get<Lsn>();
+  for (const auto flag : kReportFlags) report.*flag = in.get<std::uint8_t>() != 0;
+  Decoder later(in.rest().empty() ? ByteView() : in.get_sized());  // A node of 0.3.0 sends a tool none.
+  report.incarnation = later.get<Incarnation>();
+  report.owed = later.get<Lsn>();
+  report.starved = later.get<std::uint8_t>() != 0;
+  report.vitals = get_vitals(later);
+  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
+    report.behind.emplace_back(later.get_sized());
+  report.strain_percent = later.get<std::uint8_t>();
+  report.vitals.too_weak = later.get<std::uint8_t>() != 0;
+  report.vitals.load = later.get<Load>();
+  TRY(finish(in));
+  return report;
+}
+
+Bytes encode(const Fence& fence) {
+  Bytes bytes;
+  Encoder(bytes).put(fence.timeline).put_sized(fence.claimant);
+  return bytes;
+}
+
+Result<Fence> decode_fence(ByteView bytes) {
+  Decoder in(bytes);
+  Fence fence{.timeline = in.get<Timeline>(), .claimant = std::string(in.get_sized())};
+  TRY(finish(in));
+  return fence;
+}
+
+Bytes encode(const LogRange& range) { return Bytes(bytes_of(range)); }
+
+Result<LogRange> decode_log_range(ByteView bytes) {
+  Decoder in(bytes);
+  const auto range = in.get<LogRange>();
+  TRY(finish(in));
+  return range;
+}
+
+}  // namespace tideline

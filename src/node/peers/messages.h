@@ -1,0 +1,41 @@
+// What the members of a shard ask each other, beside streaming log and copying pages.
+#pragma once
+
+#include "replication/peer.h"
+#include "shard/election.h"
+
+namespace tideline {
+
+enum class Request : MessageType {
+  kProbe = 1,        // Gives a NodeReport.
+  kFence = 2,        // A Fence; gives a NodeReport, made after the promise.
+  kAwaitLeader = 3,  // Gives a NodeReport, once the node's campaign has reached streaming or ended.
+  kReadLog = 4,      // A LogRange; gives whole records.
+  kTakeOver = 5,     // The Timeline to take over from, or nothing; gives nothing, once the node is primary.
+  kStartBackup = 6,  // A repo::BackupRequest as JSON; gives nothing.
+  kBackupProgress = 7,  // A backup's id; gives a repo::BackupProgress as JSON.
+  kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
+  kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
+  kHelpBackup = 20,     // See repo::BackupRunner::help().
+  kTally = 30,          // Gives repo::Tally::known().
+  kSettings = 31,       // See SettingsKeeper::answer().
+};
+
+struct Fence {
+  Timeline timeline;
+  std::string claimant;
+};
+
+struct LogRange {
+  Lsn from;
+  Lsn limit;
+};
+
+[[nodiscard]] Bytes encode(const NodeReport& report);
+[[nodiscard]] Bytes encode(const Fence& fence);
+[[nodiscard]] Bytes encode(const LogRange& range);
+[[nodiscard]] Result<NodeReport> decode_report(ByteView bytes);
+[[nodiscard]] Result<Fence> decode_fence(ByteView bytes);
+[[nodiscard]] Result<LogRange> decode_log_range(ByteView bytes);
+
+}  // namespace tideline

@@ -1,0 +1,26 @@
+#include "node/peers/presence.h"
+
+#include <algorithm>
+
+namespace tideline {
+
+std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, LogSender& sender) {
+  Log& log = storage.log();
+  const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
+  repo::Presence::Primary primary{
+      .history = log.history(),
+      .lossy_timeline = links.records.known()->lossy_timeline,
+      .interval = interval,
+      .saved = [&log] { return log.saved().get(); },
+      .members_need =
+          [&] {
+            return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
+          },
+      .confirm_role =
+          [&sender, interval](const std::stop_token& stop) {
+            return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
+          }};
+  return std::make_unique<repo::Presence>(links.repository, std::move(primary));
+}
+
+}  // namespace tideline

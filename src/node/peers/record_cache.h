@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+
+#include "node/config/config.h"
+#include "node/waiting.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+#include "shard/record.h"
+
+namespace tideline {
+
+// A node's view of its shard's record. It refuses a record of another shard, and one that is older
+// than it has seen. The data folder keeps a copy, to find the other members if etcd is lost; no
+// decision about safety rests on that copy. Thread-safe.
+class RecordCache {
+ public:
+  // `shard_id` is empty if the folder has not joined a shard. `on_read` hears of each record that
+  // etcd gave or took, before the call that got it returns.
+  RecordCache(const Config& config, std::string shard_id, std::function<void(const ShardRecord&)> on_read);
+
+  [[nodiscard]] Result<ShardRecord> refresh(const std::stop_token& stop);
+  // See ShardStore.
+  [[nodiscard]] Result<ShardRecord> swap(const ShardRecord& next, const std::stop_token& stop);
+  [[nodiscard]] Result<ShardRecord> update(const std::function<Result<>(ShardRecord&)>& change,
+                                           const std::stop_token& stop);
+  // Without the checks.
+  [[nodiscard]] Result<ShardRecord> read_unchecked() { return store_.read(shard_); }
+  // Through the connections that an election will use, which keeps them open. See Etcd::troubles().
+  [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop) {
+    return store_.etcd().troubles(store_.key_of(shard_), stop);
+  }
+
+  void set_etcd_password(std::string password) { store_.etcd().set_password(std::move(password)); }
+
+  // The newest that this node has seen, before its last restart if need be.
+  [[nodiscard]] std::optional<ShardRecord> known() const;
+  // Why the last refresh failed; empty if it did not.
+  [[nodiscard]] std::string error() const;
+  // When etcd last gave or took a record.
+  [[nodiscard]] Instant last_read() const { return last_read_; }
+  // From now on, a thread keeps the copy in the data folder current.
+  void start_copying();
+
+ private:
+  [[nodiscard]] std::uint64_t generation() const;
+  [[nodiscard]] Result<> check(const ShardRecord& record, std::uint64_t seen_before) const;
+  void write_copy();
+  Result<ShardRecord> note(Result<ShardRecord> record);
+
+  ShardStore store_;
+  const std::string shard_;
+  const Path copy_path_;
+  const std::function<void(const ShardRecord&)> on_read_;
+  std::atomic<Instant> last_read_{};
+  std::atomic<std::uint64_t> copied_generation_ = 0;
+
+  mutable Mutex mutex_;  // Guards the next three.
+  std::string shard_id_;
+  std::optional<ShardRecord> known_;
+  std::string error_;
+
+  Doorbell read_;
+  Task copier_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,21 @@
+// The repository's half of the rule in shard/losses.h.
+#pragma once
+
+#include "node/links.h"
+#include "shard/losses.h"
+
+namespace tideline {
+
+// For a command that can give up saved history. Empty if there is no archive, or it is declared lost.
+// kUnavailable if it cannot be read, or lacks what one of `reports` knows to be archived. `known` is a
+// history of the shard, which may be old.
+[[nodiscard]] Result<ArchivedLog> account_for_archive(repo::Repository* repository, const ShardRecord& record,
+                                                      const History& known, Reports reports,
+                                                      const Losses& losses, const std::stop_token& stop);
+
+// For a step that gives up nothing as far as the members and the record know, and so must not depend on the
+// repository. Empty unless it answers within `failover_timeout`.
+[[nodiscard]] ArchivedLog glance_at_archive(Links& links, const ShardRecord& record, const History& known,
+                                            const std::stop_token& stop);
+
+}  // namespace tideline

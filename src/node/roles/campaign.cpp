@@ -1,0 +1,232 @@
+#include "node/roles/campaign.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "base/memory.h"
+#include "node/roles/archived_log.h"
+#include "repair/executor.h"
+#include "repo/archive_reader.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kFetchBytes = 4 * kMiB;
+
+std::vector<NodeReport> with(std::vector<NodeReport> reports, NodeReport own) {
+  reports.push_back(std::move(own));
+  return reports;
+}
+
+class Fetcher {
+ public:
+  Fetcher(Storage& storage, Standing& standing, Links& links, Service& service)
+      : storage_(storage), standing_(standing), links_(links), service_(service) {}
+
+  // A log that cannot be read is as good as unheard, so the election goes on without it if it can.
+  Result<> fetch_best_log(const ShardRecord& claim, std::vector<NodeReport> reports, Mandate mandate,
+                          const std::stop_token& stop) {
+    while (true) {
+      const NodeReport best = best_log(claim, reports, links_.config.name);
+      if (best.name == links_.config.name) return {};
+      const Member* owner = claim.member(best.name);
+      CHECK(owner != nullptr);
+      Result<> fetched;
+      // A node that was rebuilt has left older log to the archive.
+      const Log& log = storage_.log();
+      if (links_.repository && std::min(log.end(), log.history().fork_from(best.history)) < best.start)
+        fetched = fetch_from_archive(best, best.start, stop);
+      if (fetched)
+        fetched = fetch_log(best, tip_of(claim, best).end, *links_.peers->log_of(*owner, stop),
+                            Reads::kEndByThemselves, stop);
+      if (fetched || fetched.error().code == ErrorCode::kConflict || stop.stop_requested()) return fetched;
+
+      std::erase_if(reports, [&](const NodeReport& each) {
+        return each.name == best.name || each.name == links_.config.name;
+      });
+      TRY(storage_.await_flush(links_.config.failover_timeout));
+      reports.push_back(standing_.report());
+      const bool damaged = fetched.error().code == ErrorCode::kCorrupt;
+      if (!still_needed(claim, reports).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
+        return fail(fetched.error().context("fetching the log of " + best.name));
+      }
+      report_warning("election.fetch", "going on without the log of {}: {}", best.name,
+                     fetched.error().message);
+    }
+  }
+
+  // Whatever is archived must stay in the shard's history, or the archive and its backups would be
+  // those of another database.
+  Result<> fetch_archived_log(const ShardRecord& claim, const Losses& losses, const std::stop_token& stop) {
+    TRY(storage_.await_flush(patience_for(claim, links_.config.failover_timeout)));
+    const std::array own{standing_.report()};
+    const ArchivedLog archive =
+        TRY(account_for_archive(links_.repository.get(), claim, own[0].history, own, losses, stop));
+    if (!archive.is_ahead_of(claim, own)) return {};
+    if (archive.history.newest().number >= claim.claimed.number)
+      return fail(ErrorCode::kConflict, "timeline {} was archived meanwhile",
+                  archive.history.newest().number);
+    return fetch_from_archive(archive.as_report(), archive.end, stop);
+  }
+
+ private:
+  enum class Reads : std::uint8_t { kEndByThemselves, kMayHang };
+
+  Result<> fetch_from_archive(const NodeReport& best, Lsn end, const std::stop_token& stop) {
+    return fetch_log(best, end, *repo::read_archive(links_.repository, best.history, stop), Reads::kMayHang,
+                     stop);
+  }
+
+  // Makes this node's log that of `best` up to `end`.
+  Result<> fetch_log(const NodeReport& best, Lsn end, LogSource& source, Reads reads,
+                     const std::stop_token& stop) {
+    const Duration patience = patience_for(*links_.records.known(), links_.config.failover_timeout);
+    standing_.expect_progress_by(now() + patience);
+    const Lsn fork = storage_.log().history().fork_from(best.history);
+    if (storage_.log().saved().get() > fork) {
+      service_.close_instance(NodeState::kCatchingUp, "an operator gave up log that this node has replayed");
+    }
+    if (!can_adopt(standing_.report(), best.history)) {
+      return fail(ErrorCode::kConflict, "this node has diverged from the log of {}; another must lead",
+                  best.name);
+    }
+    TRY(cut_log(storage_, best.history, !standing_.view().serving()));
+
+    Log& log = storage_.log();
+    report_info("election.fetch", "fetching {} bytes of log from {}", end.bytes_since(log.end()), best.name);
+    const AlignedBuffer buffer(kFetchBytes);
+    while (log.end() < end) {
+      if (stop.stop_requested()) return fail(ErrorCode::kStopped, "a newer claim ended this one");
+      standing_.expect_progress_by(reads == Reads::kMayHang ? now() + patience : kNever);
+      const std::size_t size = TRY(source.read(log.end(), end, buffer.span()));
+      standing_.expect_progress_by(now() + patience);
+      if (size == 0) return fail(ErrorCode::kUnavailable, "the log of {} ends at {}", best.name, log.end());
+      TRY(log.receive(log.end(), {buffer.data(), size}));
+      TRY(fault_point("election.fetching"));
+    }
+    return {};
+  }
+
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  Service& service_;
+};
+
+Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, const ShardRecord& record,
+                                              const Turn& turn, Mandate mandate, const Losses& losses) {
+  const NodeReport own = standing.report();
+  const auto enough = [&](const Canvass& answers) {
+    const std::vector<NodeReport> reports = with(answers.reports, own);
+    return still_needed(record, reports).empty() &&
+           (record.sync_set.empty() || !starts_alone(record, own.name, reports, Mandate::kNone));
+  };
+  const Question fence{.request = Request::kFence,
+                       .payload = encode(Fence{turn.timeline, links.config.name}),
+                       .patience = links.config.failover_timeout * 2,
+                       .enough = enough};
+  std::vector<NodeReport> reports = with(links.peers->canvass(record.members, fence, turn.stop).reports, own);
+  for (const NodeReport& report : reports) {
+    if (report.promised != turn.timeline) {
+      return fail(ErrorCode::kConflict, "{} has promised timeline {}", report.name, report.promised.number);
+    }
+  }
+  const Names needed = still_needed(record, reports);
+  if (needed.empty()) return reports;
+  if (mandate != Mandate::kAcceptDataLoss)
+    return fail(ErrorCode::kUnavailable, "{} did not answer the fence", fmt::join(needed, " and "));
+  TRY(account_for_members(unheard_members(record, reports), losses));
+  return reports;
+}
+
+Result<> check_against_members(const ShardRecord& record, Reports probed) {
+  const auto later =
+      std::ranges::find_if(probed, [&](const NodeReport& each) { return outdates(each, record); });
+  if (later == probed.end()) return {};
+  return fail(ErrorCode::kConflict,
+              "{} has seen a newer shard record than etcd gave; if that lasts, run `tideline recover-etcd`",
+              later->name);
+}
+
+}  // namespace
+
+std::vector<NodeReport> probe_members(Standing& standing, Links& links, const ShardRecord& record,
+                                      Mandate mandate, Duration patience, const std::stop_token& stop,
+                                      const std::string& except) {
+  std::vector<Member> asked = record.members;
+  std::erase_if(asked, [&](const Member& member) { return member.name == except; });
+  const NodeReport own = standing.report();
+  const auto enough = [&](const Canvass& answers) {
+    const std::vector<NodeReport> reports = with(answers.reports, own);
+    return still_needed(record, reports).empty() &&
+           consider_claim(record, own.name, reports, mandate).verdict == Candidacy::Verdict::kClaim;
+  };
+  Canvass answers = links.peers->canvass(asked, {.patience = patience, .enough = enough}, stop);
+  return with(std::move(answers.reports), standing.report());
+}
+
+Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
+                                 const std::stop_token& stop) {
+  TRY(check_against_members(record, probed));
+  if (!still_needed(record, probed).empty()) return {};  // The record claims nothing of these logs.
+  std::unique_lock lock(links.unexplained_mutex);
+  ArchivedLog archive = links.unexplained;
+  lock.unlock();
+  if (!archive.is_ahead_of(record, probed)) {
+    if (!rests_on_the_record(record, probed)) return {};
+    archive = glance_at_archive(links, record, standing.report().history, stop);
+    if (!archive.is_ahead_of(record, probed)) return {};
+    // A primary that still runs may have saved that since the probe.
+    const std::vector<NodeReport> later =
+        probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
+    if (!archive.is_ahead_of(record, later)) return {};
+    if (!still_needed(record, later).empty() || TRY(links.records.refresh(stop)).revision != record.revision)
+      return fail(ErrorCode::kConflict, "the shard changed while the archive was read");
+    lock.lock();
+    links.unexplained = archive;
+  }
+  return fail(
+      ErrorCode::kUnavailable,
+      "the archive holds saved writes up to {} that no node within reach has, so etcd has gone back in "
+      "time. Bring back {}, and run `tideline recover-etcd`; if they are lost for good, run `tideline "
+      "failover --accept-data-loss`",
+      archive.end, fmt::join(unheard_members(record, probed), " and "));
+}
+
+Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
+                         const ShardRecord& record, Reports probed, Mandate mandate, const Losses& losses) {
+  const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
+  std::vector<NodeReport> known(probed.begin(), probed.end());
+  if (takes_archive) {
+    TRY(check_against_members(record, probed));
+    // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
+    known.push_back(TRY(account_for_archive(links.repository.get(), record, storage.log().history(), probed,
+                                            losses, standing.stopping()))
+                        .as_report());
+  } else {
+    TRY(check_record_is_current(standing, links, record, probed, standing.stopping()));
+  }
+  ShardRecord claim = with_claim(record, links.config.name, known, random_id());
+  // It is part of the claim, since followers cut their logs before the timeline is recorded.
+  if (mandate == Mandate::kAcceptDataLoss) claim.lossy_timeline = claim.claimed.number;
+  TRY(fault_point("election.before_claim"));
+  claim = TRY(links.records.swap(claim, standing.stopping()));
+  Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed))};
+  const std::stop_token& stop = victory.turn.stop;
+  report_info("election.claimed", "claimed timeline {}", claim.claimed.number);
+  TRY(fault_point("election.claimed"));
+
+  std::vector<NodeReport> reports = TRY(fence_members(standing, links, claim, victory.turn, mandate, losses));
+  TRY(fault_point("election.fenced"));
+  victory.alone = starts_alone(claim, links.config.name, reports, mandate);
+  Fetcher fetcher(storage, standing, links, service);
+  TRY(fetcher.fetch_best_log(claim, std::move(reports), mandate, stop));
+  standing.expect_progress_by(kNever);
+  if (takes_archive) TRY(fetcher.fetch_archived_log(claim, losses, stop));
+  standing.expect_progress_by(now() +
+                              patience_for(claim, links.config.failover_timeout));  // To start the timeline.
+  return victory;
+}
+
+}  // namespace tideline

@@ -1,0 +1,34 @@
+// The steps of I10 that a candidate takes, around the decisions of shard/election.h.
+#pragma once
+
+#include "node/links.h"
+#include "node/service.h"
+#include "node/standing.h"
+#include "node/storage.h"
+
+namespace tideline {
+
+// Asks every member how it stands, which binds nobody. The answers include this node's own. It stops
+// waiting for the silent ones once the rest make the course clear.
+[[nodiscard]] std::vector<NodeReport> probe_members(Standing& standing, Links& links,
+                                                    const ShardRecord& record, Mandate mandate,
+                                                    Duration patience, const std::stop_token& stop,
+                                                    const std::string& except = {});
+
+// Before a change of the record, which would make an etcd that came back from a snapshot look current. Fails
+// if a member or the archive shows that it is not.
+[[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
+                                               Reports probed, const std::stop_token& stop);
+
+// A claim that this node won the right to lead: its log holds every saved byte.
+struct Victory {
+  Turn turn;
+  bool alone = false;  // See starts_alone().
+};
+
+// Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by.
+[[nodiscard]] Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
+                                       const ShardRecord& record, Reports probed, Mandate mandate,
+                                       const Losses& losses);
+
+}  // namespace tideline

@@ -1,0 +1,402 @@
+#include "node/roles/follower.h"
+
+#include "base/logging.h"
+#include "node/duties/archive_deputy.h"
+#include "node/roles/page_sources.h"
+#include "node/roles/standbys.h"
+#include "node/waiting.h"
+#include "repair/executor.h"
+#include "runtime/backoff.h"
+#include "runtime/fault.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no further behind than this.
+constexpr Duration kLagSampleGap = 20ms;
+constexpr Duration kDamageCheckGap = 500ms;
+constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
+
+class Follower {
+ public:
+  Follower(Storage& storage, Standing& standing, Links& links, Service& service, Repairs& repairs,
+           const Turn& turn)
+      : config_(links.config),
+        storage_(storage),
+        standing_(standing),
+        links_(links),
+        service_(service),
+        repairs_(repairs),
+        turn_(turn) {}
+
+  role::Parted run() {
+    Result<> outcome = prepare();
+    if (outcome) outcome = stream();
+    if (outcome && by_pages_ && !receiver_->failure() && !turn_.stop.stop_requested())
+      outcome = copy_and_stream();
+    disconnect();                           // The receiver's threads use the instance.
+    storage_.discarded_rows.await_pages();  // It may lead next.
+    if (Result<> well = service_.check_instance(); !well) outcome = well;
+
+    parting_.why = outcome ? lost_.value_or(Error{ErrorCode::kStopped, "the turn ended"}) : outcome.error();
+    if (lost_ && lost_->code == ErrorCode::kNotFound) {
+      report_warning("follow.log_gone", "resyncing, because {}", lost_->message);
+      repairs_.resync_wanted = ResyncCause::kLogGone;
+    }
+    return parting_;
+  }
+
+ private:
+  // Leaves a receiver whose primary's history the log has adopted.
+  Result<> prepare() {
+    ShardRecord record = *links_.records.known();
+    if (record.member(turn_.leader) == nullptr)
+      record = TRY(links_.records.refresh(turn_.stop));  // Just added.
+    const Member* leader = record.member(turn_.leader);
+    if (leader == nullptr) return fail(ErrorCode::kNotFound, "{} is not a member", turn_.leader);
+    leader_ = *leader;
+    while (true) {
+      TRY(connect());
+      const RepairPlan plan = TRY(choose());
+      if (plan.pages == PagesToCopy::kNone) return cut();
+      disconnect();
+      if (plan.waits_for_record)
+        return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
+      TRY(repair(plan));
+    }
+  }
+
+  // What the copy itself takes is made up by log.
+  Result<> copy_and_stream() {
+    disconnect();
+    parting_.streamed = false;
+    TRY(repair(*std::exchange(by_pages_, std::nullopt)));
+    TRY(prepare());
+    return stream();
+  }
+
+  void disconnect() {
+    if (receiver_) lost_ = receiver_->failure();
+    receiver_.reset();
+  }
+
+  Result<> connect() {
+    const Duration patience = config_.failover_timeout;
+    const NodeReport report =
+        TRY(links_.peers->ask(leader_, {.request = Request::kAwaitLeader, .patience = patience}, turn_.stop));
+    if (!report.leading) return fail(ErrorCode::kUnavailable, "{} does not lead", leader_.name);
+    TRY(links_.tally_keeper->hear_from(leader_, turn_.stop));
+    parting_.last_heard = now();
+
+    // The rest of the timeout is for asking the others.
+    ReceiverOptions options{.silence_limit = patience * 3 / 4,
+                            .zone = zone_of(*links_.records.known(), config_.name),
+                            .server = links_.peer_server.get(),
+                            .locate = [&links = links_](const std::string& name) {
+                              return locate_stream(links.config, *links.records.known(), name);
+                            }};
+    if (config_.uses_tls()) options.conduits = kConduitsBetweenMachines;
+    PeerIdentity self = links_.peers->self();
+    self.name = stream_name(self.name, config_.peer_address);
+    auto admitted = LogReceiver::connect(self, peer_route(config_, leader_), options, now() + patience);
+    if (!admitted && admitted.error().code == ErrorCode::kDenied) {
+      links_.address_confirmed = false;
+      if (standing_.view().serving())
+        service_.shut_clients_out(NodeState::kCatchingUp, admitted.error().message);
+    }
+    receiver_ = TRY(std::move(admitted));
+    const Timeline timeline = receiver_->greeting().history.newest();
+    standing_.promise(timeline, leader_.name);
+    if (timeline != turn_.timeline || !standing_.may_follow(timeline)) {
+      return fail(ErrorCode::kConflict, "{} leads timeline {}, not {}", leader_.name, timeline.number,
+                  turn_.timeline.number);
+    }
+    primary_ = primary_facts(config_, receiver_->greeting(), report);
+    links_.address_confirmed = true;
+    storage_.heard_saved(receiver_->greeting().saved);
+    return {};
+  }
+
+  RepairFacts facts() const {
+    RepairFacts facts = repair_facts(config_, storage_, *links_.records.known(), primary_);
+    facts.resync = repairs_.resync_wanted;
+    return facts;
+  }
+
+  Result<RepairPlan> choose() {
+    const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
+    const RepairPlan plan = plan_repair(facts());
+    if (plan.pages != PagesToCopy::kDiverged || record_is_current) return plan;
+    TRY(links_.records.refresh(
+        turn_.stop));  // Only etcd says whether this timeline came with a loss of data.
+    return plan_repair(facts());
+  }
+
+  // The log arrives and is replayed meanwhile. Without an answer, that will do.
+  std::optional<RepairPlan> weigh(RepairFacts known, const std::stop_token& stop) {
+    const auto absence = survey_absence(config_, links_.peers->self(), leader_, storage_.log(), known, stop);
+    if (!absence) {
+      report_info("catch_up.chosen", "by log, since {}", absence.error().message);
+      return std::nullopt;
+    }
+    known.absence = *absence;
+    const RepairPlan plan = plan_repair(known);
+    report_info("catch_up.chosen",
+                "by {}: replay would take as long as copying {} MiB, and {} MiB of pages changed",
+                plan.pages == PagesToCopy::kChanged ? "pages" : "log", plan.costs.by_log / kMiB,
+                plan.costs.by_pages / kMiB);
+    return plan.pages == PagesToCopy::kChanged ? std::optional(plan) : std::nullopt;
+  }
+
+  Result<> cut() {
+    const PrimaryFacts& primary = primary_;
+    const History& history = primary.history;
+    Log& log = storage_.log();
+    const Lsn fork = log.history().fork_from(history);
+    if (log.saved().get() > fork) {
+      service_.close_instance(NodeState::kRewinding, "an operator gave up log that this node has replayed");
+      // The checkpointer may have written past the fork meanwhile.
+      if (needs_rewind(storage_.control().state(), history)) {
+        return fail(ErrorCode::kConflict, "this node must rewind");
+      }
+    }
+    return discard_tail(history);
+  }
+
+  Result<> discard_tail(const History& history) {
+    const Lsn fork = storage_.log().history().fork_from(history);
+    // A serving standby only loses a tail that it never showed to anyone.
+    const bool rewinding = fork < storage_.log().end() && !standing_.view().serving();
+    if (rewinding) begin_rewind(fork);
+    return or_give_up(cut_log(storage_, history, rewinding));
+  }
+
+  void begin_rewind(Lsn fork) {
+    const std::uint64_t discarded = storage_.log().end().bytes_since(fork);
+    const std::string damage = storage_.control().state().unusable_because;
+    standing_.set_state(NodeState::kRewinding,
+                        !damage.empty() ? "fetching from the other nodes, since " + damage
+                                        : fmt::format("{} bytes of its log from {} on are not in that of {}",
+                                                      discarded, fork, leader_.name));
+    repairs_.note_repair(RejoinMethod::kRewind, 0);
+    repairs_.set_last_rewind(
+        {.diverged = true, .source = leader_.name, .fork = fork, .discarded_log_bytes = discarded});
+  }
+
+  Result<> repair(const RepairPlan& plan) {
+    RejoinMethod method = RejoinMethod::kReplay;
+    if (plan.pages == PagesToCopy::kDiffering) {
+      method = RejoinMethod::kResync;
+      service_.close_instance(NodeState::kResyncing,
+                              fmt::format("copying the pages that differ from those of {}", leader_.name));
+    } else if (plan.pages == PagesToCopy::kDiverged) {
+      method = RejoinMethod::kRewind;
+      if (service_.instance() != nullptr)
+        service_.close_instance(NodeState::kRewinding, "its pages have diverged");
+      begin_rewind(plan.fork);
+    } else {
+      service_.close_instance(NodeState::kCatchingUp, "copying the pages that changed while it was away");
+    }
+    CopyProgress& progress = repairs_.copy_progress;
+    progress.bytes_total = progress.bytes_done = progress.bytes_copied = 0;
+    Repair repair(storage_, primary_, plan, progress);
+    Result<> outcome = repair.prepare_log([this] { standing_.giving_up_log(); }, turn_.stop);
+    if (outcome) outcome = plan.log_first ? copy_while_streaming(repair) : copy_unless_needed(repair);
+    if (outcome) outcome = repair.finish();
+    repairs_.note_repair(method, progress.bytes_copied);
+    if (!outcome && forgoes_resync(outcome.error())) {
+      report_warning("resync.given_up", "{}", outcome.error().message);
+      repairs_.give_up_resync(outcome.error());
+      return {};
+    }
+    TRY(or_give_up(std::move(outcome)));
+    if (method == RejoinMethod::kResync) repairs_.resync_wanted = ResyncCause::kNone;
+    RewindSummary summary = repairs_.last_rewind();
+    summary.pages = repair.diverged_pages();
+    if (method == RejoinMethod::kRewind) report_info("rewind.done", "copied {} pages", summary.pages);
+    if (method == RejoinMethod::kRewind) repairs_.set_last_rewind(std::move(summary));
+    return {};
+  }
+
+  // No source has a page, so this node's may be the last sound copy. It must serve for the others to get
+  // that.
+  bool forgoes_resync(const Error& error) const {
+    return repairs_.resync_wanted == ResyncCause::kAsked && error.code == ErrorCode::kUnavailable &&
+           storage_.control().state().condition == Condition::kSound && primary_is_damaged_;
+  }
+
+  Result<> copy(Repair& repair, const std::stop_token& stop) {
+    const ShardRecord record = *links_.records.known();
+    const Canvass answers =
+        links_.peers->canvass(record.members, {.patience = config_.failover_timeout / 10}, stop);
+    PageSources sources(config_, links_.peers->self(),
+                        standbys_to_copy_from(record, answers.reports, primary_), leader_, primary_, stop);
+    Result<> outcome = repair.copy_pages(sources.sources(), stop);
+    primary_is_damaged_ = sources.primary_is_damaged();
+    return outcome;
+  }
+
+  // A primary that loses its last sync standby needs this node's flush, and its pages wait for that too.
+  Result<> copy_unless_needed(Repair& repair) {
+    const EitherStop needed(turn_.stop);
+    const Task watch = start_task("repair-watch", [&](const std::stop_token& stop) {
+      while (sleep_for(config_.failover_timeout / 4, stop)) {
+        const auto report = links_.peers->ask(leader_, {.patience = config_.failover_timeout}, stop);
+        if (report && report->starved) needed.source().request_stop();
+      }
+    });
+    return copy(repair, needed.token());
+  }
+
+  Result<> copy_while_streaming(Repair& repair) {
+    TRY(connect());
+    const EitherStop ended(turn_.stop);
+    Result<> outcome;
+    {
+      const OnStop fence(turn_.stop, [&] { receiver_->fence(); });
+      outcome = start_stream(ended, [] { return StandbyReport{.oldest_snapshot = kRebuilding}; });
+      // A primary hands out pages only once its timeline is recorded, which may wait for this stream.
+      for (Backoff pause(10ms, 1s); outcome;) {
+        outcome = copy(repair, ended.token());
+        if (outcome || outcome.error().code != ErrorCode::kUnavailable || forgoes_resync(outcome.error()) ||
+            !sleep_for(pause.next(), ended.token()))
+          break;
+        standing_.set_reason(std::exchange(outcome, {}).error().message, false);
+      }
+      end_stream();
+    }
+    disconnect();
+    return outcome || !lost_ ? outcome : fail(ErrorCode::kUnavailable, "{}", lost_->message);
+  }
+
+  template <class T>
+  Result<T> or_give_up(Result<T> outcome) {
+    if (!outcome && outcome.error().code == ErrorCode::kCorrupt) service_.give_up_on(outcome.error());
+    return outcome;
+  }
+
+  Result<> stream() {
+    TRY(fault_point("follow.before_stream"));
+    if (standing_.view().serving()) {
+      standing_.set_reason(following());
+      serving_ = true;
+    } else {
+      service_.shut_clients_out(NodeState::kCatchingUp, following());
+    }
+    const RepairFacts at_start = facts();
+    if (service_.instance() != nullptr) storage_.discarded_rows.await_pages();
+
+    // The link is scarcest, so the log comes first.
+    const EitherStop ended(turn_.stop);
+    const OnStop fence(turn_.stop, [&] { receiver_->fence(); });
+    Result<> outcome = start_stream(ended, [this, redo = at_start.state.redo] {
+      const auto instance = service_.replaying.borrow();
+      if (!instance) return StandbyReport{.replayed = redo, .oldest_snapshot = redo};
+      return StandbyReport{.replayed = instance->replayer().replayed().get(),
+                           .oldest_snapshot = instance->database().oldest_snapshot(),
+                           .serving = serving_};
+    });
+    if (outcome) outcome = or_give_up(service_.open_instance());
+    parting_.streamed = outcome.has_value();
+    if (outcome && std::exchange(cache_is_cold_, false) && worth_surveying(at_start))
+      by_pages_ = weigh(at_start, ended.token());
+    if (!outcome || by_pages_) {
+      end_stream();
+      return outcome;
+    }
+
+    const auto archiving = offer_to_archive(storage_, links_);
+    service_.clients->hold_logins({});
+    if (!serving_) outcome = catch_up(ended.token());
+    if (outcome) wait_for_trouble(ended.token());
+
+    // An election may follow. Clients that look for a primary would meanwhile go round all nodes, and
+    // pay for a login on each.
+    service_.clients->hold_logins(now() + config_.failover_timeout / 2);
+    end_stream();
+    return outcome;
+  }
+
+  Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report) {
+    standing_.hears_primary_until(now() + config_.failover_timeout);
+    standing_.set_following(storage_.log().flushed(), primary_.log_end);
+    return receiver_->start(
+        storage_.log(), {.report = std::move(report),
+                         .on_progress =
+                             [this](const PrimaryProgress& primary) {
+                               standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
+                               storage_.keep_for_shard(primary.retention_floor);
+                               storage_.set_archived(primary.archived);
+                             },
+                         .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); }});
+  }
+
+  void end_stream() {
+    receiver_->fence();
+    standing_.set_activity(Standing::Activity::kIdle);
+    parting_.last_heard = receiver_->primary().last_heard;
+  }
+
+  std::string following() const {
+    return fmt::format("following {} on timeline {}", leader_.name, turn_.timeline.number);
+  }
+
+  // I11 and I14. It must reach all that was saved when it connected, which covers whatever it showed
+  // before a restart, and that must include this timeline's start.
+  Result<> catch_up(const std::stop_token& stop) {
+    Instance& instance = *service_.instance();
+    const Watermark& replayed = instance.replayer().replayed();
+    const PrimaryGreeting& primary = receiver_->greeting();
+    const Lsn least = std::max(primary.saved, primary.history.entries().back().start + 1);
+    PositionTrail saved(kCurrentWithin);
+    while (!stop.stop_requested() && !instance.failure()) {
+      saved.note(now(), receiver_->primary().saved);
+      if (!replayed.wait(std::max(least, saved.since(now() - kCurrentWithin)), now() + kLagSampleGap, stop))
+        continue;
+      const Lsn reached = replayed.get();
+      if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
+        serving_ = true;
+        service_.serve_copies();
+        standing_.rejoined(repairs_.finish_rejoin());
+        service_.let_clients_in(NodeState::kStandby, following());
+        break;
+      }
+      (void)replayed.wait(reached + 1, now() + kLagSampleGap, stop);
+    }
+    return {};
+  }
+
+  void wait_for_trouble(const std::stop_token& stop) {
+    const Instance& instance = *service_.instance();
+    while (!stop.stop_requested() && !instance.failure()) {
+      (void)instance.replayer().replayed().wait(Lsn::max(), now() + kDamageCheckGap, stop);
+    }
+  }
+
+  const Config& config_;
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  Service& service_;
+  Repairs& repairs_;
+  const Turn& turn_;
+  Member leader_;
+  PrimaryFacts primary_;  // As of the connection.
+  std::atomic<bool> serving_ = false;
+  bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
+  bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
+  std::optional<RepairPlan> by_pages_;
+  role::Parted parting_;
+  std::optional<Error> lost_;  // Why the last stream ended.
+  std::unique_ptr<LogReceiver> receiver_;
+};
+
+}  // namespace
+
+role::Parted follow(Storage& storage, Standing& standing, Links& links, Service& service, Repairs& repairs,
+                    const Turn& turn) {
+  return Follower(storage, standing, links, service, repairs, turn).run();
+}
+
+}  // namespace tideline

@@ -1,0 +1,172 @@
+#include "node/roles/handover.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "node/peers/peer_service.h"
+#include "node/roles/leader.h"
+#include "node/time_limit.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kDrainTime = 500ms;  // For open transactions to finish, before they are rolled back.
+constexpr Duration kCatchUpTime = 10s;
+constexpr Duration kTakeOverTime = 30s;
+constexpr Duration kLastArchiveTime = 3s;
+constexpr Duration kLastRecordTime = 1s;
+constexpr Duration kLastCheckpointTime = 10s;
+constexpr std::uint64_t kQuickReplayBytes = 64 * kMiB;
+
+Result<Member> choose_successor(Storage& storage, Links& links, const Leader& leader,
+                                const std::string& wanted, const std::stop_token& stop) {
+  const ShardRecord record = TRY(links.records.refresh(stop));
+  if (wanted == links.config.name) return fail(ErrorCode::kInvalid, "{} is already the primary", wanted);
+  if (!wanted.empty() && record.member(wanted) == nullptr) {
+    return fail(ErrorCode::kNotFound, "shard {} has no node {}", record.name, wanted);
+  }
+  if (record.is_barred(wanted))
+    return fail(ErrorCode::kInvalid, "{0} is barred from leading; first run `tideline node unbar {0}`",
+                wanted);
+  for (const Instant began = now();;) {
+    std::vector<StandbyProgress> fit = leader.standbys();
+    const bool any_connected = std::ranges::any_of(fit, &StandbyProgress::connected);
+    std::erase_if(fit, [&](const StandbyProgress& standby) {
+      return !standby.present || !standby.serving || record.member(standby.name) == nullptr ||
+             record.is_barred(standby.name) || (!wanted.empty() && standby.name != wanted);
+    });
+    if (fit.empty()) {
+      // A standby that has just begun to serve says so with its next report.
+      if (any_connected && now() < began + links.config.failover_timeout && sleep_for(5ms, stop)) continue;
+      return fail(ErrorCode::kUnavailable, "{} as a standby now; see `tideline status`",
+                  wanted.empty() ? "no node serves" : wanted + " does not serve");
+    }
+    const StandbyProgress& best = *std::ranges::max_element(fit, {}, [&](const StandbyProgress& standby) {
+      return std::tuple(standby.current(), !links.others->too_weak(standby.name), standby.replayed);
+    });
+    const std::uint64_t lag = storage.log().saved().get().bytes_since(best.replayed);
+    // Writes pause while it replays what it lacks.
+    if (best.replay_lag != Lag::kFar) return *record.member(best.name);
+    if (now() > began + kCatchUpTime || !sleep_for(20ms, stop)) {
+      return fail(ErrorCode::kTimeout, "{} is {} MiB behind; retry once it has caught up", best.name,
+                  lag / kMiB);
+    }
+  }
+}
+
+}  // namespace
+
+Error not_primary(const Links& links) {
+  return {ErrorCode::kUnavailable,
+          fmt::format("{} is not the primary; see `tideline status`", links.config.name)};
+}
+
+// The successor holds an ordinary election, so nothing here bears on safety. Draining first only
+// means that no client is left unsure of a commit.
+Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links, Service& service,
+                              const std::string& to) {
+  Member successor;
+  Timeline timeline;
+  {
+    const auto leader = service.leader.borrow();
+    if (!leader || standing.view().state != NodeState::kPrimary) return fail(not_primary(links));
+    timeline = leader->timeline();
+    successor = TRY(choose_successor(storage, links, *leader, to, leader.recalled()));
+    report_info("switchover.started", "handing over to {}", successor.name);
+    service.clients->drain(fmt::format("node {} is handing over to {}", links.config.name, successor.name),
+                           now() + kDrainTime);
+  }
+  auto taken = [&]() -> Result<Bytes> {
+    TRY(fault_point("switchover.drained"));
+    return links.peers->call(successor, Request::kTakeOver, bytes_of(timeline), now() + kTakeOverTime,
+                             standing.stopping());
+  }();
+  if (taken) return successor.name;
+
+  if (const auto leader = service.leader.borrow(); leader && leader->timeline() == timeline) {
+    if (const auto instance = service.serving.borrow()) service.clients->attach(instance->sql());
+  }
+  return fail(taken.error().context("handing over to " + successor.name));
+}
+
+std::optional<Lsn> wind_down(Storage& storage, Standing& standing, Links& links, Service& service) {
+  const Standing::View before = standing.view();
+  std::optional<Lsn> drained_at;
+  if (const auto leader = service.leader.borrow()) {
+    if (service.clients->drain(fmt::format("node {} is stopping", links.config.name), now() + kDrainTime))
+      drained_at = storage.log().saved().get();
+    if (!leader->drain_archive(now() + kLastArchiveTime, leader.recalled()))
+      report_warning("archive.behind",
+                     "stopping with log that is not archived; the next primary archives it");
+  }
+  // The pages are in memory now. After the next start, replay would have to read them.
+  if (const auto instance = service.serving.borrow();
+      instance && instance->cache().applied() >= storage.control().state().redo + kQuickReplayBytes) {
+    (void)instance->cache().move_redo_pointer(TimeLimit(kLastCheckpointTime, instance.recalled()).token());
+  }
+  // A change of state may have let clients in again.
+  const bool steady =
+      before.state == NodeState::kPrimary && standing.view().role_changes == before.role_changes;
+  return steady ? drained_at : std::nullopt;
+}
+
+void record_stop(Storage& storage, Standing& standing, Links& links, std::optional<Lsn> drained_at) {
+  const Seat self = standing.self();
+  const auto leads = [&](const ShardRecord& record) {
+    return record.seat(record.primary) == self && record.timeline == storage.log().history().newest();
+  };
+  const std::optional<ShardRecord> known = links.records.known();
+  if (!known || !storage.has_log() || !leads(*known)) return;
+  // Until it has a standby, it does not know how much of its predecessors' log was saved.
+  const Lsn stopped_at = std::max(drained_at.value_or(storage.log().saved().get()),
+                                  storage.log().history().entries().back().start);
+  const auto note_stop = [&](ShardRecord& record) -> Result<> {
+    if (leads(record)) record.stopped_at = stopped_at;
+    return {};
+  };
+  (void)links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
+}
+
+Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links) {
+  if (!links.joined)
+    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  const std::stop_token stop = standing.stopping();
+  const ShardRecord record = TRY(links.records.refresh(stop));
+  const std::vector<NodeReport> reports =
+      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
+  const NodeReport& best = best_log(record, reports, links.config.name);
+  FailoverPlan plan{.silent = still_needed(record, reports),
+                    .unheard = unheard_members(record, reports),
+                    .log_end = tip_of(record, best).end,
+                    .best_owner = best.name};
+  plan.may_lose = !plan.silent.empty();
+  return plan;
+}
+
+Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted) {
+  const FailoverPlan plan = TRY(plan_forced_failover(standing, links));
+  if (!plan.may_lose) {
+    // Such a node still cannot lead if it is the last one left, which accepting the loss allows.
+    const Result<> taken = take_over(standing, links, Mandate::kTakeOver);
+    if (taken || !accepted || taken.error().code != ErrorCode::kUnavailable) return taken;
+  } else if (!accepted) {
+    return fail(ErrorCode::kInvalid,
+                "saved writes past {} may exist only on {}; start that, or pass --accept-data-loss",
+                plan.log_end, fmt::join(plan.silent, " and "));
+  }
+  if (plan.may_lose) TRY(account_for_members(plan.unheard, *accepted));
+  return take_over(standing, links, Mandate::kAcceptDataLoss, *accepted);
+}
+
+Result<> check_before_removal(Standing& standing, Links& links) {
+  if (!links.joined)
+    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  const std::stop_token stop = standing.stopping();
+  const ShardRecord record = TRY(links.records.refresh(stop));
+  return check_record_is_current(
+      standing, links, record,
+      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop), stop);
+}
+
+}  // namespace tideline

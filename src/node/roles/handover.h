@@ -1,0 +1,33 @@
+// Planned and forced changes of primary.
+#pragma once
+
+#include "node/links.h"
+#include "node/service.h"
+#include "node/standing.h"
+#include "node/storage.h"
+
+namespace tideline {
+
+// See Node::switchover(). One caller at a time.
+[[nodiscard]] Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links,
+                                            Service& service, const std::string& to);
+
+// Before a primary stops without a successor: lets commits finish, and archives them. Gives a position past
+// which it acknowledges nothing, if every session has ended.
+[[nodiscard]] std::optional<Lsn> wind_down(Storage& storage, Standing& standing, Links& links,
+                                           Service& service);
+// Once the role thread has ended: sets ShardRecord::stopped_at if this is the primary, and etcd answers soon.
+void record_stop(Storage& storage, Standing& standing, Links& links, std::optional<Lsn> drained_at);
+
+[[nodiscard]] Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links);
+// Accepts a loss only where the plan shows that one is possible.
+[[nodiscard]] Result<> force_failover(Standing& standing, Links& links,
+                                      const std::optional<Losses>& accepted);
+
+// On a standby. Removing the members that an election doubts must not be a way around that doubt.
+[[nodiscard]] Result<> check_before_removal(Standing& standing, Links& links);
+
+// The error for an operation that needs the primary.
+[[nodiscard]] Error not_primary(const Links& links);
+
+}  // namespace tideline

@@ -1,0 +1,339 @@
+#include "node/roles/leader.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "node/config/repo_settings.h"
+#include "node/duties/link_order.h"
+#include "node/duties/standby_backup.h"
+#include "node/roles/identity.h"
+#include "node/roles/standbys.h"
+#include "repair/damaged_pages.h"
+#include "repo/archive_reader.h"
+#include "runtime/backoff.h"
+#include "runtime/fault.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kBusyTick = 5ms;
+constexpr Duration kIdleTick = 100ms;
+constexpr Duration kReconnectGrace = 1s;
+constexpr Duration kFlowNewsGap = 10s;
+constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
+constexpr Duration kLongestIsolation = 2s;  // etcd is read once a second.
+
+Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
+
+}  // namespace
+
+Leader::~Leader() {
+  standing_.end_turn();
+  standing_.set_activity(Standing::Activity::kIdle);
+  const bool promoted = service_.instance() != nullptr && service_.instance()->promoted();
+  if (promoted) {
+    service_.instance()->interrupt();
+    service_.shut_clients_out(NodeState::kCatchingUp, ended_because_);  // First, as the rest may be slow.
+  }
+  service_.leader.withdraw();
+  scheduler_.reset();
+  settings_.reset();
+  presence_.reset();
+  if (promoted) service_.close_instance(NodeState::kCatchingUp, ended_because_);
+  archiver_.reset();
+  sync_keeper_.reset();
+  close_sender_.reset();
+  sender_.reset();
+  storage_.keep_for_shard(storage_.needed_by_members());
+}
+
+Result<> Leader::run(const std::string& why, Order* order) {
+  Log& log = storage_.log();
+  const Lsn started = TRY(log.start_timeline(turn_.timeline));
+  TRY(fault_point("promotion.timeline_started"));
+  if (turn_.stop.stop_requested()) return fail(deposed());
+  SenderOptions options{
+      .heartbeat = std::min<Duration>(100ms, config_.failover_timeout / 10),
+      .silence_limit = config_.failover_timeout * 3,
+      .lag_limit = config_.failover_timeout,
+      .zone = zone_of(*links_.records.known(), config_.name),
+      .on_change = [this] { standbys_changed_.ring(); },
+      .limps = [this](const std::string& stream) { return links_.others->limping(plain_name(stream)); },
+      .admit = std::bind_front(admit_standby, std::ref(links_))};
+  if (links_.repository) {
+    options.open_archive = [repository = links_.repository,
+                            history = log.history()](const std::stop_token& stop) {
+      return repo::read_archive(repository, history, stop);
+    };
+  }
+  sender_ = LogSender::start(*links_.peer_server, log, std::move(options));
+  close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
+  standing_.set_activity(Standing::Activity::kLeading);
+
+  const bool first_primary = links_.records.known()->timeline == Timeline();
+  const Seats sync_set = TRY(record_timeline(started));
+  standing_.became_primary();
+  repairs_.resync_wanted = ResyncCause::kNone;
+  TRY(fault_point("promotion.recorded"));
+  sync_keeper_ = std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, turn_.timeline, sync_set,
+                                              standbys_changed_);
+  if (links_.repository) {
+    // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
+    const bool is_new = !storage_.knows_of_archive() && (first_primary || log.start() == Lsn());
+    using enum repo::Archiver::IfAbsent;
+    archiver_ = std::make_unique<ArchiveDuty>(storage_, links_, *sender_, is_new ? kCreate : kWait);
+    presence_ = start_presence(storage_, links_, *sender_);
+  }
+  const std::string reason =
+      fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);
+  const bool lacks_standby = sync_set.empty() && links_.records.known()->members.size() > 1;
+  if (lacks_standby) service_.shut_clients_out(NodeState::kCatchingUp, reason);
+  TRY(finish_replay(started));
+
+  Instance& instance = *service_.instance();
+  // A standby's sessions stay, and can write from here on.
+  if (standing_.view().serving()) standing_.set_state(NodeState::kPrimary, reason);
+  std::optional<OnStop<std::function<void()>>> interrupt;
+  interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
+  instance.database().set_standby_horizon(Lsn());
+  const Result<> promoted = instance.promote(*sender_, links_.peers->self().shard_id);
+  interrupt.reset();
+  if (!promoted) TRY(service_.check_instance());  // A damaged node must not campaign again.
+  TRY(promoted);
+  service_.clients->hold_logins({});
+  TRY(fault_point("promotion.writable"));
+  service_.serve_copies();
+  if (instance.backups() != nullptr) {
+    settings_ = std::make_unique<SettingsKeeper::Lead>(links_, log.history());
+    const repo::Scheduler::Policy policy{[this] { return schedule_options(links_.settings.current()); },
+                                         std::bind_front(&SettingsKeeper::Lead::retention, settings_.get())};
+    scheduler_ =
+        repo::Scheduler::start(links_.repository, *instance.backups(), policy,
+                               std::bind_front(back_up_on_standby, std::ref(storage_), std::ref(links_)));
+  }
+  service_.leader.offer(*this);
+
+  const Result<> outcome = tend(reason, order);
+  ended_because_ = outcome.error().message;
+  return outcome;
+}
+
+Result<Seats> Leader::record_timeline(Lsn started) {
+  ShardRecord record = *links_.records.known();
+  for (Backoff pause(10ms, 500ms); record.timeline != turn_.timeline;) {
+    ShardRecord next = record;
+    TRY(record_leadership(next, turn_.timeline, standing_.self(),
+                          victory_.alone ? Seats{} : TRY(first_sync_set(record, started))));
+    TRY(fault_point("promotion.before_record"));
+    // Nothing is saved yet, so it does not matter which of several tries takes effect.
+    const auto stored = links_.records.swap(next, turn_.stop);
+    if (stored) return stored->sync_seats();
+    if (auto read = links_.records.refresh(turn_.stop); read && read->revision != record.revision) {
+      record = *std::move(read);
+      continue;
+    }
+    standing_.set_reason(stored.error().message);
+    if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
+  }
+  return record.sync_seats();
+}
+
+Result<Seats> Leader::first_sync_set(const ShardRecord& record, Lsn started) {
+  // A standby that is far behind may need long, so only a lack of progress ends the wait.
+  Lsn furthest;
+  for (Instant progressed = now();
+       !turn_.stop.stop_requested() && now() < progressed + config_.failover_timeout * 3;) {
+    std::vector<StandbyFitness> holders;
+    Seats awaited;
+    for (const StandbyProgress& standby : standbys_of(record, *sender_)) {
+      if (!standby.connected || !may_be_sync(record, config_.name, standby.name)) continue;
+      awaited.push_back({standby.name, standby.incarnation});
+      if (standby.flushed > std::exchange(furthest, std::max(furthest, standby.flushed))) progressed = now();
+      if (standby.flushed >= started)
+        holders.push_back({standby.name,
+                           rebuilding(standby) || standby.limps ? Fitness::kLastResort : Fitness::kFitToJoin,
+                           standby.incarnation});
+    }
+    Seats chosen = choose_sync_set(record, config_.name, {}, holders, Need::kUrgent);
+    if (!chosen.empty()) return chosen;
+    if (awaited.empty()) {
+      standbys_changed_.sleep(kIdleTick, turn_.stop);
+    } else {
+      (void)sender_->wait_for_flush(stream_seats(record, awaited), started, now() + kBusyTick, turn_.stop);
+    }
+  }
+  if (turn_.stop.stop_requested()) return fail(deposed());
+  return fail(ErrorCode::kTimeout, "no standby flushed the start of timeline {}", turn_.timeline.number);
+}
+
+Result<> Leader::finish_replay(Lsn started) {
+  if (!standing_.view().serving()) standing_.set_reason("replaying its log before it takes writes");
+  if (const Result<> opened = service_.open_instance(); !opened) {
+    if (opened.error().code == ErrorCode::kCorrupt) service_.give_up_on(opened.error());
+    return opened;
+  }
+  const Replayer& replayer = service_.instance()->replayer();
+  const bool replayed = replayer.replayed().wait(started, kNever, turn_.stop);
+  TRY(service_.check_instance());
+  if (!replayed) return fail(deposed());
+  if (replayer.consistent()) return {};
+  const Error damage{ErrorCode::kCorrupt, "its pages are ahead of the shard's whole log; resync it"};
+  service_.give_up_on(damage);
+  return fail(damage);
+}
+
+// Why clients should look elsewhere, although this node still leads as far as it knows.
+std::optional<std::string> Leader::reason_to_refuse_clients(const std::vector<StandbyProgress>& standbys) {
+  // Alone among several members, it could not keep the promise that a write is on two nodes.
+  if (!admitted_before_ && !sync_keeper_->filled()) {
+    return "elected; it takes writes once a standby has caught up, or the others are removed";
+  }
+  // The others have probably moved on, and clients that find this node first would wait here for ever.
+  const Instant lately = now() - config_.failover_timeout;
+  const auto heard = [&](const StandbyProgress& standby) { return standby.last_heard > lately; };
+  const bool alone =
+      !standbys.empty() && std::ranges::none_of(standbys, heard) && links_.records.last_read() < lately;
+  if (isolation_.observe(alone) > kLongestIsolation) {
+    return "it was the primary, but is cut off from etcd and from every standby";
+  }
+  return std::nullopt;
+}
+
+Result<> Leader::tend(const std::string& reason, Order* order) {
+  Log& log = storage_.log();
+  Instance& instance = *service_.instance();
+  for (bool open = false; !turn_.stop.stop_requested();) {
+    const std::vector<StandbyProgress> standbys = this->standbys();
+    if (const auto refusal = reason_to_refuse_clients(standbys)) {
+      if (std::exchange(open, false)) service_.shut_clients_out(NodeState::kCatchingUp, *refusal);
+      standing_.set_reason(*refusal);
+    } else if (!std::exchange(open, true)) {
+      service_.let_clients_in(NodeState::kPrimary, reason);
+      admitted_before_ = true;
+    }
+    if (order != nullptr) order->answer({});
+    standing_.set_starved(starvation_.observe(sync_keeper_->starved()) > config_.failover_timeout / 4);
+    if (const std::optional<Error> failure = instance.failure()) {
+      standing_.end_turn();
+      // A read of the patch files that merely failed is tried again when the cache next opens.
+      if (failure->code == ErrorCode::kCorrupt)
+        mark_unusable(storage_.control(), *failure, instance.damaged_pages());
+      return fail(*failure);
+    }
+
+    instance.database().set_standby_horizon(standby_horizon(standbys));
+    hold_log_for_members(standbys);
+    steer(standbys);
+
+    const Lsn written = log.written().get();
+    sleep_for(kBusyTick, turn_.stop);
+    if (open) (void)log.written().wait(written + 1, now() + kIdleTick, turn_.stop);
+  }
+  if (standing_.stopping().stop_requested()) return fail(ErrorCode::kStopped, "the node is stopping");
+  if (const std::string why = standing_.take_reason_for_giving_way();
+      !why.empty() && standing_.vitals().gave_way)
+    return fail(ErrorCode::kStopped, "{}", why);
+  const std::string successor = standing_.view().leader;
+  return fail(ErrorCode::kStopped, "deposed by {}", successor.empty() ? "a recovery of etcd" : successor);
+}
+
+void Leader::steer(const std::vector<StandbyProgress>& standbys) {
+  txn::Database& database = service_.instance()->database();
+  const std::optional<FlowLimit> limit =
+      flow_.judge(now(), storage_.log().saved().get(), consumers_of_log(standbys));
+  database.limit_log_rate(limit ? limit->bytes_per_second : 0);
+  if (limit && now() > next_flow_news_) {
+    next_flow_news_ = now() + kFlowNewsGap;
+    report_info("flow.limited", "writes wait for {}, at {:.1f} MB of log a second", limit->describe(),
+                limit->bytes_per_second / 1e6);
+  }
+  double strain = archiver_ ? strain_of(archiver_->status(), storage_.log().saved().get(), config_) : 0;
+  if (limit && limit->kind != Consumer::Kind::kCheckpoints) strain = 2;
+  Steering steering{.strain_percent = static_cast<std::uint8_t>(std::min(strain, 2.0) * 100), .limit = limit};
+  for (const StandbyProgress& standby : standbys) {
+    if (!standby.current()) steering.behind.push_back(standby.name);
+  }
+  standing_.set_steering(std::move(steering));
+}
+
+std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress>& standbys) const {
+  using enum Consumer::Kind;
+  const std::uint64_t usual_replay = std::min(kUsualReplayBytes, config_.redo_distance / 32);
+  // A standby's own checkpoints hold its replay back, so they count through that.
+  std::vector<Consumer> consumers{
+      {kCheckpoints, config_.name, storage_.control().state().redo, config_.redo_distance / 4 * 5}};
+  for (const StandbyProgress& standby : standbys)
+    consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound()});
+  if (const repo::ArchiveStatus archive = archiver_ ? archiver_->status() : repo::ArchiveStatus();
+      archive.archived > Lsn()) {
+    consumers.push_back({kArchive, "", archive.archived, kArchiveWindowBytes, !archive.failure});
+  }
+  return consumers;
+}
+
+// A report outlasts its connection for a moment, so that a standby's queries survive a failover or a
+// reconnection.
+Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
+  const Instant time = now();
+  const Lsn saved = storage_.log().saved().get();
+  const std::uint64_t rate = storage_.log().statistics().bytes_per_second;
+  for (const StandbyProgress& standby : standbys) {
+    if (standby.connected && standby.serving)
+      snapshot_reports_[standby.name] = {held_back_to(standby, saved, rate), time};
+  }
+  Lsn horizon = time < elected_at_ + kReconnectGrace ? Lsn() : Lsn::max();
+  for (const auto& [name, report] : snapshot_reports_) {
+    if (time < report.second + kReconnectGrace) horizon = std::min(horizon, report.first);
+  }
+  return horizon;
+}
+
+// A member that has not reported on this timeline needs what the last primary said that any did.
+void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) {
+  const ShardRecord record = *links_.records.known();
+  std::erase_if(member_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
+  const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
+  Lsn floor = storage_.log().saved().get();
+  std::map<std::string, Lsn> needs{{"", archiver_ ? archived : floor}};
+  for (const Member& member : record.members) {
+    if (member.name == config_.name) continue;
+    MemberNeed& need = member_needs_[member.name];
+    if (!need.hold)
+      need = {storage_.needed_by_members(), storage_.log().retention().hold_all("standby " + member.name)};
+    const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);
+    if (standby != standbys.end()) need.from = standby->flushed;
+    const Lsn held = storage_.leaves_to_archive(need.from) ? std::max(need.from, archived) : need.from;
+    need.hold.move_to(held);
+    floor = std::min(floor, need.from);
+    needs[stream_name(member.name, member.peer)] = held;
+  }
+  sender_->set_needs(std::move(needs));
+  storage_.keep_for_shard(floor, Lsn::max());  // The holds above say who needs it.
+  storage_.set_archived(archived);
+  sender_->announce(storage_.archived(), floor);
+  const Member* uploader = archiver_ ? record.member(archiver_->holder()) : nullptr;
+  sender_->set_archiver(uploader != nullptr ? stream_name(uploader->name, uploader->peer) : "");
+}
+
+std::vector<StandbyProgress> Leader::standbys() const {
+  return standbys_of(*links_.records.known(), *sender_);
+}
+
+bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
+  return !archiver_ || archiver_->drain(deadline, stop);
+}
+
+void Leader::describe(NodeStatus& status) const {
+  status.standbys = standbys();
+  status.flow_limit = standing_.steering().limit;
+  std::erase_if(status.log_needs, [](const Retention::Need& need) { return need.from == Lsn::max(); });
+  if (!archiver_) return;
+  const repo::ArchiveStatus archive = archiver_->status();
+  status.archived = std::max(status.archived, archive.archived);
+  status.archiver = archiver_->holder();
+  status.archive_delay = archive.delay;
+  if (archive.failure) status.archive_error = archive.failure->message;
+}
+
+}  // namespace tideline

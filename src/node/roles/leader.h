@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/duties/archive_duty.h"
+#include "node/links.h"
+#include "node/peers/presence.h"
+#include "node/repairs.h"
+#include "node/roles/campaign.h"
+#include "node/roles/sync_keeper.h"
+#include "node/service.h"
+#include "node/standing.h"
+#include "node/storage.h"
+#include "repo/scheduler.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+
+// One tenure as primary, from step 4 of I10 until the turn ends.
+class Leader {
+ public:
+  Leader(Storage& storage, Standing& standing, Links& links, Service& service, Repairs& repairs,
+         Victory victory)
+      : config_(links.config),
+        storage_(storage),
+        standing_(standing),
+        links_(links),
+        service_(service),
+        repairs_(repairs),
+        victory_(std::move(victory)),
+        turn_(victory_.turn) {}
+  Leader(const Leader&) = delete;
+  Leader& operator=(const Leader&) = delete;
+  // Leaves nothing that was derived from unsaved log (I11).
+  ~Leader();
+
+  // On the role thread. Answers `order`, if there is one, on becoming primary. Ends only in an error.
+  [[nodiscard]] Result<> run(const std::string& why, Order* order);
+
+  // The rest is for other threads, through Service::leader.
+  [[nodiscard]] Timeline timeline() const { return turn_.timeline; }
+  [[nodiscard]] std::vector<StandbyProgress> standbys() const;
+  [[nodiscard]] SyncKeeper& sync_keeper() const { return *sync_keeper_; }
+  // Whether all that is saved now was archived in time.
+  [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
+  void describe(NodeStatus& status) const;
+  // Null without a repository.
+  [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
+
+ private:
+  [[nodiscard]] Result<Seats> record_timeline(Lsn started);
+  [[nodiscard]] Result<Seats> first_sync_set(const ShardRecord& record, Lsn started);
+  [[nodiscard]] Result<> finish_replay(Lsn started);
+  [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
+  [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
+  [[nodiscard]] std::optional<std::string> reason_to_refuse_clients(
+      const std::vector<StandbyProgress>& standbys);
+  // Admits no more than all who work off the log can carry, and tells the others who is behind.
+  void steer(const std::vector<StandbyProgress>& standbys);
+  [[nodiscard]] std::vector<Consumer> consumers_of_log(const std::vector<StandbyProgress>& standbys) const;
+  void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
+
+  const Config& config_;
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  Service& service_;
+  Repairs& repairs_;
+  const Victory victory_;
+  const Turn& turn_;
+  bool admitted_before_ = false;
+  Flow flow_{config_.failover_timeout};
+  Instant next_flow_news_;
+  Spell isolation_;
+  Spell starvation_;
+  std::string ended_because_ = "its promotion failed";
+
+  Doorbell standbys_changed_;
+  std::unique_ptr<LogSender> sender_;
+  std::optional<OnStop<std::function<void()>>> close_sender_;
+  std::unique_ptr<SyncKeeper> sync_keeper_;
+  std::unique_ptr<ArchiveDuty> archiver_;
+  std::unique_ptr<repo::Presence> presence_;
+  std::unique_ptr<SettingsKeeper::Lead> settings_;
+  std::unique_ptr<repo::Scheduler> scheduler_;
+  struct MemberNeed {
+    Lsn from;  // It may be older than this node's log, and so than the hold.
+    Retention::Hold hold;
+  };
+  std::map<std::string, MemberNeed> member_needs_;
+  const Instant elected_at_ = now();
+  std::map<std::string, std::pair<Lsn, Instant>> snapshot_reports_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,104 @@
+#include "node/roles/record_recovery.h"
+
+#include "base/logging.h"
+#include "node/roles/archived_log.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kPatience = 5s;
+
+Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, const ShardRecord& record,
+                                             const Question& question) {
+  Canvass answers = links.peers->canvass(record.members, question, standing.stopping());
+  answers.reports.push_back(standing.report());
+  TRY(account_for_members(unheard_members(record, answers.reports), {}));
+  return std::move(answers.reports);
+}
+
+// The revision to replace, unless etcd's record is as new as anything that the members have seen.
+Result<std::int64_t> revision_to_replace(Links& links, const ShardRecord& known, Reports reports) {
+  const auto present = links.records.read_unchecked();
+  if (!present)
+    return present.error().code == ErrorCode::kNotFound ? Result<std::int64_t>(0) : fail(present.error());
+  if (present->id != known.id) {
+    return fail(ErrorCode::kExists, "etcd holds another shard named {}; these nodes do not belong to it",
+                known.name);
+  }
+  const bool stale =
+      known.generation > present->generation || std::ranges::any_of(reports, [&](const NodeReport& each) {
+        return outdates(each, *present) || each.promised > present->claimed;
+      });
+  if (!stale)
+    return fail(ErrorCode::kInvalid, "etcd's record of shard {} is current; nothing to recover", known.name);
+  return present->revision;
+}
+
+}  // namespace
+
+Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const Losses& losses,
+                                         bool accept_data_loss) {
+  if (!links.joined) {
+    return fail(ErrorCode::kUnavailable, "{} has no copy of the shard record; ask another node",
+                links.config.name);
+  }
+  const ShardRecord known = *links.records.known();
+  if (std::ranges::count(losses.members, links.config.name) > 0)
+    return fail(ErrorCode::kInvalid, "{} is running; it cannot be left out", links.config.name);
+  TRY(require_second_copy(losses, accept_data_loss));
+  ShardRecord record = known;
+  std::erase_if(record.members,
+                [&](const Member& member) { return std::ranges::count(losses.members, member.name) > 0; });
+  std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
+  if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
+  record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
+
+  // The archive is read before the members are asked, since a primary may still be adding to both.
+  const std::array own{standing.report()};
+  const ArchivedLog archive = losses.members.empty() && !losses.repository
+                                  ? glance_at_archive(links, known, own[0].history, standing.stopping())
+                                  : TRY(account_for_archive(links.repository.get(), known, own[0].history,
+                                                            own, losses, standing.stopping()));
+  std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
+  record.revision = TRY(revision_to_replace(links, known, probed));
+  for (const NodeReport& report : probed) {
+    if (report.record_generation <= known.generation) continue;
+    return fail(ErrorCode::kConflict, "{} has a newer list of members than {}; retry", report.name,
+                links.config.name);
+  }
+  record.awaits_archive = archive.is_ahead_of(record, probed);
+  if (record.awaits_archive && !accept_data_loss) {
+    return fail(
+        ErrorCode::kConflict,
+        "the archive holds saved writes up to {} that none of these nodes has, so a member is missing or "
+        "has an old disk, and later writes may be lost. Nothing was changed; bring it back, or add "
+        "--accept-data-loss",
+        archive.end);
+  }
+  probed.push_back(archive.as_report());
+  for (const NodeReport& report : probed) record.claimed = std::max(record.claimed, report.promised);
+  record = with_claim(record, "", probed, random_id());
+
+  standing.promise(record.claimed, "");
+  const Question fence{
+      .request = Request::kFence, .payload = encode(Fence{record.claimed, ""}), .patience = kPatience};
+  const std::vector<NodeReport> reports = TRY(ask_everyone(standing, links, record, fence));
+  const NodeReport& best = best_log(record, reports, known.primary);
+  record.timeline = tip_of(record, best).timeline;
+  record.primary = best.name;
+  record.sync_set.clear();
+  record.incarnations.clear();
+  record.stopped_at.reset();
+  for (const NodeReport& report : reports) {
+    if (report.promised != record.claimed)
+      return fail(ErrorCode::kConflict, "{} has a newer promise; retry", report.name);
+    if (report.name != best.name) record.sync_set.push_back(report.name);
+  }
+  std::ranges::sort(record.sync_set);
+  if (losses.members.size() > 1 || record.awaits_archive) record.lossy_timeline = record.claimed.number;
+  report_warning("etcd.recovered", "writing the shard record anew; {} has the best log, up to {}", best.name,
+                 best.end);
+  return links.records.swap(record, standing.stopping());
+}
+
+}  // namespace tideline

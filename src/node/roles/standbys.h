@@ -1,0 +1,81 @@
+#pragma once
+
+#include "node/config/settings.h"
+#include "replication/sender.h"
+#include "shard/sync_set.h"
+
+namespace tideline {
+
+// A node streams under its name and its address, so one that was replaced elsewhere is no member at all.
+[[nodiscard]] inline std::string stream_name(const std::string& name, const Address& peer) {
+  return name + '@' + peer.to_string();
+}
+
+[[nodiscard]] inline std::string plain_name(const std::string& stream) {
+  return stream.substr(0, stream.find('@'));
+}
+
+[[nodiscard]] inline Result<Address> locate_stream(const Config& config, const ShardRecord& record,
+                                                   const std::string& stream) {
+  for (const Member& member : record.members) {
+    if (stream_name(member.name, member.peer) == stream) return peer_route(config, member);
+  }
+  return fail(ErrorCode::kNotFound, "it is not known as a member");
+}
+
+[[nodiscard]] inline std::string zone_of(const ShardRecord& record, const std::string& name) {
+  const Member* member = record.member(name);
+  return member != nullptr ? member->zone : "";
+}
+
+[[nodiscard]] inline std::vector<std::string> stream_seats(const ShardRecord& record, const Seats& seats) {
+  std::vector<std::string> streams;
+  for (const Seat& seat : seats) {
+    if (const Member* member = record.member(seat.name))
+      streams.push_back(seat_of(stream_name(seat.name, member->peer), seat.incarnation));
+  }
+  return streams;
+}
+
+// What a node reports as its oldest snapshot while it takes log, but replays none until its pages are copied.
+// It has no snapshots then, and a primary looks at those only for a standby that serves.
+inline constexpr Lsn kRebuilding{1};
+
+[[nodiscard]] inline bool rebuilding(const StandbyProgress& standby) {
+  return !standby.serving && standby.oldest_snapshot == kRebuilding;
+}
+
+// How far back a standby holds clean-up. Without a query it reports where it has replayed to, for one that
+// may be about to begin. That is honoured only so far, or every node's pages would grow as fast as it falls
+// behind.
+[[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, Lsn saved,
+                                      std::uint64_t log_bytes_per_second) {
+  constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
+  if (standby.oldest_snapshot < standby.replayed) return standby.oldest_snapshot;
+  const Lsn usual(saved.bytes_since(Lsn(std::max(kUsualLagBytes, log_bytes_per_second))));
+  return std::max(standby.oldest_snapshot, usual);
+}
+
+[[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {
+  if (standby.flush_lag == Lag::kFar || standby.flushed <= timeline_start) return Fitness::kLost;
+  if (standby.limps || rebuilding(standby)) return Fitness::kLastResort;
+  return standby.flush_lag == Lag::kPrompt ? Fitness::kFitToJoin : Fitness::kFitToStay;
+}
+
+// The members that have streamed from `sender`, by their plain names.
+[[nodiscard]] inline std::vector<StandbyProgress> standbys_of(const ShardRecord& record,
+                                                              const LogSender& sender) {
+  std::vector<StandbyProgress> members;
+  for (StandbyProgress& standby : sender.standbys()) {
+    for (const Member& member : record.members) {
+      if (standby.name != stream_name(member.name, member.peer)) continue;
+      standby.name = member.name;
+      standby.feeder = plain_name(standby.feeder);
+      members.push_back(standby);
+      break;
+    }
+  }
+  return members;
+}
+
+}  // namespace tideline

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <mutex>
+
+#include "node/links.h"
+#include "node/standing.h"
+#include "node/storage.h"
+#include "node/waiting.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+#include "shard/sync_set.h"
+
+namespace tideline {
+
+// Keeps a primary's sync set filled with standbys that answer, by the steps of shard/sync_set.h. It
+// alone tells the sender whom to count. Thread-safe.
+class SyncKeeper {
+ public:
+  // `recorded` is in etcd for this timeline. `bell` rings when a standby comes or goes.
+  SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender, Timeline timeline,
+             const Seats& recorded, Doorbell& bell);
+
+  // Whether the set has a member, or the shard no other node.
+  [[nodiscard]] bool filled();
+  // Whether commits wait for a standby, and none that counts is heard.
+  [[nodiscard]] bool starved() const { return starved_; }
+  // Takes `name` out of the set, and keeps it out while `then` runs.
+  [[nodiscard]] Result<> without(const std::string& name, const std::function<Result<>()>& then,
+                                 const std::stop_token& stop);
+
+ private:
+  void run(const std::stop_token& stop);
+  // False when there is nothing to do until something changes.
+  bool step(const std::stop_token& stop);
+  [[nodiscard]] Seats choose(ShardRecord record);
+  void count();
+  void settle(const Seats& recorded);
+
+  const Config& config_;
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  LogSender& sender_;
+  const Timeline timeline_;
+  Doorbell& bell_;
+
+  SyncSet set_;  // This and the next are the thread's.
+  std::int64_t swapped_revision_ = 0;
+
+  std::atomic<bool> starved_ = false;
+
+  Mutex mutex_;  // Guards the next three.
+  CondVar changed_;
+  Names recorded_;
+  Names leaving_;
+
+  Task thread_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,67 @@
+#include "node/watches/tally_keeper.h"
+
+#include "base/checksum.h"
+
+namespace tideline {
+namespace {
+
+constexpr const char* kFile = "repository-tally";
+constexpr Format kFormat{"TLRTALLY", 1};
+constexpr Duration kGap = 1s;
+
+}  // namespace
+
+TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peers)
+    : config_(config),
+      records_(records),
+      peers_(peers),
+      tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
+  const Bytes stored = read_file(config_.data_dir / kFile).value_or(Bytes());
+  tally_->learn(Decoder(kFormat.open(stored).value_or(ByteView())).get<std::uint64_t>());
+  task_ = start_task("tally-keeper", [this](const std::stop_token& stop) { run(stop); });
+}
+
+void TallyKeeper::run(const std::stop_token& stop) {
+  for (std::uint64_t stored = tally_->known(); !stop.stop_requested();) {
+    if (!heard_.sleep(kGap, stop)) ask_shard(stop);
+    const std::uint64_t count = tally_->known();
+    if (count > stored && replace_file(config_.data_dir / kFile, kFormat.seal(bytes_of(count))))
+      stored = count;
+  }
+}
+
+Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
+  const Bytes reply = TRY(peers_.call(member, Request::kTally, {}, now() + config_.failover_timeout, stop));
+  tally_->learn(Decoder(reply).get<std::uint64_t>());
+  return {};
+}
+
+Result<> TallyKeeper::hear_from(const Member& leader, const std::stop_token& stop) {
+  if (has_followed_) return {};
+  if (auto asked = ask(leader, stop); !asked && asked.error().code != ErrorCode::kUnsupported) return asked;
+  has_followed_ = true;
+  heard_.ring();
+  return {};
+}
+
+void TallyKeeper::ask_shard(const std::stop_token& stop) {
+  const ShardRecord record = *records_.known();
+  if (record.primary != config_.name) {
+    const Member* primary = record.member(record.primary);
+    if (primary == nullptr || record.timeline.number == unaware_timeline_) return;
+    if (const auto asked = ask(*primary, stop); !asked && asked.error().code == ErrorCode::kUnsupported)
+      unaware_timeline_ = record.timeline.number;
+    return;
+  }
+  // A node that leads straight after its start may have an old folder, and so asks all the others.
+  if ((has_followed_ || has_canvassed_) && tally_->known() != 0) return;
+  const std::vector<Member>& members = record.members;
+  (void)parallel_for("tally-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
+    if (members[index].name == config_.name) return {};
+    if (const auto asked = ask(members[index], stop); asked || asked.error().code == ErrorCode::kUnsupported)
+      has_canvassed_ = true;
+    return {};
+  });
+}
+
+}  // namespace tideline

@@ -1,0 +1,278 @@
+#include "pages/pending.h"
+
+#include <bit>
+#include <shared_mutex>
+
+namespace tideline {
+namespace {
+
+struct ShelvedRuns {
+  Bytes bytes;
+};
+
+template <class Visit>
+void for_each_copied(ByteView copied, Visit visit) {
+  for (Decoder in(copied); !in.finished();) {
+    const auto position = in.get<Lsn>();
+    const std::optional<Edit> edit = Edit::decode(in);
+    CHECK(edit.has_value());
+    visit(*edit, position);
+  }
+}
+
+}  // namespace
+
+PendingEdits::Slot::Slot(PendingEdits& all, PageId page)
+    : all_(all), page_(page), stripe_(all.stripes_[stripe_of(zone_of(page))]), lock_(stripe_.latch) {
+  const auto found = stripe_.zones.find(zone_of(page));
+  zone_ = found != stripe_.zones.end() ? found->second.get() : nullptr;
+}
+
+ZoneEdits& PendingEdits::Slot::zone() {
+  if (zone_ != nullptr) return *zone_;
+  zone_ = (stripe_.zones[zone_of(page_)] = std::make_unique<ZoneEdits>(zone_of(page_))).get();
+  all_.account(0, zone_->memory());
+  return *zone_;
+}
+
+// Replay passes over what a loaded page has. So a gap would follow the edits that it passes over here: those
+// from before its last write, and those that replay has repeated since a restart.
+bool PendingEdits::Slot::apply(char* page, bool torn) {
+  if (bytes() == 0) return !torn;
+  boost::container::small_vector<bool, 64> outdated;
+  zone_->for_each(page_, [&](const Edit& edit, Lsn position) {
+    outdated.push_back(!torn && position <= page_position(page));
+    torn = !apply_edit(page, torn, edit, position);
+  });
+  if (std::ranges::count(outdated, true) == 0) return !torn;
+  const Bytes all = copy();
+  forget();
+  auto next = outdated.begin();
+  for_each_copied(all, [&](const Edit& edit, Lsn position) {
+    if (!*next++) append(edit, position);
+  });
+  return !torn;
+}
+
+void PendingEdits::Slot::append(const Edit& edit, Lsn position) {
+  const std::size_t before = zone().memory();
+  zone_->append(edit, position);
+  stripe_.news += edit.runs.size() + 1;
+  all_.account(before, zone_->memory());
+}
+
+void PendingEdits::Slot::forget() {
+  if (bytes() == 0 && all_.inheriting_.load() == 0) return;
+  const std::size_t before = zone().memory();
+  zone_->forget(ZoneEdits::bit_of(page_));
+  ++stripe_.news;
+  all_.account(before, zone_->memory());
+}
+
+Bytes PendingEdits::Slot::copy() const {
+  Bytes copied;
+  if (bytes() == 0) return copied;
+  zone_->for_each(page_, [&](const Edit& edit, Lsn position) {
+    Encoder(copied).put(position);
+    edit.encode(copied);
+  });
+  return copied;
+}
+
+bool PendingEdits::apply(ByteView copied, char* page, bool torn) {
+  for_each_copied(copied,
+                  [&](const Edit& edit, Lsn position) { torn = !apply_edit(page, torn, edit, position); });
+  return !torn;
+}
+
+void PendingEdits::account(std::size_t before, std::size_t after) {
+  if (after == before) return;
+  const std::size_t had = memory_.fetch_add(after - before, std::memory_order_relaxed);
+  const std::size_t has = had + (after - before);
+  const std::size_t reserved = reserved_.load(std::memory_order_relaxed);
+  if (has > reserved || has + 2 * budget_.step() < reserved) reserved_ = has + budget_.step();
+  if (has > reserved) called_ = true;
+  if (const std::size_t mark = budget_.merge_above(); has > reserved || (had <= mark && has > mark))
+    wake_merger();
+}
+
+void PendingEdits::wake_merger() {
+  const std::lock_guard lock(mutex_);
+  merge_due_.notify_all();
+}
+
+bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
+  Frame& frame = pin.frame();
+  const std::unique_lock turn(frame.write_latch, std::try_to_lock);
+  if (!turn) return false;
+  const ReadLatch latch(pin);
+  if (!frame.dirty()) return true;
+  const std::size_t limit = budget_.shelving_limit(memory());
+  if (!frame.ready() || frame.changed.bytes() > limit) return false;
+  Bytes& runs = task_local<ShelvedRuns>().bytes;
+  runs.clear();
+  frame.changed.encode_runs(latch.body(), runs);
+  {
+    Slot slot(*this, pin.id());
+    if (slot.bytes() > had || slot.bytes() + runs.size() > limit) return false;
+    slot.append({pin.id(), stated_body_crc(frame.page), false, runs}, latch.position());
+  }
+  frame.dirty_since = Lsn::max();
+  return true;
+}
+
+std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
+  std::vector<PageId> pages;
+  for (const Stripe& stripe : stripes_) {
+    const std::shared_lock lock(stripe.latch);
+    for (const auto& [number, zone] : stripe.zones) {
+      if (zone->newest() <= position) continue;
+      for_each_page(number, zone->pages(), [&, &edits = *zone](PageId page) {
+        bool past = position == Lsn();
+        if (!past) edits.for_each(page, [&](const Edit&, Lsn at) { past = past || at > position; });
+        if (past) pages.push_back(page);
+      });
+    }
+  }
+  return pages;
+}
+
+void PendingEdits::warm(std::span<const PageId> pages) const {
+  for (const PageId page : pages) __builtin_prefetch(&stripes_[stripe_of(zone_of(page))], 1);
+  for (const PageId page : pages) {
+    const Stripe& stripe = stripes_[stripe_of(zone_of(page))];
+    const std::shared_lock lock(stripe.latch);
+    if (const auto found = stripe.zones.find(zone_of(page)); found != stripe.zones.end())
+      ZoneEdits::warm(found->second.get());
+  }
+}
+
+bool PendingEdits::wait_until_merge_is_due(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  return merge_due_.wait(lock, stop, [&] { return called_.exchange(false) || crowded() || any_overdue_; }) &&
+         !stop.stop_requested();
+}
+
+// The disk works least if each zone is merged at the same value of its bytes times its age, over its cost.
+// A zone that fills slowly is then merged emptier than a busy one, but less often.
+std::vector<PageId> PendingEdits::choose_for_merge() {
+  constexpr double kTransferPages = 4;  // What one more transfer costs.
+  constexpr std::size_t kChosenOneIn = 32;
+  struct Candidate {
+    double worth;
+    std::uint64_t zone;
+    std::uint32_t bytes;
+    std::uint32_t pages;
+  };
+  const bool overdue_only = !crowded();
+  if (!any_overdue_.exchange(false) && overdue_only) return {};
+  Lsn newest;
+  std::vector<Candidate> candidates;
+  for (const bool weighing : {false, true}) {
+    for (const Stripe& stripe : std::span(stripes_).first(weighing ? kStripes : kStripes / 4)) {
+      const std::shared_lock lock(stripe.latch);
+      for (const auto& [number, zone] : stripe.zones) {
+        newest = std::max(newest, zone->newest());
+        if (!weighing || zone->pages() == 0 || (overdue_only && !zone->overdue())) continue;
+        const auto age = static_cast<double>(newest.bytes_since(zone->born()) + 1);
+        const auto bytes = static_cast<std::uint32_t>(zone->memory());
+        const auto pages = static_cast<std::uint32_t>(std::popcount(zone->pages()));
+        candidates.push_back({bytes * age / (pages + kTransferPages), number, bytes, pages});
+      }
+    }
+  }
+  const std::size_t count = std::min(candidates.size(), candidates.size() / kChosenOneIn + 4);
+  if (overdue_only && count < candidates.size()) any_overdue_ = true;
+  std::ranges::partial_sort(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(count), {},
+                            [](const Candidate& one) { return std::pair(-one.worth, one.zone); });
+  candidates.resize(count);
+  std::size_t bytes = 0;
+  std::size_t page_count = 1;
+  for (const Candidate& chosen : candidates) bytes += chosen.bytes, page_count += chosen.pages;
+  if (!overdue_only && !budget_.approve_merge(bytes / page_count, memory())) return {};
+  std::vector<PageId> pages;
+  for (const Candidate& chosen : candidates) {
+    Stripe& stripe = stripes_[stripe_of(chosen.zone)];
+    const std::lock_guard lock(stripe.latch);
+    const auto found = stripe.zones.find(chosen.zone);
+    if (found == stripe.zones.end()) continue;
+    found->second->start_anew();
+    for_each_page(chosen.zone, found->second->pages(), [&](PageId page) { pages.push_back(page); });
+  }
+  std::ranges::sort(pages);
+  return pages;
+}
+
+std::size_t PendingEdits::unspilled_bytes() const {
+  std::size_t bytes = 0;
+  for (const Stripe& stripe : stripes_) {
+    const std::shared_lock lock(stripe.latch);
+    bytes += stripe.news;
+  }
+  return bytes;
+}
+
+Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes& out,
+                                const std::function<Result<>()>& drain) {
+  Lsn reach;
+  for (std::size_t index = 0; index < kStripes; ++index) {
+    Stripe& stripe = stripes_[index];
+    const bool everything = (index + kClasses - first % kClasses) % kClasses < count;
+    std::unique_lock lock(stripe.latch);
+    if (std::exchange(stripe.news, 0) == 0 && !everything) continue;
+    for (auto entry = stripe.zones.begin(); entry != stripe.zones.end();) {
+      ZoneEdits& zone = *entry->second;
+      if (everything || zone.has_news()) {
+        zone.spill(everything, out);
+        if (zone.pages() != 0) reach = std::max(reach, zone.newest());
+        if (zone.overdue()) any_overdue_ = true;
+      }
+      const auto visited = entry++;
+      if (zone.pages() != 0) continue;
+      account(zone.memory(), 0);
+      stripe.zones.erase(visited);
+    }
+    lock.unlock();
+    TRY(drain());
+  }
+  if (any_overdue_) wake_merger();
+  return reach;
+}
+
+void PendingEdits::inherit(const Source& source) {
+  std::vector<Stripe> earlier(kStripes);
+  const Result<> read = source([&](const ZoneEdits::Piece& piece) {
+    Stripe& stripe = earlier[stripe_of(piece.zone)];
+    std::unique_lock lock(stripe.latch);
+    std::unique_ptr<ZoneEdits>& entry = stripe.zones[piece.zone];
+    if (!entry) entry = std::make_unique<ZoneEdits>(piece.zone);
+    ZoneEdits& zone = *entry;
+    lock.unlock();
+    return zone.inherit(piece);
+  });
+  if (!read) failure_ = read.error();
+  for (std::size_t index = 0; read && index < kStripes; ++index) {
+    const std::lock_guard lock(stripes_[index].latch);
+    for (auto& [number, zone] : earlier[index].zones) {
+      if (zone->pages() == 0) continue;
+      std::unique_ptr<ZoneEdits>& later = stripes_[index].zones[number];
+      if (later) zone->continue_with(*later);
+      account(later ? later->memory() : 0, zone->memory());
+      later = std::move(zone);
+    }
+  }
+  inheriting_ = 0;
+  futex_wake(&inheriting_);
+}
+
+Result<> PendingEdits::await_inherited() const {
+  while (inheriting_.load() != 0) futex_wait(inheriting_, 1);
+  if (failure_) return fail(*failure_);
+  return {};
+}
+
+std::optional<Error> PendingEdits::failure() const {
+  return inheriting_.load() == 0 ? failure_ : std::nullopt;
+}
+
+}  // namespace tideline

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <stop_token>
+#include <vector>
+
+#include "pages/access.h"
+#include "pages/edit_budget.h"
+#include "pages/zone_edits.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+
+// The edits that the page files lack, other than those in dirty frames. Thread-safe.
+//
+// Replay adds those of pages that are not in memory. Eviction and checkpoints *shelve* a dirty frame: they
+// add its changed blocks, and it is clean. Whoever reads a page applies its edits, and leaves them here. They
+// go when the page is written. So a change moves one way: from a frame to here, and on to the files.
+class PendingEdits {
+  using Zones = boost::unordered_flat_map<std::uint64_t, std::unique_ptr<ZoneEdits>>;
+  struct alignas(64) Stripe {
+    mutable Latch latch;
+    Zones zones;
+    std::size_t news = 0;  // About the bytes that the next spill takes.
+  };
+
+ public:
+  // The zones fall into this many classes, which take turns to be spilled whole.
+  static constexpr std::uint64_t kClasses = 1024;
+
+  // Sole access to one page's edits, while it lives.
+  class Slot {
+   public:
+    Slot(PendingEdits& all, PageId page);
+
+    [[nodiscard]] std::size_t bytes() const { return zone_ != nullptr ? zone_->bytes_of(page_) : 0; }
+    // As apply_edit(), for each. Edits that a whole page has already are forgotten.
+    [[nodiscard]] bool apply(char* page, bool torn);
+    void append(const Edit& edit, Lsn position);
+    // Once the page is written.
+    void forget();
+    // For a caller that reads the page afterwards.
+    [[nodiscard]] Bytes copy() const;
+
+   private:
+    ZoneEdits& zone();
+
+    PendingEdits& all_;
+    const PageId page_;
+    Stripe& stripe_;
+    const std::lock_guard<Latch> lock_;
+    ZoneEdits* zone_;
+  };
+  // As Slot::apply(), with what Slot::copy() gave.
+  [[nodiscard]] static bool apply(ByteView copied, char* page, bool torn);
+
+  explicit PendingEdits(std::uint64_t most_bytes) : budget_(most_bytes) {}
+
+  void assume(EditBudget::Role role) { budget_.assume(role, memory()); }
+
+  // Makes a pinned frame clean without writing it. False if writing it is better, or is under way. It is
+  // better if the page `had` more bytes of edits already.
+  [[nodiscard]] bool shelve(const PagePin& pin, std::size_t had = EditBudget::kMostEvictedBytes);
+  void forget(PageId page) { Slot(*this, page).forget(); }
+  [[nodiscard]] bool holds(PageId page) { return Slot(*this, page).bytes() != 0; }
+  // The pages with an edit past `position`, unsorted.
+  [[nodiscard]] std::vector<PageId> pages_past(Lsn position) const;
+  // Starts loading, into the processor's cache, what appending to these pages needs.
+  void warm(std::span<const PageId> pages) const;
+
+  // For the merger.
+
+  [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
+  // The same, as it was at the last step up or down. The frames make way for that.
+  [[nodiscard]] const std::atomic<std::size_t>& reserved() const { return reserved_; }
+  [[nodiscard]] bool crowded() const { return memory() > budget_.merge_above(); }
+  [[nodiscard]] std::size_t busy_bytes() const { return budget_.busy_bytes(); }
+  [[nodiscard]] bool full() const { return memory() > budget_.most(); }
+  // Also returns once after call_merger(), and each time that reserved() has risen.
+  [[nodiscard]] bool wait_until_merge_is_due(const std::stop_token& stop);
+  void call_merger() {
+    called_ = true;
+    wake_merger();
+  }
+  // The pages that are most worth writing now, sorted. None if nothing is due.
+  [[nodiscard]] std::vector<PageId> choose_for_merge();
+
+  // For the patch files.
+
+  [[nodiscard]] std::size_t unspilled_bytes() const;
+  // Appends pieces to `out` with all that is new, and all of the `count` classes from `first` on. Calls
+  // `drain` in between. Gives a position that no edit in them is past.
+  [[nodiscard]] Result<Lsn> spill(std::uint64_t first, std::uint64_t count, Bytes& out,
+                                  const std::function<Result<>()>& drain);
+  // Calls `take` with each piece that was spilled before the cache opened, and with each zone's in order.
+  using Source = std::function<Result<>(const std::function<bool(const ZoneEdits::Piece&)>& take)>;
+  // Call it once. Meanwhile edits may be appended and forgotten. All else must await_inherited() first.
+  void inherit(const Source& source);
+  [[nodiscard]] Result<> await_inherited() const;
+  [[nodiscard]] std::optional<Error> failure() const;
+
+ private:
+  static constexpr std::size_t kStripes = kClasses;
+
+  [[nodiscard]] static std::size_t stripe_of(std::uint64_t zone) { return zone * 0x9E3779B97F4A7C15 >> 54; }
+  static_assert(kStripes == 1U << (64 - 54));
+
+  void account(std::size_t before, std::size_t after);
+  void wake_merger();
+
+  EditBudget budget_;
+  std::array<Stripe, kStripes> stripes_;
+  alignas(64) std::atomic<std::size_t> memory_ = 0;
+  alignas(64) std::atomic<std::uint32_t> inheriting_ = 1;
+  std::atomic<std::size_t> reserved_ = 0;
+  std::atomic<bool> called_ = false;
+  std::optional<Error> failure_;  // Set while inheriting.
+  std::atomic<bool> any_overdue_ = false;
+  Mutex mutex_;
+  CondVar merge_due_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,249 @@
+// How FrameTable, of pages/frame_table.h, comes by free frames.
+#include <sys/mman.h>
+
+#include "pages/frame_table.h"
+#include "runtime/wait_times.h"
+
+namespace tideline {
+namespace {
+
+// A page that is used once more outlasts so many more passes of the clock. See journal/eviction.md.
+constexpr std::uint8_t kHeatOfAUse = 3;
+constexpr std::uint8_t kMostHeat = 15;
+// About what the requests that are under way on a busy node have read.
+constexpr std::size_t kMostNewcomers = 8192;
+
+// Gives the heat that the frame had, with that of a use since the last pass.
+unsigned cool_down(Frame& frame) {
+  const unsigned heat = frame.heat.load(std::memory_order_relaxed);
+  if (!frame.referenced.load(std::memory_order_relaxed)) {
+    if (heat > 0) frame.heat.store(heat - 1, std::memory_order_relaxed);
+    return heat;
+  }
+  frame.referenced.store(false, std::memory_order_relaxed);
+  frame.heat.store(std::min<unsigned>(heat + kHeatOfAUse, kMostHeat), std::memory_order_relaxed);
+  return heat + kHeatOfAUse;
+}
+
+}  // namespace
+
+Result<Frame*> FrameTable::take_free_frame(Need need) {
+  std::unique_lock lock(free_mutex_);
+  if (free_count() + leaving_count_ < (has_frame_for(need) ? reserve() : most_leaving())) {
+    lock.unlock();
+    make_room();
+    lock.lock();
+  }
+  Frame* frame = nullptr;
+  while (!has_frame_for(need) || (frame = pop_free_frame()) == nullptr) {
+    if (interrupted_) return fail(ErrorCode::kStopped, "the page cache is closing");
+    const Waiting waiting(Wait::kFrame);
+    Line& line = lines_[std::to_underlying(need)];
+    ++line.waiting;
+    wake_whoever_can_go_on();
+    evictor_needed_.notify_one();  // Less may be set aside by now, and nobody else would wake this task.
+    line.frame_freed.wait(lock);
+    --line.waiting;
+  }
+  wake_whoever_can_go_on();
+  note_newcomer(*frame);
+  return frame;
+}
+
+// A session that needs a page now may hold a lock. If it stood in line with those that read ahead, all would
+// soon wait for that lock, and what they had read would leave the cache unused.
+bool FrameTable::has_frame_for(Need need) const {
+  return free_count() > (need == Need::kAhead ? reserve() / 4 : 0);
+}
+
+// One at a time, since it will take many frames, and then calls this too.
+void FrameTable::wake_whoever_can_go_on() {
+  for (const Need need : {Need::kNow, Need::kAhead}) {
+    Line& line = lines_[std::to_underlying(need)];
+    if (line.waiting > 0 && has_frame_for(need)) line.frame_freed.notify_one();
+  }
+  if (evictor_has_work()) evictor_needed_.notify_one();
+}
+
+// One request uses a page several times: to read ahead, to look, to change it. Only later uses count.
+void FrameTable::note_newcomer(Frame& frame) {
+  newcomers_.push_back(&frame);
+  for (const std::size_t most = std::min(usable() / 3, kMostNewcomers); newcomers_.size() > most;
+       newcomers_.pop_front()) {
+    newcomers_.front()->chill();
+  }
+}
+
+// Frames are retired from the end, so that the memory of the others keeps its huge pages.
+Frame* FrameTable::pop_free_frame() {
+  const Frame* const limit = frames_ + usable();
+  while (!free_.empty()) {
+    Frame* const frame = free_.back();
+    free_.pop_back();
+    if (frame < limit) return frame;
+    retire(*frame);
+  }
+  if (!retired_.empty() && retired_.top() < limit) {
+    Frame* const frame = retired_.top();
+    retired_.pop();
+    --retired_count_;
+    return frame;
+  }
+  if (frames_ + used_ >= limit) return nullptr;
+  Frame* const frame = std::construct_at(frames_ + used_);
+  frame->page = page_of(used_);
+  ++used_;
+  return frame;
+}
+
+void FrameTable::retire(Frame& frame) {
+  madvise(frame.page, kPageBytes, MADV_DONTNEED);
+  retired_.push(&frame);
+  ++retired_count_;
+}
+
+std::vector<PageId> FrameTable::retire_surplus() {
+  std::vector<PageId> dirty;
+  const std::size_t limit = usable();
+  if (used_ <= limit + retired_count_) return dirty;
+  for (Frame& frame : frames().subspan(limit)) {
+    if ((frame.pins.load(std::memory_order_relaxed) & Frame::kUnowned) != 0) continue;
+    if (const PagePin pinned = frame.dirty() ? pin(frame) : PagePin(); pinned && !shelve_(pinned))
+      dirty.push_back(pinned.id());
+    if (!detach(frame)) continue;
+    const std::lock_guard lock(free_mutex_);
+    retire(frame);
+  }
+  return dirty;
+}
+
+std::size_t FrameTable::free_count() const {
+  const std::size_t limit = usable();
+  return free_.size() + limit - std::min(limit, used_ - retired_.size());
+}
+
+void FrameTable::give_back(Frame& frame) {
+  const std::lock_guard lock(free_mutex_);
+  free_.push_back(&frame);
+  wake_whoever_can_go_on();
+}
+
+void FrameTable::note_started(Frame& frame, std::size_t bytes) {
+  if (bytes < kPageBytes / 4 * 3) return;
+  frame.chill();
+  note_spent(frame);
+}
+
+void FrameTable::note_spent(Frame& frame) {
+  const std::lock_guard lock(spent_mutex_);
+  if (spent_.size() == capacity_) spent_.pop_front();
+  spent_.emplace_back(&frame, frame.id.load());
+}
+
+// The newest are left, since their log is not saved yet, and a client may read back what it has just written.
+FrameTable::Victims FrameTable::take_spent() {
+  Victims taken;
+  const std::lock_guard lock(spent_mutex_);
+  while (taken.empty() && spent_.size() >= clock_step() + reserve()) {
+    for (std::size_t count = clock_step(); count > 0; --count, spent_.pop_front()) {
+      const auto [frame, id] = spent_.front();
+      if (frame->id.load() == id && frame->cold()) taken.push_back(frame);
+    }
+  }
+  return taken;
+}
+
+// A step that finds no cold frame takes the coolest, so nobody ever waits for a pass over a large cache.
+FrameTable::Victims FrameTable::turn_clock(bool any) {
+  Victims victims;
+  const std::size_t limit = usable();
+  const std::size_t used = used_;
+  const std::span<Frame> all(frames_, used > limit + retired_count_ ? used : std::min(used, limit));
+  std::pair<unsigned, Frame*> coolest(UINT_MAX, nullptr);
+  std::size_t at = hand_.fetch_add(clock_step(), std::memory_order_relaxed) % all.size();
+  for (std::size_t left = clock_step(); left > 0; --left, at = at + 1 == all.size() ? 0 : at + 1) {
+    Frame& frame = all[at];
+    if (frame.pins.load(std::memory_order_relaxed) != 0 || frame.leaving.load(std::memory_order_relaxed))
+      continue;
+    if (const unsigned heat = cool_down(frame); heat == 0 || any || at >= limit) {
+      victims.push_back(&frame);
+    } else {
+      coolest = std::min(coolest, {heat, &frame});
+    }
+  }
+  if (victims.empty() && coolest.second != nullptr) victims.push_back(coolest.second);
+  return victims;
+}
+
+std::size_t FrameTable::make_room(bool any) {
+  Victims victims = take_spent();
+  const bool spent = !victims.empty();
+  if (!spent) victims = turn_clock(any);
+  Victims freed;
+  Victims dirty;
+  for (Frame* frame : victims) {
+    if (const PagePin pinned = !spent && frame->dirty() ? pin(*frame) : PagePin()) shelve_(pinned);
+    if (!frame->dirty() && detach(*frame)) {
+      freed.push_back(frame);
+    } else if ((frame->dirty() || spent) && !frame->leaving.exchange(true)) {
+      dirty.push_back(frame);
+    }
+  }
+  const std::lock_guard lock(free_mutex_);
+  free_.insert(free_.end(), freed.begin(), freed.end());
+  if (leaving_.empty()) leaving_due_ = hand_.load(std::memory_order_relaxed) + capacity_;
+  leaving_.insert(leaving_.end(), dirty.begin(), dirty.end());
+  leaving_count_ += dirty.size();
+  wake_whoever_can_go_on();
+  return freed.size();
+}
+
+bool FrameTable::evictor_has_work() const {
+  if (leaving_.size() >= write_batch()) return true;
+  // Among clean pages a batch may never fill.
+  if (!leaving_.empty() && hand_.load(std::memory_order_relaxed) >= leaving_due_) return true;
+  return starving() && !has_frame_for(Need::kAhead) && (!leaving_.empty() || leaving_count_ < most_leaving());
+}
+
+std::optional<std::vector<Frame*>> FrameTable::await_leaving(const std::stop_token& stop) {
+  std::unique_lock lock(free_mutex_);
+  const auto has_work = [&] {
+    if (evictor_has_work()) return true;
+    wake_whoever_can_go_on();  // Less may be set aside by now.
+    return false;
+  };
+  if (!evictor_needed_.wait(lock, stop, has_work) || stop.stop_requested()) return std::nullopt;
+  const auto end = leaving_.begin() + static_cast<std::ptrdiff_t>(std::min(leaving_.size(), write_batch()));
+  std::vector<Frame*> taken(leaving_.begin(), end);
+  leaving_.erase(leaving_.begin(), end);
+  if (!leaving_.empty()) wake_whoever_can_go_on();
+  return taken;
+}
+
+std::size_t FrameTable::finish_leaving(std::span<Frame* const> frames) {
+  Victims freed;
+  for (Frame* frame : frames) {
+    if (frame->referenced) {
+      // It stays.
+    } else if (detach(*frame)) {
+      freed.push_back(frame);
+    } else if (const std::uint32_t pins = frame->pins;
+               pins < Frame::kUnowned && (pins > 0 || !frame->dirty())) {
+      note_spent(*frame);  // Another writer has it, as the neighbour of one of its own.
+    }
+    frame->leaving = false;
+  }
+  const std::lock_guard lock(free_mutex_);
+  free_.insert(free_.end(), freed.begin(), freed.end());
+  leaving_count_ -= frames.size();
+  wake_whoever_can_go_on();
+  return freed.size();
+}
+
+void FrameTable::interrupt() {
+  const std::lock_guard lock(free_mutex_);
+  interrupted_ = true;
+  for (Line& line : lines_) line.frame_freed.notify_all();
+}
+
+}  // namespace tideline

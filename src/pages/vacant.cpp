@@ -1,0 +1,55 @@
+#include "pages/vacant.h"
+
+#include <array>
+
+#include "pages/parts.h"
+
+namespace tideline {
+namespace {
+
+// Nodes that are freed one by one are all zeros, and are not worth a hole each. The mark comes last, so that
+// the page is just as blank to whoever follows a stale link.
+constexpr ByteView kMark = "(vacant)";
+constexpr std::size_t kMarkOffset = kPageBodyBytes - kMark.size();
+
+const std::array<char, kPageBytes>& model() {
+  static const auto built = [] {
+    std::array<char, kPageBytes> page{};
+    patch_body(page.data(), kMarkOffset, kMark);
+    return page;
+  }();
+  return built;
+}
+
+}  // namespace
+
+Result<bool> vacate_page(PageCache& cache, PageId id) {
+  PageCache::Parts& parts = cache.parts();
+  TRY(parts.pending.await_inherited());
+  const auto dirty = [](const PagePin& pin) { return pin && pin.frame().dirty(); };
+  if (!dirty(parts.table.find(id)) && !parts.pending.holds(id) && TRY(parts.files->is_hole(id))) return false;
+  const PagePin pin = TRY(parts.table.find_or_add(id));
+  const WriteLatch page(pin);
+  Change change(cache);
+  change.clear(page);
+  change.write(page, kMarkOffset, kMark);
+  change.commit();
+  pin.frame().referenced = false;
+  return true;
+}
+
+bool vacates(const Edit& edit) { return edit.clears && edit.body_crc == stated_body_crc(model().data()); }
+
+bool is_vacant(PageId id, const char* page) {
+  return stated_body_crc(page) == stated_body_crc(model().data()) &&
+         std::memcmp(page + sizeof(PageHeader), &model()[sizeof(PageHeader)], kPageBodyBytes) == 0 &&
+         page_is_intact(id, page);
+}
+
+void make_vacant(PageId id, char* page, Lsn position) {
+  std::memcpy(page, model().data(), kPageBytes);
+  store(page, position);
+  seal_page(id, page);
+}
+
+}  // namespace tideline

@@ -1,0 +1,22 @@
+// A vacant page is a free page whose disk space may go back to the file system. It is an ordinary page with
+// one particular body, which the files store as a hole. So it is logged, copied and compared like any other.
+#pragma once
+
+#include "base/result.h"
+#include "pages/edit.h"
+
+namespace tideline {
+
+class PageCache;
+
+// Logs that this free page is vacant, unless it is stored as a hole already. Gives whether it did.
+[[nodiscard]] Result<bool> vacate_page(PageCache& cache, PageId id);
+
+// Judges by the checksum alone.
+[[nodiscard]] bool vacates(const Edit& edit);
+// For a sealed page.
+[[nodiscard]] bool is_vacant(PageId id, const char* page);
+// Builds and seals the page that a hole stands for.
+void make_vacant(PageId id, char* page, Lsn position);
+
+}  // namespace tideline

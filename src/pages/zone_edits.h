@@ -1,0 +1,126 @@
+// The pending edits of a zone: neighbouring pages that one transfer reads or writes.
+//
+//   entry = dead << 7 | page in the zone (1), distance back to that page's previous entry or 0 (varint),
+//           position (varint), checksum (4), runs (sized)
+#pragma once
+
+#include <array>
+#include <bit>
+#include <boost/container/small_vector.hpp>
+#include <ranges>
+#include <vector>
+
+#include "pages/edit.h"
+
+namespace tideline {
+
+inline constexpr std::uint64_t kZonePages = 32;
+using ZonePages = std::uint32_t;  // A bit for each.
+
+constexpr std::uint64_t zone_of(PageId page) { return number_of(page) / kZonePages; }
+
+template <class Visit>
+void for_each_page(std::uint64_t zone, ZonePages pages, Visit visit) {
+  for (; pages != 0; pages &= pages - 1) visit(PageId{zone * kZonePages + std::countr_zero(pages)});
+}
+
+// Entries lie in one buffer in the order in which they came, so that a spill takes just its end.
+// Not thread-safe.
+class ZoneEdits {
+ public:
+  // What a zone gained and lost between two spills.
+  struct Piece {
+    std::uint32_t zone;
+    ZonePages forgotten;  // The entries of these pages in earlier pieces no longer count.
+    ByteView entries;
+
+    static std::optional<Piece> decode(Decoder& in);
+    [[nodiscard]] ZonePages pages() const;
+  };
+
+  explicit ZoneEdits(std::uint64_t zone) : zone_(static_cast<std::uint32_t>(zone)) {}
+
+  void append(const Edit& edit, Lsn position);
+  void forget(ZonePages pages);
+
+  // Calls `visit` with each edit of the page, and its position, oldest first.
+  template <class Visit>
+  void for_each(PageId page, Visit visit) const {
+    boost::container::small_vector<Entry, 16> chain;
+    for (std::uint32_t link = last_[slot_of(page)]; link != 0;) {
+      Decoder in(view_of(entries_).substr(link - 1));
+      chain.push_back(Entry::decode(in, zone_));
+      link = chain.back().back == 0 ? 0 : link - chain.back().back;
+    }
+    for (const Entry& entry : chain | std::views::reverse) visit(entry.edit, entry.position);
+  }
+
+  // Appends a piece with what is new since the last one, or with everything.
+  void spill(bool everything, Bytes& out);
+  // Takes a piece that was spilled before. False if it is malformed.
+  [[nodiscard]] bool inherit(const Piece& piece);
+  // Continues with what `later` gained and lost meanwhile.
+  void continue_with(const ZoneEdits& later);
+
+  [[nodiscard]] static std::size_t slot_of(PageId page) { return number_of(page) % kZonePages; }
+  [[nodiscard]] static ZonePages bit_of(PageId page) { return ZonePages{1} << slot_of(page); }
+  [[nodiscard]] ZonePages pages() const { return pages_; }
+  [[nodiscard]] std::size_t bytes_of(PageId page) const { return page_bytes_[slot_of(page)]; }
+  [[nodiscard]] std::size_t memory() const { return sizeof(*this) + kOverheadBytes + entries_.capacity(); }
+  [[nodiscard]] bool has_news() const { return spilled_ < entries_.size() || forgotten_ != 0; }
+  // Whether spilling it again and again has cost as much as writing its pages would.
+  [[nodiscard]] bool overdue() const;
+  // No entry is past this.
+  [[nodiscard]] Lsn newest() const { return newest_; }
+  // About when it began to fill.
+  [[nodiscard]] Lsn born() const { return born_; }
+  void start_anew() { born_ = newest_, respilled_ = 0; }
+  // Reads nothing of the zone, which may be gone.
+  static void warm(const ZoneEdits* zone) {
+    for (std::size_t at = 0; at < sizeof(ZoneEdits); at += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(zone) + at, 1);
+  }
+
+ private:
+  static constexpr std::size_t kOverheadBytes = 56;  // The allocator's, and a slot in a table.
+  static constexpr std::uint8_t kDead = 0x80;
+
+  struct Entry {
+    Edit edit;
+    Lsn position;
+    std::uint32_t back;
+    bool dead;
+
+    static Entry decode(Decoder& in, std::uint32_t zone);
+  };
+
+  // Calls `visit` with each live entry and its bytes. False if they are malformed.
+  template <class Visit>
+  static bool walk(ByteView entries, std::uint32_t zone, Visit visit);
+  bool append_all(ByteView entries);
+  void make_room(std::size_t bytes);
+  void compact();
+
+  std::vector<char> entries_;
+  Lsn born_;
+  Lsn newest_;
+  std::uint32_t zone_;
+  ZonePages pages_ = 0;
+  ZonePages forgotten_ = 0;    // Since the last spill.
+  std::uint32_t spilled_ = 0;  // Of entries_.
+  std::uint32_t dead_ = 0;     // Likewise.
+  std::uint32_t respilled_ = 0;
+  std::array<std::uint32_t, kZonePages> last_{};        // One more than where a page's last entry starts.
+  std::array<std::uint16_t, kZonePages> page_bytes_{};  // They stop at the largest value.
+};
+
+inline ZoneEdits::Entry ZoneEdits::Entry::decode(Decoder& in, std::uint32_t zone) {
+  const auto first = in.get<std::uint8_t>();
+  const auto back = static_cast<std::uint32_t>(in.get_varint());
+  const Lsn position(in.get_varint());
+  const auto body_crc = in.get<std::uint32_t>();
+  const PageId page{zone * kZonePages + first % kZonePages};
+  return {{page, body_crc, false, in.get_sized()}, position, back, (first & kDead) != 0};
+}
+
+}  // namespace tideline

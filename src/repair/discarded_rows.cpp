@@ -1,0 +1,210 @@
+#include "repair/discarded_rows.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "base/logging.h"
+#include "base/memory.h"
+#include "pages/edit.h"
+#include "pages/patches.h"
+#include "pages/peek.h"
+#include "repair/diverged_log.h"
+#include "repair/log_excerpt.h"
+#include "txn/commit_rows.h"
+#include "txn/database.h"
+
+namespace tideline {
+namespace {
+
+using txn::CommitRow;
+using txn::CommitSummary;
+using txn::Operation;
+
+// These bound the listing's memory.
+constexpr std::size_t kMostPages = 16'384;
+constexpr std::size_t kMostListedBytes = 256 * kMiB;
+// A transaction may have written before the fork and committed past it.
+constexpr std::uint64_t kLookBack = 4 * kMiB;
+constexpr std::size_t kReadsAtOnce = 32;
+constexpr std::size_t kPieceBytes = 4 * kMiB;
+constexpr std::uint32_t kNoTree = UINT32_MAX;
+
+class RowLister {
+ public:
+  RowLister(const Control& control, Log& log, Discarded discarded)
+      : control_(control), log_(log), discarded_(std::move(discarded)) {}
+
+  Result<> keep_log() {
+    const Lsn fork = discarded_.fork;
+    from_ = std::min(control_.state().redo, fork);
+    hold_ = TRY(log_.retention().hold("the list of discarded rows", from_));
+    raw_start_ = Lsn(fork.offset() - std::min(kLookBack, fork.bytes_since(from_)));
+    const Lsn end = std::min(discarded_.commits.back().position, fork + kMostListedBytes);
+    raw_ = AlignedBuffer(end.bytes_since(raw_start_));
+    return parallel_for(
+        "discarded-rows", kReadsAtOnce, (raw_.size() + kPieceBytes - 1) / kPieceBytes, [&](std::size_t i) {
+          const ByteSpan rest = raw_.span().subspan(i * kPieceBytes);
+          return log_.read_raw(raw_start_ + i * kPieceBytes, rest.first(std::min(kPieceBytes, rest.size())));
+        });
+  }
+
+  Result<> copy_pages(const std::function<void()>& on_copied) {
+    near_fork_ = LogExcerpt::within(view_of(raw_.span()), raw_start_, history_);
+    if (near_fork_.start > discarded_.fork)
+      return fail(ErrorCode::kCorrupt, "the log is damaged near {}", discarded_.fork);
+    const std::map<PageId, bool> pages = TRY(pages_edited_near_the_fork());
+    memory_ = AlignedBuffer(pages.size() * kPageBytes);
+    std::vector<PageId> ids;
+    for (char* memory = memory_.data(); const auto& [id, cleared] : pages) {
+      copies_[id] = {std::exchange(memory, memory + kPageBytes), false};
+      if (!cleared) ids.push_back(id);
+    }
+    if (!ids.empty()) TRY(load(ids));
+    // Patch files outlast a few checkpoints, so replay need not wait while they are read. But it may add
+    // to them. Those that reach past the fork go with the rewind.
+    const bool lasting = !patches_diverged(control_.state(), discarded_.fork);
+    if (lasting) on_copied();
+    TRY(for_each_patch(control_, ids, [&](const Edit& edit, Lsn position) {
+      if (!lasting || position <= discarded_.fork) apply(edit, position);
+    }));
+    for (const PageId id : ids) finder_.note(id);
+    return {};
+  }
+
+  Result<> replay_and_store() {
+    auto commit = discarded_.commits.begin();
+    const auto replay = [&](const Record& record) -> Result<> {
+      TRY(for_each_edit(record.edits, [&](const Edit& edit) {
+        if (apply(edit, record.end)) finder_.note(edit.page);
+      }));
+      if (commit != discarded_.commits.end() && commit->position == record.end) list(*commit++, record.edits);
+      return {};
+    };
+    TRY(for_each_record(log_, from_, near_fork_.start, replay));
+    for (RecordCursor cursor = near_fork_.cursor(); const auto record = cursor.next();) TRY(replay(*record));
+    return write_discarded(control_.data_dir(), discarded_);
+  }
+
+ private:
+  struct Copy {
+    char* page;
+    bool whole;  // By the checksum of its last edit.
+  };
+
+  // With each, whether its first edit there clears it, so that it need not be read.
+  Result<std::map<PageId, bool>> pages_edited_near_the_fork() const {
+    std::map<PageId, bool> before;
+    std::map<PageId, bool> past;
+    for (RecordCursor cursor = near_fork_.cursor(); const auto record = cursor.next();) {
+      auto& pages = record->end > discarded_.fork ? past : before;
+      TRY(for_each_edit(record->edits, [&](const Edit& edit) {
+        if (pages.size() < kMostPages) pages.try_emplace(edit.page, edit.clears);
+      }));
+    }
+    for (const auto& [id, cleared] : before) {
+      if (past.size() < kMostPages || past.contains(id)) past[id] = cleared;
+    }
+    return past;
+  }
+
+  Result<> load(const std::vector<PageId>& ids) {
+    std::vector<PageBuffer> stored;
+    stored.reserve(ids.size());
+    for (const PageId id : ids) stored.push_back({id, copies_[id].page});
+    const std::size_t share = (stored.size() + kReadsAtOnce - 1) / kReadsAtOnce;
+    TRY(parallel_for("discarded-rows", kReadsAtOnce, (stored.size() + share - 1) / share, [&](std::size_t i) {
+      const auto rest = std::span(stored).subspan(i * share);
+      return peek_at_pages(control_.data_dir(), rest.first(std::min(share, rest.size())));
+    }));
+    for (const auto& [id, page] : stored) copies_[id].whole = page_is_intact(id, page);
+    return {};
+  }
+
+  bool apply(const Edit& edit, Lsn position) {
+    const auto copy = copies_.find(edit.page);
+    if (copy == copies_.end()) return false;
+    auto& [page, whole] = copy->second;
+    return whole = apply_edit(page, !whole, edit, position);
+  }
+
+  void list(DiscardedCommit& commit, ByteView edits) {
+    const auto summary = CommitSummary::decode(commit.summary);
+    if (!summary) return;
+    auto rows = listed_bytes_ < kMostListedBytes ? finder_.rows_of(commit.position, edits) : std::nullopt;
+    for (const auto* writes : {&summary->writes, &summary->later_kinds}) {
+      for (const CommitSummary::Write& write : *writes) {
+        if (write.operation == Operation::kCreateTree) created_.insert(write.tree_serial);
+        if (write.operation == Operation::kDropTree && rows) rows->push_back({write});
+      }
+    }
+    if (!rows) return;
+    // The shard's catalog will name these rows, and it knows nothing of what was discarded.
+    for (const CommitRow& row : *rows)
+      catalog_changed_ = catalog_changed_ || txn::is_catalog_tree(make_tree_id(row.write.tree_serial, 0));
+    for (CommitRow& row : *rows) {
+      if (created_.contains(row.write.tree_serial)) row.write.tree_serial = kNoTree;
+      if (catalog_changed_) row.before = row.after = std::nullopt;
+    }
+    commit.summary = CommitRow::encode(*rows);
+    listed_bytes_ += commit.summary.size();
+  }
+
+  const Control& control_;
+  Log& log_;
+  Discarded discarded_;
+  Lsn from_;
+  Retention::Hold hold_;
+  const History history_ = log_.history();
+  Lsn raw_start_;
+  AlignedBuffer raw_;  // Up to the last commit. The cut takes it from the log.
+  LogExcerpt near_fork_;
+  AlignedBuffer memory_;
+  boost::unordered_flat_map<PageId, Copy> copies_;
+  txn::CommitRowFinder finder_{[this](PageId id) -> const char* {
+    const auto copy = copies_.find(id);
+    return copy != copies_.end() && copy->second.whole ? copy->second.page : nullptr;
+  }};
+  std::set<std::uint32_t> created_;
+  bool catalog_changed_ = false;
+  std::size_t listed_bytes_ = 0;
+};
+
+void report_brief(const Error& why) {
+  report_warning("rewind.rows_not_listed", "discarded commits are listed in brief: {}", why.message);
+}
+
+}  // namespace
+
+void DiscardedRows::begin(const Control& control, Log& log, Discarded discarded) {
+  if (discarded.commits.empty()) return;
+  auto lister = std::make_shared<RowLister>(control, log, std::move(discarded));
+  if (const Result<> kept = lister->keep_log(); !kept) return report_brief(kept.error());
+  await_listing();
+  reach(Stage::kCopyingPages);
+  task_ = start_task("discarded-rows", [this, lister = std::move(lister)](const std::stop_token&) mutable {
+    Result<> listed = lister->copy_pages([this] { reach(Stage::kReplaying); });
+    reach(Stage::kReplaying);
+    if (listed) listed = lister->replay_and_store();
+    if (listed)
+      report_info("rewind.rows_listed", "`tideline discarded` shows the rows of the discarded commits");
+    if (!listed) report_brief(listed.error());
+    lister.reset();  // Its hold must not outlive the log.
+    reach(Stage::kIdle);
+  });
+}
+
+void DiscardedRows::reach(Stage stage) {
+  const std::lock_guard lock(mutex_);
+  stage_ = stage;
+  reached_.notify_all();
+}
+
+void DiscardedRows::await(Stage stage) const {
+  std::unique_lock lock(mutex_);
+  reached_.wait(lock, [&] { return stage_ >= stage; });
+}
+
+}  // namespace tideline

@@ -1,0 +1,89 @@
+#include "repo/tally.h"
+
+#include <algorithm>
+
+#include "repo/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kAdoptedKey = "tally/adopted";
+constexpr std::uint64_t kEnd = 1ULL << 34U;  // Five centuries of seconds.
+// Puts an adopted place ahead of the one that it replaces, even if the primary had missed the last counts
+// there.
+constexpr std::uint64_t kLeap = 1U << 16U;
+
+std::string key_of(std::uint64_t count) { return "tally/" + numbered_name<1>({count}); }
+
+std::uint64_t lowest_bit(std::uint64_t count) { return count & -count; }
+
+// Shortest first.
+std::vector<std::uint64_t> prefixes_of(std::uint64_t count) {
+  std::vector<std::uint64_t> prefixes;
+  for (; count != 0; count -= lowest_bit(count)) prefixes.insert(prefixes.begin(), count);
+  return prefixes;
+}
+
+Result<std::uint64_t> count_in(Store& store, const std::stop_token& stop) {
+  std::uint64_t count = 0;
+  for (std::uint64_t bit = kEnd / 2; bit != 0; bit /= 2) {
+    if (TRY(store.has(key_of(count + bit), stop))) count += bit;
+  }
+  return count;
+}
+
+Result<> note(Store& store, const std::string& key, const std::stop_token& stop) {
+  const Result<> stored = store.put(key, Blob(ByteView("\n")), stop);
+  return !stored && stored.error().code == ErrorCode::kExists ? Result<>() : stored;
+}
+
+}  // namespace
+
+void Tally::learn(std::uint64_t count) {
+  for (std::uint64_t seen = known_; seen < count && !known_.compare_exchange_weak(seen, count);) {
+  }
+}
+
+void Tally::catch_up(const std::stop_token& stop) {
+  if (ask_shard_) ask_shard_(stop);
+}
+
+// A count is removed only after a rounder one is stored, and the word of adoption only after a leap. So this
+// order of looks misses nothing.
+Result<bool> Tally::is_current(Store& store, const std::stop_token& stop) {
+  const std::uint64_t wanted = known_;
+  if (wanted == 0 || TRY(store.has(key_of(wanted), stop))) return true;
+  if (TRY(store.has(kAdoptedKey, stop))) return true;
+  for (std::uint64_t count = wanted; count < kEnd; count += lowest_bit(count)) {
+    if (!TRY(store.has(key_of(count), stop))) continue;
+    learn(count);
+    return true;
+  }
+  return false;
+}
+
+Result<bool> Tally::advance(Store& store, const std::stop_token& stop) {
+  std::uint64_t stored = written_.exchange(0);
+  const bool adopted = TRY(store.has(kAdoptedKey, stop));
+  if (adopted || stored == 0 || stored != known_ || !TRY(store.has(key_of(stored), stop)))
+    stored = TRY(count_in(store, stop));
+  if (!TRY(is_current(store, stop))) return false;
+
+  const std::uint64_t next = std::max(stored, known()) + (adopted ? kLeap : 1);
+  const std::vector<std::uint64_t> before = prefixes_of(stored);
+  const std::vector<std::uint64_t> after = prefixes_of(next);
+  const auto [outdated, fresh] = std::ranges::mismatch(before, after);
+  for (const std::uint64_t count : std::span(fresh, after.end())) TRY(note(store, key_of(count), stop));
+  // The place may have been swapped for the time of a put, so the count is believed only once it is seen
+  // beside the last.
+  if (!TRY(is_current(store, stop)) || !TRY(store.has(key_of(next), stop))) return false;
+  learn(next);
+  for (const std::uint64_t count : std::span(outdated, before.end())) TRY(store.remove(key_of(count), stop));
+  if (adopted) TRY(store.remove(kAdoptedKey, stop));
+  written_ = next;
+  return true;
+}
+
+Result<> Tally::adopt(Store& store, const std::stop_token& stop) { return note(store, kAdoptedKey, stop); }
+
+}  // namespace tideline::repo

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "log/control.h"
+#include "redo/standing.h"
+#include "repo/restore.h"
+
+namespace tideline::repo {
+
+// A data folder that holds another state of the shard, and that a restore is to take over.
+struct UsedFolder {
+  Control& control;
+  Repository& repository;
+  const RestorePlan& plan;
+  std::uint64_t slice_pages;
+  std::size_t threads;
+  bool accept_data_loss;
+
+  // Reads every page, and changes none. Gives the slices that the restore can keep. kConflict if the folder
+  // may hold commits that the archive lacks.
+  [[nodiscard]] Result<Standing> survey(const std::stop_token& stop) const;
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,13 @@
+// For this folder.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace tideline {
+
+// How much more this process may map for writing, touched or not. There is such a limit under `ulimit -d`,
+// `ulimit -v` and vm.overcommit_memory=2. To find it by trying would make other threads' mappings fail.
+[[nodiscard]] std::optional<std::int64_t> mappable_bytes();
+
+}  // namespace tideline

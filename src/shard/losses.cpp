@@ -1,0 +1,67 @@
+#include "shard/losses.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tideline {
+
+Names unheard_members(const ShardRecord& record, Reports reports) {
+  Names unheard;
+  for (const Member& member : record.members) {
+    if (report_of(reports, member.name) == nullptr) unheard.push_back(member.name);
+  }
+  std::ranges::sort(unheard);
+  return unheard;
+}
+
+Result<> account_for_members(Names unheard, const Losses& losses) {
+  std::erase_if(unheard,
+                [&](const std::string& name) { return std::ranges::count(losses.members, name) > 0; });
+  if (unheard.empty()) return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "{} {} not answer, and may be running or hold saved writes. Bring back what you can. For what is "
+      "stopped and gone for good, pass --without {}",
+      fmt::join(unheard, " and "), unheard.size() == 1 ? "does" : "do", fmt::join(unheard, " --without "));
+}
+
+Result<> require_second_copy(const Losses& losses, bool accept_data_loss) {
+  if (losses.members.size() <= 1 || accept_data_loss) return {};
+  return fail(ErrorCode::kConflict,
+              "the last saved writes may exist only on {}. Nothing was changed; bring back all but one of "
+              "them, or add --accept-data-loss",
+              fmt::join(losses.members, ", "));
+}
+
+bool ArchivedLog::is_ahead_of(const ShardRecord& record, Reports reports) const {
+  const LogTip tip{history.timeline_until(end), end};
+  return std::ranges::all_of(reports, [&](const NodeReport& report) {
+    return std::min(report.end, report.history.fork_from(history)) < end && tip_of(record, report) < tip;
+  });
+}
+
+Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& archive) {
+  if (archive.history.newest().number > record.claimed.number) {
+    return fail(ErrorCode::kConflict,
+                "the archive has a later timeline than etcd knows of; start the nodes on their old folders, "
+                "and run `tideline recover-etcd`");
+  }
+  if (record.stopped_at && *record.stopped_at <= archive.end) return {};
+  const std::string doubt =
+      record.stopped_at
+          ? fmt::format("{} saved its log up to {}", record.primary, *record.stopped_at)
+          : fmt::format("{} did not record a clean stop, so it may have saved more", record.primary);
+  return fail(
+      ErrorCode::kConflict,
+      "the archive ends at {}, but {}. Nothing was changed. Start the nodes on their old folders, and "
+      "once `tideline status` shows all log archived, stop them again, the primary last. To give up "
+      "the later commits without a copy, add --accept-data-loss",
+      archive.end, doubt);
+}
+
+bool rests_on_the_record(const ShardRecord& record, Reports reports) {
+  return record.timeline != Timeline() && unheard_members(record, reports).size() > 1;
+}
+
+}  // namespace tideline

@@ -1,0 +1,45 @@
+// The rule for every command that can give up saved history: silence is not absence. A member that does not
+// answer may be running, and a repository that cannot be read may hold saved log. So the command hears from
+// each of them, or an operator has declared that one lost. node/roles/archived_log.h reads the repository.
+#pragma once
+
+#include "shard/election.h"
+
+namespace tideline {
+
+// What an operator has declared lost.
+struct Losses {
+  Names members;
+  bool repository = false;
+};
+
+[[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);
+
+// kUnavailable, naming them, unless all of `unheard` are declared lost.
+[[nodiscard]] Result<> account_for_members(Names unheard, const Losses& losses);
+
+// Every saved byte is on two nodes, so one may be missing. kConflict for more, unless the loss is accepted.
+[[nodiscard]] Result<> require_second_copy(const Losses& losses, bool accept_data_loss);
+
+// How far the archive reaches. All of it was saved.
+struct ArchivedLog {
+  History history;
+  Lsn end;
+
+  [[nodiscard]] NodeReport as_report() const {
+    return {.name = "the archive", .history = history, .end = end};
+  }
+  // Whether going on from the best of `reports` would give up some of it. A log on a later timeline has
+  // settled that already.
+  [[nodiscard]] bool is_ahead_of(const ShardRecord& record, Reports reports) const;
+};
+
+// Before every member's log is given up: kConflict unless the archive has all that was acknowledged. Only the
+// last primary's own word shows how much that is, and that it has stopped saving.
+[[nodiscard]] Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& archive);
+
+// Whether only the record's word says that `reports` hold every saved byte: two members, who may have saved
+// writes between them, are unheard. An etcd that came back from a snapshot gives that word wrongly.
+[[nodiscard]] bool rests_on_the_record(const ShardRecord& record, Reports reports);
+
+}  // namespace tideline

@@ -1,0 +1,88 @@
+// From the query of a CREATE VIEW to a View.
+#pragma once
+
+#include "sql/catalog/view.h"
+#include "sql/plan/scope.h"
+
+namespace tideline::sql {
+
+// What binding finds out about the text of a new view. All locations are in its statement's text.
+class ViewNotes {
+ public:
+  // `query` is a part of `statement`.
+  ViewNotes(const Runtime& runtime, std::string_view statement, std::string_view query);
+
+  void note_relation(const PgQuery__RangeVar& name, Oid oid, Relation& relation);
+  void note_name(const Relation& relation);  // Of anything in a FROM list.
+  // The first `names` of a dotted name stand for this relation.
+  void note_qualifier(int location, std::size_t names, const Relation& relation);
+  void note_use(const VisibleColumn& column, std::uint16_t levels_up, int location);
+  void note_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns);
+  void note_literal(const Expr& constant, std::string_view written);
+  void note_grouping_key(const Index& key) { grouping_keys_.insert(key.constraint_oid); }
+
+  // Sets the text, the mentions and the grouping keys.
+  void fill(View& view, const Node& query);
+  // Whether each name of the two texts is bound to the same thing, and each literal has the same values.
+  [[nodiscard]] bool means_the_same(const ViewNotes& other) const;
+
+ private:
+  // Takes the place of a stretch of the text.
+  struct Edit {
+    std::size_t end;
+    std::string text;
+    std::optional<Mention> mention;
+  };
+  struct Qualifier {
+    std::size_t names;
+    int relation;  // Its location.
+    std::string name;
+  };
+  struct StarredColumn {
+    Qualifier relation;
+    std::string name;
+    std::optional<TypeId> cast;
+  };
+  struct Star {
+    std::size_t names;
+    std::vector<StarredColumn> columns;
+  };
+  // BETWEEN and IN may read one as several types.
+  struct Literal {
+    std::string written;
+    std::map<TypeId, OwnedValue> values;
+  };
+  struct Binding {
+    Oid relation = 0;
+    std::uint16_t levels_up = 0;
+    Slot slot = 0;
+    bool operator==(const Binding&) const = default;
+  };
+
+  [[nodiscard]] std::size_t token_at(int location) const;
+  Edit& replace(int location, std::size_t tokens);
+  void note_binding(int location, Binding binding);
+  void make_aliases_unique();
+  [[nodiscard]] const std::string& alias_of(const Qualifier& qualifier) const;
+  void spell_out(int location, const Star& star);
+  void fix_value(int location, const Literal& literal);
+  void fix_type(const Node& node);
+
+  const Runtime& runtime_;
+  std::string_view statement_;
+  std::string_view query_;
+  std::vector<std::string_view> tokens_;
+  std::map<int, Edit> edits_;
+  std::map<std::string, std::set<Oid>> names_;  // What goes by each: a relation's own name, or else 0.
+  std::set<int> unaliased_;
+  std::map<int, Qualifier> qualifiers_;
+  std::map<int, Star> stars_;
+  std::map<int, Literal> literals_;
+  std::map<int, std::vector<Binding>> bindings_;
+  std::set<Oid> grouping_keys_;
+};
+
+// The text after the AS of a CREATE VIEW.
+[[nodiscard]] std::string_view query_of_view(std::string_view statement, const PgQuery__ViewStmt& create);
+
+}  // namespace tideline::sql

@@ -1,0 +1,140 @@
+#include "sql/session/prepared.h"
+
+#include <algorithm>
+#include <mutex>
+
+namespace tideline::sql {
+namespace {
+
+// A plan's buffers grow with the values that it meets, so it may be kept at more than it began with.
+constexpr std::int64_t kLargestNewlyShared = 256 * kKiB;
+constexpr std::int64_t kLargestShared = 2 * kMiB;
+constexpr std::size_t kMostIdlePlans = 64;  // All sessions may have waited for one lock.
+constexpr std::ptrdiff_t kMostForeignPlans = 16;
+
+std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>& rows) {
+  if (rows.empty()) return nullptr;
+  auto known = std::make_shared<KnownKeys>();
+  const auto note_parameter = [&](const Expr& node) {
+    if (node.kind == ExprKind::kParameter && std::ranges::count(known->parameters, node.index) == 0)
+      known->parameters.push_back(node.index);
+    return false;
+  };
+  for (const auto& [table, index, values] : rows) {
+    KnownKey key{index->primary ? table->tree : index->tree, {}, values.size() == index->parts.size()};
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      key.parts.push_back({values[i], index->parts[i].type, index->parts[i].order});
+      (void)any_node(*values[i], note_parameter);
+    }
+    known->keys.push_back(std::move(key));
+  }
+  return known;
+}
+
+bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
+  return !known.owner_before(present) && !present.owner_before(known);
+}
+
+}  // namespace
+
+bool Plan::is_for(const Runtime& session) const {
+  return role == session.role_oid && (only_for == nullptr || only_for == &session) &&
+         binding == session.settings.effects().binding;
+}
+
+bool Plan::is_current() const {
+  const Runtime& runtime = execution.runtime();
+  return execution.catalog == runtime.shared_catalog() && newer_rights == runtime.newer_rights() &&
+         avoids_indexes == runtime.mode.built_index;
+}
+
+bool Plan::suits(const Value* values) {
+  execution.parameters = values;
+  return !execution.assumptions || execution.assumptions->still_hold();
+}
+
+std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
+  if (stands_for_others && !was_described_as_for(runtime)) throw Outdated();
+  auto made = std::make_unique<Plan>(runtime);
+  made->execution.catalog = runtime.shared_catalog();
+  made->newer_rights = runtime.newer_rights();
+  made->binding = runtime.settings.effects().binding;
+  made->role = runtime.role_oid;
+  made->avoids_indexes = runtime.mode.built_index;
+  if (runtime.transaction.changed_catalog()) made->only_for = &runtime;
+  made->execution.parameters = values;
+  // Binding writes to them.
+  std::optional<ParameterTypes> copy;
+  made->statement =
+      plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
+  made->execution.keep_plan(runtime.take_plan_memory());
+  if (described && columns &&
+      !std::ranges::equal(*columns, made->statement.query->columns, {}, &OutputColumn::type,
+                          &OutputColumn::type)) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
+  }
+  std::shared_ptr<const KnownKeys> keys = keys_of(made->execution.known_rows);
+  const std::scoped_lock lock(mutex_);
+  known_keys_.swap(keys);
+  // Plans that nobody borrows any more must not gather.
+  std::erase_if(
+      idle_, [&](const auto& idle) { return idle->execution.catalog->version < runtime.catalog().version; });
+  const auto is_foreign = [&](const auto& idle) { return !idle->is_for(runtime); };
+  if (std::ranges::count_if(idle_, is_foreign) > kMostForeignPlans)
+    idle_.erase(std::ranges::find_if(idle_, is_foreign));
+  return made;
+}
+
+std::unique_ptr<Plan> Prepared::borrow_plan(Runtime& runtime) {
+  std::unique_lock lock(mutex_);
+  const auto last = std::find_if(idle_.rbegin(), idle_.rend(),
+                                 [&](const std::unique_ptr<Plan>& plan) { return plan->is_for(runtime); });
+  if (last == idle_.rend()) return nullptr;
+  std::unique_ptr<Plan> plan = std::move(*last);
+  idle_.erase(std::prev(last.base()));
+  lock.unlock();
+  plan->execution.lend_to(runtime);
+  return plan;
+}
+
+void Prepared::keep_plan(std::unique_ptr<Plan> plan) noexcept {
+  if (plan->execution.has_large_buffers()) return;
+  if (shared_ != nullptr) {
+    MemoryAccount& account = *plan->execution.memory();
+    if (account.held() > kLargestShared) return;
+    account.leave_with(shared_->account);
+    if (shared_->account.held() > shared_->limit) return;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (shared_ == nullptr) idle_.clear();
+  if (idle_.size() < kMostIdlePlans) idle_.push_back(std::move(plan));
+}
+
+std::shared_ptr<const KnownKeys> Prepared::known_keys() const {
+  const std::scoped_lock lock(mutex_);
+  return known_keys_;
+}
+
+void Prepared::note_description(const Runtime& runtime) {
+  described_catalog_ = runtime.shared_catalog();
+  described_rights_ = runtime.newer_rights();
+}
+
+bool Prepared::was_described_as_for(const Runtime& runtime) const {
+  return is_same(described_catalog_, runtime.shared_catalog()) &&
+         is_same(described_rights_, runtime.newer_rights());
+}
+
+bool Prepared::share(ByteView key, SharedMemory& memory) {
+  for (const std::unique_ptr<Plan>& plan : idle_) {
+    if (plan->execution.memory()->held() > kLargestNewlyShared) return false;
+    plan->execution.memory()->leave_with(memory.account);
+  }
+  shared_ = &memory;
+  key_ = key;
+  memory_ = MemoryCharge(&memory.account);
+  memory_.force(sizeof(Prepared) + key.size());
+  return true;
+}
+
+}  // namespace tideline::sql

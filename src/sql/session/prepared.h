@@ -1,0 +1,103 @@
+// A parsed statement, and the plans that portals borrow from it. Sessions may share one (S14).
+#pragma once
+
+#include <memory>
+
+#include "runtime/sync.h"
+#include "sql/parser/parser.h"
+#include "sql/plan/planner.h"
+
+namespace tideline::sql {
+
+struct Plan {
+  explicit Plan(Runtime& runtime) : execution(runtime) {}
+  // If both hold, planning again under the statement's snapshot would give the same.
+  [[nodiscard]] bool is_for(const Runtime& session) const;
+  [[nodiscard]] bool is_current() const;
+  // Whether it is good for these values of the parameters, and for the data as it is now.
+  [[nodiscard]] bool suits(const Value* values);
+
+  Execution execution;
+  PlannedStatement statement;
+  CatalogPtr newer_rights;
+  std::string binding;
+  Oid role = 0;
+  bool avoids_indexes = false;
+  const Runtime* only_for = nullptr;  // The session whose uncommitted catalog it was made from.
+};
+
+// An Execution::KnownRow that needs no catalog.
+struct KnownKey {
+  struct Part {
+    ExprPtr value;
+    TypeId type;
+    KeyOrder order;
+  };
+
+  TreeId tree;
+  std::vector<Part> parts;
+  bool whole;
+};
+struct KnownKeys {
+  std::vector<KnownKey> keys;
+  std::vector<std::uint32_t> parameters;  // That their values read.
+};
+
+// Who pays for shared statements and their idle plans.
+struct SharedMemory {
+  explicit SharedMemory(MemoryBudget& budget) : account(budget), limit(budget.limit() / 8) {}
+
+  MemoryAccount account;
+  const std::int64_t limit;
+};
+
+// Once it is shared, its public members never change, and its functions are thread-safe.
+class Prepared {
+ public:
+  struct Outdated : std::exception {};
+
+  // `statement` is a node of `script`, or null for an empty query.
+  Prepared(std::shared_ptr<const Script> of, const Node* statement)
+      : script(std::move(of)), node(statement), plannable(statement != nullptr && is_plannable(*statement)) {}
+
+  // Under the catalog of the last snapshot, and for these values of the parameters if they are known.
+  [[nodiscard]] std::unique_ptr<Plan> plan(Runtime& runtime, const Value* values = nullptr);
+  // The one that was used last, and so is in the processor's cache. It may be out of date. Null if none is
+  // idle.
+  [[nodiscard]] std::unique_ptr<Plan> borrow_plan(Runtime& runtime);
+  // Takes a closed plan, or drops it.
+  void keep_plan(std::unique_ptr<Plan> plan) noexcept;
+  // Of the last plan that was made. Null if there are none.
+  [[nodiscard]] std::shared_ptr<const KnownKeys> known_keys() const;
+
+  // Its types and columns were found under the session's last snapshot.
+  void note_description(const Runtime& runtime);
+  // Whether that of this session would give the same ones, and the same rights.
+  [[nodiscard]] bool was_described_as_for(const Runtime& runtime) const;
+
+  // False, and it stays its session's, if its plan is too large.
+  [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
+  [[nodiscard]] ByteView key() const { return key_; }
+
+  std::shared_ptr<const Script> script;
+  const Node* node;
+  bool plannable;
+  bool described = false;          // The client knows `columns`, so they must not change.
+  bool stands_for_others = false;  // It is a Shape's, and plan() throws Outdated under any other catalog.
+  const void* shelf = nullptr;     // Where it is shared.
+  ParameterTypes parameters;
+  std::optional<std::vector<OutputColumn>> columns;
+
+ private:
+  SharedMemory* shared_ = nullptr;
+  mutable Mutex mutex_;  // Guards the next two.
+  std::vector<std::unique_ptr<Plan>> idle_;
+  std::shared_ptr<const KnownKeys> known_keys_;
+
+  std::weak_ptr<const Catalog> described_catalog_;
+  std::weak_ptr<const Catalog> described_rights_;
+  Bytes key_;
+  MemoryCharge memory_;
+};
+
+}  // namespace tideline::sql

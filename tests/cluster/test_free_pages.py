@@ -1,0 +1,68 @@
+"""What a backup holds of rows and tables that are gone."""
+
+import shutil
+import time
+
+import pytest
+from psycopg import connect
+
+
+def test_a_deleted_row_leaves_full_backups_beside_a_trickle_of_writes(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+    shard.sql("CREATE TABLE card (k int PRIMARY KEY, number text)")
+    shard.sql("CREATE TABLE tick (n int); INSERT INTO tick VALUES (0)")
+    for statement in (
+        "INSERT INTO card VALUES (1, 'CARD-4111')",
+        "UPDATE card SET number = 'x'",
+        "DELETE FROM card",
+    ):
+        shard.sql(statement)
+    for _ in range(40):
+        time.sleep(1)
+        shard.sql("UPDATE tick SET n = n + 1")  # Too seldom to fill a page, too often for a pause.
+        pieces = list((shard.dir / "repo/backups" / shard.json("backup", "create")["id"] / "pages").iterdir())
+        assert pieces
+        if not any(b"CARD-4111" in piece.read_bytes() for piece in pieces):
+            return
+    pytest.fail("the row is still backed up")
+
+
+def test_a_dropped_table_stays_dead_after_a_rollback_to_an_incremental(new_shard, lone_node):
+    shard, heirs = lone_node, [f"heir_{number}" for number in range(8)]
+
+    def create(table, first, last):
+        shard.sql(f"CREATE TABLE {table} (k int PRIMARY KEY, note text)")
+        rows = f"SELECT k, rpad('{table}', 200, '.') FROM generate_series({first}, {last}) k"
+        shard.sql(f"INSERT INTO {table} {rows}")
+
+    def contents(of):
+        time.sleep(1)  # Clean-up runs unasked, and must change no answer.
+        return [of.sql(f"SELECT * FROM {table} ORDER BY k") for table in heirs]
+
+    shard.sql("CREATE TABLE job (k int)")
+    create("staging", 1, 20000)
+    with connect(shard.conninfo()) as writer:
+        writer.execute("INSERT INTO job VALUES (1)")  # So a restored shard repeats all clean-up from here.
+        with connect(shard.conninfo(), autocommit=True) as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM job")
+            shard.sql("DELETE FROM staging WHERE k > 3")
+            full = shard.json("backup", "create")["id"]
+        time.sleep(1)
+        for table in heirs:
+            create(table, 101, 105)
+        shard.sql("DROP TABLE staging")
+        expected = contents(shard)
+        incremental = shard.json("backup", "create", "--incremental")
+    assert incremental["parent"] == full
+    shard.run("backup", "verify", "--work-dir", shard.dir)
+
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-lsn", incremental["end_lsn"], "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "start", "n1")
+    shard.run("status", "--wait", "1min")
+    assert contents(shard) == expected
+    shard.run("restore-point", "after")
+    copy = new_shard("copy").up("--from-repo", shard.dir / "repo", "--backup", full, standbys=0)
+    assert contents(copy) == expected

@@ -1,0 +1,54 @@
+"""Settings that govern the shard belong to the shard, and not to one node's file."""
+
+from harness import eventually
+
+SCHEDULE = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1"]
+
+
+def complete(shard):
+    return {backup["id"] for backup in shard.json("backup", "list") if backup["state"] == "complete"}
+
+
+def setting(shard, key):
+    return shard.json("settings", "show")["settings"][key]
+
+
+def restart(shard, node, *settings):
+    shard.run("cluster", "stop", node)
+    shard.run("cluster", "start", node, *(f"--set={each}" for each in settings))
+    shard.await_state(node, "standby")
+
+
+def test_one_old_file_expires_nothing(new_shard):
+    shard = new_shard().up(settings=[*SCHEDULE, "backup_keep=100"])
+    restart(shard, "n2", "backup_keep=1")
+    eventually("there are backups", lambda: len(complete(shard)) >= 3)
+    before = complete(shard)
+    shard.run("switchover", "--to", "n2")
+    log = shard.dir / "n2.log"
+    eventually("n2 has expired", lambda: "backup.expired" in log.read_text())
+    assert complete(shard) >= before
+    assert any("The file of n2" in problem for problem in shard.status()["problems"])
+
+
+def test_a_schedule_needs_no_restart_and_outlives_the_shard(shard, new_shard):
+    shard.run("settings", "set", *SCHEDULE, "backup_keep=1")
+    first = eventually("a backup is taken", lambda: complete(shard))
+    eventually("it expires", lambda: not first & complete(shard))
+    shard.run("settings", "set", "backup_interval=12h", "backup_keep=14")
+    shard.await_archive()
+    shard.down()
+
+    rebuilt = new_shard("rebuilt").up("--from-repo", shard.dir / "repo")
+    eventually("the new shard takes a backup", lambda: complete(rebuilt))
+    expected = dict.fromkeys(["n1", "n2", "n3"], "14")
+    eventually("every node has the schedule", lambda: setting(rebuilt, "backup_keep")["running"] == expected)
+
+
+def test_other_settings_wait_for_a_restart(shard):
+    assert "restart n1, n2, n3" in shard.run("settings", "set", "max_connections=77").stdout
+    restart(shard, "n2")
+    connections = setting(shard, "max_connections")
+    assert (connections["running"]["n2"], connections["needs_restart"]) == ("77", ["n1", "n3"])
+    assert "only in the nodes' files" in shard.refusal("settings", "set", "repo=/elsewhere")
+    assert "did you mean backup_keep" in shard.refusal("settings", "set", "backup_kep=3")

@@ -1,0 +1,91 @@
+#include "node/config/shard_settings.h"
+
+#include <gmock/gmock.h>
+
+#include "support/support.h"
+
+namespace tideline {
+namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
+
+SettingValues file(const SettingValues& values = {}) { return with_values({}, values).shared_values(); }
+
+MemberFiles keeping(const std::vector<int>& counts, std::vector<std::string> silent = {}) {
+  MemberFiles files{.silent = std::move(silent)};
+  for (const int count : counts) files.known.push_back(file({{"backup_keep", std::to_string(count)}}));
+  return files;
+}
+
+// As the primary does before an expiry. 0 is all.
+std::size_t kept(StoredSettings& shard, const MemberFiles& files) {
+  shard = follow_files(shard, files);
+  return must(retention(shard, files)).value_or(0).backups;
+}
+
+TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
+  StoredSettings shard;
+  EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);
+  EXPECT_EQ(kept(shard, keeping({2, 100, 100, 100})), 100);
+  EXPECT_EQ(kept(shard, keeping({2}, {"n1", "n2", "n3"})), 100);
+  EXPECT_THAT(overruled(shard, keeping({2}).known[0]), ElementsAre(Pair("backup_keep", "2")));
+}
+
+TEST(ShardSettings, AnEditRaisesItAtOnceAndLowersItOnlyInEveryFile) {
+  StoredSettings shard;
+  EXPECT_EQ(kept(shard, keeping({7, 7, 7})), 7);
+  EXPECT_EQ(kept(shard, keeping({7, 30}, {"n3"})), 30);
+  EXPECT_EQ(kept(shard, keeping({7, 7, 0})), 0);
+  EXPECT_EQ(kept(shard, keeping({3, 3, 7})), 7);
+  EXPECT_EQ(kept(shard, keeping({3, 3, 3})), 3);
+}
+
+TEST(ShardSettings, WithoutAValueOfItsOwnTheShardHearsEveryMember) {
+  StoredSettings shard;
+  EXPECT_TRUE(fails_with(retention(shard, keeping({2, 2}, {"n3"})), ErrorCode::kUnavailable));
+  EXPECT_EQ(kept(shard, keeping({2, 2, 100})), 100);
+  EXPECT_TRUE(fails_with(retention(shard, keeping({2, 2}, {"n3"})), ErrorCode::kUnavailable));
+}
+
+TEST(ShardSettings, AShorterIntervalInOneFileDoesNotShortenTheWindow) {
+  const StoredSettings shard = follow_files({}, {.known = {file()}});
+  EXPECT_EQ(must(retention(shard, {.known = {file({{"backup_interval", "1min"}})}}))->window, 6 * 24h);
+}
+
+TEST(ShardSettings, ACommandOverrulesTheFilesUntilTheyAllChangeOrItIsReset) {
+  StoredSettings shard = follow_files({}, keeping({7, 7}));
+  shard = must(with_changes(shard, {{"backup_keep", "3"}, {"cache_size", "1.5 GiB"}}));
+  EXPECT_EQ(kept(shard, keeping({7, 7})), 3);
+  EXPECT_EQ(shard.values.at("cache_size"), "1536MiB");
+  EXPECT_EQ(kept(shard, keeping({5, 5})), 5);
+  shard = must(with_changes(shard, {{"backup_keep", "3"}}));
+  shard = must(with_changes(shard, {{"backup_keep", std::nullopt}, {"cache_size", std::nullopt}}));
+  EXPECT_EQ(kept(shard, keeping({5, 5})), 5);
+  EXPECT_FALSE(shard.values.contains("cache_size"));
+  for (const SettingChanges& bad :
+       {SettingChanges{{"backup_keep", "many"}}, {{"repo", "/x"}}, {{"nothing", "1"}}})
+    EXPECT_TRUE(fails_with(with_changes(shard, bad), ErrorCode::kInvalid));
+}
+
+TEST(ShardSettings, ValuesSurviveBeingWrittenDown) {
+  const SettingValues odd = {
+      {"backup_at", "02:05"}, {"backup_interval", "90min"}, {"backup_max_rate", "200MB"}};
+  const Config config = with_values({}, file(odd));
+  EXPECT_EQ(config.backup_at->after_midnight, 125min);
+  EXPECT_EQ(config.backup_interval, 90min);
+  EXPECT_EQ(config.backup_max_rate, 200'000'000);
+  for (const auto& [key, value] : file()) must(Config().set_shared(key, value));
+}
+
+TEST(ShardSettings, ARebuiltShardKeepsTheScheduleUnlessItsFilesNameAnother) {
+  StoredSettings old = follow_files({}, {.known = {file({{"backup_at", "02:30"}, {"backup_keep", "14"}})}});
+  old = must(with_changes(old, {{"cache_size", "200GiB"}}));
+  const StoredSettings rebuilt = follow_files(inherited_from(old), keeping({30, 30}));
+  EXPECT_EQ(rebuilt.values.at("backup_at"), "02:30");
+  EXPECT_EQ(rebuilt.values.at("backup_keep"), "30");
+  EXPECT_FALSE(rebuilt.values.contains("cache_size"));
+}
+
+}  // namespace
+}  // namespace tideline
