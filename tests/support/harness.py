@@ -37,9 +37,9 @@ def set_flags(settings):
     return [word for setting in settings for word in ("--set", setting)]
 
 
-def eventually(what, probe):
+def eventually(what, probe, patience_s=PATIENCE_S):
     """Gives the first true result of `probe`."""
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + patience_s
     while not (result := probe()):
         assert time.monotonic() < deadline, f"never happened: {what}"
         time.sleep(0.05)
