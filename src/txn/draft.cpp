@@ -19,7 +19,7 @@ void VersionDraft::compose(const LaneWriter& lane, Waypoints& waypoints, const P
   RowHeader header{lane.id(), lane.next(), version.flags, old_header.life};
   header.undo.offset = static_cast<std::uint16_t>(header.undo.offset + place.records_before);
   if (!replaces) header.flags |= RowHeader::kFirst;
-  if (revives) ++header.life;
+  if (revives && header.life != kCountlessLives) ++header.life;
   if (old_header.writer == header.writer && old_header.bars_key_sharers())
     header.flags |= RowHeader::kKeysLocked;
   if (!version.value) header.flags |= old_header.flags & RowHeader::kLarge;

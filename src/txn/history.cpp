@@ -9,8 +9,7 @@ Result<std::optional<RowHeader>> RowHistory::before(const RowHeader& version) {
 Result<Aftermath> RowHistory::trace_back(Bytes stored, const RowHeader& seen) {
   Aftermath after;
   for (RowHeader header = header_of(stored); header != seen; header = header_of(stored)) {
-    // `life` wraps around, so it proves nothing across erasures.
-    if (!after.erased && plainly_updated(header, seen)) {
+    if (plainly_updated(header, seen)) {
       after.changed = true;
       break;
     }
@@ -20,9 +19,10 @@ Result<Aftermath> RowHistory::trace_back(Bytes stored, const RowHeader& seen) {
     }
     const bool decided = header.writer < view_.decided;
     const RowRecord record = decided ? RowRecord() : TRY(reader_.record_of(view_, header));
-    // The earliest erasure is the one that ended the row that was seen.
+    // The earliest erasure is the one that ended the row that was seen. Later versions are other rows'.
     if (header.has(RowHeader::kErased)) {
       after.erased = true;
+      after.changed_by_us = header.writer == reader_.own.id;
       after.move.reset();
       if (header.has(RowHeader::kMoved))
         after.move = {Bytes(value_of(stored)), header.writer, record.write_number};

@@ -26,7 +26,7 @@ class RowHistory {
   // Whether another transaction updated the row, and nothing else can have happened to it since `seen`.
   // It reads nothing, so a latch may be held.
   [[nodiscard]] bool plainly_updated(const RowHeader& version, const RowHeader& seen) const {
-    return version.writer != reader_.own.id && version.life == seen.life &&
+    return version.writer != reader_.own.id && version.life == seen.life && seen.life != kCountlessLives &&
            !version.has(RowHeader::kErased | RowHeader::kLockOnly);
   }
   [[nodiscard]] Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);

@@ -15,6 +15,8 @@ namespace tideline::txn {
 
 inline constexpr std::size_t kNextPageOffset = 4;
 inline constexpr std::uint16_t kFirstRecordOffset = 8;
+// RowHeader::life stops here, so that any lower count names one row among those that have had the key.
+inline constexpr std::uint8_t kCountlessLives = 255;
 
 enum class RecordType : std::uint8_t {
   kStatus = 1,

@@ -40,7 +40,7 @@ class TargetOperator : public Operator {
  protected:
   virtual RowOutcome act(txn::Row& row) = 0;
   [[nodiscard]] virtual txn::RowLock lock_mode() const = 0;
-  virtual RowOutcome lock(txn::Row& row) {
+  RowOutcome lock(txn::Row& row) {
     return must(execution().transaction().lock(execution().snapshot, table().tree, row, lock_mode()));
   }
 
@@ -76,10 +76,7 @@ class TargetOperator : public Operator {
   }
 
   txn::Row& read_row(ByteView key) {
-    if (!must(
-            execution().transaction().get(execution().snapshot, table().tree, key, row_, decoder_.fetch()))) {
-      throw SqlError(sqlstate::kInternalError, "a row of \"{}\" vanished from a snapshot", table().name);
-    }
+    read_seen_row(execution(), table(), key, decoder_.fetch(), row_);
     return row_;
   }
 
@@ -181,29 +178,6 @@ class Delete final : public RowChanger {
   }
 };
 
-class RowLocks final : public TargetOperator {
- public:
-  RowLocks(Slots& slots, OperatorPtr input, Target target, RowLocking how)
-      : TargetOperator(slots, std::move(input), std::move(target)), how_(how) {}
-
- private:
-  RowOutcome act(txn::Row& row) override { return lock(row); }
-  [[nodiscard]] txn::RowLock lock_mode() const override { return how_.mode; }
-
-  RowOutcome lock(txn::Row& row) override {
-    if (how_.wait == LockWait::kWait) return TargetOperator::lock(row);
-    const RowOutcome outcome =
-        must(execution().transaction().try_lock(execution().snapshot, table().tree, row, how_.mode));
-    if (outcome == RowOutcome::kHeld && how_.wait == LockWait::kFail) {
-      throw SqlError(sqlstate::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
-                     table().name);
-    }
-    return outcome;
-  }
-
-  RowLocking how_;
-};
-
 }  // namespace
 
 OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
@@ -227,10 +201,6 @@ OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
     input = make_gather(slots, std::move(input), target.scan, std::move(kept), kRowsBeforeBatches);
   }
   return std::make_unique<Delete>(slots, std::move(input), std::move(target));
-}
-
-OperatorPtr make_row_locks(Slots& slots, OperatorPtr input, Target target, RowLocking how) {
-  return std::make_unique<RowLocks>(slots, std::move(input), std::move(target), how);
 }
 
 }  // namespace tideline::sql

@@ -1,4 +1,4 @@
-// The operators that change or lock rows. Each gives a row, in the table's slots, for each one that
+// The operators that change rows. Each gives a row, in the table's slots, for each one that
 // it has acted on, so RETURNING is an ordinary select list. Without `returns_rows` they may give fewer.
 #pragma once
 
@@ -8,7 +8,7 @@
 
 namespace tideline::sql {
 
-// The rows that UPDATE, DELETE or FOR UPDATE acts on.
+// The rows that UPDATE or DELETE acts on.
 struct Target {
   TableSlots source;
   // Set when the input is this scan and nothing more, so that its row need not be read again.
@@ -18,15 +18,8 @@ struct Target {
   bool returns_rows = true;
 };
 
-enum class LockWait : std::uint8_t { kWait, kFail, kSkip };
-struct RowLocking {
-  txn::RowLock mode;
-  LockWait wait;
-};
-
 [[nodiscard]] OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
                                       std::vector<ColumnAssignment> assignments);
 [[nodiscard]] OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target);
-[[nodiscard]] OperatorPtr make_row_locks(Slots& slots, OperatorPtr input, Target target, RowLocking how);
 
 }  // namespace tideline::sql

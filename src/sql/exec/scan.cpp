@@ -15,6 +15,11 @@ constexpr std::size_t kCursorBytes = 16 * kKiB;  // Its copy of a leaf, and the 
 
 }  // namespace
 
+void read_seen_row(Execution& execution, const Table& table, ByteView key, txn::Fetch fetch, txn::Row& row) {
+  if (!must(execution.transaction().get(execution.snapshot, table.tree, key, row, fetch)))
+    throw SqlError(sqlstate::kInternalError, "a row of \"{}\" vanished from a snapshot", table.name);
+}
+
 void release_large_buffers(txn::Row& row) {
   if (row.large.bytes.capacity() <= 64 * kKiB) return;
   Bytes().swap(row.large.bytes);

@@ -87,6 +87,8 @@ class TableScan final : public Operator {
   Arena arena_{memory()};
 };
 
+// Reads a row again that the statement's snapshot has shown.
+void read_seen_row(Execution& execution, const Table& table, ByteView key, txn::Fetch fetch, txn::Row& row);
 // Frees the buffers of a row that has held a large value, so that a cached plan stays small.
 void release_large_buffers(txn::Row& row);
 

@@ -179,6 +179,8 @@ class FromBinder {
     auto derived = std::make_unique<DerivedSelect>(scope_.planning, *item.subquery->select_stmt, &scope_);
     Relation& relation = scope_.add_relation("", derived->bound().columns());
     relation.needs = scope_.references(derived->bound().outer());
+    relation.lateral_inputs = derived->bound().outer().slots;
+    if (!derived->has_effects()) relation.formula = derived->bound().formula();
     relation.derived = std::move(derived);
     relation.is_subquery = true;
     apply_alias(relation, item.alias);
@@ -225,6 +227,7 @@ class FromBinder {
     Slot slot = relation.first;
     for (const ExprPtr& call : calls) {
       relation.needs |= scope_.references(*call);
+      scope_.collect_slots(*call, relation.lateral_inputs);
       sets.push_back({slot++, call});
     }
     Slots& slots = scope_.slots();

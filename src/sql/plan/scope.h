@@ -46,6 +46,8 @@ struct Relation {
   ExprPtr set_call;  // Whose arguments may tell better.
 
   References needs;
+  SlotList lateral_inputs;                  // What it reads of the other relations.
+  std::optional<Formula> formula;           // If it is no more than that.
   std::string_view kind = "Subquery Scan";  // For EXPLAIN.
   bool is_subquery = false;
   bool is_working_table = false;

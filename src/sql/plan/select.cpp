@@ -7,11 +7,11 @@
 #include <array>
 
 #include "sql/exec/gather.h"
-#include "sql/exec/modify.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/grouping.h"
+#include "sql/plan/rejoin.h"
 #include "sql/plan/sizes.h"
 #include "sql/plan/view_notes.h"
 #include "sql/plan/window.h"
@@ -70,6 +70,14 @@ class SelectPlanner final : public BoundSelect {
   }
   [[nodiscard]] const OuterReferences& outer() const override { return scope_.outer; }
   [[nodiscard]] const ExprPtr& output(std::size_t column) const override { return targets_[column]; }
+
+  [[nodiscard]] std::optional<Formula> formula() const override {
+    if (!from_.items.empty() || !passes_rows_on() || !order_.empty() || count_ || offset_ ||
+        select_.with_clause != nullptr) {
+      return std::nullopt;
+    }
+    return Formula{targets_, all_of(from_.conditions)};
+  }
 
   void convert_output(std::size_t column, Type type) override {
     if (targets_[column]->type.id == TypeId::kUnknown) {
@@ -136,11 +144,7 @@ class SelectPlanner final : public BoundSelect {
     plan_distinct();
     plan_sort();
     if (sets_come_last) plan_set_calls();
-    for (const auto& [relation, how] : locks_) {
-      root_ = make_row_locks(slots_, std::move(root_),
-                             {relation->table_slots(), only_scan_, all_of(from_.conditions)}, how);
-    }
-    if (!locks_.empty()) root_ = explained(std::move(root_), "LockRows");
+    plan_locks();
     if (offset_ || count_) {
       root_ = explained(make_limit(slots_, std::move(root_), scope_.fold(offset_), scope_.fold(count_)),
                         [&](PlanNode& node) {
@@ -351,11 +355,10 @@ class SelectPlanner final : public BoundSelect {
       throw unsupported("FOR UPDATE with UNION, DISTINCT, grouping, a window or a set-returning function");
     }
     const PgQuery__LockingClause& clause = *select_.locking_clause[0]->locking_clause;
-    LockWait wait = LockWait::kWait;
-    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip) wait = LockWait::kSkip;
-    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) wait = LockWait::kFail;
-    const RowLocking how{
-        static_cast<txn::RowLock>(clause.strength - PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORKEYSHARE), wait};
+    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitSkip) lock_plan_.wait = LockWait::kSkip;
+    if (clause.wait_policy == PG_QUERY__LOCK_WAIT_POLICY__LockWaitError) lock_plan_.wait = LockWait::kFail;
+    lock_plan_.mode =
+        static_cast<txn::RowLock>(clause.strength - PG_QUERY__LOCK_CLAUSE_STRENGTH__LCS_FORKEYSHARE);
 
     for (const Node* name : NODES(clause, locked_rels)) {
       const auto found = std::ranges::find(scope_.relations, name->range_var->relname, &Relation::name);
@@ -366,13 +369,13 @@ class SelectPlanner final : public BoundSelect {
       }
       if (ViewNotes* notes = scope_.planning.view_notes)
         notes->note_qualifier(name->range_var->location, 1, *found);
-      lock(*found, how);
+      lock(*found);
     }
     if (clause.n_locked_rels > 0) return;
-    for (Relation& relation : scope_.relations) lock(relation, how);
+    for (Relation& relation : scope_.relations) lock(relation);
   }
 
-  void lock(Relation& relation, RowLocking how) {
+  void lock(Relation& relation) {
     if (relation.is_subquery) throw unsupported("FOR UPDATE over a subquery in FROM");
     if (relation.table == nullptr || relation.key) return;
     if (relation.nullable) throw unsupported("FOR UPDATE on the nullable side of an outer join");
@@ -381,7 +384,7 @@ class SelectPlanner final : public BoundSelect {
     if (action.empty()) action = "SELECT FOR UPDATE";
     ++scope_.planning.execution.effects;
     scope_.make_target(relation);
-    locks_.emplace_back(&relation, how);
+    locks_.push_back(&relation);
   }
 
   [[nodiscard]] std::vector<SortKey> sort_keys() const {
@@ -421,7 +424,7 @@ class SelectPlanner final : public BoundSelect {
 
   // An expression of the outputs as one of the rows of FROM. Null if it cannot be.
   [[nodiscard]] ExprPtr over_rows(const ExprPtr& expr) const {
-    bool possible = !offset_ && !count_ && locks_.empty() && (!is_grouped() || !group_keys_.empty());
+    bool possible = !offset_ && !count_ && (!is_grouped() || !group_keys_.empty());
     const ExprPtr moved = rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
       if (!possible || node->kind != ExprKind::kColumn || node->levels_up > 0) return nullptr;
       possible = follows_from_rows(node->index) && expr->depth + targets_[node->index]->depth <= kMaxNesting;
@@ -498,7 +501,8 @@ class SelectPlanner final : public BoundSelect {
     }
     WantedOrder order{.limit = demand.order.limit};
     for (const SortKey& key : demand.order.keys) {
-      const ExprPtr moved = over_rows(key.expr);
+      // A row that has changed before it could be locked is out of order.
+      const ExprPtr moved = locks_.empty() ? over_rows(key.expr) : nullptr;
       if (!moved) return {};
       order.keys.push_back({scope_.fold(moved), key.order});
     }
@@ -582,7 +586,16 @@ class SelectPlanner final : public BoundSelect {
       target = make_column(target->type,
                            assignments.emplace_back(scope_.add_slot(target), scope_.fold(target)).slot);
     }
+    if (!locks_.empty()) lock_plan_.computed = assignments;
     root_ = make_projection(slots_, std::move(root_), std::move(assignments));
+  }
+
+  void plan_locks() {
+    if (locks_.empty()) return;
+    for (const Relation* relation : locks_) lock_plan_.tables.push_back(relation->table_slots());
+    lock_plan_.scan = only_scan_;
+    lock_plan_.rejoin = plan_rejoin(scope_, from_);
+    root_ = explained(make_row_locks(slots_, std::move(root_), std::move(lock_plan_)), "LockRows");
   }
 
   void plan_distinct() {
@@ -635,7 +648,8 @@ class SelectPlanner final : public BoundSelect {
   std::vector<std::size_t> distinct_on_;
   ExprPtr offset_;
   ExprPtr count_;
-  std::vector<std::pair<Relation*, RowLocking>> locks_;
+  std::vector<const Relation*> locks_;
+  LockPlan lock_plan_;
 
   mutable std::vector<std::pair<Demand, Estimate>> estimates_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/exec/row_locks.h"
 #include "sql/exec/subquery.h"
 #include "sql/plan/cost.h"
 #include "sql/plan/planner.h"
@@ -33,6 +34,8 @@ class BoundSelect {
   [[nodiscard]] virtual const OuterReferences& outer() const = 0;
   // For finding a common type. It is not to be evaluated.
   [[nodiscard]] virtual const ExprPtr& output(std::size_t column) const = 0;
+  // Empty unless it has no FROM, and no clause but WHERE.
+  [[nodiscard]] virtual std::optional<Formula> formula() const = 0;
   // There must be an implicit cast.
   virtual void convert_output(std::size_t column, Type type) = 0;
 

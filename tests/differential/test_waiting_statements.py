@@ -1,0 +1,112 @@
+"""A statement that has waited for a row, on both servers: it follows the row, and judges it again."""
+
+import pytest
+from harness import eventually
+from peers import Peer, Statement
+
+TABLES = """
+    DROP TABLE IF EXISTS waited_lines, waited_accounts, waited_plans, waited_invoices;
+    CREATE TABLE waited_invoices (id int PRIMARY KEY);
+    CREATE TABLE waited_lines (
+        invoice int REFERENCES waited_invoices ON DELETE CASCADE ON UPDATE CASCADE,
+        line int, amount int, place int UNIQUE, PRIMARY KEY (invoice, line));
+    CREATE TABLE waited_plans (id int PRIMARY KEY, overdraft int);
+    CREATE TABLE waited_accounts (id int PRIMARY KEY, plan int, balance int, held int);
+    INSERT INTO waited_invoices VALUES (1);
+    INSERT INTO waited_lines SELECT 1, n, 10, -n FROM generate_series(1, 30) n;
+    INSERT INTO waited_plans VALUES (1, 1000), (2, 0);
+    INSERT INTO waited_accounts VALUES (1, 1, 100, 10), (2, 1, 100, 10), (3, NULL, 60, 0)"""
+CONTENTS = "SELECT * FROM waited_lines ORDER BY place; SELECT * FROM waited_accounts ORDER BY id"
+
+
+def renumber(new_line, where="true"):
+    return (
+        f"UPDATE waited_lines SET line = -({new_line}) WHERE {where};"
+        " UPDATE waited_lines SET line = -line WHERE line < 0"
+    )
+
+
+def reuse_key(times):
+    again = "DELETE FROM waited_accounts WHERE id = 1; INSERT INTO waited_accounts VALUES (1, 2, 0, 0);"
+    return "UPDATE waited_accounts SET id = 9 WHERE id = 1;" + again * times
+
+
+RENUMBERINGS = [renumber("line + 1"), renumber("31 - line"), renumber("line + 1", "line > 15")]
+OVER_LINES = [
+    "UPDATE waited_lines SET amount = amount + 1 WHERE invoice = 1",
+    "UPDATE waited_lines SET amount = amount + line WHERE place < 0 AND line % 3 > 0 RETURNING *",
+    "UPDATE waited_lines SET line = line + 100",
+    "UPDATE waited_lines SET amount = id FROM waited_invoices WHERE id = invoice",
+    "DELETE FROM waited_lines",
+    "DELETE FROM waited_invoices",
+    "UPDATE waited_invoices SET id = 2",
+    "SELECT * FROM waited_lines FOR UPDATE",
+]
+CHANGES_OF_ACCOUNTS = [
+    "UPDATE waited_accounts SET plan = 2 WHERE id <> 2",
+    "UPDATE waited_accounts SET balance = 5 WHERE id = 1",
+    "UPDATE waited_accounts SET balance = 200 * (id - 1)",
+    "UPDATE waited_accounts SET id = id + 10, held = 60",
+]
+AVAILABLE = "LATERAL (SELECT a.balance - a.held AS available"
+LOCKING_READS = [
+    "SELECT * FROM waited_accounts a LEFT JOIN waited_plans p ON p.id = a.plan FOR UPDATE OF a",
+    "SELECT * FROM waited_plans p RIGHT JOIN waited_accounts a ON p.overdraft < a.balance"
+    " WHERE p.id IS NULL OR a.held < 50 ORDER BY a.id FOR SHARE OF a",
+    "SELECT * FROM waited_accounts a LEFT JOIN waited_plans p ON p.id = a.plan"
+    " LEFT JOIN waited_invoices i ON i.id = p.id FOR UPDATE OF a",
+    f"SELECT * FROM waited_accounts a, {AVAILABLE}) x WHERE available >= 50 FOR UPDATE OF a",
+    f"SELECT * FROM waited_accounts a, {AVAILABLE}) x, LATERAL (SELECT available * 2) y FOR UPDATE OF a",
+    f"SELECT * FROM waited_accounts a LEFT JOIN {AVAILABLE} WHERE a.balance > 70) x ON true FOR UPDATE OF a",
+    "SELECT * FROM waited_accounts a, waited_accounts b"
+    " WHERE a.id < b.id AND a.balance + b.balance >= 200 FOR UPDATE",
+    "SELECT balance, (SELECT balance + overdraft FROM waited_plans p WHERE p.id = plan) AS may_spend"
+    " FROM waited_accounts ORDER BY may_spend, id FOR UPDATE",
+    "SELECT * FROM (SELECT * FROM waited_accounts FOR UPDATE) a WHERE balance > 70",
+]
+CASES = {
+    "renumbered keys": [(first, second) for first in RENUMBERINGS for second in OVER_LINES],
+    "reused keys": [
+        (reuse_key(times), "UPDATE waited_accounts SET balance = balance + 1") for times in (1, 255, 256, 512)
+    ],
+    "locking reads": [(first, second) for first in CHANGES_OF_ACCOUNTS for second in LOCKING_READS],
+}
+
+
+def behind(conninfo, first, second):
+    """The answer to `second`, which waits until `first` commits, and the tables afterwards."""
+    holder, waiter, watcher = Peer(conninfo), Peer(conninfo), Peer(conninfo)
+    assert holder.run(TABLES).state == holder.run(f"BEGIN; {first}").state == "00000"
+    statement = Statement(second, ordered=False)
+    waiter.send(statement)
+    waits = f"SELECT cardinality(pg_blocking_pids({waiter.connection.backend_pid})) > 0"
+    eventually(f"a wait of {second}", lambda: watcher.run(waits).rows == [[b"t"]])
+    holder.run("COMMIT")
+    return waiter.receive(statement), watcher.run(CONTENTS).rows
+
+
+@pytest.mark.parametrize("kind", CASES)
+def test_a_statement_that_waited_gives_the_answer_of_postgres(lone_node, postgres, kind):
+    for first, second in CASES[kind]:
+        theirs = behind(postgres, first, second)
+        assert theirs[0].state == "00000", theirs
+        assert behind(lone_node.conninfo(), first, second) == theirs, f"{second}, behind {first[:200]}"
+
+
+def test_a_lateral_query_stands_only_while_what_it_reads_is_unchanged(lone_node, postgres):
+    read = (
+        "SELECT * FROM waited_accounts a, LATERAL (SELECT max(overdraft) FROM waited_plans p"
+        " WHERE p.id = a.plan) x FOR UPDATE OF a"
+    )
+    new_plan, new_balance = CHANGES_OF_ACCOUNTS[:2]
+    assert behind(lone_node.conninfo(), new_balance, read) == behind(postgres, new_balance, read)
+    assert behind(lone_node.conninfo(), new_plan, read)[0].state == "40001"
+
+
+def test_a_condition_outside_a_locking_subquery_limits_what_it_locks(lone_node, postgres):
+    for conninfo in (postgres, lone_node.conninfo()):
+        holder, other = Peer(conninfo), Peer(conninfo)
+        holder.run(TABLES)
+        holder.run("BEGIN; SELECT * FROM (SELECT * FROM waited_plans FOR UPDATE) p WHERE id = 1")
+        assert other.run("SELECT id FROM waited_plans FOR UPDATE SKIP LOCKED").rows == [[b"2"]]
+        holder.run("ROLLBACK")
