@@ -1,11 +1,14 @@
 """A relay on every link between nodes, and from each node to etcd, so that links can be cut."""
 
 import contextlib
+import multiprocessing
+import os
 import random
 import socket
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from multiprocessing.managers import BaseManager
 
 Address = tuple[str, int]
 Direction = tuple[str, str]  # Sender and receiver.
@@ -20,12 +23,10 @@ class Links:
         self._delays: dict[Direction, float] = {}
         self._losses: dict[Direction, float] = {}
         self._open: dict[socket.socket, Direction] = {}
-        self._listeners: list[socket.socket] = []
 
     def route(self, caller: str, callee: str, address: Address) -> str:
         """Gives the address that `caller` must dial."""
         listener = socket.create_server(("127.0.0.1", 0))
-        self._listeners.append(listener)
         threading.Thread(target=self._accept, args=(listener, (caller, callee), address), daemon=True).start()
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
@@ -56,12 +57,6 @@ class Links:
             self._delays.clear()
             self._losses.clear()
             self._changed.notify_all()
-
-    def close(self) -> None:
-        self.heal(deliver_late=False)
-        for listener in self._listeners:
-            hang_up(listener)
-            listener.close()
 
     def _break(self, directions: set[Direction]) -> None:
         for link, direction in self._open.items():
@@ -115,3 +110,30 @@ class Links:
 def hang_up(link: socket.socket) -> None:
     with contextlib.suppress(OSError):
         link.shutdown(socket.SHUT_RDWR)
+
+
+class RelayProcess(BaseManager):
+    pass
+
+
+RelayProcess.register("Links", Links)
+
+
+def stand_apart() -> None:
+    """A session of its own gets its own share of the processors, as each node's does."""
+
+    def end_with_parent() -> None:
+        multiprocessing.parent_process().join()
+        os._exit(1)
+
+    os.setsid()
+    threading.Thread(target=end_with_parent, daemon=True).start()
+
+
+@contextlib.contextmanager
+def relayed_links() -> Iterator[Links]:
+    """In their own process, since whatever holds the driver's interpreter lock would cut every link."""
+    process = RelayProcess(ctx=multiprocessing.get_context("spawn"))
+    process.start(stand_apart)
+    with process:
+        yield process.Links()

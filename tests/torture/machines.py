@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from .disk import Disk
-from .links import Address, Links
+from .links import Address, relayed_links
 from .record import Event
 from .shard import ROOT, Shard, Stuck, private_copy
 
@@ -50,7 +50,8 @@ def address_in(text: str) -> Address:
 class Machines:
     def __init__(self, shard: Shard, folder: Path) -> None:
         self.shard, self.folder, self.recorder = shard, folder, shard.recorder
-        self.links = Links()
+        self._relays = contextlib.ExitStack()
+        self.links = self._relays.enter_context(relayed_links())
         self.names: list[str] = []
         self.disks: dict[str, Disk] = {}
         self.unshimmed: set[str] = set()  # These use io_uring, and their disks never fail.
@@ -80,7 +81,7 @@ class Machines:
     def tear_down(self) -> None:
         self._until_healed.close()
         self.kill(*self._processes)
-        self.links.close()
+        self._relays.close()
         self.shard.run("cluster", "down")
         for disk in self.disks.values():
             disk.close()

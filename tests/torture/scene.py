@@ -59,7 +59,7 @@ class Scene:
     def come_back(self, name: str) -> None:
         if self.machines.lives(name):
             self.driver.crash(name)
-        self.machines.links.mend((name, other) for other in [*self.driver.others(name), STRAY, ETCD])
+        self.machines.links.mend([(name, other) for other in [*self.driver.others(name), STRAY, ETCD]])
         self.machines.start(name)
         self.away = [other for other in self.away if other != name]
 

@@ -69,9 +69,9 @@ class Trial:
 
     @contextlib.contextmanager
     def audited(self) -> Iterator[None]:
-        """Makes the ledger, and audits it after the block. If it gets stuck, that is recorded instead."""
+        """Makes the ledger, and audits it after the block. Getting stuck after the making is recorded."""
+        self.create_ledger()
         try:
-            self.create_ledger()
             self.steps.begin("the load")
             yield
             self.steps.begin("the last audit")
