@@ -331,6 +331,16 @@ Result<WallTime> ArchiveIndex::time_before(Lsn position) {
   return WallTime();
 }
 
+Result<std::optional<Chunk>> ArchiveIndex::timed_chunk_by(Lsn position) {
+  Lsn before = position;
+  for (int seen = 0; seen < kChunksNearby && before > Lsn(); ++seen) {
+    auto chunk = TRY(covering(Lsn(before.offset() - 1)));
+    if (!chunk || (chunk->latest != WallTime() && chunk->usable_end <= position)) return chunk;
+    before = chunk->start;
+  }
+  return std::nullopt;
+}
+
 Lsn ArchiveIndex::indexed_from() const {
   Lsn from;
   for (const Stream& stream : streams_) {

@@ -80,6 +80,8 @@ class ArchiveIndex {
   [[nodiscard]] Result<std::vector<Lsn>> batch_starts(Lsn from, Lsn to);
   // The latest time in the last chunk before `position` that has one. Zero if there is none nearby.
   [[nodiscard]] Result<WallTime> time_before(Lsn position);
+  // The last chunk that has a time and ends by `position`, if there is one nearby.
+  [[nodiscard]] Result<std::optional<Chunk>> timed_chunk_by(Lsn position);
   // From here on all streams are indexed.
   [[nodiscard]] Lsn indexed_from() const;
 

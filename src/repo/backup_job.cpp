@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "repo/archive_index.h"
+#include "repo/known_damage.h"
 #include "repo/pulse.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -12,8 +13,6 @@
 
 namespace tideline::repo {
 namespace {
-
-constexpr int kRenewalsPerLease = 5;
 
 // Whether the same backup might succeed later, or on another node.
 bool is_passing(ErrorCode code) {
@@ -74,7 +73,8 @@ void BackupJob::run(const std::stop_token& shutdown) {
   if (for_good) {
     // The manifest may have landed after all; then it stands.
     const Outcome failed{.failure = cancelled_ ? "it was cancelled" : outcome.error().message};
-    outcome = folder.propose_failure(failed.failure).value_or(failed);
+    outcome = folder.give_up(failed.failure);
+    if (!outcome) outcome = folder.outcome().value_or(std::nullopt).value_or(failed);
   } else if (!outcome) {
     if (const auto decided = folder.outcome(); decided && *decided) outcome = **decided;
   }
@@ -117,7 +117,10 @@ Result<Outcome> BackupJob::attempt() {
   TRY(renew_lease(stop_));
   const Task keeper = start_task("backup-lease", [this](const auto& stop) { keep_lease(stop); });
   TRY(fault_point("backup.after_lease"));
+  const bool has_pieces = !TRY(folder_.stored_pieces(0)).empty();
   const auto earlier = TRY(folder_.plan());
+  // They were read before the start that a new plan would choose.
+  if (has_pieces && !earlier) return fail(ErrorCode::kConflict, "it was given up while its node was stalled");
   const BackupPlan plan = earlier ? *earlier : TRY(begin());
   TRY(fault_point("backup.after_plan"));
   const Outcome manifest = TRY(copy(plan));
@@ -160,7 +163,10 @@ Result<BackupPlan> BackupJob::make_plan() {
       .page_count = start.page_count,
       .slice_pages = std::clamp<std::uint64_t>(options_.piece_bytes / kPageBytes, 1, kMaxSlicePages)};
   if (!request_.incremental || newest == nullptr || !newest->restorable_on(start.history)) return plan;
-  const auto chain = whole_chain(*patient_, newest->id, stop_);
+  auto chain = whole_chain(*patient_, newest->id, stop_);
+  if (const Result<> sound = chain ? TRY(KnownDamage::read(*patient_, stop_)).spares(*chain) : Result<>();
+      !sound)
+    chain = fail(sound.error());
   if (!chain && is_about_contents(chain.error())) {
     report_warning("backup.parent_damaged", "backup {} will be a full one, since {}", request_.id,
                    chain.error().message);

@@ -6,11 +6,12 @@
 
 #include "repo/archive_index.h"
 #include "repo/claim.h"
+#include "repo/failed_backups.h"
+#include "repo/known_damage.h"
 #include "repo/landmarks.h"
 #include "repo/manifest.h"
 #include "repo/reader_lease.h"
 #include "repo/refill.h"
-#include "repo/restore.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -51,7 +52,12 @@ class Expirer {
         held && *held < expiry_.log_kept_from) {
       return fail(ErrorCode::kConflict, "a restore or a verification has just begun; try again");
     }
-    if (primary) spare_log(primary->members_need, "a replica");
+    if (primary) {
+      spare_log(primary->members_need, "a replica");
+    } else if (TRY(Tally::was_begun(repository_.store(), stop_))) {
+      spare_log(Lsn(), "the primary's pulse is missing, and so perhaps a replica");
+    }
+    TRY(fault_point("expire.before_log"));
     TRY(remove_log());
     TRY(fault_point("expire.after_log"));
     for (const std::string& id : doomed) TRY(remove_backup(id));
@@ -70,14 +76,20 @@ class Expirer {
 
  private:
   // A backup that has lost an object must not push out one that is whole.
-  Result<bool> counts(const BackupInfo& backup, const History& history) {
-    if (!backup.restorable_on(history)) return false;
-    const auto plan = plan_restore(repository_, {.lsn = backup.end, .backup = backup.id}, stop_);
-    if (!plan && (plan.error().code == ErrorCode::kCorrupt || plan.error().code == ErrorCode::kNotFound ||
-                  plan.error().code == ErrorCode::kInvalid)) {
+  Result<bool> counts(const BackupInfo& backup, ArchiveIndex& archive, const KnownDamage& damage) {
+    if (!backup.restorable_on(archive.history())) return false;
+    const auto whole = [&]() -> Result<> {
+      const std::vector<BackupLink> chain = TRY(trusted_chain(repository_, backup.id, stop_));
+      TRY(damage.spares(chain));
+      for (const BackupLink& link : chain) {
+        const auto contents = TRY(BackupFolder(repository_, link.id, stop_).contents());
+        if (contents.expired || !contents.has_plan) return fail(ErrorCode::kNotFound, "it has expired");
+      }
+      return archive.require(chain.back().plan.start.position, backup.end);
+    }();
+    if (!whole && (whole.error().code == ErrorCode::kCorrupt || whole.error().code == ErrorCode::kNotFound))
       return false;
-    }
-    TRY(plan);
+    TRY(whole);
     return true;
   }
 
@@ -94,21 +106,26 @@ class Expirer {
   // Makes a backup that lists as failed stay so: its node may only have been stalled. False if it won.
   Result<bool> fence(const std::string& id) {
     if (dry_run_) return true;
-    const auto standing = BackupFolder(repository_, id, stop_).propose_failure("its lease ran out");
-    return !TRY(standing).complete();
+    const BackupFolder folder(repository_, id, stop_);
+    const auto standing = folder.propose_failure(kLapsed);
+    if (!lacks_room(standing)) return !TRY(standing).complete();
+    for (const Piece& piece : TRY(folder.stored_pieces(0))) bytes_removed_ += piece.stored_bytes;
+    return !TRY(folder.give_up(kLapsed)).complete();
   }
 
-  // A lease from the future says nothing by itself, but a node that lives renews it.
-  Result<bool> runs_by_a_fast_clock(const std::string& id) {
-    const BackupFolder folder(repository_, id, stop_);
-    const auto before = TRY(folder.contents()).lease;
-    if (!before || before->until < wall_now()) return false;
-    for (const Instant deadline = now() + BackupOptions().lease; now() < deadline;) {
-      if (!sleep_for(200ms, stop_)) return fail(ErrorCode::kStopped, "stopped");
-      const auto lease = TRY(folder.contents()).lease;
-      if (!lease || lease->until != before->until) return true;
+  // What to keep was chosen from the first listing, so the second must bear it out.
+  static Result<> require_unchanged(const std::vector<BackupInfo>& earlier,
+                                    const std::vector<BackupInfo>& later) {
+    for (const BackupInfo& backup : earlier) {
+      if (backup.state != BackupState::kComplete && !backup.damaged) continue;
+      const auto same = std::ranges::find(later, backup.id, &BackupInfo::id);
+      if (same == later.end() || same->state != backup.state || same->damaged != backup.damaged ||
+          same->parent != backup.parent || same->start != backup.start) {
+        return fail(ErrorCode::kConflict, "backup {} changed while expiry looked at it; try again",
+                    backup.id);
+      }
     }
-    return false;
+    return {};
   }
 
   void spare_log(Lsn from, std::string_view user) {
@@ -120,16 +137,22 @@ class Expirer {
   // The window is a second condition, so that a clock which is ahead cannot empty the repository.
   Result<const BackupInfo*> oldest_to_keep(const std::vector<BackupInfo>& backups, const Keep& keep,
                                            WallTime window_start) {
-    const History history = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).history();
-    const BackupInfo* oldest = nullptr;
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
+    archive.distrust(damage.objects);
+    bool any_counts = false;
     std::size_t counted = 0;
     for (const BackupInfo& backup : std::views::reverse(backups)) {
-      if (!TRY(counts(backup, history))) continue;
-      oldest = &backup;
+      if (!TRY(counts(backup, archive, damage))) continue;
+      any_counts = true;
       if (!keep.window || backup.scheduled()) ++counted;
-      if (counted >= keep.backups && backup.started_at <= window_start) return oldest;
+      if (counted >= keep.backups && backup.started_at <= window_start) return &backup;
     }
-    return keep.window ? nullptr : oldest;
+    if (keep.window || !any_counts) return nullptr;
+    // There are fewer than were asked for, so none goes: a broken one may yet be put right.
+    return &*std::ranges::find_if(backups, [](const BackupInfo& backup) {
+      return backup.state == BackupState::kComplete || backup.damaged;
+    });
   }
 
   Result<> decide(const Keep& keep) {
@@ -147,18 +170,17 @@ class Expirer {
 
     // A backup that this second listing misses will see those that the first one showed. It then
     // starts after them, and builds on none that is older.
+    TRY(fault_point("expire.between_listings"));
     const std::vector<BackupInfo> backups = TRY(list_settled());
+    TRY(require_unchanged(earlier, backups));
+    const std::set<std::string> renewing = TRY(still_renewed(repository_, backups, stop_));
     std::set<std::string> needed;
     for (const BackupInfo& backup : backups) {
       listed_.insert(backup.id);
-      bool failed = backup.state == BackupState::kFailed && !backup.damaged;
-      if (failed && !backup.ended_at && TRY(runs_by_a_fast_clock(backup.id))) failed = false;
-      const Result<bool> fenced = failed && !backup.ended_at ? fence(backup.id) : true;
-      if (lacks_room(fenced)) {
-        failed = false;  // It stays until the next time, like one that runs.
-      } else if (!TRY(fenced)) {
+      const bool failed =
+          backup.state == BackupState::kFailed && !backup.damaged && !renewing.contains(backup.id);
+      if (failed && !backup.ended_at && !TRY(fence(backup.id)))
         return fail(ErrorCode::kConflict, "backup {} has just completed; try again", backup.id);
-      }
       if (failed || outdated.contains(backup.id)) continue;
       for (auto link = std::ranges::find(backups, backup.id, &BackupInfo::id);
            link != backups.end() && needed.insert(link->id).second;) {
@@ -176,16 +198,22 @@ class Expirer {
   }
 
   Result<bool> is_leftover(const std::string& id) {
-    const auto contents = TRY(BackupFolder(repository_, id, stop_).contents());
-    if (contents.expired) return held_ == Lsn::max();  // It may have been marked just as a reader began.
-    if (contents.lease || contents.has_plan) return false;
-    // Some servers go on listing a folder whose objects are all behind delete markers.
     const BackupFolder folder(repository_, id, stop_);
-    if (TRY(repository_.list(folder.path(), stop_)).objects.empty() &&
-        TRY(repository_.list(folder.key(BackupFolder::kPages), stop_)).objects.empty())
-      return false;
-    const Result<bool> fenced = fence(id);
-    return lacks_room(fenced) ? false : fenced;
+    const auto contents = TRY(folder.contents());
+    if (!contents.expired && (contents.lease || contents.has_plan)) return false;
+    if (!TRY(is_provably_own(folder))) return false;
+    if (contents.expired) return held_ == Lsn::max();  // It may have been marked just as a reader began.
+    return fence(id);
+  }
+
+  // An object's checksum covers the shard's id and its own key.
+  Result<bool> is_provably_own(const BackupFolder& folder) {
+    for (const auto& object : std::views::reverse(TRY(folder.own_objects()))) {
+      const auto read = repository_.get(object.name, stop_);
+      if (read) return true;
+      if (!is_about_contents(read.error())) return fail(read.error());
+    }
+    return false;
   }
 
   Result<> mark(const std::string& id) {
@@ -211,12 +239,10 @@ class Expirer {
   Result<> remove_backup(const std::string& id) {
     const BackupFolder folder(repository_, id, stop_);
     std::vector<std::string> keys;
-    for (const std::string& path : {folder.key(BackupFolder::kPages), folder.path()}) {
-      for (const auto& [name, bytes] : TRY(repository_.list(path, stop_)).objects) {
-        if (name == BackupFolder::kExpired) continue;
-        bytes_removed_ += bytes;
-        if (name != BackupFolder::kOutcome) keys.push_back(fmt::format("{}/{}", path, name));
-      }
+    for (const auto& [key, bytes] : TRY(folder.own_objects())) {
+      if (key == folder.key(BackupFolder::kExpired)) continue;
+      bytes_removed_ += bytes;
+      if (key != folder.key(BackupFolder::kOutcome)) keys.push_back(key);
     }
     TRY(remove_all(keys));
     TRY(remove_all({folder.key(BackupFolder::kOutcome)}));
@@ -226,7 +252,9 @@ class Expirer {
   Result<> remove_log() {
     ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
     // The chunks from the confirmed position on are what the archive's end is found by.
-    const Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
+    Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
+    // The last time that was logged before the cut is what shows that a later time is past it.
+    if (const auto timed = TRY(archive.timed_chunk_by(cut))) cut = timed->usable_end;
     if (const Result<> recorded = dry_run_ ? Result<>() : archive.record_expiry(cut); lacks_room(recorded)) {
       unrecorded_cut_ = cut;  // Only `backup verify` needs it, to tell expired log from lost log.
     } else {
@@ -239,7 +267,8 @@ class Expirer {
       if (!TRY(remove_chunks(archive, stream, cut)) || needed) continue;
       // In order of name, which puts the history last.
       for (const auto& object : TRY(repository_.list(stream.name.folder(), stop_)).objects) {
-        TRY(remove_all({stream.name.folder() + '/' + object.name}));
+        const std::string key = stream.name.folder() + '/' + object.name;
+        if (StreamName::parse_end(object.name) || key == stream.name.history_key()) TRY(remove_all({key}));
       }
     }
     const auto first_kept = TRY(archive.covering(cut == Lsn() ? cut : Lsn(cut.offset() - 1)));

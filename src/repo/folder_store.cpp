@@ -3,11 +3,13 @@
 #include "repo/folder_store.h"
 
 #include <charconv>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
 
 #include "base/ids.h"
+#include "repo/names.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -18,6 +20,8 @@ namespace {
 constexpr const char* kIncoming = "incoming";
 constexpr std::size_t kSmallFileBytes = 128 * kKiB;  // Not worth allocating beforehand.
 constexpr std::size_t kMaxRememberedFolders = 1024;
+constexpr std::size_t kUploadNonceBytes = 8;
+constexpr int kLooksAtAName = 3;  // One that stays listed and leads nowhere is a broken link.
 
 // A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
 // can walk away from. `work` must own all that it uses.
@@ -59,13 +63,14 @@ class Folder {
     TRY(fault_point("repo.store"));
     if (path_exists(root_ / kIncoming)) return {};
     if (path_exists(root_ / kIdentityKey)) return make_folder(kIncoming);
-    return fail(ErrorCode::kUnavailable, "{} holds no repository; is its disk mounted?", root_.string());
+    return unmounted();
   }
 
   Result<> put(const std::string& key, const Blob& contents, Pace pace) {
     TRY(fault_point("repo.store"));
     const Path temporary =
-        root_ / kIncoming / fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(8));
+        root_ / kIncoming /
+        fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(kUploadNonceBytes));
     auto stored = write(temporary, contents, pace);
     if (stored) stored = publish(temporary, key);
     if (stored) return fault_point("repo.store.after_put");
@@ -80,9 +85,12 @@ class Folder {
     const std::uint64_t size = TRY(file.size());
     if (size > kMaxObjectBytes) return fail(ErrorCode::kCorrupt, "{} is damaged: it is too large", key);
     into.resize(size);
-    if (TRY(file.read_at(0, into.padded_span())) != size) {
-      return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
-    }
+    const Result<> readable = fault_point("repo.store.read");
+    const Result<std::size_t> got = readable ? file.read_at(0, into.padded_span()) : fail(readable.error());
+    // Repository tells a bad sector from a disk that has gone.
+    if (!got && got.error().code == ErrorCode::kIo)
+      return fail(ErrorCode::kCorrupt, "{} is damaged: {}", key, got.error().message);
+    if (TRY(got) != size) return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
     return into;
   }
 
@@ -93,20 +101,31 @@ class Folder {
     return facts.has_value();
   }
 
+  // A name that cannot be found may have been replaced, or have gone with its disk. So the names are read
+  // again, until all of one reading have been examined.
   Result<Listing> list(const std::string& folder) {
     TRY(fault_point("repo.store"));
-    Listing listing;
-    for (std::string& name : TRY(names_in(root_ / folder))) {
-      if (folder.empty() && name == kIncoming) continue;
-      const Result<PathFacts> facts = examine(root_ / folder / name);
-      if (!facts && facts.error().code == ErrorCode::kNotFound) continue;
-      if (TRY(facts).folder) {
-        listing.folders.push_back(std::move(name));
-      } else {
-        listing.objects.push_back({std::move(name), facts->bytes});
+    std::map<std::string, PathFacts> examined;
+    std::map<std::string, int> misses;
+    while (true) {
+      Listing listing;
+      bool whole = true;
+      for (const std::string& name : TRY(names_in(root_ / folder))) {
+        if (folder.empty() && name == kIncoming) continue;
+        if (!examined.contains(name)) {
+          TRY(fault_point("repo.store.listed_name"));
+          const Result<PathFacts> facts = examine(root_ / folder / name);
+          if (!facts && facts.error().code == ErrorCode::kNotFound) {
+            if (++misses[name] < kLooksAtAName) whole = false;
+            continue;
+          }
+          examined[name] = TRY(facts);
+        }
+        const PathFacts& facts = examined[name];
+        facts.folder ? listing.folders.push_back(name) : listing.objects.push_back({name, facts.bytes});
       }
+      if (whole) return listing;
     }
-    return listing;
   }
 
   Result<std::uint64_t> remove(const std::vector<std::string>& keys) {
@@ -116,6 +135,10 @@ class Folder {
       TRY(remove_file(root_ / key));
       folders.insert(Path(key).parent_path());
     }
+    TRY(fault_point("repo.store.after_remove"));
+    // A file is absent from a disk that is not mounted, too.
+    if (!examine(root_ / kIncoming) && !examine(root_ / kIdentityKey)) return unmounted();
+    for (const std::string& key : keys) TRY(remove_file(root_ / key));
     for (Path folder : folders) {
       // As in S3, a folder goes with its last object.
       while (!folder.empty() && remove_empty_directory(root_ / folder)) folder = folder.parent_path();
@@ -128,13 +151,19 @@ class Folder {
   Result<> sweep(WallTime before) {
     for (const std::string& name : TRY(names_in(root_ / kIncoming))) {
       WallTime::rep began = 0;
-      if (std::from_chars(name.data(), name.data() + name.size(), began).ec != std::errc()) continue;
+      const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), began);
+      const std::string_view nonce(rest);
+      if (error != std::errc() || !nonce.starts_with('-') || !numbers_in<1>(nonce.substr(1))) continue;
       if (began < before.time_since_epoch().count()) TRY(remove_file(root_ / kIncoming / name));
     }
     return {};
   }
 
  private:
+  [[nodiscard]] std::unexpected<Error> unmounted() const {
+    return fail(ErrorCode::kUnavailable, "{} holds no repository; is its disk mounted?", root_.string());
+  }
+
   static Result<std::vector<std::string>> names_in(const Path& folder) {
     auto names = list_directory(folder);
     if (!names && names.error().code == ErrorCode::kNotFound) return {};

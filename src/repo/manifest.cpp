@@ -159,6 +159,57 @@ Result<Outcome> BackupFolder::propose_failure(std::string why) const {
   return propose(Outcome{.ended_at = wall_now(), .failure = std::move(why)});
 }
 
+Result<Outcome> BackupFolder::give_up(const std::string& why) const {
+  const auto lacks_room = [](const Result<Outcome>& stored) {
+    return !stored && stored.error().code == ErrorCode::kDiskFull;
+  };
+  Result<Outcome> standing = propose_failure(why);
+  if (!lacks_room(standing)) {
+    if (!TRY(standing).complete()) TRY(remove_pieces());
+    return standing;
+  }
+  // A manifest that lands from here on has no plan, and so does not count.
+  TRY(repository_.remove(key(kPlan), stop_));
+  if (auto won = TRY(outcome()); won && won->complete()) {
+    TRY(propose(won->plan));
+    return *std::move(won);
+  }
+  TRY(remove_pieces());
+  standing = propose_failure(why);
+  if (lacks_room(standing) || TRY(standing).complete())
+    return Outcome{.ended_at = wall_now(), .failure = why};
+  return standing;
+}
+
+Result<> BackupFolder::remove_pieces() const {
+  std::vector<std::string> keys;
+  for (const Piece& piece : TRY(stored_pieces(0))) keys.push_back(key(piece));
+  if (!keys.empty()) TRY(repository_.remove_all(keys, stop_));
+  return {};
+}
+
+bool BackupFolder::names_own_object(std::string_view key) {
+  const Path path(key);
+  const std::vector<std::string> parts(path.begin(), path.end());
+  if (parts.size() < 3 || parts[0] != kBackupsFolder || !check_backup_id(parts[1])) return false;
+  const std::string_view name = parts.back();
+  if (parts.size() > 3) return parts.size() == 4 && parts[2] == kPages && numbers_in<3>(name);
+  if (name.starts_with(kPieceListPrefix))
+    return numbers_in<1>(name.substr(kPieceListPrefix.size())).has_value();
+  return name == kPlan || name == kOutcome || name == kExpired || name == kExact || LeaseName::parse(name);
+}
+
+Result<std::vector<Listing::Object>> BackupFolder::own_objects() const {
+  std::vector<Listing::Object> objects;
+  for (const std::string& folder : {key(kPages), path_}) {
+    for (const auto& [name, bytes] : TRY(repository_.list(folder, stop_)).objects) {
+      std::string whole = fmt::format("{}/{}", folder, name);
+      if (names_own_object(whole)) objects.push_back({std::move(whole), bytes});
+    }
+  }
+  return objects;
+}
+
 Result<Outcome> BackupFolder::manifest() const {
   auto found = TRY(outcome());
   if (!found) return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(kOutcome));

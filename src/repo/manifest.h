@@ -22,6 +22,7 @@ namespace tideline::repo {
 
 inline constexpr const char* kBackupsFolder = "backups";
 inline constexpr std::uint64_t kMaxSlicePages = 8192;
+inline constexpr int kRenewalsPerLease = 5;
 inline constexpr std::uint64_t kAnyNumber = std::numeric_limits<std::uint64_t>::max();
 
 // A position, and the timeline of the record that ends there.
@@ -133,6 +134,14 @@ class BackupFolder {
   [[nodiscard]] Result<BackupPlan> propose(const BackupPlan& plan) const;
   [[nodiscard]] Result<Outcome> propose(const Outcome& outcome) const;
   [[nodiscard]] Result<Outcome> propose_failure(std::string why) const;
+  // The same, and removes the pieces if the failure stands. It needs no room.
+  [[nodiscard]] Result<Outcome> give_up(const std::string& why) const;
+
+  // Other programs may keep files under backups/ too. This goes by the name, for a key in any backup's
+  // folder.
+  [[nodiscard]] static bool names_own_object(std::string_view key);
+  // Those with such names, pieces first. Each name is a whole key.
+  [[nodiscard]] Result<std::vector<Listing::Object>> own_objects() const;
 
   // Sorted by slice.
   [[nodiscard]] Result<std::vector<Piece>> stored_pieces(std::uint64_t slice_count) const;
@@ -145,6 +154,7 @@ class BackupFolder {
   [[nodiscard]] Result<> remove_leases() const;
 
  private:
+  Result<> remove_pieces() const;
   template <class T>
   Result<std::optional<T>> read(std::string_view name) const;
   template <class T>

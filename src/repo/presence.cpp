@@ -37,6 +37,7 @@ Result<> Presence::beat(const std::stop_token& stop) {
   if (pulse_.saved <= history.entries().back().start)
     return fail(ErrorCode::kUnavailable, "nothing is saved");
   pulse_.members_need = primary_.members_need();
+  pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
   // What it has seen is no successor if its own shard still follows it afterwards.
@@ -46,7 +47,7 @@ Result<> Presence::beat(const std::stop_token& stop) {
     const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
     if (archive.history().newest().number < primary_.lossy_timeline) {
       // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
-      if (!watched_.empty()) return {};
+      if (others_run_) return {};
       TRY(claim(*repository_, history, stop));
       pulse_.admitted = true;
     }
@@ -54,6 +55,7 @@ Result<> Presence::beat(const std::stop_token& stop) {
 
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
+  for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
   if (std::exchange(in_conflict_, pulse_.in_conflict()) != pulse_.in_conflict() && in_conflict_) {
     report_error("archive.conflict", "another history of this shard uses {}; see `tideline status`",
                  repository_->url());
@@ -89,6 +91,7 @@ Result<bool> Presence::was_dismissed(Timeline timeline, const std::stop_token& s
 
 Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   Timeline rival;
+  silent_.clear();
   std::map<Timeline, Watched> watching;
   for (const Pulse& pulse : TRY(read_pulses(*repository_, stop))) {
     const Timeline timeline = pulse.timeline();
@@ -98,12 +101,15 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
     // A deposed primary may have had one pulse under way, but cannot have begun another.
     const bool is_rival = !may_be_predecessor(pulse) || seen.count > seen.first_count + 1;
     if (now() > seen.changed_at + pulse.silence() && (!is_rival || TRY(was_dismissed(timeline, stop)))) {
-      TRY(remove_pulses(*repository_, timeline, stop));
+      // Until this primary's own is stored, that pulse says what the replicas need.
+      silent_.push_back(timeline);
       continue;
     }
     if (is_rival) rival = timeline;
     watching.emplace(timeline, seen);
   }
+  others_run_ = !watching.empty();
+  for (const Timeline timeline : silent_) watching.emplace(timeline, watched_.at(timeline));
   watched_ = std::move(watching);
   return rival;
 }

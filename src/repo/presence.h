@@ -20,6 +20,7 @@ class Presence {
     std::function<Lsn()> members_need;
     // Succeeds only if the node still led its own shard at some time after the call began.
     std::function<Result<>(const std::stop_token&)> confirm_role;
+    std::function<Lsn()> archived;  // By its own archiver. Optional.
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -37,8 +38,7 @@ class Presence {
   Result<> beat(const std::stop_token& stop);
   [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
   [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
-  // Removes the pulses of predecessors and dismissed rivals that have fallen silent, and gives a rival if
-  // there is one.
+  // Gives a rival, if there is one.
   Result<Timeline> look_at_others(const std::stop_token& stop);
 
   const std::shared_ptr<Repository> repository_;
@@ -46,6 +46,8 @@ class Presence {
   Pulse pulse_;
   bool in_conflict_ = false;
   std::map<Timeline, Watched> watched_;
+  std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
+  bool others_run_ = false;
   Mutex mutex_;
   CondVar pulsed_;
   bool tally_due_ = false;  // Guarded by mutex_.

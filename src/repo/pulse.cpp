@@ -102,7 +102,7 @@ Bytes Pulse::encode() const {
   Bytes bytes;
   Encoder out(bytes);
   out.put_sized(history.encode()).put(count).put(interval).put(time).put(saved).put(members_need);
-  out.put(static_cast<std::uint8_t>(admitted)).put(rival);
+  out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived);
   return bytes;
 }
 
@@ -112,6 +112,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   History history = TRY(History::decode(in.get_sized()));
   Pulse pulse{std::move(history), in.get<std::uint64_t>(), in.get<Duration>(),          in.get<WallTime>(),
               in.get<Lsn>(),      in.get<Lsn>(),           in.get<std::uint8_t>() != 0, in.get<Timeline>()};
+  if (in.ok() && !in.finished()) pulse.archived = in.get<Lsn>();
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }

@@ -27,6 +27,7 @@ struct Pulse {
   Lsn members_need;       // The oldest log that a registered replica lacks.
   bool admitted = false;  // Whether its history may be archived here.
   Timeline rival;         // A primary that it saw while it knew that it still led. Zero if none.
+  Lsn archived;           // The repository held the log up to here. Zero if unknown.
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }

@@ -210,7 +210,10 @@ Result<const Codec*> Repository::codec(const std::stop_token& stop) {
 // An unmounted disk looks just like an empty one, so nothing counts as absent without this check.
 Result<> Repository::confirm_present(const std::stop_token& stop) {
   auto present = read_identity(stop);
-  if (!present && present.error().code == ErrorCode::kNotFound)
+  if (present) return {};
+  // Nor may damage to the identity pass for damage to the object that the caller asked for.
+  const std::lock_guard lock(shared_->mutex);
+  if (present.error().code == ErrorCode::kNotFound || (shared_->codec && is_about_contents(present.error())))
     present.error().code = ErrorCode::kUnavailable;
   return present;
 }
@@ -259,8 +262,14 @@ Result<> Repository::put(const std::string& key, ByteView contents, const std::s
 
 Result<> Repository::get(const std::string& key, Blob& contents, Blob& scratch, const std::stop_token& stop) {
   const Codec* format = TRY(codec(stop));
-  TRY(get_plain(key, scratch, stop));
-  return format->decode(key, scratch, contents);
+  const auto read = [&]() -> Result<> {
+    TRY(get_plain(key, scratch, stop));
+    return format->decode(key, scratch, contents);
+  };
+  if (auto first = read(); first || first.error().code != ErrorCode::kCorrupt) return first;
+  // It is damaged only if it reads so on both sides of a sound answer from the same place.
+  TRY(patiently(stop, [&] { return confirm_present(stop); }));
+  return read();
 }
 
 Result<> Repository::put_plain(const std::string& key, const Blob& contents, const std::stop_token& stop) {
@@ -291,11 +300,11 @@ Result<Listing> Repository::list(const std::string& folder, const std::stop_toke
                                  std::span<const std::string> shares) {
   TRY(codec(stop));
   return patiently(stop, [&]() -> Result<Listing> {
-    // Without a tally, only the identity tells the repository from its empty mount point.
-    const bool has_tally = shared_->tally->known() != 0;
+    // A disk may be away for just the time of one look.
+    const int looks = is_s3() && shared_->tally->known() != 0 ? 1 : 2;
     TRY(confirm_current(stop));
     Listing listing;
-    for (int look = 0; look < (has_tally ? 1 : 2); ++look) {
+    for (int look = 0; look < looks; ++look) {
       listing = TRY(store().list(folder, stop, shares));
       if (!listing.objects.empty() || !listing.folders.empty()) break;
       TRY(confirm_present(stop));

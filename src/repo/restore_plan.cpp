@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "repo/abandoned.h"
+#include "repo/end_witnesses.h"
 #include "repo/manifest.h"
 #include "repo/restore.h"
 #include "repo/verify_record.h"
@@ -15,12 +16,12 @@ constexpr std::uint64_t kSlicesInAQuickPlan = 4096;
 
 class Planner {
  public:
-  Planner(Repository& repository, const RestoreTarget& target, Planning planning,
-          std::vector<BackupInfo> backups, LogSearch log, std::stop_token stop)
+  Planner(Repository& repository, const RestoreTarget& target, Planning planning, EndWitnesses witnesses,
+          LogSearch log, std::stop_token stop)
       : repository_(repository),
         target_(target),
         quick_(planning == Planning::kQuick),
-        backups_(std::move(backups)),
+        witnesses_(std::move(witnesses)),
         log_(std::move(log)),
         stop_(std::move(stop)) {}
 
@@ -54,7 +55,7 @@ class Planner {
   Result<Lsn> resolve() {
     return target_.lsn             ? resolve_position(*target_.lsn)
            : target_.time          ? log_.end_of_time(*target_.time, hint_for(*target_.time))
-           : target_.name          ? log_.restore_point(*target_.name)
+           : target_.name          ? resolve_name(*target_.name)
            : target_.before_commit ? resolve_commit(*target_.before_commit)
                                    : resolve_end();
   }
@@ -101,6 +102,20 @@ class Planner {
     return other.fork < position && position <= other.log.end();
   }
 
+  Result<> confirm_end(Lsn end) const {
+    const Result<> confirmed = target_.timeline.number == 0 ? witnesses_.confirm_newest(archive_, end)
+                                                            : witnesses_.confirm_end(archive_, end);
+    if (confirmed) return {};
+    return fail(ErrorCode::kCorrupt, "{}. Put it back, or restore what is left with --to-lsn {}",
+                confirmed.error().message, end);
+  }
+
+  // Lost log may have used the name too.
+  Result<Lsn> resolve_name(const std::string& name) {
+    TRY(confirm_end(end_));
+    return log_.restore_point(name);
+  }
+
   Result<Lsn> resolve_end() {
     // A complete backup proves that the archive once reached its end mark.
     Lsn end = end_;
@@ -108,6 +123,7 @@ class Planner {
       if (usable(backup)) end = std::max(end, backup.end);
     }
     TRY(archive_.require(end_, end));
+    TRY(confirm_end(end));
     if (const auto stray = TRY(archive_.at_or_after(end))) {
       plan_.warnings.push_back(
           fmt::format("the log from {} to {} was still being uploaded, so what lies "
@@ -221,7 +237,8 @@ class Planner {
   Repository& repository_;
   const RestoreTarget& target_;
   const bool quick_;
-  const std::vector<BackupInfo> backups_;
+  const EndWitnesses witnesses_;
+  const std::vector<BackupInfo>& backups_ = witnesses_.backups;
   LogSearch log_;
   ArchiveIndex& archive_ = log_.archive();
   const Lsn end_ = log_.end();
@@ -250,9 +267,8 @@ Result<RestorePlan> plan_restore(Repository& repository, const RestoreTarget& ta
   if (target.name) TRY(check_restore_point_name(*target.name));
   if (!target.backup.empty()) TRY(check_backup_id(target.backup));
   TRY(repository.connect(stop));
-  // Backups first: the archive then reaches the end mark of each.
-  std::vector<BackupInfo> backups = TRY(list_backups(repository, stop));
-  return Planner(repository, target, planning, std::move(backups),
+  EndWitnesses witnesses = TRY(EndWitnesses::read(repository, stop));
+  return Planner(repository, target, planning, std::move(witnesses),
                  TRY(LogSearch::open(repository, target.timeline, stop)), stop)
       .run();
 }

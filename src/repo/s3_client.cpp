@@ -29,6 +29,20 @@ std::string percent_encode(std::string_view text, std::string_view kept) {
   return encoded;
 }
 
+// As from a load balancer that has no server behind it.
+std::unexpected<Error> not_from_s3(long status) {
+  return fail(ErrorCode::kUnavailable, "HTTP {}, in an answer that is not S3's; check s3_endpoint", status);
+}
+
+// Whether a success has the form that S3 gives it. The store checks those that are XML.
+bool has_form_of_s3(const S3Request& request, const S3Answer& answer, std::string_view content_type,
+                    ByteView reply) {
+  const std::string_view method = request.method;
+  if (request.key.empty() || method == "POST") return true;
+  if (method == "GET") return !answer.etag.empty() && !content_type.starts_with("text/html");
+  return reply.empty() && (method == "DELETE" || !answer.etag.empty());
+}
+
 // Nothing for success. kUnavailable is worth another attempt.
 Result<> judge(long status, const S3Request& request, ByteView reply) {
   pugi::xml_document document;
@@ -51,6 +65,7 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
                        status == 409 || status == 429 || name == "RequestTimeout" || name == "BadDigest" ||
                        name == "IncompleteBody" || name.ends_with("Mismatch") || name == "NoSuchUpload";
   if (passing) return fail(ErrorCode::kUnavailable, "{}", said);
+  if (!error && status != 405 && status != 501) return not_from_s3(status);
   return fail(ErrorCode::kInvalid, "{}; check s3_endpoint and s3_region", said);
 }
 
@@ -218,7 +233,11 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     TRY(fault_point("repo.s3.request"));
     const long status = TRY(connection->exchange(url, request, options_, key, retrying, reply, stop));
     TRY(judge(status, request, reply.view()));
-    return S3Answer{connection->header("ETag"), connection->header("x-amz-delete-marker") == "true"};
+    S3Answer answer{connection->header("ETag"), connection->header("x-amz-checksum-crc32c"),
+                    connection->header("x-amz-delete-marker") == "true"};
+    if (!has_form_of_s3(request, answer, connection->header("Content-Type"), reply.view()))
+      return not_from_s3(status);
+    return answer;
   };
   const auto attempt = [&]() -> Result<S3Answer> {
     const S3Key key = TRY(credentials_.current(stop));

@@ -24,6 +24,7 @@ struct S3Request {
 
 struct S3Answer {
   std::string etag;
+  std::string crc32c;  // Of what it has stored, if it says.
   bool left_delete_marker = false;
 };
 

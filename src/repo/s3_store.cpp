@@ -1,5 +1,7 @@
 #include "repo/s3_store.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <pugixml.hpp>
 #include <set>
@@ -25,10 +27,29 @@ struct Version {
   std::uint64_t bytes = 0;
 };
 
+std::unexpected<Error> cut_short() {
+  return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
+}
+
 std::string text_of(const pugi::xml_document& document) {
   std::ostringstream text;
   document.save(text, "", pugi::format_raw);
   return text.str();
+}
+
+// A server that knows no checksums gives the MD5 as the tag, unless it encrypts.
+bool vouches_for(const S3Answer& answer, ByteView contents) {
+  if (!answer.crc32c.empty()) return answer.crc32c == crc32c_text(contents);
+  std::string digits;
+  for (const char byte : md5(contents)) digits += fmt::format("{:02x}", static_cast<unsigned char>(byte));
+  return answer.etag.contains(digits);
+}
+
+// Only pieces and chunks are large enough to go up in parts.
+bool is_own_upload(const std::string& key) {
+  static const RE2 kOwn(R"(backups/[^/]+/pages/[0-9a-f]{16}(-[0-9a-f]{16}){2})"
+                        R"(|log/[0-9a-f-]{67}/[0-9a-f]{16}/[0-9a-f-]{84})");
+  return RE2::FullMatch(key, kOwn);
 }
 
 class S3Store final : public Store {
@@ -42,7 +63,14 @@ class S3Store final : public Store {
   Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
                        Pace /*pace*/) override {
     if (contents.size() > part_bytes_) return put_in_parts(prefix_ + key, contents.view(), stop);
-    return call({"PUT", prefix_ + key, {}, contents.view(), true}, stop);
+    Blob reply;
+    const S3Answer answer =
+        TRY(client_->send({"PUT", prefix_ + key, {}, contents.view(), true}, reply, stop));
+    if (vouches_for(answer, contents.view())) return {};
+    const Result<> found = get(key, reply, stop);
+    if (!found && found.error().code != ErrorCode::kNotFound) return found;
+    if (found && reply.view() == contents.view()) return {};
+    return fail(ErrorCode::kUnavailable, "{} was accepted, but not stored; check s3_endpoint", key);
   }
 
   Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
@@ -95,7 +123,7 @@ class S3Store final : public Store {
     for (const pugi::xml_node upload : TRY(uploads).children("Upload")) {
       const std::string key = upload.child_value("Key");
       // Other programs may upload under the same prefix, above all when it is the bucket's top.
-      const bool ours = key.starts_with(prefix_ + "log/") || key.starts_with(prefix_ + "backups/");
+      const bool ours = key.starts_with(prefix_) && is_own_upload(key.substr(prefix_.size()));
       if (!ours || upload.child_value("Initiated") >= format_time(before)) continue;
       (void)call({"DELETE", key, {{"uploadId", upload.child_value("UploadId")}}}, stop);
     }
@@ -130,9 +158,8 @@ class S3Store final : public Store {
       }
       const std::string token = page.child_value("NextContinuationToken");
       more = page.child("IsTruncated").text().as_bool(!token.empty());
-      if (std::exchange(request.query["continuation-token"], token) == token && more) {
-        return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
-      }
+      if (std::exchange(request.query["continuation-token"], token) == token && more) return cut_short();
+      if (more && token.empty()) return cut_short();
     }
     return listing;
   }
@@ -222,7 +249,10 @@ class S3Store final : public Store {
         if (kind == "Version" && !entry.child("IsLatest").text().as_bool()) contents.push_back(version);
       }
       const std::string next = page->child_value("NextKeyMarker");
-      more = page->child("IsTruncated").text().as_bool() && !next.empty() && next <= last;
+      const bool cut = page->child("IsTruncated").text().as_bool(!next.empty());
+      // Removing the markers of versions that were not listed would bring those back.
+      if (cut && next.empty()) return cut_short();
+      more = cut && next <= last;
       request.query["key-marker"] = next;
       request.query["version-id-marker"] = page->child_value("NextVersionIdMarker");
     }

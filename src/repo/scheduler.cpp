@@ -5,7 +5,9 @@
 #include <set>
 
 #include "base/logging.h"
+#include "repo/claim.h"
 #include "repo/expire.h"
+#include "repo/failed_backups.h"
 #include "repo/names.h"
 #include "runtime/backoff.h"
 #include "runtime/task.h"
@@ -81,6 +83,10 @@ class PrimaryScheduler final : public Scheduler {
         return fail(ErrorCode::kUnavailable, "backup {} is interrupted: {}", request.id, progress.failure);
       }
       complete = progress.phase == BackupProgress::Phase::kComplete;
+      // It may have failed for lack of room, which the archive needs too. A copy of the shard removes
+      // nothing.
+      if (!complete && sole_pulse(*repository_, stop))
+        (void)remove_pieces_of_failed_backups(*repository_, stop);
     }
     if (const auto keep = complete ? TRY(policy_.retention(stop)) : std::nullopt) {
       const Expiry expiry = TRY(expire(*repository_, *keep, false, stop));

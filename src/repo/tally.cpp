@@ -84,6 +84,10 @@ Result<bool> Tally::advance(Store& store, const std::stop_token& stop) {
   return true;
 }
 
+Result<bool> Tally::was_begun(Store& store, const std::stop_token& stop) {
+  return TRY(count_in(store, stop)) != 0;
+}
+
 Result<> Tally::adopt(Store& store, const std::stop_token& stop) { return note(store, kAdoptedKey, stop); }
 
 }  // namespace tideline::repo

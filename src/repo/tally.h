@@ -27,6 +27,8 @@ class Tally {
   [[nodiscard]] Result<bool> is_current(Store& store, const std::stop_token& stop);
   // For the primary, from one task. False if the place is stale.
   [[nodiscard]] Result<bool> advance(Store& store, const std::stop_token& stop);
+  // Whether a primary has ever counted there. It has then left a pulse too.
+  [[nodiscard]] static Result<bool> was_begun(Store& store, const std::stop_token& stop);
   // An operator's word that this place is the repository, whatever it lacks. The next advance() uses it up.
   [[nodiscard]] static Result<> adopt(Store& store, const std::stop_token& stop);
 

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "repo/archive_index.h"
+#include "repo/end_witnesses.h"
 #include "repo/incremental_check.h"
 #include "repo/manifest.h"
 #include "repo/reader_lease.h"
@@ -68,15 +69,27 @@ class Verifier {
     return {};
   }
 
+  Result<Listing> list_own(const std::string& folder) {
+    Listing listing = TRY(repository_->list(folder, stop_));
+    if (!folder.starts_with(kBackupsFolder)) return listing;
+    std::erase_if(listing.objects, [&](const Listing::Object& object) {
+      return !BackupFolder::names_own_object(folder + '/' + object.name);
+    });
+    std::erase_if(listing.folders, [&](const std::string& name) {
+      return folder != kBackupsFolder && name != BackupFolder::kPages;
+    });
+    return listing;
+  }
+
   Result<> read_every_object() {
     std::vector<std::string> folders = {kLogFolder, kBackupsFolder, kReportsFolder};
     for (std::size_t i = 0; i < folders.size(); ++i) {
-      const Listing listing = TRY(repository_->list(folders[i], stop_));
+      const Listing listing = TRY(list_own(folders[i]));
       for (const auto& object : listing.objects) progress_.total += object.bytes;
       for (const std::string& name : listing.folders) folders.push_back(folders[i] + '/' + name);
     }
     for (const std::string& folder : folders) {
-      const Listing listing = TRY(repository_->list(folder, stop_));
+      const Listing listing = TRY(list_own(folder));
       const std::size_t threads = std::min({listing.objects.size(), cpu_count(), kMaxThreads});
       std::atomic<std::size_t> next = 0;
       TRY(parallel_for("verify", threads, threads, [&](std::size_t) -> Result<> {
@@ -121,7 +134,8 @@ class Verifier {
   }
 
   Result<> check_structure() {
-    const std::vector<BackupInfo> backups = TRY(list_backups(*repository_, stop_));
+    const EndWitnesses witnesses = TRY(EndWitnesses::read(*repository_, stop_));
+    const std::vector<BackupInfo>& backups = witnesses.backups;
     ArchiveIndex archive = TRY(open_archive());
     Lsn to = TRY(archive.end());
     const auto& streams = archive.streams();
@@ -136,15 +150,23 @@ class Verifier {
       from = std::min(from, backup.start.value_or(Lsn()));
       to = std::max(to, backup.end);
     }
+    TRY(note(request_.target.timeline.number == 0 ? witnesses.confirm_newest(archive, to)
+                                                  : witnesses.confirm_end(archive, to)));
+    TRY(fault_point("verify.before_log"));
+    // An expiry that looked for readers just before this one began may only now be taking its log.
+    const auto note_unless_expired = [&](const Result<>& found, Lsn until) -> Result<> {
+      return found || until <= TRY(archive.expired_before()) ? Result<>() : note(found);
+    };
     for (const ArchiveIndex::Stream& stream : streams) {
-      if (stream.usable_end > from && !TRY(archive.batches(stream)).empty()) {
-        TRY(note(repository_->get(stream.name.history_key(), stop_)));
-      }
+      if (stream.usable_end <= from || TRY(archive.batches(stream)).empty()) continue;
+      const auto history = repository_->get(stream.name.history_key(), stop_);
+      TRY(note_unless_expired(history ? Result<>() : fail(history.error()), stream.usable_end));
     }
     while ((from = TRY(archive.reach(from, to))) < to) {
-      TRY(note(archive.require(from, to)));
       const auto next = TRY(archive.at_or_after(from));
-      from = next ? next->start : to;
+      const Lsn resumes = next ? next->start : to;
+      TRY(note_unless_expired(archive.require(from, to), resumes));
+      from = resumes;
     }
     return {};
   }

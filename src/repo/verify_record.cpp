@@ -91,7 +91,8 @@ Result<std::vector<Finding>> read_findings(Repository& repository, const std::st
     Blob contents;
     const auto read = repository.get_plain(key, contents, stop);
     if (!read && read.error().code == ErrorCode::kNotFound) continue;
-    if (read || read.error().code != ErrorCode::kIo) TRY(read);  // Else it is another user's.
+    // Else it is damaged, or another user's.
+    if (read || (read.error().code != ErrorCode::kIo && read.error().code != ErrorCode::kCorrupt)) TRY(read);
     findings.push_back({key, fmt::format("{}/{}.txt", kReportsFolder, name.substr(0, name.rfind('-'))),
                         decode_failed(contents.view())});
   }

@@ -90,8 +90,6 @@ def test_expiry_works_at_the_quota_and_removes_many_objects_at_once(bucket, new_
         shard.run("restore-point", number)
     pay_and_back_up(shard, 100, 101)
     shard.run("cluster", "stop", "n1")
-    for key in [key for key in bucket.objects if "/pulses/" in key]:
-        del bucket.objects[key]
     bucket.full = True
     bucket.requests.clear()
     expiry = shard.json("backup", "expire", "--keep", 1)

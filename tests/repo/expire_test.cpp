@@ -14,20 +14,6 @@ namespace {
 
 using testing::ElementsAre;
 
-std::vector<std::string> ids_of(const std::vector<BackupInfo>& backups) {
-  std::vector<std::string> ids(backups.size());
-  std::ranges::transform(backups, ids.begin(), &BackupInfo::id);
-  return ids;
-}
-
-void take(Shard& shard, const std::string& id, bool incremental = false) {
-  for (int i = 0; i < 3; ++i) {
-    shard.commit_many(20);
-    shard.archive_all();
-  }
-  shard.back_up({.id = id, .incremental = incremental});
-}
-
 void expect_complete_backups_restore(Shard& shard) {
   const Lsn end = shard.archive_all();
   for (const BackupInfo& backup : must(list_backups(*shard.repository, {}))) {
@@ -73,14 +59,14 @@ TEST(Expire, MakesRoomInAFullRepository) {
       return path_exists(shard.root() / "backups/old") ? fail(ErrorCode::kDiskFull, "full") : Result<>();
     });
     const Expiry expiry = must(expire(*shard.repository, 1, false, {}));
-    EXPECT_THAT(ids_of(expiry.removed), ElementsAre("old", "old-child", "failed"));
+    EXPECT_THAT(ids_of(expiry.removed),
+                testing::UnorderedElementsAre("old", "old-child", "failed", "stalled"));
     EXPECT_GT(expiry.log_objects_removed, 0);
   }
-  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("new", "stalled"));
+  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("new"));
   Progress progress;
   const VerifyRequest request{.work_dir = shard.dir.path() / "copy"};
   EXPECT_THAT(must(verify(shard.repository, request, progress, {})).problems, ElementsAre());
-  EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre("stalled"));
 }
 
 TEST(Expire, TakesNoLogWithoutABackup) {
@@ -126,7 +112,7 @@ TEST(Expire, HonoursARunningBackupsLease) {
 TEST(Expire, AStalledBackupThatItRemovedNeverCompletes) {
   Shard shard;
   take(shard, "kept");
-  const auto runner = shard.runner_on(shard.first, {.lease = 40s});
+  const auto runner = shard.runner_on(shard.first, {.lease = 1h});  // So it is not renewed meanwhile.
   const Gate stall("backup.before_manifest");
   must(runner->start({.id = "stalled"}));
   stall.await_visitor();

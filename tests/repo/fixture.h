@@ -237,4 +237,19 @@ class Shard {
   std::map<Lsn, PageSums> states_;
 };
 
+inline std::vector<std::string> ids_of(const std::vector<BackupInfo>& backups) {
+  std::vector<std::string> ids(backups.size());
+  std::ranges::transform(backups, ids.begin(), &BackupInfo::id);
+  return ids;
+}
+
+// A backup, after some chunks of log.
+inline void take(Shard& shard, const std::string& id, bool incremental = false) {
+  for (int i = 0; i < 3; ++i) {
+    shard.commit_many(20);
+    shard.archive_all();
+  }
+  shard.back_up({.id = id, .incremental = incremental});
+}
+
 }  // namespace tideline::repo

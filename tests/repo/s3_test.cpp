@@ -52,9 +52,15 @@ class ScriptedServer {
   std::jthread thread_;
 };
 
-std::string reply(int status, std::string_view body, std::size_t missing_bytes = 0) {
-  return fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", status,
-                     body.size() + missing_bytes, body);
+std::string reply(int status, std::string_view body, std::size_t missing_bytes = 0,
+                  std::string_view headers = "ETag: \"tag\"\r\n") {
+  return fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n{}\r\n{}", status,
+                     body.size() + missing_bytes, headers, body);
+}
+
+std::string receipt_for(ByteView contents) {
+  return reply(200, "", 0,
+               fmt::format("ETag: \"tag\"\r\nx-amz-checksum-crc32c: {}\r\n", crc32c_text(contents)));
 }
 
 TEST(S3, RetriesOverloadABrokenReplyAndSilence) {
@@ -72,10 +78,45 @@ TEST(S3, NeverTakesAFailureForAbsence) {
   const auto store = server.store(1);
   Blob blob;
   EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kUnavailable));
-  EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kInvalid));
+  EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kUnavailable));
   EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kDenied));
   EXPECT_TRUE(fails_with(store->list("", {}), ErrorCode::kUnavailable));
   EXPECT_TRUE(fails_with(store->list("", {}), ErrorCode::kUnavailable));
+}
+
+TEST(S3, TakesNoStrangersPageForSuccess) {
+  const std::string page =
+      reply(200, "<html>Back soon</html>", 0, "ETag: \"page\"\r\nContent-Type: text/html\r\n");
+  const std::string blank = reply(200, "", 0, "");
+  const ScriptedServer server({page, blank, page, blank, page});
+  const auto store = server.store(1);
+  Blob blob;
+  for (int i = 0; i < 2; ++i)
+    EXPECT_TRUE(fails_with(store->put("key", Blob("x"), {}), ErrorCode::kUnavailable));
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(fails_with(store->get("key", blob, {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(store->remove("key", {}), ErrorCode::kUnavailable));
+}
+
+TEST(S3, AnObjectIsStoredOnlyWhenTheServerVouchesForItsBytes) {
+  const std::string by_md5 = reply(200, "", 0, "ETag: \"9dd4e461268c8034f5c8564e155c67a6\"\r\n");
+  const ScriptedServer server({receipt_for("x"), by_md5, reply(200, ""), reply(200, "x"), receipt_for("y"),
+                               reply(200, "y"), reply(200, ""),
+                               reply(404, "<Error><Code>NoSuchKey</Code></Error>")});
+  const auto store = server.store(1);
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(store->put("key", Blob("x"), {}));
+  for (int i = 0; i < 2; ++i)
+    EXPECT_TRUE(fails_with(store->put("key", Blob("x"), {}), ErrorCode::kUnavailable));
+}
+
+TEST(S3, KeepsDeleteMarkersWhenAListingOfVersionsIsCut) {
+  const ScriptedServer server(
+      {reply(204, "", 0, "x-amz-delete-marker: true\r\n"),
+       reply(200,
+             "<ListVersionsResult><IsTruncated>true</IsTruncated><DeleteMarker><Key>key"
+             "</Key><VersionId>2</VersionId></DeleteMarker></ListVersionsResult>"),
+       reply(200, "<DeleteResult/>")});
+  EXPECT_TRUE(fails_with(server.store(1)->remove("key", {}), ErrorCode::kUnavailable));
+  EXPECT_EQ(server.requests, 2);
 }
 
 TEST(S3, FollowsAListingThroughEmptyPages) {
@@ -91,7 +132,8 @@ TEST(S3, FollowsAListingThroughEmptyPages) {
 
 TEST(S3, SweepsOnlyItsOwnUploads) {
   std::string uploads;
-  for (const char* key : {"videos/holiday", "backups/b/pages/0"}) {
+  for (const char* key : {"videos/holiday", "backups/b/pages/0",
+                          "backups/b/pages/0000000000000000-0000000000000001-0000000000000002"}) {
     uploads +=
         fmt::format("<Upload><Key>{}</Key><UploadId>1</UploadId><Initiated>2001</Initiated></Upload>", key);
   }
@@ -238,7 +280,9 @@ TEST(S3, UnderObjectLockNothingPilesUpInOneFolder) {
 TEST(S3, RefusesToWriteToAServerThatOverwrites) {
   const Shard shard;
   const std::string identity = reply(200, must(read_file(shard.root() / "repository")));
-  const ScriptedServer server({identity, reply(503, ""), identity, reply(200, ""), identity, reply(412, "")});
+  const ScriptedServer server({identity, reply(503, ""), identity,
+                               receipt_for(must(read_file(shard.root() / "repository"))), identity,
+                               reply(412, "")});
   const auto repository = must(Repository::open(server.place(1)));
   EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnavailable));
   EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnsupported));

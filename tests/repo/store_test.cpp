@@ -145,9 +145,10 @@ TEST(FolderStore, SweepsOnlyOldLeftovers) {
   const ScratchDir dir;
   const auto store = must(Store::open({.url = dir.path()}));
   must(store->create({}));
-  for (const char* name : {"100-a", "300-b"}) must(replace_file(dir.path() / "incoming" / name, "x"));
+  for (const char* name : {"100-000000000000000a", "300-000000000000000b"})
+    must(replace_file(dir.path() / "incoming" / name, "x"));
   must(store->sweep(WallTime(200us), {}));
-  EXPECT_THAT(keys_in(dir.path()), ElementsAre("incoming/300-b"));
+  EXPECT_THAT(keys_in(dir.path()), ElementsAre("incoming/300-000000000000000b"));
 }
 
 // The disk goes at each step of connecting in turn, and leaves its mount point or nothing.

@@ -72,6 +72,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         time.sleep(max(0, began + takes - time.monotonic()))
         self.send_response(status)
         self.send_header("Content-Length", len(reply))
+        if status == 200 and kind in ("GET", "PUT"):
+            self.send_header("ETag", '"tag"')
+        if status == 200 and kind == "PUT":
+            self.send_header("x-amz-checksum-crc32c", self.headers["x-amz-checksum-crc32c"])
         self.end_headers()
         self.wfile.write(reply)
 
@@ -100,6 +104,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         keys = re.findall("<Key>(.*?)</Key>", body.decode()) if kind == "POST" else [key]
         for each in keys:
             server.objects.pop(each, None)
+        if kind == "DELETE":
+            return 204, b""
         deleted = "".join(f"<Deleted><Key>{each}</Key></Deleted>" for each in keys)
         return 200, f"<DeleteResult>{deleted}</DeleteResult>".encode()
 

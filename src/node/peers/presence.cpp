@@ -4,7 +4,8 @@
 
 namespace tideline {
 
-std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, LogSender& sender) {
+std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, LogSender& sender,
+                                               const ArchiveDuty& archiver) {
   Log& log = storage.log();
   const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
   repo::Presence::Primary primary{
@@ -19,7 +20,8 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
       .confirm_role =
           [&sender, interval](const std::stop_token& stop) {
             return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
-          }};
+          },
+      .archived = [&archiver] { return archiver.status().archived; }};
   return std::make_unique<repo::Presence>(links.repository, std::move(primary));
 }
 

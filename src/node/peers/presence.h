@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "node/duties/archive_duty.h"
 #include "node/links.h"
 #include "node/storage.h"
 #include "replication/sender.h"
@@ -9,8 +10,8 @@
 
 namespace tideline {
 
-// For a primary whose timeline is recorded. Destroy it before `sender`.
+// For a primary whose timeline is recorded. Destroy it before `sender` and `archiver`.
 [[nodiscard]] std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links,
-                                                             LogSender& sender);
+                                                             LogSender& sender, const ArchiveDuty& archiver);
 
 }  // namespace tideline

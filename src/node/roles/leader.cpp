@@ -83,7 +83,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
     const bool is_new = !storage_.knows_of_archive() && (first_primary || log.start() == Lsn());
     using enum repo::Archiver::IfAbsent;
     archiver_ = std::make_unique<ArchiveDuty>(storage_, links_, *sender_, is_new ? kCreate : kWait);
-    presence_ = start_presence(storage_, links_, *sender_);
+    presence_ = start_presence(storage_, links_, *sender_, *archiver_);
   }
   const std::string reason =
       fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);

@@ -1,0 +1,300 @@
+// Nothing is deleted, or called absent or damaged, on one doubtful answer.
+#include <gmock/gmock.h>
+
+#include "repo/expire.h"
+#include "repo/fixture.h"
+#include "repo/manifest.h"
+#include "repo/verify.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+void write_file(const Path& path, ByteView contents) {
+  must(make_directories(path.parent_path()));
+  must(replace_file(path, contents));
+}
+
+void turn_a_bit(const Path& path) {
+  Bytes bytes = must(read_file(path));
+  bytes[bytes.size() / 2] ^= 1;
+  write_file(path, bytes);
+}
+
+VerifyReport verify_all(const Shard& shard) {
+  Progress progress;
+  return must(verify(shard.repository, {.work_dir = shard.dir.path() / "copy"}, progress, {}));
+}
+
+class Remount : public testing::Test {
+ protected:
+  Remount() {
+    must(repository->create({}));
+    for (const char* key : {"a/1", "a/2", "a/3"}) must(repository->put(key, "x", {}));
+  }
+
+  ScratchDir dir;
+  const Path root = dir.path() / "repo";
+  const Path away = dir.path() / "away";
+  std::shared_ptr<Repository> repository = must(Repository::open({.url = root, .shard_id = "shard"}));
+};
+
+TEST_F(Remount, DoesNotShortenAListing) {
+  int visits = 0;
+  const ArmedFault remount("repo.store.listed_name", [&]() -> Result<> {
+    ++visits;
+    return visits == 2 ? rename_file(root, away) : visits == 3 ? rename_file(away, root) : Result<>();
+  });
+  EXPECT_EQ(must(repository->list("a", {})).objects.size(), 3);
+}
+
+TEST_F(Remount, DoesNotPassForARemoval) {
+  must(rename_file(root, away));
+  EXPECT_TRUE(fails_with(repository->remove("a/1", {}), ErrorCode::kUnavailable));
+  const ArmedFault back("repo.store.after_remove", [&] { return rename_file(away, root); });
+  must(repository->remove("a/1", {}));
+  EXPECT_FALSE(path_exists(root / "a/1"));
+}
+
+TEST(Proof, OneBadReadIsNoDamage) {
+  Shard shard;
+  shard.archiver.reset();
+  must(shard.repository->put("key", "x", {}));
+  int reads = 0;
+  const ArmedFault once("repo.store.read", [&]() -> Result<> {
+    return ++reads == 1 ? fail(ErrorCode::kIo, "EIO") : Result<>();
+  });
+  EXPECT_EQ(must(shard.repository->get("key", {})), "x");
+  const ArmedFault always = failing("repo.store.read", ErrorCode::kIo);
+  EXPECT_TRUE(fails_with(shard.repository->get("key", {}), ErrorCode::kUnavailable));
+}
+
+TEST(Proof, AnUnreadableObjectIsDamaged) {
+  Shard shard;
+  shard.archiver.reset();
+  must(shard.repository->put("key", "x", {}));
+  int reads = 0;  // The second is of the identity.
+  const ArmedFault sector("repo.store.read", [&]() -> Result<> {
+    return ++reads != 2 ? fail(ErrorCode::kIo, "EIO") : Result<>();
+  });
+  EXPECT_TRUE(fails_with(shard.repository->get("key", {}), ErrorCode::kCorrupt));
+}
+
+TEST(Proof, ExpiryStopsIfItsTwoListingsDisagree) {
+  Shard shard;
+  take(shard, "full");
+  take(shard, "child", true);
+  const Path child = shard.root() / "backups/child";
+  {
+    const ArmedFault hide("expire.between_listings",
+                          [&] { return rename_file(child, shard.dir.path() / "away"); });
+    EXPECT_TRUE(fails_with(expire(*shard.repository, 1, false, {}), ErrorCode::kConflict));
+  }
+  must(rename_file(shard.dir.path() / "away", child));
+  EXPECT_TRUE(shard.restores({.backup = "child"}, shard.archive_all()));
+}
+
+TEST(Proof, ExpiryKeepsAllWhileFewerCountThanWereAskedFor) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "new");
+  const Path piece = shard.root() / keys_in(shard.root(), "old/pages").at(0);
+  must(rename_file(piece, shard.dir.path() / "away"));
+  EXPECT_THAT(must(expire(*shard.repository, 2, false, {})).removed, IsEmpty());
+  must(rename_file(shard.dir.path() / "away", piece));
+  EXPECT_TRUE(shard.restores({.backup = "old"}, shard.archive_all()));
+}
+
+TEST(Proof, ExpiryAndVerificationLeaveOthersFilesAlone) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "new");
+  const Shard neighbour({.url = shard.root() / "backups/neighbour"});
+  const std::vector<std::string> foreign = {"backups/photos/holiday.jpg", "backups/photos/pages/1",
+                                            "backups/old/notes.txt", "incoming/2020-report"};
+  for (const std::string& key : foreign) write_file(shard.root() / key, "theirs");
+  EXPECT_THAT(verify_all(shard).problems, IsEmpty());
+  write_file(shard.root() / "backups/tickets/expired", "theirs");
+  const auto before = keys_in(shard.root(), "backups/neighbour");
+  for (int run = 0; run < 2; ++run) must(expire(*shard.repository, 1, false, {}));
+  EXPECT_THAT(ids_of(must(list_backups(*shard.repository, {}))), ElementsAre("new"));
+  EXPECT_EQ(keys_in(shard.root(), "backups/neighbour"), before);
+  for (const std::string& key : foreign) EXPECT_TRUE(path_exists(shard.root() / key)) << key;
+  EXPECT_TRUE(path_exists(shard.root() / "backups/tickets/expired"));
+}
+
+TEST(Proof, NothingBuildsOnABackupThatIsKnownToBeDamaged) {
+  Shard shard;
+  take(shard, "sound");
+  take(shard, "damaged");
+  turn_a_bit(shard.root() / keys_in(shard.root(), "damaged/pages").at(0));
+  ASSERT_FALSE(verify_all(shard).problems.empty());
+  take(shard, "next", true);
+  EXPECT_EQ(shard.listed("next").parent, "");
+  EXPECT_THAT(must(expire(*shard.repository, 2, false, {})).removed, IsEmpty());
+}
+
+TEST(Proof, ExpiryTakesNoLogWhileThePulseIsMissing) {
+  Shard shard;
+  take(shard, "old");
+  must(shard.repository->advance_tally({}));
+  take(shard, "new");
+  const Expiry expiry = must(expire(*shard.repository, 1, false, {}));
+  EXPECT_EQ(expiry.log_objects_removed, 0);
+  EXPECT_THAT(expiry.spared, ElementsAre(HasSubstr("pulse")));
+}
+
+TEST(Proof, APredecessorsPulseStaysUntilTheNextIsStored) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.archive_all();
+  must(store_pulse(*shard.repository,
+                   {.history = shard.first.log->history(), .interval = 1ms, .admitted = true}, {}));
+  shard.second.catch_up_with(shard.first);
+  shard.lead(shard.second);
+  shard.archive_all();
+  std::atomic<int> refused = 0;
+  const ArmedFault full("repo.store.before_rename", [&]() -> Result<> {
+    ++refused;
+    return fail(ErrorCode::kDiskFull, "full");
+  });
+  const Presence presence(shard.repository, primary_on(shard.second));
+  ASSERT_TRUE(eventually([&] { return refused > 4; }));
+  EXPECT_EQ(must(read_pulses(*shard.repository, {})).size(), 1);
+}
+
+TEST(Proof, ALeaseFromThePastCountsWhileItIsRenewed) {
+  Shard shard;
+  take(shard, "kept");
+  ASSERT_EQ(
+      [&] {
+        const ArmedFault cut = failing("backup.after_plan");
+        return shard.run_backup({.id = "behind"}).phase;
+      }(),
+      Phase::kInterrupted);
+  for (const std::string& lease : keys_in(shard.root(), "lease-")) must(remove_file(shard.root() / lease));
+  const auto renew = [&] {
+    must(shard.repository->put("backups/behind/" + LeaseName{wall_now() - 1h, wall_now()}.to_string(), "",
+                               {}));
+  };
+  renew();
+  const std::jthread node([&](const std::stop_token& stop) {
+    while (sleep_for(20ms, stop)) renew();
+  });
+  EXPECT_THAT(must(expire(*shard.repository, 1, false, {})).removed, IsEmpty());
+}
+
+TEST(Proof, AVerificationBesideAnExpiryPasses) {
+  Shard shard;
+  take(shard, "old");
+  take(shard, "new");
+  std::optional<Gate> stall(std::in_place, "expire.before_log");
+  std::jthread expiring(
+      [&] { EXPECT_GT(must(expire(*shard.repository, 1, false, {})).log_objects_removed, 0); });
+  stall->await_visitor();
+  const ArmedFault meanwhile("verify.before_log", [&]() -> Result<> {
+    stall->open();
+    expiring.join();
+    return {};
+  });
+  EXPECT_THAT(verify_all(shard).problems, IsEmpty());
+}
+
+TEST(FailedBackup, GivesItsRoomBackEvenInAFullRepository) {
+  Shard shard;
+  shard.commit_many(50);
+  shard.archive_all();
+  std::atomic<bool> filled = false;
+  const ArmedFault fill("backup.after_pieces", [&]() -> Result<> {
+    filled = true;
+    return {};
+  });
+  const ArmedFault full("repo.store.before_rename", [&]() -> Result<> {
+    return filled && path_exists(shard.root() / "backups/big/pages") ? fail(ErrorCode::kDiskFull, "full")
+                                                                     : Result<>();
+  });
+  EXPECT_EQ(shard.run_backup({.id = "big"}).phase, Phase::kFailed);
+  EXPECT_THAT(keys_in(shard.root(), "big/pages"), IsEmpty());
+  EXPECT_THAT(shard.listed("big").failure, HasSubstr("full"));
+}
+
+TEST(FailedBackup, LendsNoPieceToANewPlan) {
+  Shard shard;
+  shard.commit_many(50);
+  {
+    const ArmedFault cut = failing("backup.after_pieces");
+    shard.run_backup({.id = "again"});
+  }
+  must(remove_file(shard.root() / "backups/again/plan"));
+  shard.commit_many(50);
+  EXPECT_EQ(shard.run_backup({.id = "again"}).phase, Phase::kFailed);
+}
+
+class LostEnd : public testing::Test {
+ protected:
+  LostEnd() {
+    shard.second.follow(shard.first);
+    take(shard, "first");
+    kept = shard.archive_all();
+  }
+
+  void leave_pulse() {
+    const Lsn end = shard.archive_all();
+    must(store_pulse(
+        *shard.repository,
+        {.history = shard.primary->log->history(), .saved = end, .admitted = true, .archived = end}, {}));
+  }
+
+  void lose_log_since(const std::vector<std::string>& before) {
+    shard.archiver.reset();
+    for (const std::string& key : keys_in(shard.root(), "log/")) {
+      if (std::ranges::count(before, key) == 0) must(shard.repository->remove(key, {}));
+    }
+  }
+
+  void expect_refusal() {
+    EXPECT_TRUE(fails_with(shard.plan(), ErrorCode::kCorrupt));
+    EXPECT_THAT(verify_all(shard).problems, Contains(HasSubstr("the newest log is missing")));
+    EXPECT_TRUE(shard.restores({.lsn = kept}, kept));
+  }
+
+  void fail_over() {
+    shard.second.catch_up_with(shard.first);
+    shard.lead(shard.second);
+  }
+
+  Shard shard;
+  Lsn kept;
+};
+
+TEST_F(LostEnd, IsShownByThePulse) {
+  const auto before = keys_in(shard.root(), "log/");
+  shard.commit_many(20);
+  leave_pulse();
+  lose_log_since(before);
+  expect_refusal();
+}
+
+TEST_F(LostEnd, OfAWholeTimelineIsShownByThePulse) {
+  const auto before = keys_in(shard.root(), "log/");
+  fail_over();
+  shard.commit_many(20);
+  leave_pulse();
+  lose_log_since(before);
+  expect_refusal();
+}
+
+TEST_F(LostEnd, OfAWholeTimelineIsShownByABackup) {
+  const auto before = keys_in(shard.root(), "log/");
+  fail_over();
+  take(shard, "second");
+  lose_log_since(before);
+  expect_refusal();
+}
+
+}  // namespace
+}  // namespace tideline::repo
