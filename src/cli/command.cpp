@@ -73,7 +73,7 @@ Result<Config> ShardChoice::load_for_repo(const std::string& repo) const {
   ShardChoice choice = *this;
   if (repo.empty()) return choice.load();
   choice.settings.push_back("repo=" + repo);
-  const bool has_file = !dir.empty() || !config.empty() || path_exists(default_config());
+  const bool has_file = !dir.empty() || !config.empty() || examine(default_config());
   return has_file ? choice.load() : Config::from_overrides(choice.settings);
 }
 

@@ -176,7 +176,7 @@ Result<std::uint16_t> LocalShard::first_port() const {
 std::string LocalShard::unused_name() const {
   for (int number = 1;; ++number) {
     std::string name = fmt::format("n{}", number);
-    if (!path_exists(node_file(name)) && !path_exists(process(name).log_file())) return name;
+    if (!examine(node_file(name)) && !examine(process(name).log_file())) return name;
   }
 }
 

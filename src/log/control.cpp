@@ -14,6 +14,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "runtime/fault.h"
+#include "runtime/held_folder.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -178,9 +179,14 @@ Result<> replace_with_unusable(const Path& data_dir, const Error& damage) {
       {.condition = Condition::kUnusable, .unusable_because = damage.message, .log_reached = Lsn::max()});
 }
 
+struct FolderLock {
+  std::unique_ptr<HeldFolder> folder;  // First, so that the lock is known to be in it.
+  File file;
+};
+
 class ControlFile final : public Control {
  public:
-  ControlFile(Path data_dir, File lock, Copy own, std::optional<Copy> twin, Slot slot)
+  ControlFile(Path data_dir, FolderLock lock, Copy own, std::optional<Copy> twin, Slot slot)
       : data_dir_(std::move(data_dir)),
         lock_(std::move(lock)),
         own_(std::move(own)),
@@ -218,7 +224,7 @@ class ControlFile final : public Control {
 
  private:
   Path data_dir_;
-  File lock_;
+  FolderLock lock_;
   Copy own_;
   std::optional<Copy> twin_;
   Mutex update_mutex_;
@@ -227,7 +233,7 @@ class ControlFile final : public Control {
 };
 
 // Takes `lock` only if it succeeds.
-Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, File& lock) {
+Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, FolderLock& lock) {
   if (!path_exists(data_dir / "control")) TRY(create_in_empty_folder(data_dir));
   File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
   TRY(file.lock());  // Somebody may have taken the lock file for stale, and deleted it.
@@ -255,8 +261,9 @@ Result<Slot> peek_at(const Path& path) {
 
 Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged if_damaged) {
   TRY(make_directories(data_dir));
-  File lock = TRY(File::open(data_dir / "lock", {.create = true}));
-  TRY(lock.lock());
+  FolderLock lock{.folder = TRY(HeldFolder::hold(data_dir))};
+  lock.file = TRY(File::open(data_dir / "lock", {.create = true}));
+  TRY(lock.file.lock());
   auto control = open_locked(data_dir, lock);
   if (control || control.error().code != ErrorCode::kCorrupt || if_damaged == IfDamaged::kFail)
     return control;

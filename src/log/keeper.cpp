@@ -67,6 +67,15 @@ Result<> LogKeeper::admit(Lsn end, Lsn LogRoom::* kind) const {
               cause, end.bytes_since(std::max(oldest.from, start())) / kMiB, oldest.owner);
 }
 
+// Clean-up may be the only way to make room in the pages. So on any disk it may go a little past the oldest
+// log that is needed, and further as that is freed.
+Result<> LogKeeper::admit_clean_up(Lsn end) const {
+  const std::uint64_t reserve = reserve_bytes_;
+  if (end < std::min(needed_from_.load() + reserve / 16, limit_at_.load())) return {};
+  if (end + reserve / 8 < disk_room().for_deletions && end < limit_at_.load()) return {};
+  return admit(end, &LogRoom::for_writes);
+}
+
 Result<> LogKeeper::admit_received(Lsn end) const {
   return end <= receiving_.until() ? Result<>() : nearly_full(control_);
 }
@@ -80,9 +89,9 @@ LogRoom LogKeeper::disk_room() const {
 std::uint64_t LogKeeper::bytes_per_second() const { return recent_bytes_ / kRateSeconds; }
 
 Result<LogKeeper::Space> LogKeeper::space() const {
-  const DiskSpace disk = TRY(disk_space(control_.data_dir()));
-  const bool pretend_full = !fault_point("log.disk_space");
-  return Space{pretend_full ? 0 : disk.free_bytes, std::min(options_.reserve_bytes, disk.total_bytes / 8)};
+  Space disk = TRY(tightest_disk(control_.data_dir(), options_.reserve_bytes));
+  if (!fault_point("log.disk_space")) disk.free_bytes = 0;
+  return disk;
 }
 
 std::uint64_t LogKeeper::segment_bytes() const {
@@ -203,6 +212,8 @@ void LogKeeper::update_admission(Lsn flushed, Space space) {
   };
   own_room_.store({sparing(space.reserve_bytes), sparing(space.reserve_bytes / 4 * 3)});
   const Lsn needed_from = retention_.deletable(control_.state().redo);
+  needed_from_ = needed_from;
+  reserve_bytes_ = space.reserve_bytes;
   limit_at_ = options_.limit_bytes == 0 ? Lsn::max() : needed_from + options_.limit_bytes;
   receiving_.observe(flushed, space.free_bytes, space.reserve_bytes);
 }

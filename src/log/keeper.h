@@ -3,9 +3,9 @@
 // folder.
 //
 // As the disk fills, the reserve goes in this order: below all of it, new writes are refused, and
-// below three quarters deletions too; below half, the log stops growing ahead and a standby stops receiving,
-// which leaves the rest to page files and checkpoints; only log that is already in the ring may take the last
-// byte.
+// below seven eighths clean-up waits, and below three quarters deletions are refused too; below half, the log
+// stops growing ahead and a standby stops receiving, which leaves the rest to page files and checkpoints;
+// only log that is already in the ring may take the last byte.
 #pragma once
 
 #include <atomic>
@@ -13,6 +13,7 @@
 
 #include "log/log.h"
 #include "log/segments.h"
+#include "log/tightest_disk.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -38,6 +39,7 @@ class LogKeeper {
   [[nodiscard]] Lsn start() const { return start_.load(); }
   [[nodiscard]] Retention& retention() { return retention_; }
   [[nodiscard]] Result<> admit(Lsn end, Lsn LogRoom::* kind) const;
+  [[nodiscard]] Result<> admit_clean_up(Lsn end) const;
   [[nodiscard]] std::uint64_t room_bytes(Lsn end) const {
     return std::min(disk_room().for_writes, limit_at_.load()).bytes_since(end);
   }
@@ -60,10 +62,7 @@ class LogKeeper {
   void restart_at(Lsn start);
 
  private:
-  struct Space {
-    std::uint64_t free_bytes;
-    std::uint64_t reserve_bytes;
-  };
+  using Space = ReservedDisk;
 
   struct SharedRoom {
     [[nodiscard]] LogRoom load() const { return {for_writes, for_deletions}; }
@@ -106,6 +105,8 @@ class LogKeeper {
   SharedRoom own_room_;
   SharedRoom standbys_room_;
   std::atomic<Lsn> limit_at_ = Lsn::max();
+  std::atomic<std::uint64_t> reserve_bytes_ = 0;
+  std::atomic<Lsn> needed_from_{};
   std::atomic<std::uint64_t> recent_bytes_ = 0;    // The log written lately; older bytes count ever less.
   std::atomic<std::uint64_t> demanded_bytes_ = 0;  // What it might have been with segments to spare.
   std::atomic<Lsn> wake_at_ = Lsn::max();

@@ -53,6 +53,8 @@ Result<> record_restart(Control& control, Lsn start, const History& history) {
   });
 }
 
+Result<> cannot_flush() { return fail(ErrorCode::kDiskFull, "the log cannot be flushed: the disk is full"); }
+
 class SegmentedLog final : public Log {
  public:
   SegmentedLog(Control& control, std::unique_ptr<Segments> segments, Lsn end, const LogOptions& options)
@@ -71,8 +73,16 @@ class SegmentedLog final : public Log {
     return {};
   }
 
-  Result<> admit() const override { return keeper_.admit(written_.get(), &LogRoom::for_writes); }
-  Result<> admit_deletion() const override { return keeper_.admit(written_.get(), &LogRoom::for_deletions); }
+  Result<> admit() const override { return admit(&LogRoom::for_writes); }
+  Result<> admit_deletion() const override { return admit(&LogRoom::for_deletions); }
+  Result<> admit_clean_up() const override {
+    TRY(await_buffer_room());
+    return keeper_.admit_clean_up(end());
+  }
+  Result<> await_buffer_room() const override {
+    // Half the ring trails the flush, so this leaves writers a quarter.
+    return await_flush(Lsn(end().bytes_since(Lsn(ring_.size() / 4))));
+  }
   LogRoom disk_room() const override { return keeper_.disk_room(); }
   void limit_to(LogRoom of_standbys) override { keeper_.limit_to(of_standbys); }
 
@@ -205,6 +215,11 @@ class SegmentedLog final : public Log {
   Watermark& saved() override { return saved_; }
 
  private:
+  Result<> admit(Lsn LogRoom::* kind) const {
+    TRY(keeper_.admit(written_.get(), kind));
+    return stalled_ ? cannot_flush() : Result<>();
+  }
+
   std::shared_ptr<const History> shared_history() const {
     const std::lock_guard lock(history_mutex_);
     return history_;
@@ -266,12 +281,14 @@ class SegmentedLog final : public Log {
     disk_.forget();
   }
 
-  Result<> drain() {
-    while (!flushed_.wait(end(), now() + kFullDiskRetry)) {
-      if (stalled_) return fail(ErrorCode::kDiskFull, "the log cannot be flushed: the disk is full");
+  Result<> await_flush(Lsn position) const {
+    while (flushed_.get() < position && !flushed_.wait(position, now() + kFullDiskRetry)) {
+      if (stalled_) return cannot_flush();
     }
     return {};
   }
+
+  Result<> drain() const { return await_flush(end()); }
 
   void run_flusher(const std::stop_token& stop) {
     const OnStop on_stop(stop, [this] { ring_.wake(true); });
@@ -380,6 +397,14 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
   const ControlState state = control.state();
   auto segments = TRY(Segments::open(control.data_dir(), state.log_start));
   const Lsn end = TRY(find_end(*segments, state));
+  // A resync has given its old log up. Otherwise the control file knows nothing of these files.
+  if (segments->foreign() && state.condition != Condition::kResyncing) {
+    return fail(
+        ErrorCode::kCorrupt,
+        "the log should start at {}, but its files start at {}, so they do not belong to this control "
+        "file; resync this node",
+        state.log_start, *segments->foreign());
+  }
   TRY(segments->remove_strays());
   auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);
   TRY(log->begin());

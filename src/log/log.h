@@ -70,6 +70,11 @@ class Log : public LogSource {
   // naming what holds the log, while space is short (I12). Two atomic loads otherwise.
   [[nodiscard]] virtual Result<> admit() const = 0;
   [[nodiscard]] virtual Result<> admit_deletion() const = 0;
+  // For undoing and tidying rows, which can log more than writing them did.
+  [[nodiscard]] virtual Result<> admit_clean_up() const = 0;
+  // Ask outside any latch before work that frees space. Returns once reserve() is unlikely to wait, or with
+  // kDiskFull if the flush is stuck for lack of space.
+  [[nodiscard]] virtual Result<> await_buffer_room() const = 0;
   // On this node's disk, and within what limit_to() said.
   [[nodiscard]] virtual LogRoom disk_room() const = 0;
   // A primary admits no write that its standbys could not store, for that would never be saved.

@@ -32,6 +32,7 @@ class LogRing {
   // For a sole writer with encoded records. They count as urgent.
   void append(ByteView records);
   [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
+  [[nodiscard]] std::uint64_t size() const { return bytes_.size(); }
 
   // False if the ring has moved past `from`.
   [[nodiscard]] bool copy_out(Lsn from, ByteSpan into);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <ranges>
 #include <vector>
 
 #include "base/checksum.h"
@@ -39,6 +40,7 @@ Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_s
   for (const std::string& name : TRY(list_directory(segments->folder_))) {
     const std::optional<Lsn> start = start_in(name);
     const bool first = segments->chain_.empty();
+    if (start && first && *start > log_start && !segments->foreign_) segments->foreign_ = start;
     if (!start || (first ? *start > log_start : *start != segments->end_)) continue;
     const std::uint64_t file_bytes = TRY(TRY(File::open(segments->path_of(*start))).size());
     const Lsn end = block_start(*start + (std::max(file_bytes, kHeaderBytes) - kHeaderBytes));
@@ -51,11 +53,14 @@ Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_s
 
 Result<> Segments::remove_strays() {
   const std::lock_guard growing(growth_mutex_);
-  for (const std::string& name : TRY(list_directory(folder_))) {
+  const std::vector<std::string> names = TRY(list_directory(folder_));
+  for (const std::string& name : names | std::views::reverse) {
     const std::optional<Lsn> start = start_in(name);
     const std::optional<Extent> segment = start ? find(*start) : std::nullopt;
     const bool stray = start ? !segment || segment->start != *start : name == kUnfinishedName;
     if (stray || Bin::holds(name)) TRY(bin_.discard(folder_ / name));
+    // Newest first and one by one, so that a crash leaves nothing that passes for foreign.
+    if (stray && start && *start > extent().end) TRY(sync_directory(folder_));
   }
   return sync_directory(folder_);
 }

@@ -33,6 +33,8 @@ class Segments {
 
   // Takes the chain that holds `log_start`. Changes no file.
   static Result<std::unique_ptr<Segments>> open(const Path& data_dir, Lsn log_start);
+  // Where files began, on opening, that lie past `log_start` and that no chain from there leads to.
+  [[nodiscard]] std::optional<Lsn> foreign() const { return foreign_; }
   // Deletes the segments outside the chain, which a crash left behind.
   [[nodiscard]] Result<> remove_strays();
   // Deletes every segment; the chain will begin at `log_start`. No write may be under way.
@@ -73,6 +75,7 @@ class Segments {
 
   Path folder_;
   Bin bin_;
+  std::optional<Lsn> foreign_;
   Mutex growth_mutex_;                      // Held while the chain's end moves.
   std::atomic<int> waiting_to_extend_ = 0;  // Zeros only save time, so nobody waits for them.
   mutable Mutex mutex_;                     // Guards the next three, and is never held across I/O.

@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "log/tightest_disk.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/housekeeping.h"
 #include "node/duties/verify_duty.h"
@@ -87,7 +88,8 @@ class RunningNode final : public Node {
     status.members_need = storage_.needed_by_members();
     status.vitals = report.vitals;
     status.strays = links_.strays.recent();
-    if (const auto disk = disk_space(config_.data_dir)) status.disk_free_bytes = disk->free_bytes;
+    if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
+      status.disk_free_bytes = disk->free_bytes;
     if (const auto instance = service_.replaying.borrow()) {
       status.pages = instance->cache().statistics();
       status.commit_times = instance->commit_times().counts();

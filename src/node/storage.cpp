@@ -69,7 +69,7 @@ Result<> Storage::reshaping(const std::function<Result<>()>& work) {
 void Storage::set_archived(Lsn archived) {
   if (!archive_marked_ && !config_.repo.empty() && archived > Lsn()) {
     const Path mark = control_->data_dir() / kArchiveMark;
-    const Result<> marked = path_exists(mark) ? Result<>() : replace_file(mark, {});
+    const Result<> marked = examine(mark) ? Result<>() : replace_file(mark, {});
     if (!marked && marked.error().code != ErrorCode::kDiskFull) panic(marked.error().message);
     archive_marked_ = marked.has_value();
   }

@@ -191,7 +191,7 @@ Result<std::vector<PatchFile>> PatchFiles::spill(Lsn goal) {
 // Files are overwritten, since freeing blocks and taking new ones both hold up the log's syncs.
 Result<> PatchFiles::append(PatchFile& written, std::uint64_t classes) {
   const Path path = folder_of(control_) / name_of(written.number);
-  const bool unsynced_name = !folder_synced_ || !path_exists(path);
+  const bool unsynced_name = !folder_synced_ || !examine(path);
   if (unsynced_name) TRY(make_directories(path.parent_path()));
   const File file = TRY(File::open(path, {.create = true, .direct = true}));
   if (unsynced_name) {

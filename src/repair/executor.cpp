@@ -14,9 +14,11 @@ Result<bool> intact(Log& log, Lsn from, Lsn to, const std::stop_token& stop) {
   const AlignedBuffer buffer(kScanBytes);
   while (from < to) {
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the resync was stopped");
-    const std::size_t size = log.read(from, to, buffer.span()).value_or(0);
-    if (size == 0) return false;
-    from = from + size;
+    const Result<std::size_t> size = log.read(from, to, buffer.span());
+    // A read that merely failed says nothing about the log.
+    if (!size && size.error().code != ErrorCode::kCorrupt) return fail(size.error());
+    if (size.value_or(0) == 0) return false;
+    from = from + *size;
   }
   return true;
 }

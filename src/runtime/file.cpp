@@ -292,7 +292,13 @@ Result<std::vector<std::string>> list_directory(const Path& path) {
   return names;
 }
 
-bool path_exists(const Path& path) { return examine(path).has_value(); }
+bool path_exists(const Path& path) {
+  PathFacts facts;
+  return system_call("examining", path, [&] {
+           if (calls().stat(path, facts) == 0) return 1;
+           return errno == ENOENT || errno == ENOTDIR ? 0 : -1;
+         }).value_or(1) == 1;
+}
 
 Result<PathFacts> examine(const Path& path) {
   PathFacts facts;

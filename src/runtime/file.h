@@ -105,7 +105,7 @@ struct Transfer {
 [[nodiscard]] Result<> sync_directory(const Path& path);
 // Sorted names.
 [[nodiscard]] Result<std::vector<std::string>> list_directory(const Path& path);
-[[nodiscard]] bool path_exists(const Path& path);
+[[nodiscard]] bool path_exists(const Path& path);  // False only if it is known to be absent.
 struct PathFacts {
   bool folder = false;
   std::uint64_t bytes = 0;

@@ -10,6 +10,7 @@
 #include <cstdio>
 
 #include "runtime/device.h"
+#include "runtime/held_folder.h"
 #include "runtime/ownership.h"
 #include "runtime/stand_in.h"
 
@@ -24,8 +25,15 @@ int status_of(const std::error_code& error) {
 class NativeFileSystem final : public FileSystem {
  public:
   int open(const Path& path, int flags) override {
+    if (!stays_in_held_folder(path)) return -1;
     const AsOwner owner((flags & O_CREAT) != 0 ? path : Path());
-    return ::open(path.c_str(), flags, 0600);
+    const int file = ::open(path.c_str(), flags, 0600);
+    // Again, since what is open is used for long.
+    if (stays_in_held_folder(path)) return file;
+    const int number = errno;
+    if (file >= 0) ::close(file);
+    errno = number;
+    return -1;
   }
   void close(int file) override { ::close(file); }
   bool bypass_cache(int file) override { return fcntl(file, F_SETFL, O_DIRECT) == 0; }
@@ -63,18 +71,21 @@ class NativeFileSystem final : public FileSystem {
   int flock(int file) override { return ::flock(file, LOCK_EX | LOCK_NB); }
 
   int stat(const Path& path, PathFacts& facts) override {
+    if (!stays_in_held_folder(path)) return -1;
     struct stat found{};
     const int status = ::stat(path.c_str(), &found);
     facts = {S_ISDIR(found.st_mode), static_cast<std::uint64_t>(found.st_size)};
     return status;
   }
   int statvfs(const Path& path, DiskSpace& space) override {
+    if (!stays_in_held_folder(path)) return -1;
     struct statvfs found{};
     const int status = ::statvfs(path.c_str(), &found);
     space = {found.f_blocks * found.f_frsize, found.f_bavail * found.f_frsize};
     return status;
   }
   int list(const Path& folder, std::vector<std::string>& names) override {
+    if (!stays_in_held_folder(folder)) return -1;
     names.clear();
     std::error_code error;
     for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
@@ -84,21 +95,24 @@ class NativeFileSystem final : public FileSystem {
     return status_of(error);
   }
   int mkdir(const Path& path, const Path& model) override {
+    if (!stays_in_held_folder(path)) return -1;
     const AsOwner owner(path);
     struct stat wanted{};
     if (!model.empty() && ::stat(model.c_str(), &wanted) != 0) return -1;
     return ::mkdir(path.c_str(), model.empty() ? 0700 : wanted.st_mode);
   }
   int rename(const Path& from, const Path& to, bool replace) override {
+    if (!stays_in_held_folder(from)) return -1;
     if (replace) return std::rename(from.c_str(), to.c_str());
     if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, to.c_str(), RENAME_NOREPLACE) == 0) return 0;
     // Network file systems lack the flag; a link is exclusive there too.
     if (errno != EINVAL || link(from.c_str(), to.c_str()) != 0) return -1;
     return unlink(from) == 0 || errno == ENOENT ? 0 : -1;
   }
-  int unlink(const Path& path) override { return ::unlink(path.c_str()); }
-  int rmdir(const Path& path) override { return ::rmdir(path.c_str()); }
+  int unlink(const Path& path) override { return stays_in_held_folder(path) ? ::unlink(path.c_str()) : -1; }
+  int rmdir(const Path& path) override { return stays_in_held_folder(path) ? ::rmdir(path.c_str()) : -1; }
   int remove_tree(const Path& path) override {
+    if (!stays_in_held_folder(path)) return -1;
     std::error_code error;
     std::filesystem::remove_all(path, error);
     return status_of(error);

@@ -57,6 +57,7 @@ void Cleaner::run_in_background(const std::stop_token& stop) {
 Result<bool> Cleaner::run_round_and_return_space() {
   Result<bool> progressed = run_round();
   const std::lock_guard lock(mutex_);
+  TRY(database_.cache.log().await_buffer_room());
   TRY(space_return_.step(now()));
   return progressed;
 }
@@ -164,6 +165,7 @@ Result<bool> Cleaner::follow_page(const Turn& turn) {
   const bool settles = turn.pass == Pass::kSettle;
   if (!settles && lane.deciding.newest < lane.settling.newest) lane.deciding = lane.settling;
   if (progress.at == lane.end) return false;
+  TRY(database_.cache.log().await_buffer_room());
   TRY(batch_.read(database_.cache, progress.at, lane.end));
   to_free_.clear();
   sweeper_.clear();
@@ -193,6 +195,7 @@ Result<bool> Cleaner::follow_page(const Turn& turn) {
     reached.committed = status.commit != 0;
   }
   if (!sweeper_.empty()) {
+    TRY(database_.cache.log().admit_clean_up());
     TRY(record_horizon());
     TRY(sweeper_.sweep(horizon_, logged_settled_,
                        primary_.backlog.behind() ? ended_behind_horizon_ : TransactionId{}));
@@ -276,6 +279,7 @@ Result<> Cleaner::free_spent_pages() {
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
     for (auto& spent = lanes_[lane].spent; !spent.empty() && spent.front().last_writer < settled_for_all_;
          spent.pop_front()) {
+      TRY(database_.cache.log().await_buffer_room());
       TRY(record_horizon());
       TRY(primary_.lanes->free_first(lane, spent.front().page, spent.front().next));
       lanes_[lane].wiped_at = now();
@@ -308,6 +312,7 @@ Result<> Cleaner::wipe_settled(LaneState& lane) {
     std::ranges::fill(fields, '\0');
   }
   if (holds_values) {
+    TRY(database_.cache.log().admit_clean_up());
     TRY(record_horizon());
     const WriteLatch page(pin);
     Change change(database_.cache);

@@ -44,7 +44,7 @@ class PartialUndo {
 
  private:
   static constexpr std::size_t kPagesAtOnce = 128;
-  static constexpr std::size_t kRowsAtOnce = 256;  // So few are undone in spite of any cancel.
+  static constexpr std::size_t kRowsAtOnce = 256;  // So few are undone in spite of a cancel or a full disk.
 
   struct Write {
     RowRecord row;
@@ -68,7 +68,10 @@ class PartialUndo {
     if (batches_.size() == kPagesAtOnce) step_aside();
     if (!std::ranges::is_sorted(writes_, {}, place)) std::ranges::stable_sort(writes_, {}, place);
     for (std::span<const Write> rest = writes_; !rest.empty();) {
-      if (std::exchange(has_begun_, true)) TRY(state_.database.waits.check_interrupt(state_.waiter));
+      if (std::exchange(has_begun_, true)) {
+        TRY(state_.database.waits.check_interrupt(state_.waiter));
+        TRY(state_.database.cache.log().admit_clean_up());
+      }
       const std::span<const Write> some = rest.first(std::min(rest.size(), kRowsAtOnce));
       rest = rest.subspan(some.size());
       if (some.size() == kRowsAtOnce && Transaction::prefetching_pays()) read_leaves_ahead(some);

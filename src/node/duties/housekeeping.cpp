@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/config/units.h"
 #include "node/waiting.h"
+#include "runtime/held_folder.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -35,6 +36,13 @@ std::optional<Duration> forecast(const SpaceSample& first, const SpaceSample& la
   const double seconds = last.room_bytes / shrunk * to_seconds(last.at - first.at);
   if (seconds >= kLongestForecastSeconds) return std::nullopt;
   return std::chrono::seconds(static_cast<std::int64_t>(seconds));
+}
+
+// Only a new start can lock and read the folder that has the name now.
+void end_if_replaced(const Path& data_dir) {
+  if (!was_replaced(data_dir)) return;
+  panic(fmt::format("{} was mounted over, unmounted or moved while this node ran; start it again",
+                    data_dir.string()));
 }
 
 // While one holder keeps the log and does not move, says how long the disk lasts: once at each of a few
@@ -108,6 +116,7 @@ void Housekeeping::watch_space(const std::stop_token& stop) {
   std::deque<SpaceSample> samples;
   FillingAlarm alarm;
   for (bool refusing = false; sleep_for(kSpaceGap, stop);) {
+    end_if_replaced(storage_.control().data_dir());
     storage_.store_members_need();
     Result<> admitted;
     std::vector<Retention::Need> needs;

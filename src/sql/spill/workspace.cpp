@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/ids.h"
+#include "log/log.h"
+#include "log/tightest_disk.h"
 #include "sql/error.h"
 
 namespace tideline::sql {
@@ -16,7 +18,9 @@ File Workspace::create_file() const {
 
 void Workspace::require_disk_space() const {
   const DiskSpace space = must(disk_space(directory_));
-  if (space.free_bytes < std::min(space.total_bytes / 20, 2 * kGiB)) {
+  // Well clear of the log's reserve, so that no query makes the node refuse writes.
+  const std::uint64_t reserve = with_reserve(space, LogOptions().reserve_bytes).reserve_bytes;
+  if (space.free_bytes < std::max(std::min(space.total_bytes / 20, 2 * kGiB), reserve / 2 * 3)) {
     throw SqlError(sqlstate::kDiskFull, "too little disk space is left for the statement's temporary files")
         .with_hint("Free space on the node's disk, or run the statement on another node.");
   }

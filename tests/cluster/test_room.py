@@ -1,0 +1,69 @@
+"""Short of room, a shard refuses writes, goes on answering, and resumes by itself."""
+
+import psycopg
+import pytest
+from harness import connect, eventually, position
+
+MIB = 1 << 20
+LIMIT_MIB = 64
+ROWS = "INSERT INTO entry (note) SELECT repeat('b', 1000) FROM generate_series(1, %s)"
+
+
+def shard_with_a_log_limit(new_shard):
+    shard = new_shard().up(settings=[f"log_limit={LIMIT_MIB}MiB", "redo_distance=16MiB"])
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    shard.await_replay()
+    return shard
+
+
+def takes_writes(shard):
+    try:
+        shard.sql(ROWS % 1)
+    except psycopg.errors.DiskFull:
+        return False
+    return True
+
+
+def logged_mib(shard):
+    return position(shard.node("n1")["flushed_lsn"]) // MIB
+
+
+def test_undoing_a_refused_statement_waits_for_room(new_shard):
+    shard = shard_with_a_log_limit(new_shard)
+    shard.kill("n3")
+    with pytest.raises(psycopg.errors.DiskFull):
+        shard.sql(ROWS % 1_000_000)
+    log = shard.dir / "n1.log"
+    eventually(
+        "clean-up waits, or overruns the limit",
+        lambda: "cleanup.failed" in log.read_text() or logged_mib(shard) > LIMIT_MIB + 16,
+    )
+    assert logged_mib(shard) <= LIMIT_MIB + 16
+    assert shard.sql("SELECT count(*) FROM entry") == [(0,)]
+    shard.run("cluster", "start", "n3")
+    eventually("writes resume", lambda: takes_writes(shard))
+    eventually("clean-up goes on", lambda: logged_mib(shard) > LIMIT_MIB + 32)
+
+
+def test_a_large_rollback_to_a_savepoint_is_refused_without_room(new_shard):
+    shard = shard_with_a_log_limit(new_shard)
+    shard.kill("n3")
+    with connect(shard.conninfo(), autocommit=True) as session:
+        session.execute("BEGIN; SAVEPOINT early")
+        session.execute(ROWS % 45_000)
+        with pytest.raises(psycopg.errors.DiskFull):
+            session.execute("ROLLBACK TO early")
+        assert session.execute("COMMIT").statusmessage == "ROLLBACK"
+    assert logged_mib(shard) <= LIMIT_MIB + 16
+    assert shard.sql("SELECT count(*) FROM entry") == [(0,)]
+
+
+def test_a_node_whose_folder_is_replaced_ends_and_leaves_the_other_alone(shard):
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    (shard.dir / "n3").rename(shard.dir / "hidden")
+    (shard.dir / "n3").mkdir()
+    shard.await_state("n3", "down")
+    assert not list((shard.dir / "n3").iterdir())
+    (shard.dir / "hidden").rename(shard.dir / "n3")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
