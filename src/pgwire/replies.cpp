@@ -53,6 +53,7 @@ void Replies::diagnostic(char type, const Diagnostic& diagnostic) {
   field('t', diagnostic.table);
   field('c', diagnostic.column);
   field('n', diagnostic.constraint);
+  field('R', diagnostic.routine);
   out.byte('\0');
 }
 

@@ -25,7 +25,8 @@ struct Diagnostic {
   std::string table;
   std::string column;
   std::string constraint;
-  int position = 0;  // In characters of the query text, from 1.
+  int position = 0;     // In characters of the query text, from 1.
+  std::string routine;  // PostgreSQL's function, where drivers know an error by it.
 
   [[nodiscard]] bool fatal() const { return severity == "FATAL"; }
 };

@@ -10,30 +10,33 @@
 namespace tideline::sql {
 namespace {
 
-// The rows that a FETCH takes from its cursor, which may be closed between any two.
+// The rows that a FETCH takes from its cursor. It takes them all in one step, so the cursor outlives that.
 class CursorRows final : public Operator {
  public:
   CursorRows(Slots& slots, Portals& portals, std::string name, std::uint64_t count)
       : Operator(slots), portals_(portals), name_(std::move(name)), left_(count) {}
 
-  void open() override {}
-  bool next() override {
-    Portal& cursor = portals_.find(name_, "cursor");
+  void open() override { cursor_ = &portals_.find(name_, "cursor"); }
+  bool next() override try {
+    Portal& cursor = *cursor_;
+    if (cursor.state() == Portal::State::kReady) {
+      cursor.start();
+      cursor.expect_steps();
+    }
     if (left_ == 0 || cursor.state() != Portal::State::kRunning) return false;
     --left_;
-    try {
-      const Value* row = cursor.next();
-      if (row != nullptr) std::copy_n(row, slots().size(), slots().from(0));
-      return row != nullptr;
-    } catch (...) {
-      portals_.close(name_);  // A rollback to a savepoint must not let it continue from mid-row.
-      throw;
-    }
+    const Value* row = cursor.next();
+    if (row != nullptr) std::copy_n(row, slots().size(), slots().from(0));
+    return row != nullptr;
+  } catch (...) {
+    portals_.close(name_);  // A rollback to a savepoint must not let it continue from mid-row.
+    throw;
   }
 
  private:
   Portals& portals_;
   std::string name_;
+  Portal* cursor_ = nullptr;
   std::uint64_t left_;
 };
 
@@ -98,19 +101,31 @@ void Commands::close_statement(std::string_view name) {
   name.empty() ? unnamed_.reset() : void(statements_.erase(name));
 }
 
-void Commands::describe(Prepared& prepared) {
+std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks) {
+  for (const ParameterTypes given = prepared.parameters;; prepared.parameters = given) {
+    prepared.parameters.literals.emplace();
+    (void)runtime_.take_snapshot();
+    std::unique_ptr<Plan> plan = prepared.plan(runtime_);
+    prepared.note_description(*plan);
+    if (locks == Locks::kLeftToPortal || prepared.lock_as_described(runtime_)) return plan;
+  }
+}
+
+void Commands::check_description(Prepared& prepared) {
+  (void)runtime_.take_snapshot();
+  if (!prepared.was_described_as_for(runtime_)) prepared.keep_plan(prepared.plan(runtime_));
+}
+
+void Commands::describe(Prepared& prepared, Locks locks) {
   const Node* node = prepared.node;
   prepared.parameters.may_grow = true;
   std::unique_ptr<Plan> plan;
   if (prepared.plannable) {
-    prepared.parameters.literals.emplace();
-    (void)runtime_.take_snapshot();
-    plan = prepared.plan(runtime_);
-    prepared.note_description(runtime_);
+    plan = plan_to_describe(prepared, locks);
   } else if (node != nullptr && NODE_IS(*node, DECLARE_CURSOR_STMT)) {
     Prepared query(prepared.script, node->declare_cursor_stmt->query);
     query.parameters = prepared.parameters;
-    describe(query);
+    describe(query, locks);
     prepared.parameters = query.parameters;
   } else if (node != nullptr && NODE_IS(*node, EXECUTE_STMT)) {
     prepared.columns = find_statement(node->execute_stmt->name)->columns;
@@ -139,10 +154,17 @@ void Commands::describe_again(Portal& portal) {
 
 std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
-  if (NODE_IS(node, EXECUTE_STMT)) bind_arguments(portal, *node.execute_stmt);
   if (portal.prepared->plannable) {
     portal.start();
-  } else if (std::unique_ptr<Plan> plan = plan_session_query(*portal.prepared->node)) {
+  } else if (NODE_IS(node, EXECUTE_STMT)) {
+    // Here and for FETCH, the name may have passed to another since the portal was bound.
+    const std::shared_ptr<Prepared> described = portal.prepared;
+    bind_arguments(portal, *node.execute_stmt);
+    portal.bind();
+    described->require_same_result(portal.plan());
+    portal.start();
+  } else if (std::unique_ptr<Plan> plan = plan_session_query(node)) {
+    portal.prepared->require_same_result(*plan);
     portal.start(std::move(plan));
   } else {
     return run(portal, among_others);
@@ -344,7 +366,6 @@ std::unique_ptr<Plan> Commands::plan_fetch(const PgQuery__FetchStmt& statement) 
   if (!cursor.prepared->plannable || !cursor.prepared->columns) {
     throw SqlError(sqlstate::kNotInPrerequisiteState, "portal \"{}\" is not a cursor", statement.portalname);
   }
-  if (cursor.state() == Portal::State::kReady) cursor.start();
   std::unique_ptr<Plan> plan =
       plan_for_columns(runtime_, *cursor.prepared->columns, statement.ismove != 0 ? "MOVE" : "FETCH");
   plan->statement.returns_rows = statement.ismove == 0;

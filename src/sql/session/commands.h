@@ -12,8 +12,12 @@ class Commands {
   Commands(Runtime& runtime, Portals& portals, TransactionBlock& block)
       : runtime_(runtime), portals_(portals), block_(block) {}
 
-  // Infers the types of parameters, and finds the columns of the result.
-  void describe(Prepared& prepared);
+  enum class Locks : std::uint8_t { kTaken, kLeftToPortal };
+  // Infers the types of parameters, and finds the columns of the result. Whatever a client is told must be
+  // found under the statement's locks, or it would be that of a table which DDL is just replacing.
+  void describe(Prepared& prepared, Locks locks = Locks::kTaken);
+  // Throws ResultChanged if the columns are no longer those that it was prepared with.
+  void check_description(Prepared& prepared);
   // The columns of FETCH and EXECUTE are those of whatever has the name when the portal is bound.
   void describe_again(Portal& portal);
   // Starts a statement that has a plan, and gives nothing; or runs one that has none, and gives its tag.
@@ -37,6 +41,7 @@ class Commands {
     MemoryCharge memory;
   };
 
+  std::unique_ptr<Plan> plan_to_describe(Prepared& prepared, Locks locks);
   std::string run(Portal& portal, bool among_others);
   std::string set(const PgQuery__VariableSetStmt& statement, bool in_block);
   void prepare(const Portal& portal, const PgQuery__PrepareStmt& statement);

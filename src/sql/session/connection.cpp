@@ -54,6 +54,8 @@ auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
     } else {
       return body();
     }
+  } catch (const ResultChanged& error) {
+    return std::unexpected(handle_failure(error, ResultChanged::kRoutine));
   } catch (const SqlError& error) {
     return std::unexpected(handle_failure(error));
   } catch (const std::bad_alloc&) {
@@ -63,12 +65,13 @@ auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
   }
 }
 
-Diagnostic Connection::handle_failure(const SqlError& error) {
+Diagnostic Connection::handle_failure(const SqlError& error, std::string_view routine) {
   Diagnostic diagnostic{"ERROR",         std::string(error.state),
                         error.message,   error.detail,
                         error.hint,      error.context,
                         error.table,     error.column,
                         error.constraint};
+  diagnostic.routine = routine;
   if (error.location >= 0 && std::cmp_less_equal(error.location, error_text_.size()) &&
       !error_text_.empty()) {
     diagnostic.position = static_cast<int>(count_characters(error_text_.substr(0, error.location))) + 1;
@@ -132,7 +135,8 @@ Instant Connection::transaction_deadline() const {
 void Connection::begin_statement(const Node* statement) {
   const bool first = block_.state() == TransactionBlock::State::kNone;
   block_.admit(statement);
-  runtime_.statement_started = first ? block_.started_at() : now();
+  runtime_.statement_started =
+      first ? block_.started_at() : std::max(block_.started_at(), now() - spent_preparing_);
   runtime_.statement_time = runtime_.transaction_time + std::chrono::duration_cast<std::chrono::microseconds>(
                                                             runtime_.statement_started - block_.started_at())
                                                             .count();
@@ -144,7 +148,13 @@ void Connection::begin_statement(const Node* statement) {
   if (killed_.stop_requested()) throw terminated();
 }
 
+void Connection::begin_preparing(const Prepared& prepared) {
+  begin_statement(prepared.node);
+  shown_.run(prepared.script, {}, block_.started_at(), runtime_.statement_started);
+}
+
 void Connection::become_idle() {
+  spent_preparing_ = {};
   Settings& settings = runtime_.settings;
   if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
     was_in_recovery_ = !was_in_recovery_;
@@ -207,7 +217,7 @@ std::shared_ptr<const Shape> Connection::widen(const Shape& shape, std::string_v
   shape.rest();  // In case of an error.
   wider->prepare(script, text, literals_, runtime_, [&](Prepared& prepared) {
     begin_statement(prepared.node);
-    commands_.describe(prepared);
+    commands_.describe(prepared, Commands::Locks::kLeftToPortal);
   });
   shared_.offer_shape(wider, script.get());
   if (!wider->prepared) wider->rest();
@@ -261,10 +271,11 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
     if (statement.empty()) commands_.close_statement("");
     SharedStatements::key_of_parse(runtime_, text, parameter_types, key_);
     if (std::shared_ptr<Prepared> known = shared_.find(key_)) {
-      begin_statement(known->node);
+      begin_preparing(*known);
       if (known->plannable) (void)runtime_.take_snapshot();
-      if (!known->plannable || known->was_described_as_for(runtime_))
-        return commands_.add_statement(statement, std::move(known));
+      const bool is_current = !known->plannable || known->lock_as_described(runtime_);
+      end_preparing();
+      if (is_current) return commands_.add_statement(statement, std::move(known));
     }
     const std::shared_ptr<Script> script = parse_text(text);
     if (script->statements().size() > 1) {
@@ -272,7 +283,7 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
     }
     auto prepared =
         std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
-    begin_statement(prepared->node);
+    begin_preparing(*prepared);
     for (const Oid oid : parameter_types) {
       if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
       const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
@@ -280,6 +291,7 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
       prepared->parameters.add(*type);
     }
     commands_.describe(*prepared);
+    end_preparing();
     const bool reusable =
         prepared->plannable ||
         (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT) && parameter_types.empty());
@@ -290,7 +302,12 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
 
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
   return guarded([&] {
-    const Prepared& prepared = *commands_.find_statement(statement);
+    Prepared& prepared = *commands_.find_statement(statement);
+    if (prepared.plannable && prepared.columns) {
+      begin_preparing(prepared);
+      commands_.check_description(prepared);
+      end_preparing();
+    }
     StatementDescription description;
     for (const TypeId type : prepared.parameters.types)
       description.parameter_types.push_back(static_cast<Oid>(type));
@@ -333,13 +350,18 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                      "bind message has {} result formats but query has {} columns", result_formats.size(),
                      prepared->columns->size());
     }
-    block_.admit(prepared->node);
+    begin_preparing(*prepared);
     Portal& portal = portals_.create(name, prepared);
     if (!prepared->plannable) commands_.describe_again(portal);
     if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
     portal.formats.assign(result_formats.begin(), result_formats.end());
     for (std::size_t i = 0; i < types.size(); ++i)
       portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));
+    if (prepared->plannable) {
+      error_text_ = prepared->script->text();
+      portal.bind();
+    }
+    end_preparing();
   });
 }
 
@@ -406,6 +428,7 @@ Outcome<> Connection::sync() {
 PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol,
                             std::string_view text) {
   begin_statement(portal.prepared->node);
+  spent_preparing_ = {};
   error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
   shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
   running_ = true;
@@ -473,7 +496,7 @@ bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protoco
   if (!planned.returns_rows) return false;
   if (protocol != Protocol::kExtended)
     must(runtime_.client.row_description(results_.describe(planned.query->columns)));
-  if (row_limit != 0 && (planned.counts_writes || portal.plan().execution.has_inner_writes)) portal.spool();
+  if (row_limit != 0) portal.expect_steps();
   return false;
 }
 

@@ -56,9 +56,12 @@ class Connection final : public Session {
  private:
   template <class Body>
   auto guarded(Body body) -> Outcome<decltype(body())>;
-  Diagnostic handle_failure(const SqlError& error);
+  Diagnostic handle_failure(const SqlError& error, std::string_view routine = {});
 
   void begin_statement(const Node* statement);
+  // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.
+  void begin_preparing(const Prepared& prepared);
+  void end_preparing() { spent_preparing_ = now() - runtime_.statement_started; }
   void note_end(std::string_view outcome);
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
@@ -91,6 +94,7 @@ class Connection final : public Session {
 
   std::string_view error_text_;  // What an error's location refers to.
   Instant statement_ended_ = now();
+  Duration spent_preparing_{};  // Since the last Execute or Sync.
   bool running_ = false;
   bool ran_long_ = false;  // The last statement that had a plan.
   bool was_in_recovery_ = false;

@@ -4,8 +4,25 @@
 
 namespace tideline::sql {
 
+void Portal::bind() {
+  find_plan();
+  if (!NODE_IS(*prepared->node, SELECT_STMT) || plan_->may_write()) plan_->execution.snapshot = {};
+}
+
 void Portal::start() {
+  if (!plan_) find_plan();
+  if (!plan_->execution.snapshot) lock_and_take_snapshot();
+  open();
+}
+
+void Portal::find_plan() {
   plan_ = prepared->borrow_plan(runtime_);
+  lock_and_take_snapshot();
+  for (const auto& [index, domain] : prepared->parameters.domains)
+    check_domain(runtime_.catalog(), domain, parameters[index], {&runtime_, &arena});
+}
+
+void Portal::lock_and_take_snapshot() {
   // The snapshot follows the locks, so it sees whatever a DDL statement that held them did.
   for (bool fresh = false;; plan_ = prepared->plan(runtime_, parameters.data()), fresh = true) {
     if (plan_) {
@@ -25,9 +42,6 @@ void Portal::start() {
       if (mode != txn::LockMode::kRead) runtime_.require_unchanged(*plan_->execution.catalog, *table);
     }
   }
-  for (const auto& [index, domain] : prepared->parameters.domains)
-    check_domain(runtime_.catalog(), domain, parameters[index], {&runtime_, &arena});
-  open();
 }
 
 void Portal::start(std::unique_ptr<Plan> plan) {
@@ -48,6 +62,16 @@ void Portal::open() {
   plan_->statement.query->open(nullptr);
 }
 
+void Portal::expect_steps() {
+  if (!prepared->plannable || plan_->may_write()) spool();
+}
+
+bool Portal::is_reading(Oid table) const {
+  const auto is_it = [table](const Execution::TableUse& use) { return use.table->oid == table; };
+  return plan_ && plan_->execution.snapshot && !spooled_ &&
+         std::ranges::any_of(plan_->execution.tables, is_it);
+}
+
 void Portal::spool() {
   auto rows = std::make_unique<Sorter>(runtime_.services.workspace, runtime_);
   spooled_row_.resize(plan_->statement.query->columns.size());
@@ -63,13 +87,13 @@ void Portal::spool() {
 }
 
 const Value* Portal::next() {
+  static constexpr Value kNoColumns;
   if (spooled_) [[unlikely]] {
     if (!spooled_->next()) return nullptr;
     Decoder in(spooled_->record().payload);
     for (Value& value : spooled_row_) value = unpack_value(in);
-    return spooled_row_.data();
+    return spooled_row_.empty() ? &kNoColumns : spooled_row_.data();
   }
-  static constexpr Value kNoColumns;
   runtime_.execution = &plan_->execution;
   plan_->execution.mark_stack();
   Query& query = *plan_->statement.query;
@@ -138,12 +162,8 @@ Portal& Portals::find(std::string_view name, std::string_view kind) {
 }
 
 bool Portals::has_cursor_on(Oid table) const {
-  const auto is_it = [table](const Execution::TableUse& use) { return use.table->oid == table; };
-  return std::ranges::any_of(named_, [&](const auto& entry) {
-    const Portal& portal = entry.second;
-    return portal.state() == Portal::State::kRunning && !portal.is_held() &&
-           std::ranges::any_of(portal.plan().execution.tables, is_it);
-  });
+  return unnamed_.is_reading(table) ||
+         std::ranges::any_of(named_, [&](const auto& entry) { return entry.second.is_reading(table); });
 }
 
 bool Portals::defers_closing(const Portal& portal) {

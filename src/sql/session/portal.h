@@ -18,13 +18,17 @@ class Portal {
   Portal& operator=(const Portal&) = delete;
   ~Portal() { clear(); }
 
-  // Locks the statement's tables, takes its snapshot and opens its plan, made anew if need be.
+  // Locks the statement's tables and finds its plan, made anew if need be. As in PostgreSQL, a query also
+  // takes its snapshot now, and a write when it starts.
+  void bind();
+  // Opens its plan, having bound it unless that is done.
   void start();
   // For a statement that reads only the session's own state.
   void start(std::unique_ptr<Plan> plan);
-  // Runs the statement to its end, and keeps its rows for next().
-  void spool();
-  // The same, and lets go of all that belongs to the transaction.
+  // For a started statement whose rows may be read in steps, with others between them, or not to their end.
+  // Only a query can be left halfway, so any other runs to its end now.
+  void expect_steps();
+  // Runs the statement to its end, keeps its rows, and lets go of all that belongs to the transaction.
   void hold();
   // Null at the end. The row is valid until the next call.
   const Value* next();
@@ -34,7 +38,9 @@ class Portal {
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] bool is_held() const { return held_; }
-  // Only while it is running.
+  // Whether it has a snapshot, and has yet to read the table by it.
+  [[nodiscard]] bool is_reading(Oid table) const;
+  // Only while it is bound or running.
   [[nodiscard]] const Plan& plan() const { return *plan_; }
 
   std::shared_ptr<Prepared> prepared;
@@ -47,7 +53,10 @@ class Portal {
   MemoryCharge memory;           // Of one that has a name.
 
  private:
+  void find_plan();
+  void lock_and_take_snapshot();
   void open();
+  void spool();
   void close_execution() noexcept;
 
   Runtime& runtime_;

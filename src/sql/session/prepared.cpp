@@ -68,11 +68,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   made->statement =
       plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
   made->execution.keep_plan(runtime.take_plan_memory());
-  if (described && columns &&
-      !std::ranges::equal(*columns, made->statement.query->columns, {}, &OutputColumn::type,
-                          &OutputColumn::type)) {
-    throw SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type");
-  }
+  require_same_result(*made);
   std::shared_ptr<const KnownKeys> keys = keys_of(made->execution.known_rows);
   const std::scoped_lock lock(mutex_);
   known_keys_.swap(keys);
@@ -115,14 +111,38 @@ std::shared_ptr<const KnownKeys> Prepared::known_keys() const {
   return known_keys_;
 }
 
-void Prepared::note_description(const Runtime& runtime) {
-  described_catalog_ = runtime.shared_catalog();
-  described_rights_ = runtime.newer_rights();
+void Prepared::note_description(const Plan& plan) {
+  described_catalog_ = plan.execution.catalog;
+  described_rights_ = plan.newer_rights;
+  described_tables_.clear();
+  for (const auto& [table, mode] : plan.execution.tables) described_tables_.emplace_back(table->oid, mode);
 }
 
 bool Prepared::was_described_as_for(const Runtime& runtime) const {
   return is_same(described_catalog_, runtime.shared_catalog()) &&
          is_same(described_rights_, runtime.newer_rights());
+}
+
+bool Prepared::lock_as_described(Runtime& runtime) const {
+  if (!was_described_as_for(runtime)) return false;
+  for (const auto& [table, mode] : described_tables_) must(runtime.transaction.lock_table(table, mode));
+  (void)runtime.take_snapshot();
+  if (!was_described_as_for(runtime)) return false;
+  // An old snapshot would give the parameters old types, which outlive the transaction.
+  for (const auto& [table, mode] : described_tables_) {
+    if (runtime.mode.repeatable() && mode != txn::LockMode::kRead)
+      runtime.require_unchanged(runtime.catalog(), *runtime.catalog().find_table(table));
+  }
+  return true;
+}
+
+void Prepared::require_same_result(const Plan& plan) const {
+  const auto is_same_column = [](const OutputColumn& told, const OutputColumn& planned) {
+    return told.name == planned.name && told.type == planned.type;
+  };
+  if (!described || (!columns && !plan.statement.returns_rows)) return;
+  if (!columns || !std::ranges::equal(*columns, plan.statement.query->columns, is_same_column))
+    throw ResultChanged();
 }
 
 bool Prepared::share(ByteView key, SharedMemory& memory) {

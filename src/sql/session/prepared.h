@@ -9,6 +9,12 @@
 
 namespace tideline::sql {
 
+// Drivers prepare their statement again when they get this.
+struct ResultChanged : SqlError {
+  ResultChanged() : SqlError(sqlstate::kFeatureNotSupported, "cached plan must not change result type") {}
+  static constexpr std::string_view kRoutine = "RevalidateCachedQuery";
+};
+
 struct Plan {
   explicit Plan(Runtime& runtime) : execution(runtime) {}
   // If both hold, planning again under the statement's snapshot would give the same.
@@ -16,6 +22,10 @@ struct Plan {
   [[nodiscard]] bool is_current() const;
   // Whether it is good for these values of the parameters, and for the data as it is now.
   [[nodiscard]] bool suits(const Value* values);
+  // Whether it may change rows, whatever it returns.
+  [[nodiscard]] bool may_write() const {
+    return statement.counts_writes || execution.has_inner_writes || execution.is_explained;
+  }
 
   Execution execution;
   PlannedStatement statement;
@@ -70,10 +80,15 @@ class Prepared {
   // Of the last plan that was made. Null if there are none.
   [[nodiscard]] std::shared_ptr<const KnownKeys> known_keys() const;
 
-  // Its types and columns were found under the session's last snapshot.
-  void note_description(const Runtime& runtime);
+  // Its types and columns are those of this plan.
+  void note_description(const Plan& plan);
   // Whether that of this session would give the same ones, and the same rights.
   [[nodiscard]] bool was_described_as_for(const Runtime& runtime) const;
+  // Locks its tables, so that its description holds until the transaction ends. False if that is out of date,
+  // perhaps by the DDL that it waited for.
+  [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
+  // Throws ResultChanged unless the plan gives the columns that the client was told of.
+  void require_same_result(const Plan& plan) const;
 
   // False, and it stays its session's, if its plan is too large.
   [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
@@ -96,6 +111,7 @@ class Prepared {
 
   std::weak_ptr<const Catalog> described_catalog_;
   std::weak_ptr<const Catalog> described_rights_;
+  std::vector<std::pair<Oid, txn::LockMode>> described_tables_;
   Bytes key_;
   MemoryCharge memory_;
 };
