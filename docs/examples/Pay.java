@@ -15,9 +15,10 @@ public class Pay {
       insert.setLong(3, payee);
       insert.setLong(4, amount);
       if (insert.executeUpdate() == 1) { // Otherwise an earlier attempt was saved.
-        for (long account : new long[] {Math.min(payer, payee), Math.max(payer, payee)}) {
-          move.setLong(1, account == payer ? -amount : amount);
-          move.setLong(2, account);
+        long[] debit = {payer, -amount}, credit = {payee, amount};
+        for (long[] change : payer < payee ? new long[][] {debit, credit} : new long[][] {credit, debit}) {
+          move.setLong(1, change[1]);
+          move.setLong(2, change[0]);
           move.addBatch();
         }
         move.executeBatch();

@@ -4,10 +4,12 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"regexp"
 	"time"
 
@@ -24,7 +26,8 @@ func pay(ctx context.Context, connection *pgx.Conn, key string, payer, payee, am
 		if err != nil || tag.RowsAffected() == 0 { // With no row, an earlier attempt was saved.
 			return err
 		}
-		_, err = tx.Exec(ctx, `UPDATE accounts SET balance = balance + CASE id WHEN $1 THEN -$3::bigint ELSE $3 END
+		_, err = tx.Exec(ctx, `UPDATE accounts
+			SET balance = balance - CASE id WHEN $1 THEN $3::bigint ELSE 0 END + CASE id WHEN $2 THEN $3 ELSE 0 END
 			WHERE id IN ($1, $2)`, payer, payee, amount)
 		return err
 	})
@@ -35,9 +38,10 @@ func main() {
 	var connection *pgx.Conn
 	var key string
 	var payer, payee, amount int64
-	for {
-		if _, err := fmt.Scan(&key, &payer, &payee, &amount); err != nil {
-			return
+	for input := bufio.NewScanner(os.Stdin); input.Scan(); {
+		// Without %d, a leading zero would make a number octal.
+		if _, err := fmt.Sscanf(input.Text(), "%s %d %d %d", &key, &payer, &payee, &amount); err != nil {
+			log.Fatal(err)
 		}
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
 			var err error

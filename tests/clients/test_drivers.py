@@ -43,3 +43,14 @@ def test_the_manuals_example_pays_exactly_once_through_a_failover(source, progra
     total = sum(range(600))
     assert shard.sql("SELECT count(*), sum(amount) FROM transfers") == [(600, total)]
     assert shard.sql("SELECT balance FROM accounts ORDER BY id") == [(-total,), (total,)]
+
+
+@pytest.mark.parametrize("source", ["pay.py", "Pay.java", "pay.go", "pay.js"])
+def test_the_manuals_example_moves_just_what_it_was_asked_to(source, programs, lone_node):
+    lone_node.sql("CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL)")
+    lone_node.sql("CREATE TABLE transfers (key text PRIMARY KEY, payer bigint, payee bigint, amount bigint)")
+    lone_node.sql("INSERT INTO accounts VALUES (1, 100), (2, 100)")
+    with programs.start(ROOT / "docs/examples" / source, lone_node.conninfo()) as payer:
+        printed, _ = payer.communicate("oneself 1 1 30\npadded 2 1 010\n", PATIENCE_S)
+    assert printed == "paid oneself\npaid padded\n"
+    assert lone_node.sql("SELECT balance FROM accounts ORDER BY id") == [(110,), (90,)]
