@@ -50,6 +50,11 @@ Outcome<> require_body(const Message& message) {
 
 }  // namespace
 
+Conversation::~Conversation() {
+  link_.set_session(nullptr);
+  session_.reset();
+}
+
 void Conversation::run(sql::Engine& engine, const sql::Login& login) {
   auto connected = engine.connect(login, *this);
   if (!connected) {
@@ -64,8 +69,6 @@ void Conversation::run(sql::Engine& engine, const sql::Login& login) {
   send_owed();
   while (const std::optional<Message> request = next_request()) serve(*request);
   send_owed();
-  link_.set_session(nullptr);
-  session_.reset();
 }
 
 std::optional<Message> Conversation::next_request() {
@@ -89,10 +92,12 @@ std::optional<Message> Conversation::next_request() {
   const auto request = inbox.read(may_block ? session_->idle_deadline() : kNever);
   // After a failure it only says why, which a second Link::cut_off() must still allow.
   if (may_block && request) link_.set_activity(Activity::kWorking);
+  if (may_block) session_->note_pause();
 
   if (!request) {
     end_for_read_failure(request.error());
   } else if (request->type != kSync && must_close()) {  // A Sync completes the answer to earlier requests.
+    has_moved_on_ = request->type != kFlush && request->type != kClose;
     end_for_closing();
   } else if (request->type != kTerminate) {
     return *request;
@@ -102,6 +107,7 @@ std::optional<Message> Conversation::next_request() {
 
 void Conversation::serve(const Message& request) {
   const char type = request.type;
+  if (std::exchange(last_request_, type) == kSync && type == kSync) repeats_syncs_ = true;
   if (type == kBind && anticipated_ > 0) --anticipated_;
   if (skipping_to_sync_ && type != kSync) return;
   // What is left of a COPY that failed.
@@ -260,7 +266,7 @@ Result<> Conversation::flush_if_full() {
 }
 
 bool Conversation::release_replies() {
-  const Outcome<> released = session_->release_output(replies_.content());
+  const Outcome<> released = session_->release_output();
   if (!released) {
     replies_.clear();
     link_.send_farewell(released.error());
@@ -274,7 +280,19 @@ void Conversation::end(const Diagnostic& why) {
     link_.set_activity(Activity::kSending);
     if (!release_replies()) return;
   }
-  link_.send_farewell(why);
+  if (why.sqlstate.starts_with("08") || !may_await_commit()) return link_.send_farewell(why);
+  // Any other class would say that the commit was rolled back.
+  link_.send_farewell({.severity = "FATAL",
+                       .sqlstate = "08007",
+                       .message = why.message,
+                       .detail = "The last commit was saved, and nothing was begun after it.",
+                       .hint = "Connect again."});
+}
+
+// Drivers report a commit once its Sync is answered. Psycopg's pipelines wait for a second Sync too.
+bool Conversation::may_await_commit() const {
+  return session_->has_just_committed() && !has_moved_on_ && last_request_ != kQuery &&
+         (!at_rest_ || repeats_syncs_);
 }
 
 void Conversation::end_for_closing() {

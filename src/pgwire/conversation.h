@@ -15,7 +15,11 @@ class Conversation final : public sql::Client {
   Conversation(Link& link, std::function<std::string()> closing_reason)
       : link_(link), replies_(link.replies()), closing_reason_(std::move(closing_reason)) {}
 
-  // Returns when the client or the server has ended the session, and the session is destroyed.
+  Conversation(const Conversation&) = delete;
+  Conversation& operator=(const Conversation&) = delete;
+  ~Conversation() override;  // Destroys the session.
+
+  // Returns when the client or the server has ended the session.
   void run(sql::Engine& engine, const sql::Login& login);
 
   Result<> row_description(std::span<const sql::ColumnDescription> columns) override;
@@ -56,6 +60,8 @@ class Conversation final : public sql::Client {
   // False when the replies could not be released, and were replaced by the reason.
   bool release_replies();
   void end(const Diagnostic& why);
+  // Whether the client could take the next error for the answer to a commit that succeeded.
+  [[nodiscard]] bool may_await_commit() const;
   void end_for_closing();
   void end_for_read_failure(const Error& failure);
 
@@ -67,6 +73,9 @@ class Conversation final : public sql::Client {
   BindRequest bind_;
   bool at_rest_ = false;
   int anticipated_ = 0;  // Binds that the session was told of, counting the present one.
+  char last_request_ = 0;
+  bool repeats_syncs_ = false;  // It has sent one Sync right after another.
+  bool has_moved_on_ = false;   // A further statement has arrived, and was not started.
   bool skipping_to_sync_ = false;
   bool owed_ = false;   // The client may be waiting for the buffered replies.
   bool ended_ = false;  // Nothing more is sent.

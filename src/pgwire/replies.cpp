@@ -31,7 +31,6 @@ void Replies::row_description(std::span<const sql::ColumnDescription> columns) {
 }
 
 void Replies::clear() {
-  content_ = sql::Output::kOnlyCompletions;
   constexpr std::size_t kKeptBytes = 256 * kKiB;
   out_.clear();
   if (out_.capacity() > kKeptBytes) out_.shrink_to_fit();

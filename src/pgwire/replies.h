@@ -54,19 +54,19 @@ class Replies {
   void parameter_status(std::string_view name, std::string_view value) {
     message('S').text(name).text(value);
   }
-  void ready(sql::TransactionStatus status) { completion('Z').byte(static_cast<char>(status)); }
+  void ready(sql::TransactionStatus status) { message('Z').byte(static_cast<char>(status)); }
   void error(const sql::Diagnostic& error) { diagnostic('E', error); }
   void notice(const sql::Diagnostic& notice) { diagnostic('N', notice); }
 
-  void parse_complete() { completion('1'); }
-  void bind_complete() { completion('2'); }
-  void close_complete() { completion('3'); }
+  void parse_complete() { message('1'); }
+  void bind_complete() { message('2'); }
+  void close_complete() { message('3'); }
   void parameter_description(std::span<const std::uint32_t> types);
   void row_description(std::span<const sql::ColumnDescription> columns);
-  void no_data() { completion('n'); }
+  void no_data() { message('n'); }
   void data_row(ByteView body) { message('D').bytes(body); }
   void portal_suspended() { message('s'); }
-  void command_complete(std::string_view tag) { completion('C').text(tag); }
+  void command_complete(std::string_view tag) { message('C').text(tag); }
   void empty_query() { message('I'); }
 
   void copy_in_start(sql::WireFormat format, std::size_t columns) { copy_start('G', format, columns); }
@@ -75,22 +75,15 @@ class Replies {
   void copy_done() { message('c'); }
 
   [[nodiscard]] ByteView bytes() const { return out_; }
-  [[nodiscard]] sql::Output content() const { return content_; }
   // Keeps a buffer of ordinary size for reuse.
   void clear();
 
  private:
-  // Whatever is not written by completion() waits for its proof.
-  MessageWriter message(char type) {
-    content_ = sql::Output::kAnything;
-    return {out_, type};
-  }
-  MessageWriter completion(char type) { return {out_, type}; }
+  MessageWriter message(char type) { return {out_, type}; }
   void diagnostic(char type, const sql::Diagnostic& diagnostic);
   void copy_start(char type, sql::WireFormat format, std::size_t columns);
 
   Bytes out_;
-  sql::Output content_ = sql::Output::kOnlyCompletions;
 };
 
 }  // namespace tideline::pgwire

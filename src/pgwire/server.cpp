@@ -30,10 +30,12 @@ class ClientServer final : public Server {
       : options_(std::move(options)),
         listener_(std::move(listener)),
         budget_(static_cast<std::int64_t>(options_.large_message_memory_bytes)),
-        most_links_(std::min(options_.max_connections + kMaxLoggingIn, affordable_connections())) {
-    if (most_links_ < options_.max_connections) {
+        most_sessions_(std::min(options_.max_connections, affordable_connections())),
+        most_links_(std::max(std::min(options_.max_connections + kMaxLoggingIn, affordable_connections()),
+                             most_sessions_ + kSuperuserSessions)) {
+    if (most_sessions_ < options_.max_connections) {
       report_warning("client.few_descriptors",
-                     "only {} clients can connect; raise the limit on open files to {}", most_links_,
+                     "only {} clients can connect; raise the limit on open files to {}", most_sessions_,
                      2 * (options_.max_connections + kMaxLoggingIn));
     }
     acceptor_ = start_task("client-accept", [this](const std::stop_token&) { accept_all(); });
@@ -101,6 +103,8 @@ class ClientServer final : public Server {
 
     Link link;
     Instant stranger_since = now();  // kNever once it has logged in or given way. Guarded by mutex_.
+    bool has_session = false;
+    bool is_superuser = false;
   };
   using Visits = std::list<Visit>;
 
@@ -155,12 +159,19 @@ class ClientServer final : public Server {
   }
 
   void serve(Visits::iterator visit) {
-    if (const Outcome<> outcome = converse(*visit); !outcome) visit->link.send_farewell(outcome.error());
+    try {
+      if (const Outcome<> outcome = converse(*visit); !outcome) visit->link.send_farewell(outcome.error());
+    } catch (const std::bad_alloc&) {
+      // Its replies may be half made or unproven, so the client gets none.
+      visit->link.stream().shutdown();
+    }
     leave(visit);
   }
 
   void leave(Visits::iterator visit) {
     const std::scoped_lock lock(mutex_);
+    if (visit->has_session) --stats_.sessions;
+    if (visit->is_superuser) --superuser_sessions_;
     std::erase(engine_users_, &visit->link);
     visits_.erase(visit);
     if (engine_users_.empty()) no_users_.notify_all();
@@ -181,9 +192,6 @@ class ClientServer final : public Server {
     TRY(admit(visit, login, role));
     wait_out_hold();
     Conversation(link, [this] { return closing_reason(); }).run(*engine, login);
-    const std::scoped_lock lock(mutex_);
-    --stats_.sessions;
-    if (role->superuser) --superuser_sessions_;
     return {};
   }
 
@@ -216,9 +224,11 @@ class ClientServer final : public Server {
     if (wrong_password) ++stats_.failed_logins;
     const bool superuser = TRY(authenticated).superuser;
     const bool reserved = superuser && superuser_sessions_ < kSuperuserSessions;
-    if (stats_.sessions >= options_.max_connections && !reserved) return too_many_clients();
+    if (stats_.sessions >= most_sessions_ && !reserved) return too_many_clients();
     if (superuser) ++superuser_sessions_;
     visit.stranger_since = kNever;
+    visit.has_session = true;
+    visit.is_superuser = superuser;
     ++stats_.sessions;
     ++stats_.logins;
     return {};
@@ -226,8 +236,7 @@ class ClientServer final : public Server {
 
   std::unexpected<Diagnostic> too_many_clients() {  // Needs mutex_.
     ++stats_.refused;
-    return fatal("53300",
-                 fmt::format("sorry, too many clients already: the limit is {}", options_.max_connections),
+    return fatal("53300", fmt::format("sorry, too many clients already: the limit is {}", most_sessions_),
                  "Close idle connections, or raise max_connections.");
   }
 
@@ -239,6 +248,7 @@ class ClientServer final : public Server {
   const ServerOptions options_;
   const std::unique_ptr<Listener> listener_;
   MemoryBudget budget_;
+  const std::size_t most_sessions_;  // But for those that are kept for superusers.
   const std::size_t most_links_;
 
   Mutex transition_mutex_;  // Held through attach(), drain() and detach().

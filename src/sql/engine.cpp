@@ -8,6 +8,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/connection.h"
+#include "sql/types/text.h"
 #include "txn/commit_rows.h"
 
 namespace tideline::sql {
@@ -28,6 +29,10 @@ auto as_result(Body body) -> Result<decltype(body())> {
     if (error.state == sqlstate::kDataCorrupted) code = ErrorCode::kCorrupt;
     if (error.state == sqlstate::kFeatureNotSupported) code = ErrorCode::kUnsupported;
     return fail(code, "{}", error.message);
+  } catch (const std::bad_alloc&) {
+    return fail(ErrorCode::kUnavailable, "out of memory");
+  } catch (const std::exception& error) {
+    return fail(ErrorCode::kUnavailable, "internal error: {}", error.what());
   }
 }
 
@@ -110,6 +115,13 @@ class SqlEngine final : public Engine {
   }
 
   Outcome<std::unique_ptr<Session>> connect(const Login& login, Client& client) override {
+    try {
+      check_utf8(login.database);  // Others see it as soon as the session is listed.
+    } catch (const SqlError& error) {
+      return std::unexpected(Diagnostic{.severity = "FATAL",
+                                        .sqlstate = std::string(error.state),
+                                        .message = "the name of the database: " + error.message});
+    }
     std::unique_lock lock(mutex_);
     do {
       last_id_ = last_id_ % kMaxSessionId + 1;

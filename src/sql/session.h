@@ -32,12 +32,6 @@ enum class PortalState : std::uint8_t {
   kSuspended,  // The row limit was reached.
 };
 
-// What is about to be sent.
-enum class Output : std::uint8_t {
-  kOnlyCompletions,  // ParseComplete, BindComplete, CloseComplete, NoData, tags and ReadyForQuery.
-  kAnything,
-};
-
 // Used by one thread at a time, with a stack of at least 8 MiB; only cancel() may come from
 // another. A failed call has already aborted the transaction. Destruction rolls back.
 class Session {
@@ -79,8 +73,12 @@ class Session {
 
   // I7 and I11: blocks until everything said so far, errors included, may leave the server. Call it
   // once before each write to the socket; it costs a few loads when nothing is owed. On failure,
-  // which is FATAL, drop the buffered output, send the diagnostic alone and close.
-  [[nodiscard]] virtual Outcome<> release_output(Output output) = 0;
+  // which is FATAL, drop the buffered output, send the diagnostic alone and close. Nothing of the session
+  // commits after that.
+  [[nodiscard]] virtual Outcome<> release_output() = 0;
+
+  // Whether the last thing that it did was to commit a write.
+  [[nodiscard]] virtual bool has_just_committed() const { return false; }
 
   // A hint: what was last released came from a transaction that had read and not written.
   [[nodiscard]] virtual bool last_answer_was_a_read() const { return false; }
@@ -94,8 +92,10 @@ class Session {
   [[nodiscard]] virtual Instant stall_deadline() const { return kNever; }
   [[nodiscard]] virtual Diagnostic idle_timeout() const = 0;
 
-  // Stops the running statement, if there is one.
+  // Stops the running statement, or else the next of the same query text or pipeline, or its commit.
   virtual void cancel() = 0;
+  // The next request had to be waited for, so no cancel up to now was meant for it.
+  virtual void note_pause() {}
   // Unique among the engine's sessions and below 2^31: the process id of BackendKeyData.
   [[nodiscard]] virtual std::uint32_t id() const = 0;
 };

@@ -283,7 +283,7 @@ bool parse_flag(std::string_view setting, std::string_view text) {
 Settings::Settings(FormatContext& format, MemoryAccount* account) : format_(format), memory_(account) {
   entries_.reserve(kDefinitions.size());
   for (const Definition& setting : kDefinitions) {
-    const std::string initial(setting.initial);
+    const Choice initial{std::string(setting.initial)};
     entries_.push_back({std::string(setting.name), {initial, initial}, initial, {}});
   }
 }
@@ -296,7 +296,7 @@ std::optional<std::size_t> Settings::find(std::string_view name) const {
 }
 
 const std::string& Settings::value_of(std::string_view name) const {
-  return std::ranges::find(entries_, name, &Entry::name)->values.current;
+  return std::ranges::find(entries_, name, &Entry::name)->values.current.text;
 }
 
 void Settings::set(std::string_view name, std::optional<std::string_view> value, bool local) {
@@ -315,18 +315,16 @@ void Settings::set(std::string_view name, std::optional<std::string_view> value,
   if (setting.normalize == nullptr) {
     throw SqlError(kCannotChangeParameter, "parameter \"{}\" cannot be changed", setting.name);
   }
-  std::string normal = value ? setting.normalize(setting, *value) : entries_[index].initial;
-  if (setting.normalize == date_style) {
-    format_.date_order_is_chosen |= value && !normal.empty();
-    if (normal.empty()) normal = entries_[index].values.current;
-  }
-  assign(index, std::move(normal), local);
+  Choice choice = value ? Choice{setting.normalize(setting, *value), true} : entries_[index].initial;
+  if (setting.normalize == date_style && choice.text.empty()) choice = entries_[index].values.current;
+  assign(index, std::move(choice), local);
   derive_effects();
 }
 
-void Settings::assign(std::size_t index, std::string value, bool local) {
+void Settings::assign(std::size_t index, Choice value, bool local) {
   Values& values = entries_[index].values;
-  memory_.add(2 * (sizeof undo_[0] + value.size()) + values.current.size() + values.after_commit.size());
+  memory_.add(2 * (sizeof undo_[0] + value.text.size()) + values.current.text.size() +
+              values.after_commit.text.size());
   undo_.emplace_back(index, values);
   if (!local) values.after_commit = value;
   values.current = std::move(value);
@@ -340,7 +338,7 @@ void Settings::reset_all() {
 void Settings::force(std::string_view name, std::string_view value) {
   const std::size_t index = find(name).value_or(entries_.size());
   Entry& entry = entries_.at(index);
-  entry.initial = entry.values.current = entry.values.after_commit = value;
+  entry.initial = entry.values.current = entry.values.after_commit = {std::string(value)};
   for (auto& [undone, values] : undo_) {
     if (undone == index) values = entry.values;
   }
@@ -355,13 +353,13 @@ void Settings::keep_as_defaults() {
 std::optional<Settings::Shown> Settings::show(std::string_view name) const {
   const auto index = find(name);
   if (!index) return std::nullopt;
-  return Shown{entries_[*index].name, entries_[*index].values.current};
+  return Shown{entries_[*index].name, entries_[*index].values.current.text};
 }
 
 std::vector<Settings::Shown> Settings::show_all() const {
   std::vector<Shown> all;
   for (const Entry& entry : std::span(entries_).first(kDefinitions.size())) {
-    all.push_back({entry.name, entry.values.current});
+    all.push_back({entry.name, entry.values.current.text});
   }
   return all;
 }
@@ -383,9 +381,9 @@ void Settings::forget_undone_memory() {
   undo_.shrink_to_fit();
   std::size_t bytes = 0;
   for (Entry& entry : entries_) {
-    entry.values.current.shrink_to_fit();
-    entry.values.after_commit.shrink_to_fit();
-    bytes += entry.name.size() + 2 * entry.values.current.size();
+    entry.values.current.text.shrink_to_fit();
+    entry.values.after_commit.text.shrink_to_fit();
+    bytes += entry.name.size() + 2 * entry.values.current.text.size();
   }
   memory_.force(bytes);
 }
@@ -407,7 +405,8 @@ void Settings::derive_effects() {
   format_.iso_intervals = value_of("IntervalStyle") == "iso_8601";
   changed_ = true;
 
-  const std::string& dates = value_of("DateStyle");
+  const auto& [dates, is_given] = std::ranges::find(entries_, "DateStyle", &Entry::name)->values.current;
+  format_.date_order_is_chosen = is_given;
   effects_.avoids_whole_tables = value_of("enable_seqscan") == "off";
   const std::string binding =
       fmt::format("{} {:d} {:d} {} {} {}\n{}", value_of("enable_seqscan"), format_.date_order_is_chosen,
@@ -422,9 +421,9 @@ void Settings::derive_effects() {
 void Settings::send_changes(Client& client) {
   for (std::size_t i = 0; i < kDefinitions.size(); ++i) {
     Entry& entry = entries_[i];
-    if (!kDefinitions[i].reported || entry.reported == entry.values.current) continue;
-    entry.reported = entry.values.current;
-    client.parameter_status(entry.name, entry.values.current);
+    if (!kDefinitions[i].reported || entry.reported == entry.values.current.text) continue;
+    entry.reported = entry.values.current.text;
+    client.parameter_status(entry.name, entry.values.current.text);
   }
 }
 

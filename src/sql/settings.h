@@ -77,20 +77,24 @@ class Settings {
   }
 
  private:
+  struct Choice {
+    std::string text;
+    bool is_given = false;  // By a SET or at login, even if it equals the built-in default.
+  };
   struct Values {
-    std::string current;
-    std::string after_commit;  // Differs under SET LOCAL.
+    Choice current;
+    Choice after_commit;  // Differs under SET LOCAL.
   };
   struct Entry {
     std::string name;
     Values values;
-    std::string initial;
+    Choice initial;
     std::optional<std::string> reported;
   };
 
   [[nodiscard]] std::optional<std::size_t> find(std::string_view name) const;
   [[nodiscard]] const std::string& value_of(std::string_view name) const;
-  void assign(std::size_t index, std::string value, bool local);
+  void assign(std::size_t index, Choice value, bool local);
   void undo(std::size_t mark);
   void end_local_values();
   void forget_undone_memory();

@@ -31,8 +31,9 @@ class FakeEngine final : public sql::Engine {
   Result<> bootstrap(const std::string&, const std::string&, const std::string&) override { return {}; }
   Result<std::optional<sql::Role>> find_role(std::string_view name) override {
     static const std::string verifier = ScramVerifier::from_password("secret", "salt", 1).to_string();
-    if (name != "ann" && name != "group") return std::nullopt;
-    return sql::Role{.verifier = verifier, .can_login = name == "ann"};
+    if (name == "glutton") throw std::bad_alloc();
+    if (name != "ann" && name != "group" && name != "root") return std::nullopt;
+    return sql::Role{.verifier = verifier, .can_login = name != "group", .superuser = name == "root"};
   }
   Outcome<std::unique_ptr<sql::Session>> connect(const sql::Login& login, sql::Client& client) override {
     for (const auto& [name, value] : login.settings) client.parameter_status(name, value);
@@ -101,7 +102,7 @@ class FakeEngine final : public sql::Engine {
       if (status_ == sql::TransactionStatus::kOpen) status_ = sql::TransactionStatus::kFailed;
     }
     [[nodiscard]] sql::TransactionStatus status() const override { return status_; }
-    Outcome<> release_output(sql::Output /*output*/) override {
+    Outcome<> release_output() override {
       ++engine_.releases;
       if (!engine_.saved) wait([&] { return engine_.saved || engine_.deposed; });
       if (engine_.saved) return {};
@@ -151,6 +152,7 @@ class FakeEngine final : public sql::Engine {
       ++engine_.executed;
       if (text.empty()) return sent(client_.empty_query());
       if (text == "fail") return error("22012", "it failed");
+      if (text == "gorge") throw std::bad_alloc();
       if (text == "sleep") {
         wait([&] { return cancelled_.load(); });
         return error("57014", "cancelled");

@@ -210,6 +210,29 @@ TEST_F(ServerTest, ServesAsManyConnectionsAsAllowedAndRefusesTheNext) {
   EXPECT_EQ(login_error(), "");
 }
 
+TEST_F(ServerTest, KeepsRoomForSuperusersWhenDescriptorsAreFew) {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const rlimit few{.rlim_cur = 101, .rlim_max = files.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  restart({.max_connections = 60});
+  setrlimit(RLIMIT_NOFILE, &files);
+  std::vector<Connection> clients;
+  while (clients.size() < 53)
+    clients.push_back(connect(clients.size() < 50 ? "sslmode=disable" : "sslmode=disable user=root"));
+  for (const Connection& client : clients) ASSERT_EQ(run(client, "hello"), "hello");
+  clients.pop_back();
+  ASSERT_TRUE(eventually([&] { return server->stats().sessions == 52; }));
+  EXPECT_THAT(login_error("sslmode=disable"), HasSubstr("the limit is 50"));
+}
+
+TEST_F(ServerTest, LackOfMemoryEndsOnlyItsConnection) {
+  EXPECT_NE(login_error("user=glutton"), "");
+  EXPECT_THAT(run(connect(), "gorge"), HasSubstr("server closed the connection"));
+  EXPECT_TRUE(eventually([&] { return server->stats().sessions == 0; }));
+  EXPECT_EQ(run(connect(), "hello"), "hello");
+}
+
 TEST_F(ServerTest, StrangersLeaveDescriptorsForFilesAndGiveWayToClients) {
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);

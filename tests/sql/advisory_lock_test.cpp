@@ -76,10 +76,10 @@ TEST(AdvisoryLock, IsNeverGrantedByADeposedPrimary) {
     TestSession sql(node);
     last_answered = UINT64_MAX;
     sql(before);
-    ASSERT_TRUE(sql.session->release_output(Output::kAnything));
+    ASSERT_TRUE(sql.session->release_output());
     EXPECT_EQ(sql("SELECT pg_try_advisory_lock(1)"), "t");
     last_answered = asked;
-    EXPECT_FALSE(sql.session->release_output(Output::kAnything)) << before;
+    EXPECT_FALSE(sql.session->release_output()) << before;
   }
 }
 

@@ -206,7 +206,7 @@ TEST_F(HelperTest, HoldOutputForWhatOnlyTheySaw) {
   TestSession other(node);
   EXPECT_EQ(other("SELECT count(*) FROM t"), "49999");
   other.session->cancel();
-  EXPECT_FALSE(other.session->release_output(Output::kAnything));
+  EXPECT_FALSE(other.session->release_output());
 }
 
 class HelpedDeleteTest : public HelperTest {

@@ -163,15 +163,16 @@ TEST_F(SessionTest, ListsSessionsWithoutPasswords) {
 }
 
 // Whether output would be held. A cancel turns the wait into a failure.
-bool is_held(TestSession& client, Output output = Output::kOnlyCompletions) {
+bool is_held(TestSession& client) {
   client.session->cancel();
-  const Outcome<> released = client.session->release_output(output);
+  const Outcome<> released = client.session->release_output();
+  client.session->note_pause();
   if (!released) client.error = released.error();
   return !released;
 }
 
 TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0); UPDATE t SET n = 1 WHERE id = 1; DELETE FROM t WHERE id = 2");
   EXPECT_TRUE(is_held(sql));
@@ -181,21 +182,22 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
         "BEGIN; INSERT INTO t VALUES (4, 0), (5, 0) ON CONFLICT DO NOTHING",
         "BEGIN; UPDATE t SET n = 2 WHERE id = 2", "BEGIN; UPDATE t SET n = 2 WHERE id = 1 RETURNING n",
         "COPY t TO STDOUT", "BEGIN; UPDATE t SET n = 2 WHERE id IN (1, 2)",
-        "BEGIN; INSERT INTO t SELECT id + 10 FROM t", "BEGIN; CREATE INDEX ON t (n)"}) {
+        "BEGIN; INSERT INTO t SELECT id + 10 FROM t", "BEGIN; CREATE INDEX ON t (n)",
+        "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1", "BEGIN; DELETE FROM t WHERE id = 4",
+        "BEGIN; INSERT INTO t VALUES (2, 0)"}) {
     TestSession other(node);
     other(text);
     EXPECT_TRUE(is_held(other)) << text;
   }
   TestSession writer(node);
   EXPECT_EQ(writer("BEGIN; UPDATE t SET n = n + 1 WHERE id = 1"), "UPDATE 1");
-  EXPECT_FALSE(is_held(writer));
   EXPECT_EQ(writer("COMMIT"), "COMMIT");
   EXPECT_TRUE(is_held(writer));
 }
 
 // The sessions of a test run on one thread, so all but the first borrow its statement and plan.
 TEST_F(SessionTest, HoldsWhatABorrowedPlanShowsOfAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   for (const std::string_view form : {"SELECT max(id) FROM t", "SELECT (SELECT id FROM t WHERE id = 4), {}",
@@ -214,28 +216,39 @@ TEST_F(SessionTest, HoldsWhatABorrowedPlanShowsOfAnUnsavedCommit) {
   }
 }
 
-TEST_F(SessionTest, HoldsWhateverFollowsAReceiptThatRestsOnAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+TEST_F(SessionTest, HoldsWhateverFollowsAWriteThatRestsOnAnUnsavedCommit) {
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   for (const std::string_view next : {"ROLLBACK", "ROLLBACK; BEGIN", "ROLLBACK TO s", "SELECT 1 / 0", ""}) {
     TestSession asker(node);
     EXPECT_EQ(asker("BEGIN; SAVEPOINT s; UPDATE t SET n = 1 WHERE id = 4"), "UPDATE 1");
-    EXPECT_FALSE(is_held(asker));
     asker(next);
-    EXPECT_TRUE(is_held(asker, next.empty() ? Output::kAnything : Output::kOnlyCompletions)) << next;
+    EXPECT_TRUE(is_held(asker)) << next;
   }
 }
 
+TEST_F(SessionTest, CommitsNothingOnceItsClientWasToldThatNothingIsInDoubt) {
+  ASSERT_TRUE(session.release_output());
+  node.storage.stop_saving();
+  given("INSERT INTO t VALUES (4, 0)");
+  TestSession payer(node);
+  EXPECT_EQ(payer("BEGIN; UPDATE t SET n = 1 WHERE id = 4"), "UPDATE 1");
+  EXPECT_TRUE(is_held(payer));
+  EXPECT_EQ(payer.error.sqlstate, "08006");
+  EXPECT_EQ(payer("COMMIT"), "57P01");
+  EXPECT_EQ(sql("SELECT n FROM t WHERE id = 4"), "0");
+}
+
 TEST_F(SessionTest, HoldsEachOutcomeOfADebitThatTestedAnUnsavedBalance) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("UPDATE t SET n = 5000 WHERE id = 1");
   const auto debit = [](int amount) {
     return fmt::format("UPDATE t SET n = n - {0} WHERE id = 1 AND n >= {0}", amount);
   };
   int amount = 4000;
-  for (const std::string_view end : {"ROLLBACK", "ROLLBACK", "COMMIT"}) {
+  for (const std::string_view end : {"", "ROLLBACK", "COMMIT"}) {
     TestSession refused(node);
     refused("BEGIN");
     EXPECT_EQ(refused(debit(amount + 2000)), "UPDATE 0");
@@ -243,14 +256,13 @@ TEST_F(SessionTest, HoldsEachOutcomeOfADebitThatTestedAnUnsavedBalance) {
     TestSession payer(node);
     payer("BEGIN");
     EXPECT_EQ(payer(debit(++amount)), "UPDATE 1");
-    EXPECT_FALSE(is_held(payer));
-    EXPECT_EQ(payer(end), end);
+    if (!end.empty()) payer(end);
     EXPECT_TRUE(is_held(payer));
   }
 }
 
 TEST_F(SessionTest, HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   TestSession locker(node);
@@ -261,7 +273,7 @@ TEST_F(SessionTest, HoldsADuplicateOfAnUnsavedRowThatAnotherHasLocked) {
 }
 
 TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (4, 0)");
   TestSession cursor(node);
@@ -285,7 +297,7 @@ TEST_F(SessionTest, HoldsWhatCursorsAndCopyLearnOfAnUnsavedCommit) {
 
 TEST_F(SessionTest, HoldsSequenceValuesOfAnUnsavedRange) {
   given("CREATE SEQUENCE s");
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   for (const std::string_view text :
        {"SELECT nextval('s')", "SELECT nextval('s')", "SELECT setval('s', 5000)"}) {
@@ -296,7 +308,7 @@ TEST_F(SessionTest, HoldsSequenceValuesOfAnUnsavedRange) {
 }
 
 TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
-  ASSERT_TRUE(session.release_output(Output::kAnything));
+  ASSERT_TRUE(session.release_output());
   node.storage.stop_saving();
   given("DROP TABLE t; CREATE ROLE clerk LOGIN PASSWORD 'secret'");
   TestSession other(node);  // Loads the new catalog for all who follow.
@@ -312,7 +324,7 @@ TEST_F(SessionTest, HoldsWhatTellsOfAnUnsavedChangeToTheCatalog) {
 TEST_F(SessionTest, ShowsThatAnAnswerIsHeld) {
   node.storage.stop_saving();
   given("INSERT INTO t VALUES (9, 0)");
-  const std::jthread releasing([&] { EXPECT_FALSE(session.release_output(Output::kAnything)); });
+  const std::jthread releasing([&] { EXPECT_FALSE(session.release_output()); });
   const Instant give_up = now() + 60s;
   const auto state = [&] { return node.engine->sessions().at(0).state; };
   while (state() == "idle" && now() < give_up) sleep_for(1ms);
@@ -331,9 +343,9 @@ class Leadership : public EngineTest {
     ++asked;
     return deposed ? fail(ErrorCode::kStopped, "deposed") : Result<>();
   }
-  int confirmations(std::string_view text, Output output = Output::kAnything) {
+  int confirmations(std::string_view text) {
     sql(text);
-    EXPECT_TRUE(sql.session->release_output(output));
+    EXPECT_TRUE(sql.session->release_output());
     return std::exchange(asked, 0);
   }
 
@@ -355,14 +367,22 @@ TEST_F(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   sql.pipelines = false;
   deposed = true;
   sql("ROLLBACK; SELECT * FROM t");
-  EXPECT_FALSE(sql.session->release_output(Output::kAnything));
+  EXPECT_FALSE(sql.session->release_output());
 }
 
-TEST_F(Leadership, IsNotAskedForByAPaymentThatCommitsStepByStep) {
-  for (const std::string_view step :
-       {"BEGIN", "SET LOCAL lock_timeout = 5", "INSERT INTO t VALUES (2)", "SAVEPOINT s",
-        "UPDATE t SET b = 1 WHERE a = 1", "INSERT INTO t SELECT a + 9, b FROM t WHERE a = 1", "COMMIT"})
-    EXPECT_EQ(confirmations(step, Output::kOnlyCompletions), 0) << step;
+TEST_F(Leadership, IsConfirmedForEachWriteOfAPaymentThatGoesStepByStep) {
+  confirmations("");
+  for (const std::string_view step : {"BEGIN", "SET LOCAL lock_timeout = 5", "SAVEPOINT s"})
+    EXPECT_EQ(confirmations(step), 0) << step;
+  for (const std::string_view step : {"INSERT INTO t VALUES (2)", "UPDATE t SET b = 1 WHERE a = 1",
+                                      "INSERT INTO t SELECT a + 9, b FROM t WHERE a = 1"})
+    EXPECT_EQ(confirmations(step), 1) << step;
+  EXPECT_EQ(confirmations("COMMIT"), 0);
+}
+
+TEST_F(Leadership, IsNotAskedForByAPaymentThatComesWithItsCommit) {
+  confirmations("");
+  EXPECT_EQ(confirmations("BEGIN; INSERT INTO t VALUES (2); UPDATE t SET b = 1 WHERE a = 1; COMMIT"), 0);
 }
 
 TEST_F(Leadership, IsConfirmedForATransactionThatHasWritten) {
@@ -378,16 +398,17 @@ TEST_F(Leadership, IsConfirmedForATransactionThatHasWritten) {
     }
     for (const std::string_view text :
          {"UPDATE t SET b = 1", "INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING",
-          "DELETE FROM t WHERE a = 7", "INSERT INTO t SELECT 9 FROM t WHERE a < 2",
+          "DELETE FROM t WHERE a = 7", "DELETE FROM t WHERE a = 1",
+          "INSERT INTO t SELECT 9 FROM t WHERE a < 2",
           "INSERT INTO t SELECT generate_series(8, 9) FROM t WHERE a = 1", "LOCK t",
           "CREATE TABLE u (a int)"}) {
       prepare();
-      EXPECT_EQ(confirmations(text, Output::kOnlyCompletions), 1) << begin << "; " << text;
+      EXPECT_EQ(confirmations(text), 1) << begin << "; " << text;
     }
     for (const std::string_view end : {"ROLLBACK", "ROLLBACK TO s"}) {
       prepare();
-      EXPECT_EQ(confirmations("DELETE FROM t WHERE a = 1", Output::kOnlyCompletions), 0);
-      EXPECT_EQ(confirmations(end, Output::kOnlyCompletions), 1) << begin << "; " << end;
+      sql("DELETE FROM t WHERE a = 1");
+      EXPECT_EQ(confirmations(end), 1) << begin << "; " << end;
     }
   }
 }
@@ -399,7 +420,7 @@ TEST_F(Leadership, IsConfirmedForEachSessionThatBorrowsAPlan) {
       TestSession borrower(node);
       borrower("BEGIN");
       borrower(fmt::format(fmt::runtime(form), n));
-      EXPECT_TRUE(borrower.session->release_output(Output::kOnlyCompletions));
+      EXPECT_TRUE(borrower.session->release_output());
       EXPECT_EQ(std::exchange(asked, 0), 1) << form << n;
     }
   }
@@ -409,7 +430,7 @@ TEST_F(Leadership, IsConfirmedForWhatParseLearnsOfTheCatalog) {
   confirmations("");
   for (const std::string_view text : {"SELECT * FROM t", "SELECT * FROM t", "SELECT * FROM absent"}) {
     (void)sql.session->parse("", text, {});
-    EXPECT_TRUE(sql.session->release_output(Output::kOnlyCompletions));
+    EXPECT_TRUE(sql.session->release_output());
     EXPECT_EQ(std::exchange(asked, 0), 1) << text;
   }
 }

@@ -22,6 +22,13 @@ Instant deadline_after(Instant start, Duration timeout) {
   return timeout == Duration() ? kNever : start + timeout;
 }
 
+void set_tag(std::string_view command, std::uint64_t rows, std::string& tag) {
+  tag = command;
+  if (command == "SHOW" || command == "EXPLAIN") return;
+  const fmt::format_int count(rows);
+  tag.append(1, ' ').append(count.data(), count.size());
+}
+
 bool is_read_by_catalog(TypeId type) { return is_user_type(type) || (is_oid(type) && type != TypeId::kOid); }
 
 }  // namespace
@@ -35,7 +42,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
                killed_.get_token()),
       gate_(runtime_, options, killed_.get_token()),
       portals_(runtime_),
-      block_(runtime_, portals_, gate_),
+      block_(runtime_, portals_, gate_, [this] { heed_interrupts(); }),
       commands_(runtime_, portals_, block_),
       shared_(statements),
       slow_log_(slow_log),
@@ -47,6 +54,7 @@ Connection::~Connection() { on_close_(); }
 template <class Body>
 auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
   error_text_ = {};
+  if (std::exchange(paused_, false)) cancelled_ = false;
   try {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();
@@ -97,7 +105,6 @@ void Connection::abort_transaction() {
   const Instant deadline = deadline_after(now(), runtime_.settings.effects().statement_timeout);
   block_.fail();
   runtime_.transaction.set_limits({.deadline = deadline});
-  gate_.statement_ended(false);
   become_idle();
 }
 
@@ -132,6 +139,21 @@ Instant Connection::transaction_deadline() const {
   return deadline_after(block_.started_at(), runtime_.settings.effects().transaction_timeout);
 }
 
+void Connection::heed_interrupts() const {
+  if (killed_.stop_requested()) throw terminated();
+  if (cancelled_) throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to user request");
+  if (const Instant deadline = transaction_deadline(); deadline != kNever && now() >= deadline)
+    throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to transaction timeout");
+}
+
+void Connection::set_limits(Instant start) {
+  const Settings::Effects& effects = runtime_.settings.effects();
+  runtime_.transaction.set_limits(
+      {effects.lock_timeout,
+       std::min(deadline_after(start, effects.statement_timeout), transaction_deadline())});
+  heed_interrupts();  // Only now, as the transaction has just forgotten any cancel.
+}
+
 void Connection::begin_statement(const Node* statement) {
   const bool first = block_.state() == TransactionBlock::State::kNone;
   block_.admit(statement);
@@ -140,12 +162,7 @@ void Connection::begin_statement(const Node* statement) {
   runtime_.statement_time = runtime_.transaction_time + std::chrono::duration_cast<std::chrono::microseconds>(
                                                             runtime_.statement_started - block_.started_at())
                                                             .count();
-  const Settings::Effects& effects = runtime_.settings.effects();
-  runtime_.transaction.set_limits(
-      {effects.lock_timeout, std::min(deadline_after(runtime_.statement_started, effects.statement_timeout),
-                                      transaction_deadline())});
-  // After set_limits(), which forgets the cancel that came with a kill.
-  if (killed_.stop_requested()) throw terminated();
+  set_limits(runtime_.statement_started);
 }
 
 void Connection::begin_preparing(const Prepared& prepared) {
@@ -154,6 +171,8 @@ void Connection::begin_preparing(const Prepared& prepared) {
 }
 
 void Connection::become_idle() {
+  paused_ = true;
+  has_executed_ = false;
   spent_preparing_ = {};
   Settings& settings = runtime_.settings;
   if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
@@ -204,6 +223,7 @@ Outcome<> Connection::query(std::string_view text) {
       return become_idle();
     }
     for (const Node* statement : statements) {
+      share_processor();
       run_one(std::make_shared<Prepared>(script, statement),
               statement == statements.back() ? Protocol::kLastOfSeveral : Protocol::kOneOfSeveral);
     }
@@ -420,6 +440,7 @@ Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t 
 
 Outcome<> Connection::sync() {
   return guarded([&] {
+    if (block_.state() == TransactionBlock::State::kImplicit) set_limits(now());
     block_.end_implicit();
     become_idle();
   });
@@ -431,16 +452,14 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   spent_preparing_ = {};
   error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
   shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
-  running_ = true;
+  running_ = has_executed_ = true;
   portals_.enter(portal);
-  gate_.statement_started();
-  bool receipt = false;
   if (portal.state() == Portal::State::kReady) {
-    receipt = start(portal, row_limit, protocol);
+    start(portal, row_limit, protocol);
   } else if (portal.state() == Portal::State::kFinished) {
     if (portal.finished_tag.empty())
       throw SqlError(sqlstate::kNotInPrerequisiteState, "portal cannot be run again");
-    tag_ = std::string(portal.finished_tag) + " 0";
+    set_tag(portal.finished_tag, 0, tag_);
   }
   if (portal.state() == Portal::State::kRunning) {
     const bool sends_rows = portal.plan().statement.returns_rows;
@@ -452,17 +471,15 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
       if (++rows != row_limit || !sends_rows) continue;
       note_end("suspended");
       portals_.leave(false);
-      gate_.statement_ended(false);
       return PortalState::kSuspended;
     }
-    receipt = finish(portal, rows);
+    finish(portal, rows);
   }
   note_end(tag_);
   if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
   if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) block_.end_implicit();
-  gate_.statement_ended(receipt);
   must(tag_.empty() ? runtime_.client.empty_query() : runtime_.client.command_complete(tag_));
   return PortalState::kComplete;
 }
@@ -475,46 +492,47 @@ void Connection::note_end(std::string_view outcome) {
     shown_.report_slow(slow_log_, took, outcome);
 }
 
-bool Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
+void Connection::start(Portal& portal, std::uint32_t row_limit, Protocol protocol) {
   const Node* node = portal.prepared->node;
   if (node == nullptr || NODE_IS(*node, TRANSACTION_STMT)) {
     tag_ = node == nullptr ? "" : block_.run(*node->transaction_stmt);
     portal.finish();
-    return tag_ != "COMMIT" && tag_ != "ROLLBACK";
+    return;
   }
   const bool among_others = protocol == Protocol::kOneOfSeveral || protocol == Protocol::kLastOfSeveral;
   const bool selects = NODE_IS(*node, SELECT_STMT);
-  const bool is_step =
-      gate_.stepwise() && portal.prepared->plannable && (selects || portal.prepared->columns);
+  const bool is_step = gate_.stepwise() && portal.prepared->plannable;
   if (is_step || (selects && node->select_stmt->n_locking_clause == 0)) gate_.ask_early();
   if (std::optional<std::string> tag = commands_.start(portal, among_others)) {
     tag_ = *std::move(tag);
     portal.finish();
-    return NODE_IS(*node, VARIABLE_SET_STMT);
+    return;
   }
   const PlannedStatement& planned = portal.plan().statement;
-  if (!planned.returns_rows) return false;
+  if (!planned.returns_rows) return;
   if (protocol != Protocol::kExtended)
     must(runtime_.client.row_description(results_.describe(planned.query->columns)));
   if (row_limit != 0) portal.expect_steps();
-  return false;
 }
 
-bool Connection::finish(Portal& portal, std::uint64_t rows) {
+void Connection::finish(Portal& portal, std::uint64_t rows) {
   const PlannedStatement& planned = portal.plan().statement;
   const Execution& execution = portal.plan().execution;
   if (planned.counts_writes && !planned.returns_rows) rows = execution.rows_written;
   ran_long_ = execution.checks > kChecksOfLongRun;
-  tag_ = planned.tag;
-  if (tag_ != "SHOW" && tag_ != "EXPLAIN") {
-    const fmt::format_int count(rows);
-    tag_.append(1, ' ').append(count.data(), count.size());
-  }
-  const bool bare_write =
-      planned.count_is_given && !planned.returns_rows && rows > 0 && !execution.skipped_rows;
+  set_tag(planned.tag, rows, tag_);
   if (planned.returns_rows) portal.finished_tag = planned.tag;
   portal.finish();
-  return bare_write;
+}
+
+Outcome<> Connection::release_output() {
+  Outcome<> released = gate_.release();
+  // The client is about to hear what is in doubt. A statement that is running must not add to that.
+  if (!released) {
+    killed_.request_stop();
+    cancel();
+  }
+  return released;
 }
 
 TransactionStatus Connection::status() const {
@@ -524,6 +542,8 @@ TransactionStatus Connection::status() const {
 }
 
 Instant Connection::idle_deadline() const {
+  // A driver may prepare a statement, and send the Sync only with its next request.
+  if (block_.state() == TransactionBlock::State::kImplicit && !has_executed_) return transaction_deadline();
   const Settings::Effects& effects = runtime_.settings.effects();
   const bool idle = block_.state() == TransactionBlock::State::kNone;
   const Duration timeout = idle ? effects.idle_session_timeout : effects.idle_in_transaction_timeout;
@@ -532,7 +552,10 @@ Instant Connection::idle_deadline() const {
 
 Instant Connection::stall_deadline() const {
   if (block_.state() == TransactionBlock::State::kNone) return kNever;
-  if (!running_) return idle_deadline();
+  if (!running_) {
+    return std::min(deadline_after(now(), runtime_.settings.effects().idle_in_transaction_timeout),
+                    transaction_deadline());
+  }
   // A client that is only slow gets an error instead, and keeps its session.
   constexpr Duration kGrace = 1s;
   const Instant timeout =
@@ -548,6 +571,11 @@ Diagnostic Connection::idle_timeout() const {
     return fatal(kIdleSessionTimeout, "terminating connection due to idle-session timeout");
   }
   return fatal(kIdleInTransactionTimeout, "terminating connection due to idle-in-transaction timeout");
+}
+
+void Connection::cancel() {
+  cancelled_ = true;
+  runtime_.transaction.cancel();
 }
 
 void Connection::kill() {

@@ -38,15 +38,15 @@ class Connection final : public Session {
   Outcome<> sync() override;
   void abort_transaction() override;
   [[nodiscard]] TransactionStatus status() const override;
-  Outcome<> release_output(Output output) override {
-    return gate_.release(output == Output::kOnlyCompletions && status() == TransactionStatus::kOpen);
-  }
+  Outcome<> release_output() override;
+  [[nodiscard]] bool has_just_committed() const override { return gate_.has_just_committed(); }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
   [[nodiscard]] Instant idle_deadline() const override;
   [[nodiscard]] Instant stall_deadline() const override;
   [[nodiscard]] Diagnostic idle_timeout() const override;
-  void cancel() override { runtime_.transaction.cancel(); }
+  void cancel() override;
+  void note_pause() override { paused_ = true; }
   [[nodiscard]] std::uint32_t id() const override { return id_; }
 
   // These two are for other threads.
@@ -58,6 +58,9 @@ class Connection final : public Session {
   auto guarded(Body body) -> Outcome<decltype(body())>;
   Diagnostic handle_failure(const SqlError& error, std::string_view routine = {});
 
+  // Throws for a kill, a cancel or the transaction's timeout, which short statements never stop to look for.
+  void heed_interrupts() const;
+  void set_limits(Instant start);
   void begin_statement(const Node* statement);
   // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.
   void begin_preparing(const Prepared& prepared);
@@ -76,13 +79,15 @@ class Connection final : public Session {
 
   enum class Protocol : std::uint8_t { kExtended, kOnlyStatement, kOneOfSeveral, kLastOfSeveral };
   PortalState run(Portal& portal, std::uint32_t row_limit, Protocol protocol, std::string_view text = {});
-  // These set `tag_`, and tell whether it is a receipt (see OutputGate).
-  bool start(Portal& portal, std::uint32_t row_limit, Protocol protocol);
-  bool finish(Portal& portal, std::uint64_t rows);
+  // These set `tag_`.
+  void start(Portal& portal, std::uint32_t row_limit, Protocol protocol);
+  void finish(Portal& portal, std::uint64_t rows);
 
   std::uint32_t id_;
   std::function<void()> on_close_;
   std::stop_source killed_;
+  std::atomic<bool> cancelled_ = false;  // Unlike the transaction's flag, it outlasts a statement.
+  bool paused_ = true;                   // Since the last request.
 
   Runtime runtime_;
   OutputGate gate_;
@@ -96,7 +101,8 @@ class Connection final : public Session {
   Instant statement_ended_ = now();
   Duration spent_preparing_{};  // Since the last Execute or Sync.
   bool running_ = false;
-  bool ran_long_ = false;  // The last statement that had a plan.
+  bool has_executed_ = false;  // Since it was last idle.
+  bool ran_long_ = false;      // The last statement that had a plan.
   bool was_in_recovery_ = false;
   std::string tag_;
   std::vector<Value> anticipated_values_;

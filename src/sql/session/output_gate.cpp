@@ -13,7 +13,7 @@ constexpr int kWaitsPerSample = 16;
 }  // namespace
 
 void OutputGate::transaction_ended(bool logged_commit) {
-  due_ = true;
+  has_just_committed_ = logged_commit;
   if (!logged_commit) return;
   (void)runtime_.transaction.take_look();
   runtime_.claims_leadership = false;
@@ -78,18 +78,15 @@ Result<> OutputGate::wait_for_proof() {
   return wait_until_confirmed();
 }
 
-Outcome<> OutputGate::release(bool may_be_receipts) {
+Outcome<> OutputGate::release() {
   stepwise_ = true;
-  const bool receipts = may_be_receipts && !due_ && !running_ && !runtime_.claims_leadership;
-  released_a_read_ = !receipts && commits_held_ == 0 && !runtime_.transaction.has_written();
-  if (receipts) return {};
+  released_a_read_ = commits_held_ == 0 && !runtime_.transaction.has_written();
   awaited_.store(runtime_.transaction.dependency(), std::memory_order_relaxed);
   const Result<> released = wait_for_proof();
   awaited_.store(Lsn::max(), std::memory_order_relaxed);
   if (!released) return std::unexpected(explain(released.error()));
   if (const std::uint64_t commits = std::exchange(commits_held_, 0); commits > 0 && commit_times_ != nullptr)
     commit_times_->add(now() - first_commit_at_, commits);
-  due_ = false;
   return {};
 }
 

@@ -17,9 +17,6 @@ namespace tideline::sql {
 // G2. If it has looked at a primary's state, a sync standby has confirmed, after the request came, that this
 //     is still the primary. A saved commit proves the same.
 // G3. For news of an advisory lock, the confirmation was asked for after the grant.
-//
-// The one exception is a *receipt*: inside BEGIN, the bare word that a step was done as asked. Its proof is
-// put off, never dropped. The transaction's end, whichever it is, and any other answer wait for it.
 class OutputGate {
  public:
   OutputGate(Runtime& runtime, const EngineOptions& options, std::stop_token killed)
@@ -28,26 +25,18 @@ class OutputGate {
         commit_times_(options.commit_times),
         killed_(std::move(killed)) {}
 
-  // Around a statement, which may stream output at any time.
-  void statement_started() { running_ = true; }
-  void statement_ended(bool tag_is_receipt) {
-    running_ = false;
-    due_ = due_ || !tag_is_receipt;
-  }
   // The statement that is starting will probably need a confirmation, which can travel while it runs.
   void ask_early();
-  void transaction_began() { stepwise_ = false; }
+  void transaction_began() { stepwise_ = has_just_committed_ = false; }
   void transaction_ended(bool logged_commit);
   // A login that succeeds only lets the client ask. Each answer then has its own proof.
-  void logged_in() {
-    (void)runtime_.transaction.take_look();
-    due_ = false;
-  }
+  void logged_in() { (void)runtime_.transaction.take_look(); }
 
-  [[nodiscard]] Outcome<> release(bool may_be_receipts);
+  [[nodiscard]] Outcome<> release();
   // Whether the client has awaited an answer since its transaction began.
   [[nodiscard]] bool stepwise() const { return stepwise_; }
   [[nodiscard]] bool released_a_read() const { return released_a_read_; }
+  [[nodiscard]] bool has_just_committed() const { return has_just_committed_; }
   // For any thread.
   [[nodiscard]] std::optional<Wait> waiting() const;
 
@@ -70,8 +59,7 @@ class OutputGate {
   std::stop_token killed_;
   std::uint64_t commits_held_ = 0;
   Instant first_commit_at_;
-  bool running_ = false;
-  bool due_ = false;  // The buffer holds a tag that is no receipt, or a transaction has ended.
+  bool has_just_committed_ = false;
   bool stepwise_ = false;
   bool released_a_read_ = false;
   std::atomic<Lsn> awaited_ = Lsn::max();  // While an answer is held.

@@ -53,10 +53,21 @@ bool Plan::suits(const Value* values) {
   return !execution.assumptions || execution.assumptions->still_hold();
 }
 
+void Plan::let_go_of_catalog() {
+  if (idle_catalog.expired()) idle_catalog = execution.catalog;
+  execution.catalog.reset();
+}
+
+bool Plan::regain_catalog() {
+  execution.catalog = idle_catalog.lock();
+  return execution.catalog != nullptr;
+}
+
 std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   if (stands_for_others && !was_described_as_for(runtime)) throw Outdated();
   auto made = std::make_unique<Plan>(runtime);
   made->execution.catalog = runtime.shared_catalog();
+  made->catalog_version = runtime.catalog().version;
   made->newer_rights = runtime.newer_rights();
   made->binding = runtime.settings.effects().binding;
   made->role = runtime.role_oid;
@@ -73,8 +84,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   const std::scoped_lock lock(mutex_);
   known_keys_.swap(keys);
   // Plans that nobody borrows any more must not gather.
-  std::erase_if(
-      idle_, [&](const auto& idle) { return idle->execution.catalog->version < runtime.catalog().version; });
+  std::erase_if(idle_, [&](const auto& idle) { return idle->catalog_version < runtime.catalog().version; });
   const auto is_foreign = [&](const auto& idle) { return !idle->is_for(runtime); };
   if (std::ranges::count_if(idle_, is_foreign) > kMostForeignPlans)
     idle_.erase(std::ranges::find_if(idle_, is_foreign));
@@ -89,18 +99,20 @@ std::unique_ptr<Plan> Prepared::borrow_plan(Runtime& runtime) {
   std::unique_ptr<Plan> plan = std::move(*last);
   idle_.erase(std::prev(last.base()));
   lock.unlock();
+  if (!plan->regain_catalog()) return nullptr;
   plan->execution.lend_to(runtime);
   return plan;
 }
 
 void Prepared::keep_plan(std::unique_ptr<Plan> plan) noexcept {
-  if (plan->execution.has_large_buffers()) return;
+  if (plan->execution.has_large_buffers() || plan->newer_rights) return;
   if (shared_ != nullptr) {
     MemoryAccount& account = *plan->execution.memory();
     if (account.held() > kLargestShared) return;
     account.leave_with(shared_->account);
     if (shared_->account.held() > shared_->limit) return;
   }
+  plan->let_go_of_catalog();
   const std::scoped_lock lock(mutex_);
   if (shared_ == nullptr) idle_.clear();
   if (idle_.size() < kMostIdlePlans) idle_.push_back(std::move(plan));

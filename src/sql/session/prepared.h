@@ -27,7 +27,14 @@ struct Plan {
     return statement.counts_writes || execution.has_inner_writes || execution.is_explained;
   }
 
+  // An idle plan must not keep its catalog, of which every DDL statement makes another.
+  void let_go_of_catalog();
+  // False if that is gone, and with it all that the plan points to.
+  [[nodiscard]] bool regain_catalog();
+
   Execution execution;
+  std::weak_ptr<const Catalog> idle_catalog;
+  std::uint64_t catalog_version = 0;
   PlannedStatement statement;
   CatalogPtr newer_rights;
   std::string binding;

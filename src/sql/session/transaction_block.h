@@ -13,8 +13,9 @@ class TransactionBlock {
  public:
   enum class State : std::uint8_t { kNone, kImplicit, kExplicit, kFailed };
 
-  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate)
-      : runtime_(runtime), portals_(portals), gate_(gate) {}
+  // `last_check` is called just before a write commits, and may throw.
+  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate, std::function<void()> last_check)
+      : runtime_(runtime), portals_(portals), gate_(gate), last_check_(std::move(last_check)) {}
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
@@ -62,6 +63,7 @@ class TransactionBlock {
   Runtime& runtime_;
   Portals& portals_;
   OutputGate& gate_;
+  std::function<void()> last_check_;
   State state_ = State::kNone;
   Instant started_at_;
   bool has_run_statement_ = false;
