@@ -33,7 +33,7 @@ void measure_expressions() {
   for (const std::string_view text : std::initializer_list<std::string_view>{
            "n + 1", "n > 0 AND n < 5", "amount + 0.25", "huge + 0.25", "(amount * 1.025)::numeric(18,2)",
            "amount / 3", "repeat(md5(n::text), 5)", "gen_random_uuid()", "gen_random_bytes(1024)", receipt}) {
-    const ExprPtr expr = fold_constants(sql.bind(text));
+    const ExprPtr expr = fold_constants(sql.bind(text), sql.environment);
     measure(text.substr(0, 60), [&] { sql.evaluate(*expr); });
   }
   std::array<unsigned char, 1024> bytes{};
@@ -41,7 +41,8 @@ void measure_expressions() {
   measure("for comparison, RAND_bytes(1024)", [&] { RAND_bytes(bytes.data(), 1024); });
   const ParsedExpression parsed("n + -123 > 5");
   measure("bind and fold n + -123 > 5", [&] {
-    std::ignore = fold_constants(ExprBinder(sql, sql.parameters, sql.environment).bind(parsed.node()));
+    std::ignore =
+        fold_constants(ExprBinder(sql, sql.parameters, sql.environment).bind(parsed.node()), sql.environment);
   });
 }
 

@@ -114,6 +114,10 @@ struct SqlError : std::exception {
     location = offset;
     return std::move(*this);
   }
+  // Whether the same expression over the same values always gives it, unlike a cancel or a lack of memory.
+  [[nodiscard]] bool follows_from_values() const {
+    return state.starts_with("22") || state.starts_with("0A") || state.starts_with("54");
+  }
   [[nodiscard]] const char* what() const noexcept override { return message.c_str(); }
 
   SqlState state;

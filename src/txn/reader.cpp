@@ -4,14 +4,18 @@
 
 namespace tideline::txn {
 
-// Time only moves forwards for a reader, and the horizon is logged before the clean-up that it
-// allows. So if the horizon has not passed the snapshot now, it had not during any earlier read.
-Result<> VersionReader::check_horizon(const View& view) {
-  if (TRY(read_meta(cache_)).meta.horizon <= view.position) return {};
+std::unexpected<Error> snapshot_too_old() {
   return fail(
       ErrorCode::kSnapshotTooOld,
       "snapshot too old: the primary has removed row versions that this query needs; run it again, or "
       "run it on the primary");
+}
+
+// Time only moves forwards for a reader, and the horizon is logged before the clean-up that it
+// allows. So if the horizon has not passed the snapshot now, it had not during any earlier read.
+Result<> VersionReader::check_horizon(const View& view) {
+  if (TRY(read_meta(cache_)).meta.horizon <= view.position) return {};
+  return snapshot_too_old();
 }
 
 std::unexpected<Error> VersionReader::explain(const View& view, Error error) {

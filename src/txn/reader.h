@@ -12,6 +12,8 @@ enum class Recalled : std::uint8_t {
   kNeedsDisk,  // Not done: the record of the version that it has reached is not in memory.
 };
 
+[[nodiscard]] std::unexpected<Error> snapshot_too_old();
+
 // One thread's. Call it without latches, except where noted.
 class VersionReader {
  public:

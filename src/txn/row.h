@@ -31,7 +31,7 @@ struct RowHeader {
   TransactionId writer{};
   VersionRef undo;  // How to get the version before.
   std::uint8_t flags = 0;
-  std::uint8_t life = 0;  // Counts insertions over an erased row.
+  std::uint8_t life = 0;  // Counts insertions over an erased row, up to 255.
 
   [[nodiscard]] bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool bars_key_sharers() const { return has(kErased | kKeysLocked); }

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kFewLocks = 32;
 // While nobody bars a table, its holders are known only by a search, which a look for deadlocks repeats.
 constexpr Duration kSearchInterval = 10ms;
+constexpr Duration kRest = 4 * kMostPatience;
 
 bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
 
@@ -86,7 +87,7 @@ bool Waits::any_table_blocker(const Waiter& waiter, Courtesy courtesy, Visit vis
   if (courtesy == Courtesy::kNone) return false;
   for (auto place = waiter.place; place != table.queue.begin();) {
     const Waiter* earlier = *--place;
-    if (!earlier->stands_aside_for.empty() || !conflict(*earlier->wanted, wanted)) continue;
+    if (earlier->stands_aside || !conflict(*earlier->wanted, wanted)) continue;
     if (waiter.holds_wanted_table && holds_against(waiter, *earlier->wanted)) continue;
     if (visit(earlier)) return true;
     const bool awaits_the_rest =
@@ -109,13 +110,15 @@ Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock, Duration patience
   };
   // Letting earlier waiters go first keeps a strong lock from starving, but must not deadlock.
   auto granted = sleep_until(guard, waiter, [&](bool overdue) {
-    if (!waiter.stands_aside_for.empty()) return false;
+    bar_again_if_rested(waiter);
+    if (waiter.stands_aside) return false;
     if (!blocked(Courtesy::kToNearest)) return true;
     if (overdue && !blocked(Courtesy::kNone) && waits_for_itself(waiter, Courtesy::kToNearest)) return true;
     if (now() >= waiter.bars_until) stand_aside(waiter);
     return false;
   });
   while (!waiter.stands_aside_for.empty()) stop_standing_aside_for(waiter, *waiter.stands_aside_for.back());
+  if (waiter.stands_aside) bar_newcomers(waiter, waiter.patience);
   waiter.bars_until = kNever;
   waiter.wanted.reset();
   table.queue.erase(waiter.place);
@@ -147,13 +150,15 @@ void Waits::count_strong(std::uint64_t table, int change) {
 
 void Waits::bar_newcomers(Waiter& waiter, Duration patience) {
   count_strong(waiter.wanted->table, 1);
+  waiter.stands_aside = false;
   waiter.patience = patience;
   waiter.bars_until = now() + patience;
 }
 
 // Behind an audit that runs for an hour, a queued DROP INDEX would stop all payments for that hour. So it
 // lets them pass until the holders that outlasted its patience have gone. It then has twice the
-// patience, so that holders who overlap cannot starve it.
+// patience, so that short holders who overlap cannot starve it. Long ones can: at its most patient it rests
+// between tries, so that the table is open most of the time.
 void Waits::stand_aside(Waiter& waiter) {
   for (Waiter* other : tables_.at(waiter.wanted->table).holders) {
     // Before the look, so that a holder that is leaving either is not seen or sees this.
@@ -168,6 +173,8 @@ void Waits::stand_aside(Waiter& waiter) {
     waiter.bars_until = now() + waiter.patience;  // Only earlier waiters are in the way.
     return;
   }
+  waiter.stands_aside = true;
+  waiter.rests_until = now() + (waiter.patience >= kMostPatience ? kRest : Duration());
   waiter.bars_until = kNever;
   count_strong(waiter.wanted->table, -1);
   after_table_release(*waiter.wanted);
@@ -177,8 +184,14 @@ void Waits::stop_standing_aside_for(Waiter& waiter, Waiter& holder) {
   if (std::erase(waiter.stands_aside_for, &holder) == 0) return;
   --holder.stood_aside_for;
   if (!waiter.stands_aside_for.empty()) return;
-  bar_newcomers(waiter, 2 * waiter.patience);
+  waiter.bars_until = waiter.rests_until;  // It wakes then.
+  bar_again_if_rested(waiter);
   waiter.wake.notify_one();
+}
+
+void Waits::bar_again_if_rested(Waiter& waiter) {
+  if (waiter.stands_aside && waiter.stands_aside_for.empty() && now() >= waiter.rests_until)
+    bar_newcomers(waiter, std::min(2 * waiter.patience, kMostPatience));
 }
 
 void Waits::release_tables(Waiter& waiter, std::size_t keep) {
@@ -206,7 +219,7 @@ void Waits::after_table_release(TableLock released) {
   const ContendedTable& table = tables_.at(released.table);
   std::set<TableLock> earlier;
   for (Waiter* waiter : table.queue) {
-    if (!waiter->stands_aside_for.empty()) continue;
+    if (waiter->stands_aside) continue;
     const TableLock wanted = *waiter->wanted;
     const bool barred = !waiter->holds_wanted_table && std::ranges::any_of(earlier, [&](TableLock first) {
       return conflict(first, wanted);

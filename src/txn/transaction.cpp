@@ -293,6 +293,20 @@ Result<> Transaction::lock_table(std::uint64_t table, LockMode mode, Duration pa
   return state_->database.waits.lock_table(state_->waiter, {table, mode}, patience);
 }
 
+Result<bool> Transaction::try_lock_table(std::uint64_t table, LockMode mode, Duration patience) {
+  if (patience == Duration()) patience = state_->database.waits.first_patience();
+  Duration& timeout = state_->waiter.limits.lock_timeout;
+  const Duration usual = timeout;
+  const bool shortened = usual == Duration() || usual > patience;
+  if (shortened) timeout = patience;
+  const Result<> locked = lock_table(table, mode, patience);
+  timeout = usual;
+  if (locked) return true;
+  const ErrorCode code = locked.error().code;
+  if (code == ErrorCode::kDeadlock || (code == ErrorCode::kLockTimeout && shortened)) return false;
+  return fail(locked.error());
+}
+
 Result<bool> Transaction::lock_advisory(const AdvisoryLock& lock, bool waits) {
   return state_->database.waits.lock_advisory(state_->waiter, lock, waits);
 }
@@ -324,8 +338,11 @@ Result<std::optional<SequenceState>> Transaction::read_sequence(TreeId sequence)
   state_->looked = true;
   PageCache& cache = state_->database.cache;
   Primary* primary = state_->database.primary.load();
-  if (primary == nullptr) return Sequences::read_logged(cache, sequence, state_->reader.dependency);
-  return primary->sequences.read(cache, sequence, state_->reader.dependency);
+  if (primary != nullptr) return primary->sequences.read(cache, sequence, state_->reader.dependency);
+  auto state = Sequences::read_logged(cache, sequence, state_->reader.dependency);
+  // The caller's catalog has the sequence, so clean-up has overtaken its snapshot (X6).
+  if (!state && state.error().code == ErrorCode::kNotFound) return snapshot_too_old();
+  return state;
 }
 
 void Transaction::set_limits(const WaitLimits& limits) {

@@ -48,6 +48,9 @@ enum class LockMode : std::uint8_t { kRead, kWrite, kBlockWrites, kExclusive };
 // PostgreSQL's four. An erasure takes the last, and so should an update that changes a unique column.
 enum class RowLock : std::uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
 
+// The longest that a request for a strong table lock holds others up, however often it tries.
+inline constexpr Duration kMostPatience = std::chrono::seconds(1);
+
 struct WaitLimits {
   Duration lock_timeout{};    // For each wait, then kLockTimeout. Zero is no limit.
   Instant deadline = kNever;  // Then kTimeout.
@@ -263,6 +266,8 @@ class Transaction {
   // Held to the end of the transaction. `table` is any number that the caller chooses.
   // A strong request first holds newcomers back for `patience`, by default that of DatabaseOptions.
   [[nodiscard]] Result<> lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
+  // The same, but false once its patience is over, or if the wait would never end.
+  [[nodiscard]] Result<bool> try_lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
   // False if it would have to wait, and may not. kTooLarge past kMaxAdvisoryLocks.
   [[nodiscard]] Result<bool> lock_advisory(const AdvisoryLock& lock, bool waits);
   // These two are for the session's locks. False if it did not hold this one.

@@ -87,9 +87,11 @@ struct Waiter {
   CondVar wake;
 
   // While it wants a strong table lock, it either bars newcomers for a time, or stands aside until some
-  // holders have gone. Under the mutex of Waits.
+  // holders have gone and its rest is over. Under the mutex of Waits.
   Duration patience{};
   Instant bars_until = kNever;
+  bool stands_aside = false;
+  Instant rests_until;
   std::vector<Waiter*> stands_aside_for;
   std::atomic<std::uint32_t> stood_aside_for = 0;  // In how many such lists this session is.
 };
@@ -118,6 +120,7 @@ class Waits {
   void rows_released(Lane& lane);
 
   [[nodiscard]] Result<> lock_table(Waiter& waiter, TableLock lock, Duration patience);
+  [[nodiscard]] Duration first_patience() const { return first_patience_; }
   void release_tables(Waiter& waiter, std::size_t keep);
 
   [[nodiscard]] Result<bool> lock_advisory(Waiter& waiter, const AdvisoryLock& lock, bool waits);
@@ -152,6 +155,7 @@ class Waits {
   void bar_newcomers(Waiter& waiter, Duration patience);
   void stand_aside(Waiter& waiter);
   void stop_standing_aside_for(Waiter& waiter, Waiter& holder);
+  void bar_again_if_rested(Waiter& waiter);
   void after_table_release(TableLock released);
   void count_strong(std::uint64_t table, int change);
   void search_holders(std::uint64_t table) const;

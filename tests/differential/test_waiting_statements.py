@@ -110,3 +110,19 @@ def test_a_condition_outside_a_locking_subquery_limits_what_it_locks(lone_node, 
         holder.run("BEGIN; SELECT * FROM (SELECT * FROM waited_plans FOR UPDATE) p WHERE id = 1")
         assert other.run("SELECT id FROM waited_plans FOR UPDATE SKIP LOCKED").rows == [[b"2"]]
         holder.run("ROLLBACK")
+
+
+@pytest.mark.parametrize(
+    ("table", "write"),
+    [
+        ("waited_invoices", "INSERT INTO waited_lines VALUES (1, 99)"),
+        ("waited_notes", "DELETE FROM waited_plans"),
+    ],
+)
+def test_exclusive_mode_keeps_the_check_of_a_key_out(lone_node, postgres, table, write):
+    for conninfo in (postgres, lone_node.conninfo()):
+        holder, other = Peer(conninfo), Peer(conninfo)
+        holder.run(f"{TABLES}; CREATE TABLE waited_notes (plan int REFERENCES waited_plans)")
+        assert holder.run(f"BEGIN; LOCK {table} IN EXCLUSIVE MODE").state == "00000"
+        assert other.run(f"SET lock_timeout = '10ms'; {write}").state == "55P03"
+        holder.run("ROLLBACK; DROP TABLE waited_notes")

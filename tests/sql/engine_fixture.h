@@ -24,8 +24,8 @@ class TestNode {
 
   void lead(const std::string& shard = "shard") {
     storage.lead();
-    must(database->start_writing());
-    must(engine->bootstrap("admin", "verifier of " + shard, shard));
+    tideline::must(database->start_writing());
+    tideline::must(engine->bootstrap("admin", "verifier of " + shard, shard));
   }
   void restart(const std::string& shard = "shard") {
     engine.reset();
@@ -42,7 +42,7 @@ class TestNode {
  private:
   void open() {
     database.emplace(*storage.cache, txn::DatabaseOptions());
-    engine = must(Engine::open(*database, options_));
+    engine = tideline::must(Engine::open(*database, options_));
   }
 
   EngineOptions options_;

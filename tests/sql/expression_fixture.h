@@ -36,7 +36,7 @@ class TestExpressions final : public Scope {
   // The result as text, or the SQLSTATE.
   std::string operator()(std::string_view text) {
     try {
-      const ExprPtr expr = fold_constants(bind(text));
+      const ExprPtr expr = fold_constants(bind(text), environment);
       return to_text(expr->type.id, evaluate(*expr), environment);
     } catch (const SqlError& error) {
       return std::string(error.state);

@@ -82,7 +82,8 @@ TEST_F(ExpressionTest, LimitsAreMetBeforeTheWorkIsDone) {
 }
 
 TEST_F(ExpressionTest, RandomValuesNeverRepeatOrOverlap) {
-  const ExprPtr bytes = fold_constants(sql.bind("gen_random_bytes(1000) || gen_random_bytes(1000)"));
+  const ExprPtr bytes =
+      fold_constants(sql.bind("gen_random_bytes(1000) || gen_random_bytes(1000)"), sql.environment);
   std::set<std::uint64_t> words;
   for (int i = 0; i < 200; ++i) {
     const ByteView drawn = sql.evaluate(*bytes).as_bytes();
@@ -121,7 +122,8 @@ TEST_F(ExpressionTest, DeparsedTextBindsToTheSameTree) {
     const ExprPtr bound = sql.bind(text);
     for (const bool pretty : {false, true}) {
       const std::string written = deparse(*bound, sql.names, pretty);
-      EXPECT_TRUE(same_expr(*fold_constants(sql.bind(written)), *fold_constants(bound)))
+      EXPECT_TRUE(same_expr(*fold_constants(sql.bind(written), sql.environment),
+                            *fold_constants(bound, sql.environment)))
           << text << " as " << written;
     }
   }

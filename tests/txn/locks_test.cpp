@@ -110,6 +110,22 @@ TEST_F(ImpatientLocksTest, OverlappingHoldersNeitherStarveALockNorShareIt) {
   }
 }
 
+TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime) {
+  Client first_audit(node);
+  Client second_audit(node);
+  Client dropper(node);
+  Client payer(node);
+  must(lock(first_audit, 7, LockMode::kRead));
+  auto dropping = blocked([&] { return dropper.open().lock_table(7, LockMode::kExclusive, kMostPatience); });
+  must(lock(second_audit, 7, LockMode::kRead));
+  first_audit.commit();
+  payer.txn.set_limits({.lock_timeout = 2 * kMostPatience - 100ms});
+  EXPECT_TRUE(lock(payer, 7, LockMode::kWrite));
+  payer.commit();
+  second_audit.commit();
+  must(dropping.get());
+}
+
 TEST_F(LocksTest, ACycleThroughARowAndATableCostsOneVictim) {
   Client first(node);
   Client second(node);

@@ -48,6 +48,19 @@ TEST_F(StandbyTest, AReportedSnapshotIsKeptAndAnOvertakenOneFails) {
   EXPECT_TRUE(fails_with(read_all(reader.txn, reader.statement(), table), ErrorCode::kSnapshotTooOld));
 }
 
+TEST_F(StandbyTest, ASequenceThatCleanUpHasFreedIsTooOldToRead) {
+  Client writer(node);
+  const TreeId sequence = must(writer.open().create_tree());
+  writer.commit();
+  follow();
+  Client reader(standby, Isolation::kRepeatableRead);
+  EXPECT_EQ(reader.get(table, "a"), "1");
+  must(writer.open().drop_tree(sequence));
+  writer.commit();
+  rewrite_and_clean("x");
+  EXPECT_TRUE(fails_with(reader.txn.read_sequence(sequence), ErrorCode::kSnapshotTooOld));
+}
+
 TEST_F(StandbyTest, TheHorizonArrivesBeforeARowIsRemoved) {
   node.clean_up();
   follow();

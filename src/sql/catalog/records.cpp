@@ -1,6 +1,34 @@
 #include "sql/catalog/records.h"
 
+#include <set>
+
 namespace tideline::sql {
+namespace {
+
+// Release 0.2.1 stored only the names that a user gave. Release 0.3.0 derived the others, and may have stored
+// one that was taken. So a derived name yields to any other.
+void name_not_null_constraints(Table& table) {
+  std::set<std::string> taken;
+  for (const Check& check : table.checks) taken.insert(check.name);
+  for (const ForeignKey& key : table.foreign_keys) taken.insert(key.name);
+  for (const Index& index : table.indexes) {
+    if (index.constraint_oid != 0) taken.insert(index.name);
+  }
+  std::vector<Column*> unnamed;
+  for (Column& column : table.columns) {
+    if (!column.not_null) continue;
+    const std::string& name = column.not_null_name;
+    if (name.empty() || name == join_names(table.name, column.name, "not_null") || !taken.insert(name).second)
+      unnamed.push_back(&column);
+  }
+  for (Column* column : unnamed) {
+    column->not_null_name = join_names(table.name, column->name, "not_null");
+    for (int number = 1; !taken.insert(column->not_null_name).second; ++number)
+      column->not_null_name = join_names(table.name, column->name, fmt::format("not_null{}", number));
+  }
+}
+
+}  // namespace
 
 void fields(auto& io, Is<KeyPart> auto& x) {
   io(x.column, x.type, x.order.descending, x.order.nulls_first);
@@ -51,11 +79,7 @@ Bytes encode_record(const std::string& text) { return encode_fields(text, Record
 
 void decode_record(ByteView record, Table& table) {
   decode_fields(record, table);
-  // Release 0.2.1 stored only the names that a user gave.
-  for (Column& column : table.columns) {
-    if (column.not_null && column.not_null_name.empty())
-      column.not_null_name = join_names(table.name, column.name, "not_null");
-  }
+  name_not_null_constraints(table);
 }
 
 void decode_record(ByteView record, Sequence& sequence) { decode_fields(record, sequence); }

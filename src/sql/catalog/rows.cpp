@@ -7,6 +7,25 @@
 #include "sql/types/text.h"
 
 namespace tideline::sql {
+namespace {
+
+// Answers to a session, but has none of its settings: all must compute the same entry for a row.
+class DefaultSettings final : public Environment {
+ public:
+  explicit DefaultSettings(Environment& session) : session_(session) { memory = session.memory; }
+  void check_interrupts() override { session_.check_interrupts(); }
+
+ private:
+  Environment& session_;
+};
+
+Value evaluate_for_index(const StoredExpr& expr, const EvalContext& context) {
+  DefaultSettings environment(*context.environment);
+  EvalContext of_row{&environment, context.arena, context.row};
+  return expr.folded->evaluate(of_row);
+}
+
+}  // namespace
 
 KeyDecoder::KeyDecoder(std::span<const KeyPart> parts, const std::vector<bool>& wanted) {
   for (const KeyPart& part : parts)
@@ -24,13 +43,14 @@ RowDecoder::RowDecoder(const Table& table, const std::vector<bool>& wanted) : ta
 
 void IndexEntry::build(const Index& index, EvalContext& context, ByteView row_key) {
   present = index.state != IndexState::kAbandoned &&
-            (!index.predicate || index.predicate.folded->evaluate(context).is_true());
+            (!index.predicate || evaluate_for_index(index.predicate, context).is_true());
   if (!present) return;
   key.clear();
   value.clear();
   exclusive = index.unique;
   for (const KeyPart& part : index.parts) {
-    const Value held = part.expression ? part.expression.folded->evaluate(context) : context.row[part.column];
+    const Value held =
+        part.expression ? evaluate_for_index(part.expression, context) : context.row[part.column];
     append_key(part.type, held, part.order, key);
     if (held.is_null() && !index.nulls_not_distinct) exclusive = false;
   }

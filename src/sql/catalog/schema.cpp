@@ -9,6 +9,11 @@ namespace tideline::sql {
 
 bool Index::has_expressions() const { return std::ranges::count(parts, kNoColumn, &KeyPart::column) > 0; }
 
+bool Index::any_expression(const std::function<bool(const Expr&)>& test) const {
+  const auto passes = [&](const StoredExpr& expr) { return expr && test(*expr.bound); };
+  return passes(predicate) || std::ranges::any_of(parts, passes, &KeyPart::expression);
+}
+
 std::optional<std::uint16_t> Table::find_column(std::string_view column) const {
   const auto found = std::ranges::find(columns, column, &Column::name);
   if (found == columns.end()) return std::nullopt;

@@ -26,8 +26,8 @@ inline constexpr std::size_t kMaxIndexColumns = 32;
 // Stored as text and bound when it is loaded. A kColumn's index is the table's column, from 0.
 struct StoredExpr {
   std::string text;
-  ExprPtr bound;  // As written, for display. Null when there is no expression.
-  ExprPtr folded;
+  ExprPtr bound;   // As written, for display. Null when there is no expression.
+  ExprPtr folded;  // Only as far as fold_literals() goes.
   explicit operator bool() const { return !text.empty(); }
 };
 
@@ -86,10 +86,13 @@ struct Index {
   std::string comment;
   std::vector<std::uint16_t> included;  // The columns of INCLUDE.
   IndexState state = IndexState::kValid;
+  bool reads_settings = false;  // Derived: see expr/settings_read.h.
 
   // Whether it may answer a query, arbitrate a conflict or be referenced.
   [[nodiscard]] bool is_valid() const { return state == IndexState::kValid; }
   [[nodiscard]] bool has_expressions() const;
+  // Of its parts and its predicate.
+  [[nodiscard]] bool any_expression(const std::function<bool(const Expr&)>& test) const;
 };
 
 struct Check {
@@ -160,6 +163,8 @@ struct Table : Object {
   Oid newest_child_key = 0;   // So that each new one changes this record, and fails writers that predate it.
   std::vector<DroppedColumn> dropped_columns;  // By number. They are not among `columns`.
   RowCodec codec;                              // Derived: see lay_out().
+  std::string
+      unbound_reason;  // Derived: why one of its expressions could not be loaded. Nobody may write it.
 
   [[nodiscard]] const Index* primary_key() const {
     return !indexes.empty() && indexes[0].primary ? indexes.data() : nullptr;

@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
+#include "sql/catalog/stored_expressions.h"
 #include "sql/catalog/view.h"
 #include "sql/error.h"
-#include "sql/parser/parser.h"
-#include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
@@ -18,41 +17,7 @@ Bytes name_key(Oid schema, const std::string& name) {
   return key_of(ObjectKind::kName, schema == kPublicSchemaOid ? name : name + '\0' + Bytes(bytes_of(schema)));
 }
 
-// Stored expressions mean the same in every session.
-class LoadingEnvironment : public Environment {
- public:
-  explicit LoadingEnvironment(const Catalog& catalog) : catalog_(catalog) {}
-  [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
-    const RelationName* found = catalog_.find_name(kPublicSchemaOid, split_name(name).back());
-    return found == nullptr ? std::nullopt : std::optional(found->oid);
-  }
-
- private:
-  const Catalog& catalog_;
-};
-
-void bind_expressions(Table& table, Environment& environment) {
-  TableScope scope(&table, "stored expressions");
-  ParameterTypes no_parameters;
-  ExprBinder binder(scope, no_parameters, environment);
-  const auto bind = [&](StoredExpr& stored, Type type) {
-    if (!stored) return;
-    stored.bound = binder.assign(binder.bind(ParsedExpression(stored.text).node()), type, table.name);
-    try {
-      stored.folded = fold_constants(stored.bound);
-    } catch (const SqlError&) {
-      stored.folded = stored.bound;  // DEFAULT 1/0 must fail when it is used, not here.
-    }
-  };
-  for (Column& column : table.columns) bind(column.default_value, column.type);
-  for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
-  for (Index& index : table.indexes) {
-    bind(index.predicate, TypeId::kBool);
-    for (KeyPart& part : index.parts) bind(part.expression, part.type);
-  }
-}
-
-std::shared_ptr<const UserType> load_type(const Catalog& catalog, ByteView record) {
+std::shared_ptr<const UserType> load_type(const Catalog& catalog, ByteView record, IfUnbound if_unbound) {
   auto type = std::make_shared<UserType>();
   decode_record(record, *type);
   type->record = record;
@@ -61,23 +26,24 @@ std::shared_ptr<const UserType> load_type(const Catalog& catalog, ByteView recor
   Table holder = table_of_value(type->base);
   holder.columns[0].default_value = std::move(type->default_value);
   holder.checks = std::move(type->checks);
-  LoadingEnvironment environment(catalog);
-  bind_expressions(holder, environment);
+  bind_expressions(holder, catalog, if_unbound);
   type->default_value = std::move(holder.columns[0].default_value);
   type->checks = std::move(holder.checks);
   return type;
 }
 
-void add_type(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record) {
+void add_type(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record, IfUnbound if_unbound) {
   const UserType* before = previous != nullptr ? find_user_type(*previous, oid) : nullptr;
-  const auto& type = catalog.types[oid] =
-      before != nullptr && before->record == record ? previous->types.at(oid) : load_type(catalog, record);
+  const auto& type = catalog.types[oid] = before != nullptr && before->record == record
+                                              ? previous->types.at(oid)
+                                              : load_type(catalog, record, if_unbound);
   catalog.schema_and_type_names[{type->schema, type->name}] = oid;
 }
 
 // What its default must be, if it has none of its own.
 ExprPtr inherited_default(const Catalog& catalog, const Column& column) {
-  return column.domain != 0 ? catalog.types.at(column.domain)->default_value.folded : nullptr;
+  const UserType* domain = column.domain != 0 ? find_user_type(catalog, column.domain) : nullptr;
+  return domain != nullptr ? domain->default_value.folded : nullptr;
 }
 
 void add_table(Catalog& catalog, const std::shared_ptr<const Table>& table, ByteView record) {
@@ -106,15 +72,17 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
                         const Catalog* previous) {
   auto catalog = std::make_shared<Catalog>();
   catalog->version = snapshot.catalog_version();
-  std::vector<std::shared_ptr<Table>> unbound;
+  std::vector<std::pair<std::shared_ptr<Table>, IfUnbound>> unbound;
   const Bytes names = key_of(ObjectKind::kName);
   txn::Cursor cursor = transaction.scan(snapshot, kObjectTree, {.until = names});
   while (const txn::Row* row = must(cursor.next())) {
     const auto kind = static_cast<ObjectKind>(row->key[0]);
+    // A definition that cannot be loaded must not be committed (S8).
+    const IfUnbound if_unbound = transaction.wrote(row->header) ? IfUnbound::kThrow : IfUnbound::kKeep;
     if (kind == ObjectKind::kShard) {
       decode_record(row->value, catalog->shard_id);
     } else if (kind == ObjectKind::kType) {
-      add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value);
+      add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value, if_unbound);
     } else if (kind == ObjectKind::kSchema) {
       auto schema = std::make_shared<Schema>();
       decode_record(row->value, *schema);
@@ -138,15 +106,14 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     } else if (const auto same = unchanged_table(*catalog, previous, load<Oid>(&row->key[1]), row->value)) {
       add_table(*catalog, same, row->value);
     } else {
-      const auto& table = unbound.emplace_back(std::make_shared<Table>());
+      const auto& table = unbound.emplace_back(std::make_shared<Table>(), if_unbound).first;
       decode_record(row->value, *table);
       table->lay_out();
       add_table(*catalog, table, row->value);
     }
   }
-  LoadingEnvironment environment(*catalog);
-  for (const auto& table : unbound) {
-    bind_expressions(*table, environment);
+  for (const auto& [table, if_unbound] : unbound) {
+    bind_expressions(*table, *catalog, if_unbound);
     for (Column& column : table->columns) {
       if (!column.default_value) column.default_value.folded = inherited_default(*catalog, column);
     }

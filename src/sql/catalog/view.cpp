@@ -60,4 +60,29 @@ std::vector<MentionedColumn> columns_of(const Catalog& catalog, Oid relation) {
   return columns;
 }
 
+bool is_whole(const Catalog& catalog) {
+  const auto exists = [&](Oid oid) {
+    return oid < kFirstUserOid || find_object_with_oid(catalog, oid) != nullptr;
+  };
+  const auto has_needs = [&](const auto& entry) {
+    return exists(entry.second->schema) && std::ranges::all_of(types_used_by(*entry.second), exists);
+  };
+  const auto has_relatives = [&](const auto& entry) {
+    return std::ranges::all_of(entry.second->children, exists) &&
+           std::ranges::all_of(entry.second->foreign_keys, exists, &ForeignKey::parent);
+  };
+  const auto has_relations = [&](const auto& entry) {
+    return std::ranges::all_of(entry.second->mentions, [&](const Mention& mention) {
+      return mention.kind != Mention::Kind::kRelation || exists(mention.oid);
+    });
+  };
+  const auto has_holders = [&](const auto& entry) {
+    return exists(entry.second->schema) && exists(entry.second->owning_table);
+  };
+  return std::ranges::all_of(catalog.types, has_needs) && std::ranges::all_of(catalog.tables, has_needs) &&
+         std::ranges::all_of(catalog.tables, has_relatives) &&
+         std::ranges::all_of(catalog.views, has_needs) && std::ranges::all_of(catalog.views, has_relations) &&
+         std::ranges::all_of(catalog.sequences, has_holders);
+}
+
 }  // namespace tideline::sql

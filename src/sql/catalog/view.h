@@ -59,6 +59,8 @@ void fields(auto& io, Is<View> auto& x) {
 // A table, sequence, view, schema or type. Null when absent.
 [[nodiscard]] const Object* find_object_with_oid(const Catalog& catalog, Oid oid);
 [[nodiscard]] std::set<Oid> types_used_by(const View& view);
+// Whether it has every schema, type and table that its objects refer to.
+[[nodiscard]] bool is_whole(const Catalog& catalog);
 // Those of a table or a view, as they are now. None for anything else.
 [[nodiscard]] std::vector<MentionedColumn> columns_of(const Catalog& catalog, Oid relation);
 

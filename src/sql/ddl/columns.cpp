@@ -320,7 +320,7 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   const std::string zone = change_.runtime.setting("TimeZone").value_or("");
   const bool keeps_values =
       keeps_value(*conversion, *sources_[index], only_in_key, zone == "UTC" || zone == "Etc/UTC");
-  sources_[index] = keeps_values ? conversion : fold_constants(conversion);
+  sources_[index] = keeps_values ? conversion : fold_constants(conversion, change_.runtime);
   rewrites_ = rewrites_ || !keeps_values;
   if (column.not_null && !keeps_values) unverified_.not_null.insert(column.name);
   if (!keeps_values && !unverified_.of_domains.contains(column.name))

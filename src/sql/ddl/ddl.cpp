@@ -21,12 +21,10 @@ template <class Statement>
 std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&, const Statement&),
                 const Statement* statement) {
   runtime.require_writable(tag);
-  (void)runtime.take_snapshot();
-  SchemaChange change(runtime);
-  change.is_drop = tag.starts_with("DROP ");
-  action(change, *statement);
-  // A definition that cannot be loaded must fail now, and not for every later session.
-  (void)change.catalog();
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    change.is_drop = tag.starts_with("DROP ");
+    action(change, *statement);
+  });
   return tag;
 }
 
@@ -104,12 +102,12 @@ std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const Transac
   const bool creates = NODE_IS(node, INDEX_STMT);
   const std::string_view tag = creates ? "CREATE INDEX" : "REINDEX";
   runtime.require_writable(tag);
-  (void)runtime.take_snapshot();
-  SchemaChange change(runtime);
-  change.lock_gently();
-  const std::optional<IndexBuild> build =
-      creates ? begin_index_build(change, *node.index_stmt) : restart_index_build(change, *node.reindex_stmt);
-  (void)change.catalog();
+  std::optional<IndexBuild> build;
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    change.lock_gently();
+    build = creates ? begin_index_build(change, *node.index_stmt)
+                    : restart_index_build(change, *node.reindex_stmt);
+  });
   if (build) finish_index_build(runtime, *build, control);
   return std::string(tag);
 }

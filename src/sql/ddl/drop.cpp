@@ -28,7 +28,7 @@ bool mentions(const StoredExpr& expr, Oid relation) {
 void release_dependents(SchemaChange& change, Oid relation, const std::string& name, Oid except,
                         bool cascade) {
   // For an index, only its table is locked so far.
-  must(change.runtime.transaction.lock_table(relation, txn::LockMode::kExclusive));
+  change.acquire(relation, txn::LockMode::kExclusive);
   release_views(change, relation, name, cascade);
   for (const auto& [oid, seen] : change.catalog().tables) {
     if (oid == except || !uses_relation(*seen, relation)) continue;
@@ -99,8 +99,7 @@ class Dropper {
 
   // After all are gone, since one may depend on another.
   void check_dependents() {
-    for (const auto& [oid, name] : dropped_)
-      must(change_.runtime.transaction.lock_table(oid, txn::LockMode::kExclusive));
+    for (const auto& [oid, name] : dropped_) change_.acquire(oid, txn::LockMode::kExclusive);
     std::set<Oid> needed;
     const Catalog& rest = change_.catalog();
     for (const auto& [oid, table] : rest.tables) needed.merge(relations_used_by(*table));

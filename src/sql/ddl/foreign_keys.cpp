@@ -198,8 +198,8 @@ const Table& TableEditor::lock_parent(const PgQuery__RangeVar& name) {
   for (Oid locked = 0;;) {
     const Table& parent = find_table(change_.runtime, change_.catalog(), name);
     if (parent.oid == table_.oid) return table_;
-    if (std::exchange(locked, parent.oid) == parent.oid) return parent;
     change_.runtime.require(change_.catalog(), parent, privilege::kReferences);
+    if (std::exchange(locked, parent.oid) == parent.oid) return parent;
     change_.lock(locked, txn::LockMode::kBlockWrites);
   }
 }
@@ -292,8 +292,7 @@ void TableEditor::verify_foreign_keys() {
     };
     const ForeignKey* key = key_in(change_.catalog());
     if (key == nullptr) continue;
-    for (const Oid table : {child, key->parent})
-      must(change_.runtime.transaction.lock_table(table, txn::LockMode::kRead));
+    for (const Oid table : {child, key->parent}) change_.acquire(table, txn::LockMode::kRead);
     // The parent's index may be rebuilt at any time, so the catalog must be the snapshot's.
     const txn::Snapshot snapshot = must(change_.runtime.transaction.latest_snapshot());
     const CatalogPtr catalog = load_catalog(change_.runtime.transaction, snapshot, &change_.catalog());

@@ -61,10 +61,9 @@ class Grant {
   void set_flag(bool StoredRole::* flag, std::string_view object) {
     if (!change_.user().superuser)
       throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {}", object);
-    change_.lock_roles();
-    for (const Oid grantee : grantees()) {
-      if (grantee == kEveryRole) continue;
-      StoredRole role = *change_.catalog().find_role(grantee);
+    for (const Node* grantee : NODES(statement_, grantees)) {
+      if (grantee->role_spec->roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) continue;
+      StoredRole role = lock_role(change_, *grantee->role_spec);
       role.*flag = granting();
       change_.save(role);
     }

@@ -4,6 +4,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/expr/function.h"
+#include "sql/expr/settings_read.h"
 
 namespace tideline::sql {
 namespace {
@@ -217,6 +218,10 @@ Index& TableEditor::add_index(const PgQuery__IndexStmt& statement) {
   if (statement.where_clause != nullptr)
     index.predicate = bind_condition(*statement.where_clause, "index predicates");
   require_immutable(index.predicate);
+  if (index.any_expression([&](const Expr& expr) { return abbreviates_own_zone(expr, change_.runtime); })) {
+    throw unsupported("an abbreviation of the session's time zone in an index")
+        .with_hint("Name the zone in full, as in 'Asia/Kolkata'.");
+  }
   return name_and_add(std::move(index), std::move(headings), "idx");
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/scram.h"
+#include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/schema_change.h"
@@ -75,6 +76,13 @@ void apply_options(StoredRole& role, NodeList options) {
   }
 }
 
+// Call it under the lock of all roles.
+void require_remaining_superuser(SchemaChange& change) {
+  const auto can_manage = [](const auto& entry) { return entry.second.superuser && entry.second.can_login; };
+  if (std::ranges::none_of(change.catalog().roles, can_manage))
+    throw SqlError(sqlstate::kInsufficientPrivilege, "one superuser that can log in must remain");
+}
+
 template <class Objects>
 void require_unused(const Objects& objects, const StoredRole& role) {
   for (const auto& [oid, object] : objects) {
@@ -94,6 +102,14 @@ const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role)
   const StoredRole* found = change.catalog().find_role(name);
   if (found == nullptr) throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
   return *found;
+}
+
+StoredRole lock_role(SchemaChange& change, const PgQuery__RoleSpec& role) {
+  // While it waits, the name may come to mean another role.
+  for (Oid locked = 0;; change.acquire(kDefinitionLock | locked, txn::LockMode::kExclusive)) {
+    const StoredRole& found = find_role(change, role);
+    if (std::exchange(locked, found.oid) == found.oid) return found;
+  }
 }
 
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role) {
@@ -124,22 +140,22 @@ void alter_role(SchemaChange& change, const PgQuery__AlterRoleStmt& statement) {
     return std::string_view(node->def_elem->defname) == "password";
   });
   if (!own || !only_password) require_superuser(change, "alter");
-  change.lock_roles();
-  StoredRole role = find_role(change, *statement.role);
+  if (!only_password) change.lock_roles();
+  StoredRole role = lock_role(change, *statement.role);
   apply_options(role, NODES(statement, options));
   if (own && change.user().superuser && !(role.superuser && role.can_login)) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "a superuser cannot give up SUPERUSER or LOGIN")
         .with_hint("Have another superuser do it, so that one always remains.");
   }
   change.save(role);
+  if (!only_password) require_remaining_superuser(change);
 }
 
 void alter_role_setting(SchemaChange& change, const PgQuery__AlterRoleSetStmt& statement) {
   if (statement.role == nullptr || *statement.database != '\0')
     throw unsupported("ALTER ROLE ALL or IN DATABASE");
   if (find_role(change, *statement.role).oid != change.user().oid) require_superuser(change, "alter");
-  change.lock_roles();
-  StoredRole role = find_role(change, *statement.role);
+  StoredRole role = lock_role(change, *statement.role);
   const PgQuery__VariableSetStmt& set = *statement.setstmt;
   if (set.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI)
     throw unsupported("ALTER ROLE ... SET TRANSACTION");
@@ -162,25 +178,25 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
                             fmt::format("role \"{}\" does not exist, skipping", node->role_spec->rolename));
       continue;
     }
-    const StoredRole& role = find_role(change, *node->role_spec);
+    const StoredRole role = lock_role(change, *node->role_spec);
     if (role.oid == change.user().oid) throw SqlError(kObjectInUse, "current user cannot be dropped");
     // Whoever gives it an object or a privilege holds this weakly.
-    must(change.runtime.transaction.lock_table(role.oid, txn::LockMode::kExclusive));
+    change.acquire(role.oid, txn::LockMode::kExclusive);
     require_unused(change.catalog().tables, role);
     require_unused(change.catalog().sequences, role);
     require_unused(change.catalog().views, role);
     require_unused(change.catalog().schemas, role);
     require_unused(change.catalog().types, role);
     change.erase(role);
+    require_remaining_superuser(change);
   }
 }
 
 void grant_roles(SchemaChange& change, const PgQuery__GrantRoleStmt& statement) {
   refuse_other_fields(statement.base, {"granted_roles", "grantee_roles", "is_grant", "behavior"});
   require_superuser(change, "grant or revoke");
-  change.lock_roles();
   for (const Node* grantee : NODES(statement, grantee_roles)) {
-    StoredRole role = find_role(change, *grantee->role_spec);
+    StoredRole role = lock_role(change, *grantee->role_spec);
     for (const Node* group : NODES(statement, granted_roles)) {
       set_membership(role, group->access_priv->priv_name, statement.is_grant != 0);
     }

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "runtime/task.h"
+#include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/view.h"
 #include "sql/plan/planner.h"
 #include "sql/types/text.h"
@@ -11,14 +12,88 @@
 namespace tideline::sql {
 namespace {
 
-// Lock numbers beyond any oid. A relation's definition has a lock of its own, because CREATE INDEX
-// and GRANT rewrite its record without keeping each other out of its rows.
-constexpr std::uint64_t kDefinitionLock = std::uint64_t{1} << 32;
-constexpr std::uint64_t kRolesLock = std::uint64_t{2} << 32;
-constexpr std::uint64_t kLongWorkLock = std::uint64_t{3} << 32;
-constexpr std::uint64_t kRowShareLock = std::uint64_t{4} << 32;
+// Not an error: the attempt ends, and SchemaChange::run() makes another once this lock is free.
+struct LockIsBusy : std::exception {
+  LockIsBusy(std::uint64_t its_number, txn::LockMode its_mode) : number(its_number), mode(its_mode) {}
+
+  std::uint64_t number;
+  txn::LockMode mode;
+};
+
+// Zero stands for the usual patience.
+Duration next_patience(Duration patience, int failures) {
+  constexpr int kUsualTries = 3;
+  if (patience != Duration()) return std::min(2 * patience, txn::kMostPatience);
+  return failures < kUsualTries ? Duration() : txn::kMostPatience;
+}
+
+bool bars_statements(std::uint64_t number, txn::LockMode mode) {
+  return mode >= txn::LockMode::kBlockWrites && number < kDefinitionLock;
+}
 
 }  // namespace
+
+void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {
+  txn::Transaction& transaction = runtime.transaction;
+  const txn::Savepoint start = transaction.savepoint();
+  const auto undo = [&] {
+    must(transaction.rollback_to(start));
+    runtime.catalog_changed();
+  };
+  bool holds_up_others = false;
+  int failures = 0;
+  for (Duration patience{};;) {
+    const std::uint64_t seen_version = runtime.take_snapshot().catalog_version();
+    SchemaChange change(runtime);
+    change.holds_up_others_ = std::exchange(holds_up_others, false);
+    change.patience_ = patience;
+    const std::uint64_t first_version = change.catalog().version;
+    const StoredRole first_user = change.user();
+    try {
+      action(change);
+      // A definition that cannot be loaded must fail now, and not for every later session.
+      const std::uint64_t last_version = change.catalog().version;
+      if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
+      if (last_version == first_version || change.keeps_rights_of(first_user)) return;
+      undo();
+    } catch (const LockIsBusy& busy) {
+      undo();
+      must(transaction.lock_table(busy.number, busy.mode, change.patience_));
+      // It would be hard to get again on a busy table. The others would only be taken out of order.
+      holds_up_others = bars_statements(busy.number, busy.mode);
+      if (!holds_up_others) undo();
+      patience = next_patience(change.patience_, ++failures);
+    }
+  }
+}
+
+bool SchemaChange::keeps_rights_of(const StoredRole& before) {
+  const StoredRole& now = user();
+  const auto may_still_create = [&](Oid schema) {
+    return runtime.may_in_schema(catalog(), schema, privilege::kCreate);
+  };
+  return now.superuser || (!before.superuser && (now.can_create_schemas || !before.can_create_schemas) &&
+                           std::ranges::all_of(created_in_, may_still_create));
+}
+
+// Its records were made from the newest catalog, but its later statements see them beside those of its
+// snapshot.
+void SchemaChange::require_whole_snapshot() {
+  (void)runtime.take_snapshot();
+  if (!is_whole(runtime.catalog())) {
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to a concurrent change of a definition");
+  }
+}
+
+void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
+  if (!holds_up_others_) {
+    must(runtime.transaction.lock_table(number, mode, patience_));
+  } else if (!must(runtime.transaction.try_lock_table(number, mode, patience_))) {
+    throw LockIsBusy(number, mode);
+  }
+  if (bars_statements(number, mode) || number == kRolesLock) holds_up_others_ = true;
+}
 
 QualifiedName::QualifiedName(const Runtime& runtime, const PgQuery__RangeVar& written)
     : schema(written.schemaname), name(written.relname) {
@@ -40,6 +115,11 @@ SqlError SchemaChange::missing_relation(const QualifiedName& name) {
 SqlError wrong_kind(std::string_view name, std::string_view expected) {
   return {sqlstate::kWrongObjectType, "\"{}\" is not {} {}", name, expected == "index" ? "an" : "a",
           expected};
+}
+
+void give_to(Object& object, Oid owner) {
+  if (auto own = object.grants.extract(std::exchange(object.owner, owner)))
+    object.grants[owner] |= own.mapped();
 }
 
 std::uint16_t require_column(const Table& table, const std::string& name) {
@@ -80,7 +160,7 @@ Oid SchemaChange::schema_to_create_in(std::string_view name) {
 
 void SchemaChange::rely_on(Oid schema_or_type) {
   if (schema_or_type < kFirstUserOid || !relied_on_.insert(schema_or_type).second) return;
-  must(runtime.transaction.lock_table(schema_or_type, txn::LockMode::kRead));
+  acquire(schema_or_type, txn::LockMode::kRead);
   const UserType* type = find_user_type(catalog(), schema_or_type);
   if (type == nullptr && !catalog().schemas.contains(schema_or_type))
     throw SqlError(sqlstate::kUndefinedObject, "a schema or a type that this needs was dropped concurrently");
@@ -93,7 +173,7 @@ void SchemaChange::rely_on_others(const Object& object, std::set<Oid> relations)
   for (const auto& [grantee, held] : object.grants) needed.insert(grantee);
   for (const Oid oid : needed) {
     if (oid < kFirstUserOid || !relied_on_.insert(oid).second) continue;
-    must(runtime.transaction.lock_table(oid, txn::LockMode::kRead));
+    acquire(oid, txn::LockMode::kRead);
     const Catalog& now = catalog();
     if (now.find_role(oid) != nullptr || now.name_of(oid)) continue;
     // What it needed before is on its way out with it, or was lost by an earlier release.
@@ -127,6 +207,7 @@ bool SchemaChange::may_create_in(Oid schema, const std::string& name, bool if_no
     throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for schema {}",
                    schema_name(catalog(), schema));
   }
+  created_in_.insert(schema);
   if (find_user_type(catalog(), schema, name) != nullptr)
     throw SqlError(sqlstate::kDuplicateObject, "type \"{}\" already exists", name);
   if (!if_not_exists || catalog().find_name(schema, name) == nullptr) return true;
@@ -134,7 +215,7 @@ bool SchemaChange::may_create_in(Oid schema, const std::string& name, bool if_no
   return false;
 }
 
-void SchemaChange::lock_gently() { patience_ = 2ms; }
+void SchemaChange::lock_gently() { patience_ = std::max<Duration>(patience_, 2ms); }
 
 // A table has four modes. The conflicts of the other four need two more locks.
 void SchemaChange::lock_in_mode(Oid table, int mode) {
@@ -159,14 +240,14 @@ void SchemaChange::lock_in_mode(Oid table, int mode) {
 }
 
 void SchemaChange::lock_for_long(Oid relation) {
-  must(runtime.transaction.lock_table(kLongWorkLock | relation, txn::LockMode::kExclusive));
+  acquire(kLongWorkLock | relation, txn::LockMode::kExclusive);
 }
 
 void SchemaChange::lock(Oid relation, txn::LockMode mode) {
   runtime.check_interrupts();
-  must(runtime.transaction.lock_table(kLongWorkLock | relation, txn::LockMode::kRead));
-  must(runtime.transaction.lock_table(relation, mode, patience_));
-  must(runtime.transaction.lock_table(kDefinitionLock | relation, txn::LockMode::kExclusive));
+  acquire(kLongWorkLock | relation, txn::LockMode::kRead);
+  acquire(relation, mode);
+  acquire(kDefinitionLock | relation, txn::LockMode::kExclusive);
   const Table* table = catalog().find_table(relation);
   // Later, the change may be this statement's own.
   const bool first = locked_.insert(relation).second;
@@ -194,9 +275,7 @@ std::optional<RelationName> SchemaChange::lock(const QualifiedName& name, txn::L
   }
 }
 
-void SchemaChange::lock_roles() {
-  must(runtime.transaction.lock_table(kRolesLock, txn::LockMode::kExclusive));
-}
+void SchemaChange::lock_roles() { acquire(kRolesLock, txn::LockMode::kExclusive); }
 
 Table SchemaChange::lock_table(const QualifiedName& name, txn::LockMode mode) {
   const auto found = lock(name, mode);

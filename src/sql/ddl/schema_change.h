@@ -30,6 +30,10 @@ class SchemaChange {
  public:
   explicit SchemaChange(Runtime& session) : runtime(session), writer_(session.transaction) {}
 
+  // Runs a statement. It is undone and made again if it would hold others up while it waits for a further
+  // lock, or if its role has lost a right meanwhile (S12).
+  static void run(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
+
   // One round of a loop that changes many objects. The catalogs that were first seen in it end with it.
   class Round {
    public:
@@ -61,6 +65,8 @@ class SchemaChange {
   // What a column or a domain is being given.
   [[nodiscard]] NamedType use_type(const PgQuery__TypeName& name);
 
+  // Takes one lock: see catalog/lock_numbers.h. After a strong one, only within run().
+  void acquire(std::uint64_t number, txn::LockMode mode);
   // Locks the relation, or an index's table, against other DDL and as `mode` says. Nothing if it does
   // not exist once the locks are held.
   std::optional<RelationName> lock(const QualifiedName& name, txn::LockMode mode);
@@ -119,9 +125,14 @@ class SchemaChange {
  private:
   // As rely_on(), for its owner, its grantees and these relations.
   void rely_on_others(const Object& object, std::set<Oid> relations);
+  // Those on a relation are tested under its lock, and so cannot be lost.
+  bool keeps_rights_of(const StoredRole& before);
+  void require_whole_snapshot();
 
   CatalogWriter writer_;
-  Duration patience_{};
+  Duration patience_{};  // Zero for the usual.
+  bool holds_up_others_ = false;
+  std::set<Oid> created_in_;
   std::set<Oid> locked_;
   std::vector<std::pair<CatalogPtr, MemoryCharge>> seen_;
   std::set<std::pair<Oid, std::string>> claimed_;
@@ -129,6 +140,8 @@ class SchemaChange {
 };
 
 [[nodiscard]] SqlError wrong_kind(std::string_view name, std::string_view expected);
+// What its owner had granted itself passes on too.
+void give_to(Object& object, Oid owner);
 [[nodiscard]] std::uint16_t require_column(const Table& table, const std::string& name);
 
 void create_table(SchemaChange& change, const PgQuery__CreateStmt& statement);
@@ -180,5 +193,6 @@ void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement)
 // One whom the user may make an owner.
 Oid new_owner(SchemaChange& change, const PgQuery__RoleSpec& role);
 const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role);
+StoredRole lock_role(SchemaChange& change, const PgQuery__RoleSpec& role);  // A copy to edit.
 
 }  // namespace tideline::sql

@@ -1,6 +1,5 @@
 // CREATE, ALTER and DROP SCHEMA, and moving a relation between schemas.
-#include "sql/ddl/ddl.h"
-#include "sql/ddl/namespaces.h"
+#include "sql/ddl/views.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
 
@@ -46,8 +45,11 @@ void drop_relations_in(SchemaChange& change, const Schema& schema) {
       if (name.first != schema.oid || static_cast<char>(relation.kind) != kind) continue;
       names += (names.empty() ? "" : ", ") + qualified_name(change.catalog(), schema.oid, name.second);
     }
-    if (!names.empty())
-      (void)run_ddl(change.runtime, *Script(fmt::format("DROP {} {} CASCADE", word, names)).statements()[0]);
+    if (names.empty()) continue;
+    const Script script(fmt::format("DROP {} {} CASCADE", word, names));
+    const Node& statement = *script.statements()[0];
+    const std::optional<Definition> of_views = view_statement(change.runtime, statement);
+    of_views ? of_views->action(change, statement) : drop_relations(change, *statement.drop_stmt);
   }
 }
 
@@ -99,7 +101,7 @@ void rename(SchemaChange& change, const Node& node) {
 
 void set_owner(SchemaChange& change, const Node& node) {
   Schema schema = lock_schema(change, node.alter_owner_stmt->object->string->sval, txn::LockMode::kRead);
-  schema.owner = new_owner(change, *node.alter_owner_stmt->newowner);
+  give_to(schema, new_owner(change, *node.alter_owner_stmt->newowner));
   change.save(schema);
 }
 

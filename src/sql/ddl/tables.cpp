@@ -100,9 +100,9 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
       return check_storage_options(NODES(*command.def->list, items), true);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
-      table.owner = new_owner(change, *command.newowner);
+      give_to(table, new_owner(change, *command.newowner));
       for (Sequence& sequence : change.lock_owned_sequences(table.oid)) {
-        sequence.owner = table.owner;
+        give_to(sequence, table.owner);
         change.save(sequence);
       }
       return;
@@ -173,8 +173,9 @@ void change_sequence_owner(SchemaChange& change, Sequence sequence, NodeList com
     const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
     if (command.subtype != PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) throw unsupported_change(command);
     const Oid owner = new_owner(change, *command.newowner);
-    if (std::exchange(sequence.owner, owner) != owner && sequence.owning_table != 0)
+    if (sequence.owner != owner && sequence.owning_table != 0)
       throw unsupported("changing the owner of a sequence apart from its table");
+    give_to(sequence, owner);
   }
   change.save(sequence);
 }

@@ -18,12 +18,15 @@ void claim_name(SchemaChange& change, const UserType& type) try {
   throw SqlError(sqlstate::kDuplicateObject, "type \"{}\" already exists", type.name);
 }
 
-void check_label(const UserType& type, std::string_view text) {
+void check_label(std::string_view text) {
   if (text.empty()) throw unsupported("an empty label");
   if (text.size() > kMaxNameBytes) {
     throw SqlError(sqlstate::kInvalidName, "invalid enum label \"{}\"", text)
         .with_detail(fmt::format("Labels must be {} bytes or less.", kMaxNameBytes));
   }
+}
+
+void require_room(const UserType& type) {
   if (type.labels.size() == kMaxLabels)
     throw SqlError(sqlstate::kLimitExceeded, "an enum may have {} labels at most", kMaxLabels);
 }
@@ -32,7 +35,8 @@ void create_enum(SchemaChange& change, const Node& node) {
   UserType type = new_type(change, NODES(*node.create_enum_stmt, type_name));
   std::set<std::string> given;
   for (const std::string& text : strings_of(NODES(*node.create_enum_stmt, vals))) {
-    check_label(type, text);
+    check_label(text);
+    require_room(type);
     if (!given.insert(text).second)
       throw SqlError(sqlstate::kUniqueViolation, "enum label \"{}\" used more than once", text);
     type.labels.push_back({change.new_oid(), std::ssize(type.labels) * kRankStep, text});
@@ -60,7 +64,7 @@ void alter_enum(SchemaChange& change, const Node& node) {
   const PgQuery__AlterEnumStmt& statement = *node.alter_enum_stmt;
   UserType type = lock_type(change, NODES(statement, type_name), txn::LockMode::kRead);
   if (type.is_domain()) throw SqlError(sqlstate::kWrongObjectType, "{} is not an enum", type.name);
-  check_label(type, statement.new_val);
+  check_label(statement.new_val);
   const bool renames = *statement.old_val != '\0';
   if (renames) (void)place_of(type, statement.old_val);
   if (type.find_label(statement.new_val) != nullptr) {
@@ -71,6 +75,7 @@ void alter_enum(SchemaChange& change, const Node& node) {
   if (renames) {
     type.labels[place_of(type, statement.old_val)].text = statement.new_val;
   } else {
+    require_room(type);
     const bool after = statement.new_val_is_after != 0;
     const std::size_t place = after && *statement.new_val_neighbor == '\0'
                                   ? type.labels.size()
@@ -117,7 +122,7 @@ void comment(SchemaChange& change, const Node& node) {
 
 void set_owner(SchemaChange& change, const Node& node) {
   UserType type = lock_subject(change, node, *node.alter_owner_stmt->object, txn::LockMode::kRead);
-  type.owner = new_owner(change, *node.alter_owner_stmt->newowner);
+  give_to(type, new_owner(change, *node.alter_owner_stmt->newowner));
   change.save(type);
 }
 

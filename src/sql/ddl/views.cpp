@@ -53,7 +53,7 @@ void name_columns(View& view, const std::vector<OutputColumn>& given, const std:
 
 // Locks what the view names. False if that is no longer as the statement's snapshot has it.
 bool lock_what_it_needs(SchemaChange& change, const View& view) {
-  for (const Oid oid : view.needs()) must(change.runtime.transaction.lock_table(oid, txn::LockMode::kRead));
+  for (const Oid oid : view.needs()) change.acquire(oid, txn::LockMode::kRead);
   const Catalog& seen = change.runtime.catalog();
   const Catalog& latest = change.catalog();
   const auto record = [](const Catalog& catalog, Oid oid) -> Bytes {
@@ -206,7 +206,7 @@ void set_owner(SchemaChange& change, const Node& node) {
         throw wrong_kind(view->name, "table");
       throw unsupported("this form of ALTER VIEW");
     }
-    view->owner = new_owner(change, *command->alter_table_cmd->newowner);
+    give_to(*view, new_owner(change, *command->alter_table_cmd->newowner));
   }
   change.save(*view);
 }

@@ -9,22 +9,6 @@
 namespace tideline::sql {
 namespace {
 
-std::optional<Oid> parse_type(std::string_view text, const Environment& environment) {
-  const Script script(fmt::format("SELECT CAST(NULL AS {}\n)", text));
-  const PgQuery__SelectStmt& select = *script.statements()[0]->select_stmt;
-  const Node* cast = select.n_target_list == 1 ? select.target_list[0]->res_target->val : nullptr;
-  if (cast == nullptr || script.statements().size() > 1 || !NODE_IS(*cast, TYPE_CAST) ||
-      !NODE_IS(*cast->type_cast->arg, A_CONST))
-    throw SqlError(sqlstate::kSyntaxError, "invalid type name \"{}\"", text);
-  try {
-    const NamedType named = bind_type(*cast->type_cast->type_name, environment);
-    return named.domain != 0 ? named.domain : named.type.oid();
-  } catch (const SqlError& error) {
-    if (error.state != sqlstate::kUndefinedObject) throw;
-    return std::nullopt;
-  }
-}
-
 const EnumLabel* find_label(const Catalog& catalog, TypeId type, auto rank_or_text) {
   const UserType* found = find_user_type(catalog, static_cast<Oid>(type));
   return found == nullptr ? nullptr : found->find_label(rank_or_text);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/lock_numbers.h"
 #include "sql/exec/scan.h"
 #include "sql/types/text.h"
 
@@ -137,8 +138,9 @@ bool Reference::child_matches(const txn::Row& row) {
 
 void Reference::lock_other_table(KeyEvent::Kind kind, KeyAction action) {
   const bool writes = action != KeyAction::kNone && action != KeyAction::kRestrict;
-  must(transaction_.lock_table(kind == KeyEvent::kChildWritten ? parent_.oid : child_.oid,
-                               writes ? txn::LockMode::kWrite : txn::LockMode::kRead));
+  const Oid other = kind == KeyEvent::kChildWritten ? parent_.oid : child_.oid;
+  if (!writes) must(transaction_.lock_table(kRowShareLock | other, txn::LockMode::kRead));
+  must(transaction_.lock_table(other, writes ? txn::LockMode::kWrite : txn::LockMode::kRead));
 }
 
 void Reference::handle(const KeyEvent& event, KeyAction action, const txn::Snapshot& snapshot) {

@@ -32,6 +32,11 @@ void mark_columns_to_write(const Table& table, std::vector<bool>& columns) {
 }
 
 TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(execution), table_(table) {
+  if (!table.unbound_reason.empty()) {
+    throw SqlError(sqlstate::kFeatureNotSupported, "table \"{}\" cannot be written: {}", table.name,
+                   table.unbound_reason)
+        .with_hint("Drop the default, constraint or index that has this expression.");
+  }
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
     if (table.columns[i].domain != 0) domain_columns_.push_back(static_cast<std::uint16_t>(i));
@@ -108,6 +113,17 @@ void TableWriter::prepare(const Value* row, bool with_key) {
 void TableWriter::build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key) {
   EvalContext context{&execution_.runtime(), &arena_, row};
   entry.build(index, context, row_key);
+}
+
+// An unfinished index may have older rows that cannot have an entry. They must remain free to change.
+void TableWriter::build_old_entry(const Index& index, const Value* row, ByteView row_key) {
+  try {
+    build_entry(old_entry_, index, row, row_key);
+  } catch (const SqlError& error) {
+    if (index.is_valid() || !error.follows_from_values()) throw;
+    old_entry_.present = false;
+  }
+  if (!index.is_valid() && old_entry_.key.size() > kMaxKeyBytes) old_entry_.present = false;
 }
 
 // False if a partial index has no entry for the row.
@@ -230,7 +246,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
   if (outcome != txn::Outcome::kDone) return outcome;
   if (moves) insert_or_fail(table_.indexes[0]);
   for (const Index* index : updated_indexes_) {
-    build_entry(old_entry_, *index, before, old_key_);
+    build_old_entry(*index, before, old_key_);
     build_entry(entry_, *index, after, moves ? key_ : old_key_);
     if (!entry_.same_as(old_entry_)) replace_entry(*index, old_key_);
   }
@@ -244,7 +260,7 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
   arena_.reset();
   entry_.present = false;
   for (const Index& index : table_.secondary_indexes()) {
-    build_entry(old_entry_, index, before, stored.key);
+    build_old_entry(index, before, stored.key);
     replace_entry(index, stored.key);
   }
   if (keys_) keys_->erased(before);
@@ -254,11 +270,21 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
 void TableWriter::replace_entry(const Index& index, ByteView old_row_key) {
   if (old_entry_.present && !index.is_valid()) {
     retract_from_build(index, old_row_key);
-  } else if (old_entry_.present &&
-             !must(transaction().erase_key(execution_.snapshot, index.tree, old_entry_.key))) {
+  } else if (old_entry_.present && !erase_entry(index, old_row_key)) {
     throw damaged_index(index);
   }
   if (entry_.present) insert_or_fail(index);
+}
+
+// Releases up to 0.3.0 made entries under each session's settings, so the key may be another row's.
+bool TableWriter::erase_entry(const Index& index, ByteView row_key) {
+  const txn::Snapshot& snapshot = execution_.snapshot;
+  if (index.reads_settings &&
+      must(transaction().get_newest(snapshot, index.tree, old_entry_.key, found_entry_)) &&
+      row_key_of(index, found_entry_) != row_key) {
+    return false;
+  }
+  return must(transaction().erase_key(snapshot, index.tree, old_entry_.key));
 }
 
 // The build may not have come to the old entry yet. Whatever is left under its key, even a tombstone,
@@ -281,7 +307,8 @@ bool TableWriter::can_defer_updates() const {
 }
 
 bool TableWriter::can_defer_erasures(const Table& table) {
-  return table.children.empty() && std::ranges::all_of(table.indexes, &Index::is_valid);
+  return table.children.empty() && std::ranges::all_of(table.indexes, &Index::is_valid) &&
+         std::ranges::none_of(table.indexes, &Index::reads_settings);
 }
 
 TableWriter::Deferred& TableWriter::deferred() {

@@ -64,6 +64,7 @@ class TableWriter {
   void prepare(const Value* row, bool with_key);
   void validate(const Value* row);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
+  void build_old_entry(const Index& index, const Value* row, ByteView row_key);
   void insert_keyless_row();
   bool insert_unless_arbitrated(const Value* row, Arbiters arbiters, txn::Row& existing);
   bool insert_in_order(const Value* row, Arbiters arbiters);
@@ -76,6 +77,7 @@ class TableWriter {
   // Waits for all who could free the key, and gives the row that then has it.
   bool find_owner(const Index& index, txn::Row& owner);
   void replace_entry(const Index& index, ByteView old_row_key);
+  bool erase_entry(const Index& index, ByteView row_key);
   void retract_from_build(const Index& index, ByteView row_key);
   [[noreturn]] void fail_duplicate(const Index& index, ByteView key) const;
   [[noreturn]] void fail_row(SqlError error, const Value* row) const;

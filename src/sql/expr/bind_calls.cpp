@@ -54,6 +54,8 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
   std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
   const std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
+  // Release 0.3.0 could not load a catalog that has it.
+  if (name == kClockBound) throw SqlError(sqlstate::kUndefinedFunction, "function {} does not exist", name);
   const std::string_view schema = node.n_funcname > 1 ? node.funcname[node.n_funcname - 2]->string->sval : "";
   if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty() &&
       binder_.environment_.find_user_type(schema, name))

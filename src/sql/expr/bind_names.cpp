@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/expr/node_binder.h"
+#include "sql/parser/parser.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
 #include "sql/types/object_names.h"
@@ -156,5 +157,21 @@ NamedType bind_type(const PgQuery__TypeName& name, const Environment& environmen
 }
 
 std::string column_heading(const PgQuery__Node& node) { return heading_of(node).name; }
+
+std::optional<Oid> parse_type(std::string_view text, const Environment& environment) {
+  const Script script(fmt::format("SELECT CAST(NULL AS {}\n)", text));
+  const PgQuery__SelectStmt& select = *script.statements()[0]->select_stmt;
+  const Node* cast = select.n_target_list == 1 ? select.target_list[0]->res_target->val : nullptr;
+  if (cast == nullptr || script.statements().size() > 1 || !NODE_IS(*cast, TYPE_CAST) ||
+      !NODE_IS(*cast->type_cast->arg, A_CONST))
+    throw SqlError(sqlstate::kSyntaxError, "invalid type name \"{}\"", text);
+  try {
+    const NamedType named = bind_type(*cast->type_cast->type_name, environment);
+    return named.domain != 0 ? named.domain : named.type.oid();
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kUndefinedObject) throw;
+    return std::nullopt;
+  }
+}
 
 }  // namespace tideline::sql

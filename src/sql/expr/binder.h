@@ -105,6 +105,8 @@ class ExprBinder {
                                                 std::string_view construct = {},
                                                 const FormatContext* names = nullptr);
 
+// The type that a regtype's text names, if there is one.
+[[nodiscard]] std::optional<Oid> parse_type(std::string_view text, const Environment& environment);
 // Whether TimeZone and DateStyle have a say in what its literals mean.
 [[nodiscard]] bool depends_on_settings(TypeId type);
 

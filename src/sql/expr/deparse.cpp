@@ -108,6 +108,7 @@ class Deparser {
       if (node.args.size() == 1) return fmt::format("{} {}", name, operand(node, 0));
       return fmt::format("{} {} {}", operand(node, 0), name, operand(node, 1));
     }
+    if (name == kUnboundExpression) return std::string(node.args[0]->constant.get().as_bytes());
     if (name == kDomainCheck && names_ != nullptr) {
       return fmt::format("({})::{}", text(*node.args[0]),
                          to_text(TypeId::kRegtype, node.args[1]->constant.get(), *names_));

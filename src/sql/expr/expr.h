@@ -123,8 +123,11 @@ struct Expr {
 // Appends the terms of nested ANDs.
 void split_and(const ExprPtr& condition, std::vector<ExprPtr>& terms);
 // Evaluates what is immutable and constant, and throws its errors, as PostgreSQL's planner does.
-// Call it after the whole statement is bound. Null gives null. `session` is charged, and may cancel it.
-[[nodiscard]] ExprPtr fold_constants(const ExprPtr& root, Environment* session = nullptr);
+// Call it after the whole statement is bound. Null gives null. `session` gives the settings, is charged, and
+// may cancel it.
+[[nodiscard]] ExprPtr fold_constants(const ExprPtr& root, Environment& session);
+// The part of that which needs no session: it calls no function, and takes time in step with the text.
+[[nodiscard]] ExprPtr fold_literals(const ExprPtr& root);
 
 [[nodiscard]] std::string_view function_name(const Expr& call);
 // SQL that binds to the same tree again, as pg_get_expr() writes it; for DEFAULT, CHECK and index

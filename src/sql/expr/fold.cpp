@@ -9,6 +9,13 @@ namespace {
 
 using enum ExprKind;
 
+struct Folding {
+  Environment& environment;
+  bool only_cheap = false;
+};
+
+ExprPtr fold(const ExprPtr& root, const Folding& how);
+
 bool is_constant(const ExprPtr& expr) { return expr->kind == kConstant; }
 bool is_null_constant(const ExprPtr& expr) { return is_constant(expr) && expr->constant.get().is_null(); }
 
@@ -27,11 +34,11 @@ bool is_null_constant(const ExprPtr& expr) { return is_constant(expr) && expr->c
   return finish({.kind = kCast, .type = node.type, .location = node.location, .args = {std::move(rest)}});
 }
 
-[[gnu::noinline]] ExprPtr fold_junction(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_junction(const Expr& node, const Folding& how) {
   const bool decisive = node.kind == kOr;
   std::vector<ExprPtr> terms;
   for (const ExprPtr& arg : node.args) {
-    ExprPtr term = fold_constants(arg, session);
+    ExprPtr term = fold(arg, how);
     if (!is_constant(term) || is_null_constant(term)) {
       terms.push_back(std::move(term));
     } else if (term->constant.get().is_true() == decisive) {
@@ -43,37 +50,36 @@ bool is_null_constant(const ExprPtr& expr) { return is_constant(expr) && expr->c
 }
 
 // Puts a constant in the place of the kOperand that `condition` compares.
-ExprPtr fold_with_operand(const ExprPtr& condition, const ExprPtr& operand, Environment* session) {
-  if (!operand || !is_constant(operand)) return fold_constants(condition, session);
+ExprPtr fold_with_operand(const ExprPtr& condition, const ExprPtr& operand, const Folding& how) {
+  if (!operand || !is_constant(operand)) return fold(condition, how);
   const ExprPtr left = rewrite(
       condition->args[0], [&](const ExprPtr& node) { return node->kind == kOperand ? operand : nullptr; });
-  return fold_constants(with_args(*condition, {left, condition->args[1]}), session);
+  return fold(with_args(*condition, {left, condition->args[1]}), how);
 }
 
-[[gnu::noinline]] ExprPtr fold_case(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_case(const Expr& node, const Folding& how) {
   std::vector<ExprPtr> args;
-  const ExprPtr operand =
-      node.kind == kCaseOf ? args.emplace_back(fold_constants(node.args[0], session)) : nullptr;
+  const ExprPtr operand = node.kind == kCaseOf ? args.emplace_back(fold(node.args[0], how)) : nullptr;
   const std::size_t first = args.size();
   ExprPtr otherwise = node.args.back();
   for (std::size_t i = first; i + 1 < node.args.size(); i += 2) {
-    ExprPtr condition = fold_with_operand(node.args[i], operand, session);
+    ExprPtr condition = fold_with_operand(node.args[i], operand, how);
     if (!is_constant(condition)) {
       args.push_back(std::move(condition));
-      args.push_back(fold_constants(node.args[i + 1], session));
+      args.push_back(fold(node.args[i + 1], how));
     } else if (condition->constant.get().is_true()) {
       otherwise = node.args[i + 1];
       break;
     }
   }
-  args.push_back(fold_constants(otherwise, session));
+  args.push_back(fold(otherwise, how));
   return args.size() == first + 1 ? in_place_of(node, args.back()) : with_args(node, std::move(args));
 }
 
-[[gnu::noinline]] ExprPtr fold_coalesce(const Expr& node, Environment* session) {
+[[gnu::noinline]] ExprPtr fold_coalesce(const Expr& node, const Folding& how) {
   std::vector<ExprPtr> args;
   for (const ExprPtr& arg : node.args) {
-    ExprPtr folded = fold_constants(arg, session);
+    ExprPtr folded = fold(arg, how);
     if (is_null_constant(folded)) continue;
     if (is_constant(args.emplace_back(std::move(folded)))) break;
   }
@@ -81,47 +87,31 @@ ExprPtr fold_with_operand(const ExprPtr& condition, const ExprPtr& operand, Envi
   return is_constant(args[0]) ? in_place_of(node, args[0]) : with_args(node, std::move(args));
 }
 
-[[gnu::noinline]] ExprPtr fold_null_if(const Expr& node, Environment* session) {
-  const ExprPtr value = fold_constants(node.args[0], session);
-  const ExprPtr equal = fold_with_operand(node.args[1], value, session);
+[[gnu::noinline]] ExprPtr fold_null_if(const Expr& node, const Folding& how) {
+  const ExprPtr value = fold(node.args[0], how);
+  const ExprPtr equal = fold_with_operand(node.args[1], value, how);
   if (!is_constant(equal)) return with_args(node, {value, equal});
   return equal->constant.get().is_true() ? make_constant(node.type, {}, node.location) : value;
 }
-
-// Has none of the session's settings, on which a constant must not depend.
-class Folding final : public Environment {
- public:
-  explicit Folding(Environment* session) : session_(session) {
-    if (session != nullptr) memory = session->memory;
-  }
-  void check_interrupts() override {
-    if (session_ != nullptr) session_->check_interrupts();
-  }
-
- private:
-  Environment* session_;
-};
 
 std::ptrdiff_t footprint(const Expr& constant) {
   const Value value = constant.constant.get();
   return value.has_bytes() ? std::ssize(value.as_bytes()) : 0;
 }
 
-// Matching one value against another can take the product of their lengths, and a catalog is
-// loaded without a session that could be cancelled.
-bool may_take_long(const Expr& node) {
-  constexpr std::size_t kMostSteps = 1 << 24;
-  const auto length = [&](std::size_t i) {
-    const Value value = node.args[i]->constant.get();
-    return value.has_bytes() ? value.as_bytes().size() : 1;
-  };
-  return node.kind == kCall && node.args.size() >= 2 && length(0) * length(1) > kMostSteps;
+// Whether its work and its result are bounded by the size of its arguments.
+bool is_cheap(const Expr& node) {
+  if (node.kind != kCast) return node.kind != kCall;
+  const auto element = [](TypeId type) { return is_array(type) ? info_of(type).element : type; };
+  const TypeId to = element(node.type.id);
+  if (node.converter == nullptr) return to != TypeId::kBpchar || node.type.modifier < 0;
+  return info_of(element(node.args[0]->type.id)).category == 'N' && info_of(to).category == 'N';
 }
 
 // `node` is `root` with its arguments folded.
-[[gnu::noinline]] ExprPtr evaluate_if_constant(const ExprPtr& root, ExprPtr node, Environment* session) {
-  if (session != nullptr && node != root && !node->sorted.empty())
-    session->grow_plan(std::ssize(node->sorted) * std::ptrdiff_t{sizeof(Value)});
+[[gnu::noinline]] ExprPtr evaluate_if_constant(const ExprPtr& root, ExprPtr node, const Folding& how) {
+  if (node != root && !node->sorted.empty())
+    how.environment.grow_plan(std::ssize(node->sorted) * std::ptrdiff_t{sizeof(Value)});
   if (node->kind == kAggregate || node->kind == kSetCall || node->kind == kSubquery) return node;
   if (node->kind == kGreatest || node->kind == kLeast)
     require_comparable(node->type.id, "ordering", node->location);
@@ -130,33 +120,30 @@ bool may_take_long(const Expr& node) {
   if (strict && std::ranges::any_of(node->args, is_null_constant))
     return make_constant(node->type, {}, node->location);
   if (node->volatility != Volatility::kImmutable || !std::ranges::all_of(node->args, is_constant) ||
-      may_take_long(*node))
+      (how.only_cheap && !is_cheap(*node)))
     return node;
-  Folding environment(session);
-  Arena arena(environment.memory);
-  EvalContext context{.environment = &environment, .arena = &arena};
+  Arena arena(how.environment.memory);
+  EvalContext context{.environment = &how.environment, .arena = &arena};
   const ExprPtr result = make_constant(node->type, node->evaluate(context), node->location);
   std::ptrdiff_t growth = footprint(*result);
   for (std::size_t i = 0; i < node->args.size(); ++i) {
     if (root->args[i]->kind != kConstant) growth -= footprint(*node->args[i]);
   }
-  if (session != nullptr) session->grow_plan(growth);
+  how.environment.grow_plan(growth);
   return result;
 }
 
-ExprPtr fold_plain(const ExprPtr& root, Environment* session) {
+ExprPtr fold_plain(const ExprPtr& root, const Folding& how) {
   std::vector<ExprPtr> args = root->args;
   // The inner operand of a subquery belongs to that query's row.
   for (std::size_t i = 0; i < args.size() && (i == 0 || root->kind != kSubquery); ++i)
-    args[i] = fold_constants(args[i], session);
-  const ExprPtr filter = fold_constants(root->filter, session);
+    args[i] = fold(args[i], how);
+  const ExprPtr filter = fold(root->filter, how);
   const bool same = args == root->args && filter == root->filter;
-  return evaluate_if_constant(root, same ? root : with_args(*root, std::move(args), filter), session);
+  return evaluate_if_constant(root, same ? root : with_args(*root, std::move(args), filter), how);
 }
 
-}  // namespace
-
-ExprPtr fold_constants(const ExprPtr& root, Environment* session) {
+ExprPtr fold(const ExprPtr& root, const Folding& how) {
   if (!root) return nullptr;
   switch (root->kind) {
     case kConstant:
@@ -166,17 +153,26 @@ ExprPtr fold_constants(const ExprPtr& root, Environment* session) {
       return root;
     case kAnd:
     case kOr:
-      return fold_junction(*root, session);
+      return fold_junction(*root, how);
     case kCase:
     case kCaseOf:
-      return fold_case(*root, session);
+      return fold_case(*root, how);
     case kCoalesce:
-      return fold_coalesce(*root, session);
+      return fold_coalesce(*root, how);
     case kNullIf:
-      return fold_null_if(*root, session);
+      return fold_null_if(*root, how);
     default:
-      return fold_plain(root, session);
+      return fold_plain(root, how);
   }
+}
+
+}  // namespace
+
+ExprPtr fold_constants(const ExprPtr& root, Environment& session) { return fold(root, {session}); }
+
+ExprPtr fold_literals(const ExprPtr& root) {
+  Environment nobody;
+  return fold(root, {nobody, true});
 }
 
 }  // namespace tideline::sql

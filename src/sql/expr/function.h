@@ -29,6 +29,10 @@ inline constexpr TypeId kAnyAsText{
 
 // What a cast to a domain calls, with the value and the domain's oid.
 inline constexpr std::string_view kDomainCheck = "pg_domain_check";
+// Users can call neither of these. The first is the planner's. The second stands for a stored expression that
+// could not be bound, and has its text and the reason.
+inline constexpr std::string_view kClockBound = "pg_clock_bound";
+inline constexpr std::string_view kUnboundExpression = "pg_unbound_expression";
 
 // The evaluated arguments of one call, and its surroundings.
 struct Call {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expr/settings_read.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/restrictions.h"
 #include "sql/plan/sizes.h"
@@ -66,7 +67,8 @@ class PathFinder {
     if (add_paths(table_.primary_key())) return std::move(paths_.back());
     if (!scope_.planning.execution.runtime().mode.built_index) {
       for (const Index& index : table_.secondary_indexes()) {
-        if (index.is_valid() && covers_rows(index) && add_paths(&index)) return std::move(paths_.back());
+        if (index.is_valid() && means_the_same_here(index) && covers_rows(index) && add_paths(&index))
+          return std::move(paths_.back());
       }
     }
     std::ranges::stable_sort(paths_, {},
@@ -203,9 +205,16 @@ class PathFinder {
     return all;
   }
 
+  // Its entries were made under the default settings.
+  [[nodiscard]] bool means_the_same_here(const Index& index) const {
+    return !index.reads_settings || !index.any_expression([&](const Expr& expr) {
+      return departs_from_defaults(expr, scope_.planning.execution.runtime());
+    });
+  }
+
   [[nodiscard]] bool covers_rows(const Index& index) const {
     if (!index.predicate) return true;
-    const ExprPtr predicate = shift_columns(index.predicate.folded, relation_.first);
+    const ExprPtr predicate = scope_.as_in_query(index.predicate, relation_.first);
     std::vector<ExprPtr> terms;
     for (const Conjunct* conjunct : conjuncts_) terms.push_back(conjunct->expr);
     if (implies(terms, predicate)) return true;

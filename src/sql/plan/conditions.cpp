@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/expr/function.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/sizes.h"
 
@@ -109,8 +110,7 @@ void add_time_hints(const QueryScope& scope, const Expr& term, std::vector<ExprP
     if (satisfies(side == 0 ? term.op : commute(term.op), upper ? 1 : -1)) continue;
     ExprPtr bound = term.args[1 - side];
     if (bound->type.id == TypeId::kTimestampTz)
-      bound = binder.bind_function("pg_clock_bound",
-                                   {bound, make_constant(TypeId::kBool, Value::boolean(upper))});
+      bound = binder.bind_function(kClockBound, {bound, make_constant(TypeId::kBool, Value::boolean(upper))});
     hints.push_back(make_compare(upper ? CompareOp::kLessOrEqual : CompareOp::kGreaterOrEqual, column,
                                  binder.try_coerce(bound, column->type.id, Coercion::kAssignment)));
   }

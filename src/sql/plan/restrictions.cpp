@@ -83,9 +83,9 @@ bool Restrictions::is_part(const Expr& expr, const KeyPart& part) const {
   if (part.column != kNoColumn)
     return expr.kind == ExprKind::kColumn && expr.levels_up == 0 &&
            expr.index == relation_.first + part.column;
-  const Expr& indexed = without_relabelling(*part.expression.folded);
-  return expr.kind == indexed.kind &&
-         same_expr(expr, without_relabelling(*shift_columns(part.expression.folded, relation_.first)));
+  ExprPtr& indexed = indexed_[&part];
+  if (!indexed) indexed = scope_.as_in_query(part.expression, relation_.first);
+  return same_expr(expr, without_relabelling(*indexed));
 }
 
 const Restriction* Restrictions::find(const KeyPart& part, Kind kind) const {

@@ -35,6 +35,7 @@ class Restrictions {
 
   const QueryScope& scope_;
   const Relation& relation_;
+  mutable std::map<const KeyPart*, ExprPtr> indexed_;  // Those that have been folded.
   std::vector<Restriction> all_;
 };
 

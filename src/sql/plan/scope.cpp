@@ -105,6 +105,16 @@ Relation& QueryScope::add_table(const Table& table, std::string name) {
   return relation;
 }
 
+ExprPtr QueryScope::as_in_query(const StoredExpr& expr, Slot first) const {
+  ExprPtr shifted = shift_columns(expr.folded, first);
+  try {
+    return fold_constants(shifted, planning.execution.runtime());
+  } catch (const SqlError& error) {
+    if (!error.follows_from_values()) throw;
+    return shifted;  // Only a query that has the same text need fail.
+  }
+}
+
 void QueryScope::make_target(Relation& relation) const { relation.key = slots().add(); }
 
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {

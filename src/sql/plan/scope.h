@@ -93,11 +93,13 @@ class QueryScope final : public Scope {
   // The clause lasts until the next call.
   ExprPtr bind(const Node& node, Clause clause);
   [[nodiscard]] ExprPtr fold(const ExprPtr& expr) const {
-    ExprPtr folded = fold_constants(expr, &planning.execution.runtime());
+    ExprPtr folded = fold_constants(expr, planning.execution.runtime());
     if (folded && planning.parameters.folded != nullptr)
       planning.parameters.folded->insert(planning.parameters.folded->end(), {expr, folded});
     return folded;
   }
+  // An index's expression or predicate, as the same text in this query would be folded.
+  [[nodiscard]] ExprPtr as_in_query(const StoredExpr& expr, Slot first) const;
   // Appends the terms of a condition, which may be null.
   void bind_condition(const Node* node, Clause clause, std::vector<ExprPtr>& terms);
   // Expands each `*`. Appends an expression and a description for each column.

@@ -152,7 +152,7 @@ bool Sizes::given_parameters(const ExprPtr& expr, std::function<bool(const ExprP
     return false;
   }
   std::function<double()> measure = [this, expr, test = std::move(test)] {
-    return test(fold_constants(filled(expr))) ? 1.0 : 0.0;
+    return test(fold_constants(filled(expr), execution_.runtime())) ? 1.0 : 0.0;
   };
   const double outcome = attempt(measure);
   assumptions_.push_back({std::move(measure), outcome, outcome, true});

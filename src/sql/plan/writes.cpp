@@ -312,7 +312,7 @@ class InsertPlanner {
     parts.reserve(index.parts.size());
     for (const KeyPart& part : index.parts) {
       parts.push_back(part.expression
-                          ? shift_columns(part.expression.folded, plan_.first)
+                          ? scope_.as_in_query(part.expression, plan_.first)
                           : make_column(table_.columns[part.column].type, plan_.first + part.column));
     }
     const auto is_in = [](const std::vector<ExprPtr>& all) {
@@ -337,7 +337,7 @@ class InsertPlanner {
     }
     for (const Index& index : table_.indexes) {
       const bool covered =
-          !index.predicate || implies(where, shift_columns(index.predicate.folded, plan_.first));
+          !index.predicate || implies(where, scope_.as_in_query(index.predicate, plan_.first));
       if (index.unique && (infer == nullptr || (index.is_valid() && has_parts(index, listed) && covered)))
         arbiters.push_back(&index);
     }

@@ -177,6 +177,17 @@ std::optional<std::int32_t> TimeZone::own_offset(std::string_view abbreviation, 
   return std::nullopt;
 }
 
+std::set<std::string> TimeZone::abbreviations() const {
+  std::set<std::string> used;
+  if (!rules_ || !rules_->zone) return used;
+  const cctz::time_zone& zone = *rules_->zone;
+  cctz::time_zone::civil_transition change;
+  for (auto at = zone.lookup(cctz::civil_second(1, 1, 1)).post;; at = zone.lookup(change.to).trans) {
+    used.insert(lowercase(zone.lookup(at).abbr));
+    if (!zone.next_transition(at, &change)) return used;
+  }
+}
+
 std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                           Reading reading) const {
   const std::string lower = lowercase(word);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -35,6 +36,7 @@ class TimeZone {
   // The offset that "CET" or "pdt" stands for near a time: by this zone's own use, else by custom.
   [[nodiscard]] std::optional<std::int32_t> abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                                 Reading reading) const;
+  [[nodiscard]] std::set<std::string> abbreviations() const;  // All that it has used, in lower case.
 
  private:
   struct Rules;

@@ -3,6 +3,7 @@
 #include <re2/set.h>
 
 #include <algorithm>
+#include <array>
 
 #include "runtime/task.h"
 #include "runtime/task_local.h"
@@ -88,6 +89,47 @@ void refuse_dialect(std::string_view pattern, bool fold_case) {
   }
 }
 
+// RE2's \s lacks the vertical tab, but its [:space:] has it.
+std::string with_all_spaces(std::string_view pattern) {
+  std::string out;
+  std::optional<std::size_t> first_in_brackets;  // There, a ] is a member.
+  for (std::size_t at = 0; at < pattern.size();) {
+    const std::string_view rest = pattern.substr(at);
+    std::size_t length = rest[0] == '\\' ? 2 : 1;
+    if (first_in_brackets && rest.starts_with("[:") && rest.contains(":]")) {
+      length = rest.find(":]") + 2;
+    } else if (!first_in_brackets && rest[0] == '[') {
+      first_in_brackets = at + (rest.starts_with("[^") ? 2 : 1);
+    } else if (rest[0] == ']' && first_in_brackets != at) {
+      first_in_brackets.reset();
+    }
+    const std::string_view token = rest.substr(0, length);
+    if (token == "\\s" || token == "\\S") {
+      const std::string_view members = token == "\\s" ? "[:space:]" : "[:^space:]";
+      out += first_in_brackets ? std::string(members) : fmt::format("[{}]", members);
+    } else {
+      out += token;
+    }
+    at += length;
+  }
+  return out;
+}
+
+// RE2 folds the Kelvin sign and the long s to ASCII letters. A pattern that ignores case is all ASCII, so it
+// cannot tell them from their neighbours.
+std::string_view without_ascii_twins(const Call& call) {
+  constexpr std::array<std::string_view, 2> kTwins{"\u212A", "\u017F"};
+  const std::string_view text = call.text(0);
+  if (std::ranges::none_of(kTwins, [&](std::string_view twin) { return text.contains(twin); })) return text;
+  char* copy = call.allocate(text.size());
+  std::ranges::copy(text, copy);
+  for (const std::string_view twin : kTwins) {
+    for (std::size_t at = text.find(twin); at != std::string_view::npos; at = text.find(twin, at + 1))
+      --copy[at + twin.size() - 1];
+  }
+  return {copy, text.size()};
+}
+
 RE2::Options regex_options(bool fold_case) {
   RE2::Options options(RE2::Quiet);
   options.set_dot_nl(true);
@@ -96,9 +138,13 @@ RE2::Options regex_options(bool fold_case) {
 }
 
 // Most statements use one pattern for all rows. It is the thread's, so it is lost at any wait.
-[[gnu::noinline]] std::optional<RE2>& last_regex() {
-  thread_local std::optional<RE2> compiled;
-  return compiled;
+struct LastRegex {
+  std::string written;
+  std::optional<RE2> compiled;
+};
+[[gnu::noinline]] LastRegex& last_regex() {
+  thread_local LastRegex last;
+  return last;
 }
 
 // About how long it is with its counted repetitions written out.
@@ -116,14 +162,16 @@ std::size_t expanded_size(std::string_view pattern) {
 const RE2& compile_regex(const Call& call, bool fold_case) {
   constexpr std::size_t kQuickPatternBytes = 128 * kKiB;
   const std::string_view pattern = call.text(1);
-  const std::optional<RE2>& last = last_regex();
-  if (!last || last->pattern() != pattern || last->options().case_sensitive() == fold_case) {
+  const LastRegex& last = last_regex();
+  if (!last.compiled || last.written != pattern || last.compiled->options().case_sensitive() == fold_case) {
     refuse_dialect(pattern, fold_case);
     if (expanded_size(pattern) > kQuickPatternBytes) step_aside();
     call.environment().check_interrupts();
-    last_regex().emplace(pattern, regex_options(fold_case));
+    last_regex().compiled.reset();
+    last_regex().written = pattern;
+    last_regex().compiled.emplace(with_all_spaces(pattern), regex_options(fold_case));
   }
-  const RE2& compiled = *last_regex();
+  const RE2& compiled = *last_regex().compiled;  // NOLINT(bugprone-unchecked-optional-access)
   if (!compiled.ok())
     throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", compiled.error());
   return compiled;
@@ -135,7 +183,7 @@ struct LongMatch {
 
 // A plain match falls back on a slow method that nothing can stop. A set keeps to its automaton, which is
 // either fast or keeps filling its cache, and then calls a hook.
-bool match_stoppably(const Call& call, bool fold_case) {
+bool match_stoppably(const Call& call, std::string_view text, bool fold_case) {
   [[maybe_unused]] static const bool hooked = [] {
     re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
       if (Environment* environment = task_local<LongMatch>().environment) environment->check_interrupts();
@@ -151,8 +199,8 @@ bool match_stoppably(const Call& call, bool fold_case) {
   const std::unique_ptr<LongMatch, decltype([](LongMatch* over) { *over = {}; })> match(
       &task_local<LongMatch>());
   match->environment = &call.environment();
-  const bool found =
-      set.Add(call.text(1), nullptr) == 0 && set.Compile() && set.Match(call.text(0), nullptr, &error);
+  const bool found = set.Add(with_all_spaces(call.text(1)), nullptr) == 0 && set.Compile() &&
+                     set.Match(text, nullptr, &error);
   if (!found && error.kind != RE2::Set::kNoError)
     throw SqlError(sqlstate::kInvalidRegularExpression, "regular expression is too complex");
   return found;
@@ -162,10 +210,11 @@ bool matches_regex(const Call& call, bool fold_case) {
   // At worst each byte meets each instruction, in about 10 ns.
   constexpr std::size_t kUncheckedSteps = 1 << 14;
   constexpr std::size_t kUnstoppableSteps = 1 << 21;
+  const std::string_view text = fold_case ? without_ascii_twins(call) : call.text(0);
   const RE2& compiled = compile_regex(call, fold_case);
-  const std::size_t steps = call.text(0).size() * compiled.ProgramSize();
-  if (steps > kUnstoppableSteps) return match_stoppably(call, fold_case);
-  const bool found = RE2::PartialMatch(call.text(0), compiled);
+  const std::size_t steps = text.size() * compiled.ProgramSize();
+  if (steps > kUnstoppableSteps) return match_stoppably(call, text, fold_case);
+  const bool found = RE2::PartialMatch(text, compiled);
   if (steps > kUncheckedSteps) call.environment().check_interrupts();
   return found;
 }

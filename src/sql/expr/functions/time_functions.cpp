@@ -181,7 +181,7 @@ void add_time_functions(FunctionTable& table) {
   table.add("timezone", {kText, kTimestampTz}, kTimestamp, at_time_zone);
   table.add("timezone", {kText, kTimestamp}, kTimestampTz, at_time_zone);
   table.refuse("timezone", {kInterval, kTimestampTz});
-  table.add("pg_clock_bound", {kTimestampTz, kBool}, kTimestamp, clock_bound).stable();  // For the planner.
+  table.add(kClockBound, {kTimestampTz, kBool}, kTimestamp, clock_bound).stable();
 
   table.add("date_trunc", {kText, kTimestamp}, kTimestamp, date_trunc);
   table.add("date_trunc", {kText, kTimestampTz}, kTimestampTz, date_trunc).stable();

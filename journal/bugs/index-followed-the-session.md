@@ -1,0 +1,17 @@
+# An index's keys depended on the session that wrote them
+
+**Found by** the outside check of queries, on 0.3.0. Under a unique index on `x::text` of a float, or on `(at AT TIME ZONE 'IST')::date`, a session with other settings
+deleted one row and removed another row's entry. The index then missed that row, and admitted its duplicate.
+
+**Cause.** Both expressions count as immutable, as in PostgreSQL, yet read `extra_float_digits` or `TimeZone`. PostgreSQL never computes an old entry again; we do, and did so under the deleting session's settings.
+
+**Fix.** Entries are always computed under the default settings. A session for which the expression could mean something else (`expr/settings_read.h`) does not read the index.
+An index is refused if it abbreviates the creating session's own zone, since it would not mean what its author sees. Entries of older releases may
+have other keys, so before one of such an index is erased it must point to the row at hand; otherwise the statement fails with `XX001`.
+
+**Rejected.** Marking these expressions stable would refuse every index on a zone that comes from a column, and the dumps that have one.
+
+**Test.** `tests/sql/stored_expression_test.cpp`, and `tests/differential/cases/settings_in_expressions.sql`.
+
+**Cost.** An index whose zone comes from a column serves only sessions in UTC or at a fixed offset. Deletes from a table with such an index are not batched.
+An older index that was filled under other settings must be built again.

@@ -1,0 +1,82 @@
+#include "sql/catalog/stored_expressions.h"
+
+#include "sql/catalog/namespaces.h"
+#include "sql/catalog/store.h"
+#include "sql/expr/function.h"
+#include "sql/expr/settings_read.h"
+#include "sql/parser/parser.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+// Stored expressions mean the same in every session. Only release 0.2.1 stored objects by name.
+class LoadingEnvironment : public Environment {
+ public:
+  explicit LoadingEnvironment(const Catalog& catalog) : catalog_(catalog) {}
+  [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
+    const RelationName* found = catalog_.find_name(kPublicSchemaOid, split_name(name).back());
+    return found == nullptr ? std::nullopt : std::optional(found->oid);
+  }
+  [[nodiscard]] std::optional<Oid> find_object(TypeId kind, std::string_view name) const override {
+    if (kind == TypeId::kRegtype) return parse_type(name, *this);
+    if (kind == TypeId::kRegnamespace) return find_schema(catalog_, split_name(name).back());
+    const StoredRole* found = catalog_.find_role(split_name(name).back());
+    return found == nullptr ? std::nullopt : std::optional(found->oid);
+  }
+
+ private:
+  const Catalog& catalog_;
+};
+
+[[noreturn]] Value refuse_unbound(const Call& call) {
+  throw SqlError(sqlstate::kFeatureNotSupported, "{}", call.text(1));
+}
+
+ExprPtr make_unbound(const std::string& text, Type type, const std::string& reason) {
+  static const Function unbound{.name = kUnboundExpression,
+                                .parameters = {TypeId::kText, TypeId::kText},
+                                .result = kAnyType,
+                                .body = refuse_unbound,
+                                .volatility = Volatility::kVolatile};
+  return finish({.kind = ExprKind::kCall,
+                 .type = type,
+                 .args = {make_constant(TypeId::kText, Value::bytes(text)),
+                          make_constant(TypeId::kText, Value::bytes(reason))},
+                 .function = &unbound});
+}
+
+}  // namespace
+
+void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound) {
+  constexpr std::size_t kShownBytes = 200;
+  LoadingEnvironment environment(catalog);
+  TableScope scope(&table, "stored expressions");
+  ParameterTypes no_parameters;
+  ExprBinder binder(scope, no_parameters, environment);
+  const auto bind = [&](StoredExpr& stored, Type type) {
+    if (!stored) return;
+    try {
+      stored.bound = binder.assign(binder.bind(ParsedExpression(stored.text).node()), type, table.name);
+    } catch (const SqlError& error) {
+      if (if_unbound == IfUnbound::kThrow) throw;
+      table.unbound_reason = fmt::format("the stored expression {} cannot be loaded: {}",
+                                         clip_to_bytes(stored.text, kShownBytes), error.message);
+      stored.bound = make_unbound(stored.text, type, table.unbound_reason);
+    }
+    try {
+      stored.folded = fold_literals(stored.bound);
+    } catch (const SqlError&) {
+      stored.folded = stored.bound;  // DEFAULT 70000::smallint must fail when it is used, not here.
+    }
+  };
+  for (Column& column : table.columns) bind(column.default_value, column.type);
+  for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
+  for (Index& index : table.indexes) {
+    bind(index.predicate, TypeId::kBool);
+    for (KeyPart& part : index.parts) bind(part.expression, part.type);
+    index.reads_settings = index.any_expression(reads_settings);
+  }
+}
+
+}  // namespace tideline::sql
