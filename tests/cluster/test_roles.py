@@ -69,6 +69,12 @@ def test_a_diverged_primary_rewinds_and_tells_what_it_discarded(shard):
 
     plan = shard.json("rewind", "n1", "--dry-run")
     assert plan["diverged"] and plan["discarded_log_bytes"] > 0
+    pages = shard.dir / "n1/pages/000000.pages"
+    aside = pages.rename(shard.dir / "aside")
+    pages.mkdir()  # Unlike a missing permission, this keeps root out too.
+    assert "000000.pages" in shard.refusal("rewind", "n1", "--dry-run")
+    pages.rmdir()
+    aside.rename(pages)
     assert shard.json("rewind", "n1", "--dry-run") == plan
     shard.run("cluster", "start", "n1")
     shard.await_state("n1", "standby")

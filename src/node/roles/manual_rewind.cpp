@@ -2,6 +2,7 @@
 #include "node/roles/manual_rewind.h"
 
 #include "node/roles/page_sources.h"
+#include "pages/files.h"
 #include "repair/damaged_pages.h"
 #include "repair/executor.h"
 
@@ -87,6 +88,8 @@ Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run, Co
       return fail(ErrorCode::kInvalid, "{} has no log to rewind by; start it, and it resyncs", config.name);
     }
     RewindSummary summary = TRY(summarise(plan, storage, primary, greeting.history));
+    // Here, so that a dry run meets what would stop the real one.
+    if (summary.diverged) TRY(PageFiles::open(config.data_dir, storage.control().state().page_count));
     if (dry_run || !summary.diverged) return summary;
     Repair steps(storage, facts, plan, progress);
     TRY(steps.prepare_log([] {}, stop));
