@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from .check_commits import Violation
 from .check_progress import check_progress
 from .record import Event, Events, position
-from .shard import SERVING
+from .shard import SERVING, is_whole
 
 # What a client may be told while nodes fail: a lost connection, a conflict, a refusal, or a shutdown.
 EXPECTED_ERRORS = ("08", "25006", "40", "53100", "57", "72000")
@@ -26,6 +26,7 @@ def check_operations(events: Events) -> Iterator[Violation]:
         check_processes,
         check_errors,
         check_backups,
+        check_failed_backups,
         check_rewinds,
         check_retention,
     ):
@@ -39,8 +40,8 @@ def during(events: Events, faults: list[Event], moment: float) -> bool:
     return any(started <= fault["ended"] <= moment for fault in faults)
 
 
-def damage_to(events: Events, node: str | None) -> list[Event]:
-    return [fault for fault in events["fault"] if fault.get("damage") and node in (None, *fault["nodes"])]
+def damage_to(events: Events, node: str) -> list[Event]:
+    return [fault for fault in events["fault"] if fault.get("damage") and node in fault["nodes"]]
 
 
 def rejoins(events: Events) -> Iterator[tuple[Event, Event]]:
@@ -90,12 +91,16 @@ def check_processes(events: Events) -> Iterator[Violation]:
 
 
 def check_errors(events: Events) -> Iterator[Violation]:
-    excuses = damage_to(events, None) + [fault for fault in events["fault"] if fault["fault"] in DISK_FAULTS]
+    """Only a fault of the node's own disk excuses an I/O error. Writers know a node by its port."""
+    names = {port: name for event in events["ports"] for name, port in event["of"].items()}
+    disk_faults = [fault for fault in events["fault"] if fault.get("damage") or fault["fault"] in DISK_FAULTS]
     for request in (*events["write"], *events["read"], *events["migration"]):
         state = request.get("sqlstate") or ""
         if request.get("audit") and "error" in request:
             yield "audit failed", f"{request['node']}: {state} {request['error']}"
         elif state and not state.startswith(EXPECTED_ERRORS):
+            node = names.get(request["node"], request["node"])
+            excuses = [fault for fault in disk_faults if node in fault["nodes"]]
             if state not in IO_ERRORS or not during(events, excuses, request["ended"]):
                 yield (
                     "unexpected error",
@@ -116,6 +121,24 @@ def check_backups(events: Events) -> Iterator[Violation]:
         had, has = (any(b["state"] == "complete" for b in each["listed"]) for each in (earlier, later))
         if had and not has:
             yield "backup not listed", f"the last complete backup went between {earlier} and {later}"
+
+
+def check_failed_backups(events: Events) -> Iterator[Violation]:
+    """A backup needs a reason to fail: a fault that has not ended before it, or a change among the nodes."""
+    for command in events["command"]:
+        if command["words"][:2] != ["backup", "create"] or command["code"] == 0 or command["interrupted"]:
+            continue
+        began, ended = command["began"], command["ended"]
+        whole_since = max((each["ended"] for each in events["recovery"] if each["ended"] <= began), default=0)
+        faulty = any(whole_since <= fault["ended"] <= ended for fault in events["fault"])
+        before = [sample for sample in events["status"] if sample["ended"] < began][-1:]
+        after = [sample for sample in events["status"] if sample["began"] > ended][:1]
+        meanwhile = [s for s in events["status"] if s["ended"] >= began and s["began"] <= ended]
+        around = before + meanwhile + after
+        shapes = {(sample["timeline"], *(n["pid"] for n in sample["nodes"].values())) for sample in around}
+        steady = len(shapes) == 1 and all(map(is_whole, around))
+        if steady and not faulty and "injected fault" not in command["errors"]:
+            yield "backup failed", f"{command}"
 
 
 def check_rewinds(events: Events) -> Iterator[Violation]:

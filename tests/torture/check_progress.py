@@ -4,11 +4,14 @@ A *calm* is a time in which the faults stay as they are and no command runs. It 
 and can be reached, with its process: those that are `sound`, and those `ailing` by a stall or a limp.
 """
 
+import itertools
 from collections.abc import Iterator
 
 from .check_commits import Violation
 from .record import Event, Events
 from .shard import SERVING
+
+LASTING_REFUSAL_SECONDS = 2
 
 
 def lacking(events: Events, calm: Event) -> str | None:
@@ -40,9 +43,17 @@ def lacking(events: Events, calm: Event) -> str | None:
     return None
 
 
-def refuses_for_space(sample: Event) -> bool:
-    """Log that is kept for the absent may fill `log_limit`, and writes are then rightly refused."""
-    return bool(sample["primary"] and sample["nodes"][sample["primary"]]["refusing_writes"])
+def refuses_for_the_absent(calm: Event, samples: list[Event]) -> bool:
+    """Log that is kept for an absent member or repository may fill `log_limit`, and writes are then rightly
+    refused. That must be so to the calm's end, and not just for a moment."""
+
+    def refuses(sample: Event) -> bool:
+        return bool(sample["primary"] and sample["nodes"][sample["primary"]]["refusing_writes"])
+
+    spell = list(itertools.takewhile(refuses, reversed(samples)))
+    if not spell or spell[0]["began"] - spell[-1]["began"] < LASTING_REFUSAL_SECONDS:
+        return False
+    return calm["repository_away"] or bool(spell[0]["nodes"].keys() - calm["sound"].keys())
 
 
 def check_progress(events: Events) -> Iterator[Violation]:
@@ -52,6 +63,6 @@ def check_progress(events: Events) -> Iterator[Violation]:
             for kind in ("write", "status")
         )
         answered = any(write["outcome"] == "acknowledged" for write in writes)
-        if not (answered or any(map(refuses_for_space, samples)) or lacking(events, calm)):
+        if not (answered or refuses_for_the_absent(calm, samples) or lacking(events, calm)):
             nodes = [(n["name"], n["state"], n["reason"]) for s in samples[-1:] for n in s["nodes"].values()]
             yield "no progress", f"no write in {calm['ended'] - calm['began']:.0f} s of {calm}: {nodes}"

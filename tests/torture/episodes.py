@@ -450,7 +450,7 @@ def crash_at(driver: Driver, point: str, action: str = "crash") -> None:
     frequent = area in ("control", "file", "pages", "peer", "replay", "stream", "tree") or point == "log.sync"
     armed = f"{point}={action}@{rng.choice([1, 2, 5, 20]) if frequent else rng.choice([1, 1, 1, 2])}"
     name = rng.choice(driver.others(driver.primary()))
-    machines.note("failing fault point" if action == "fail" else "armed fault point", point=armed)
+    machines.note("armed fault point", point=armed)
     if area == "rewind" or area in ("control", "file", "pages") and rng.random() < 0.5:
         name = diverge(driver)
         bring_back(driver, name, armed)

@@ -101,6 +101,8 @@ class Machines:
         self.kill(name)
         environment = {} if name == ETCD or name in self.unshimmed else self.disks[name].environment
         environment = environment | {"TIDELINE_FAULTS": fault_points}
+        if "=fail" in fault_points:
+            self.note("failing fault point", name)
         offset = self._log(name).stat().st_size
         # Read first, since the start itself may use the failure up.
         failing = "=fail" in fault_points or name != ETCD and self.disks[name]["failing_sync"] > 0

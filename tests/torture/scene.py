@@ -3,7 +3,7 @@
 import time
 from collections import defaultdict
 
-from .check_progress import lacking, refuses_for_space
+from .check_progress import lacking, refuses_for_the_absent
 from .driver import Driver
 from .machines import ETCD, STRAY
 
@@ -17,7 +17,8 @@ class Scene:
         self.may_lose_disk = True
         self.disturbed = False  # By a fault that may move the primary at any time.
         driver.disarm()
-        if self.rng.random() < 0.5:
+        self.repository_away = self.rng.random() < 0.5
+        if self.repository_away:
             driver.break_repository(everywhere=True)
 
     def present(self) -> list[str]:
@@ -92,13 +93,14 @@ class Scene:
         driver.observer.until(lambda _: True, 10)
         pids = {name: machines.process(name).pid for name in self.present()}
         calm = {"began": time.monotonic(), "rebuilt": sorted(self.rebuilt)}
+        calm["repository_away"] = self.repository_away
         calm["sound"] = {name: pid for name, pid in pids.items() if name not in self.ailing}
         calm["ailing"] = {name: pid for name, pid in pids.items() if name in self.ailing}
         so_far = defaultdict(list, status=driver.observer.samples[:], fault=machines.faults)
         seconds = self.rng.uniform(0.5, 3) if lacking(so_far, calm) else driver.shard.patience
         while time.monotonic() < calm["began"] + seconds:
-            sample = driver.observer.samples[-1]
-            if sample["began"] > calm["began"] and refuses_for_space(sample):
+            samples = [sample for sample in driver.observer.samples if sample["began"] > calm["began"]]
+            if refuses_for_the_absent(calm, samples):
                 break
             if driver.write(driver.prepare_write(driver.primary()), bulk=False, seconds=2).result():
                 break

@@ -277,11 +277,44 @@ def test_a_write_that_ends_only_after_the_calm_is_no_progress(history):
     assert history.rules() == {"no progress"}
 
 
-def test_a_full_log_excuses_a_calm_without_writes(history):
-    history.status(100)
-    history.add("calm", 200, began=101, sound={"n1": 1, "n2": 1}, ailing={}, rebuilt=[])
-    history.status(102, n1={"refusing_writes": "log_limit"})
+@pytest.mark.parametrize(
+    "members, repository_away, refusing, excused",
+    [
+        (3, False, (102, 199), True),
+        (2, True, (102, 199), True),
+        (2, False, (102, 199), False),  # The log is kept for nobody.
+        (3, True, (102,), False),
+        (3, True, (199,), False),
+    ],
+)
+def test_only_log_that_stays_full_for_the_absent_excuses_a_calm_without_writes(
+    history, members, repository_away, refusing, excused
+):
+    for moment in (100, 102, 199):
+        primary = {"refusing_writes": "log_limit"} if moment in refusing else {}
+        history.status(moment, names=("n1", "n2", "n3")[:members], n1=primary)
+    calm = {"sound": {"n1": 1, "n2": 1}, "ailing": {}, "rebuilt": [], "repository_away": repository_away}
+    history.add("calm", 200, began=101, **calm)
+    assert history.rules() == (set() if excused else {"no progress"})
+
+
+@pytest.mark.parametrize("node, rules", [("n1", set()), ("n2", {"unexpected error"})])
+def test_an_io_error_is_excused_only_on_the_node_whose_disk_failed(history, node, rules):
+    history.add("ports", 0, of={"n1": 5432, "n2": 5433})
+    history.add("fault", 1, fault="failed sync", nodes=[node])
+    history.add("migration", 2, node=5432, sqlstate="58030", error="Input/output error")
+    assert history.rules() == rules
+
+
+def test_a_backup_may_fail_only_while_a_fault_lasts(history):
+    for moment in (100, 103):
+        history.status(moment, n1={"state": "primary"})
+    history.add("command", 102, words=["backup", "create"], code=1, errors="", interrupted=False, must=False)
+    assert history.rules() == {"backup failed"}
+    history.add("fault", 90, fault="repository fails", nodes=["n1"])
     assert history.rules() == set()
+    history.add("recovery", 95)
+    assert history.rules() == {"backup failed"}
 
 
 @pytest.mark.parametrize("after, rules", [("n1", set()), ("n2", set()), ("n3", {"wrong successor"})])

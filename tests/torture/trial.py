@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
+from psycopg.conninfo import conninfo_to_dict
 
 from bench.tools import free_ports
 from tests.support.stalls import Stalled, Steps
@@ -65,6 +66,8 @@ class Trial:
         self.steps = Steps(plan.folder, WAITS_IN_A_STEP * plan.patience)
         self.observer = Observer(shard)
         self.nodes = shard.conninfos()
+        ports = {name: int(conninfo_to_dict(conninfo)["port"]) for name, conninfo in self.nodes.items()}
+        shard.recorder.add("ports", of=ports)
         self.restorer = Restorer(shard, self.observer, plan.folder / "restored", plan.port + 100)
 
     @contextlib.contextmanager
