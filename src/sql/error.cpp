@@ -1,10 +1,14 @@
 #include "sql/error.h"
 
+#include "txn/writer_limit.h"
+
 namespace tideline::sql {
 namespace {
 
-SqlState state_of(ErrorCode code) {
-  switch (code) {
+constexpr SqlState kInsufficientResources = "53000";
+
+SqlState state_of(const Error& error) {
+  switch (error.code) {
     case ErrorCode::kInvalid:
       return sqlstate::kInvalidParameterValue;
     case ErrorCode::kNotFound:
@@ -38,14 +42,15 @@ SqlState state_of(ErrorCode code) {
     case ErrorCode::kReadOnly:
       return sqlstate::kReadOnlyTransaction;
     case ErrorCode::kTooLarge:
-      return sqlstate::kLimitExceeded;
+      return error.message.starts_with(txn::kTooManyWriters) ? kInsufficientResources
+                                                             : sqlstate::kLimitExceeded;
   }
   return sqlstate::kInternalError;
 }
 
 }  // namespace
 
-SqlError::SqlError(const Error& error) : state(state_of(error.code)), message(error.message) {}
+SqlError::SqlError(const Error& error) : state(state_of(error)), message(error.message) {}
 
 SqlError unsupported(std::string_view what, int location) {
   return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what).at(location);

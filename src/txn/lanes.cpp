@@ -4,6 +4,7 @@
 #include "runtime/task.h"
 #include "runtime/workers.h"
 #include "txn/meta.h"
+#include "txn/writer_limit.h"
 
 namespace tideline::txn {
 namespace {
@@ -109,10 +110,8 @@ Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
     lane.active.store(make_transaction_id(number, index), std::memory_order_release);
     return make_transaction_id(number, index);
   }
-  return fail(ErrorCode::kTooLarge,
-              "{} transactions are already writing, the most that this node and its cache_size allow; try "
-              "again when one has ended",
-              limit_);
+  return fail(ErrorCode::kTooLarge, "{}: this node and its cache_size allow {}; try again when one has ended",
+              kTooManyWriters, limit_);
 }
 
 Result<> Lanes::log_numbers_through(std::uint64_t number) {
