@@ -28,7 +28,7 @@ duplicate key, which was held. A unit test even asserted that the count goes ear
 The transaction object, through which all shared state is reached, notes that it has looked. The gate holds everything, and the buffer
 of replies knows whether it has more than completions. So a new statement or message is held unless somebody exempts it.
 
-What to exempt was the decision. Payments a second with 16 clients, 10,000 accounts and two standbys on one machine, three runs of 3 s
+What to exempt was the decision, [since reversed](receipts-left-before-their-proof.md). Payments a second with 16 clients, 10,000 accounts and two standbys on one machine, three runs of 3 s
 taken in turn. The machine had a load of about 100 on 32 cores, so only large differences count.
 
 | | Step by step | Pipelined |

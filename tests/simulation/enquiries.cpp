@@ -35,16 +35,14 @@ Result<> read_after_writing(Client& client, Ledger& ledger, const std::string& w
   return {};
 }
 
-// A count of none must be right as it arrives, and a receipt once its transaction has ended.
+// A count must be right as it arrives, whatever becomes of its transaction.
 Result<> count_a_recent_transfer(Client& client, Ledger& ledger, const std::string& where) {
   const TransferId id = recent_transfer(ledger);
   if (id == 0) return {};
   const Reach saved = ledger.saved();
   TRY(client.query(fmt::format("BEGIN; UPDATE transfers SET copies = copies WHERE id = {}", id), kPatience));
-  const bool exists = client.tag() == "UPDATE 1";
-  if (!exists) ledger.told_of(id, false, saved, where);
+  ledger.told_of(id, client.tag() == "UPDATE 1", saved, where);
   TRY(client.query("ROLLBACK", kPatience));
-  if (exists) ledger.told_of(id, true, saved, where);
   return {};
 }
 

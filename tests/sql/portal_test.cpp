@@ -67,6 +67,36 @@ TEST_F(PortalTest, AQueryThatWaitedForAMigrationHasTheNewColumns) {
   EXPECT_EQ(sql("EXECUTE p (5000000000)"), "UPDATE 3");
 }
 
+TEST_F(PortalTest, AStatementLocksTheViewsThatItReads) {
+  given("CREATE VIEW fees AS SELECT 200 AS fee; CREATE VIEW charged AS SELECT fee FROM fees");
+  EXPECT_EQ(during("CREATE OR REPLACE VIEW fees AS SELECT 20 AS fee", [&] { return sql("TABLE charged"); }),
+            "20");
+  EXPECT_EQ(during("CREATE OR REPLACE VIEW fees AS SELECT 2 AS fee, 1 AS tax",
+                   [&] { return one_shot("TABLE fees", {}); }),
+            "2|1");
+  given("BEGIN; TABLE charged");
+  EXPECT_EQ(TestSession(node)("SET lock_timeout = 1; ALTER VIEW fees RENAME TO old_fees"), "55P03");
+}
+
+TEST_F(PortalTest, AStatementThatMustRunAloneIsATransactionOfItsOwnInAPipeline) {
+  const auto pipeline = [&](std::initializer_list<std::string_view> texts) {
+    std::string last;
+    for (const std::string_view text : texts) {
+      open("", text);
+      last = step("");
+    }
+    EXPECT_TRUE(session.sync());
+    return last;
+  };
+  given("SET default_transaction_isolation = 'repeatable read'");
+  EXPECT_EQ(pipeline({"CREATE INDEX CONCURRENTLY ON t (n)", "SHOW transaction_isolation"}),
+            "repeatable read");
+  for (const std::string_view alone : {"CREATE INDEX CONCURRENTLY ON t (n)", "VACUUM", "DISCARD ALL"})
+    EXPECT_EQ(pipeline({"SELECT 1", alone}), "25001") << alone;
+  EXPECT_EQ(pipeline({"DISCARD ALL", "UPDATE t SET n = 1 / n"}), "22012");
+  EXPECT_EQ(sql("SHOW default_transaction_isolation"), "read committed");
+}
+
 TEST_F(PortalTest, AnOldSnapshotPreparesNoWriteWithOldTypes) {
   given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
   EXPECT_EQ(TestSession(node)("ALTER TABLE t ALTER n TYPE numeric"), "ALTER TABLE");

@@ -1,4 +1,5 @@
 // What lasts from one statement of a session to the next, and what must not.
+#include "runtime/fault.h"
 #include "sql/engine_fixture.h"
 
 namespace tideline::sql_test {
@@ -24,6 +25,16 @@ TEST_F(SessionLife, ACancelStopsTheRestOfABatchAndItsCommit) {
   EXPECT_EQ(sql("SELECT count(*) FROM t"), "0");
 }
 
+TEST_F(SessionLife, ACancelledBuildStillGivesItsIndexUp) {
+  given("INSERT INTO t VALUES (1)");
+  const ArmedFault armed("index.before_batch", [&]() -> Result<> {
+    session.cancel();
+    return fail(ErrorCode::kCancelled, "cancelled");
+  });
+  expect({{"CREATE INDEX CONCURRENTLY ON t (due)", "57014"},
+          {"SELECT indisready FROM pg_index WHERE NOT indisvalid", "f"}});
+}
+
 TEST_F(SessionLife, ACancelWhileTheClientIsAwaitedStopsNothing) {
   given("BEGIN");
   session.cancel();
@@ -40,6 +51,18 @@ TEST_F(SessionLife, ATransactionPastItsTimeoutDoesNotCommit) {
   sleep_for(2ms);
   EXPECT_EQ(sql("SET transaction_timeout = 1; COMMIT"), "25P04");
   EXPECT_EQ(TestSession(node)("SELECT count(*) FROM t"), "0");
+}
+
+TEST_F(SessionLife, AStatementThatHasEndedDoesNotTimeOutAtSync) {
+  given("CREATE TABLE child (parent int REFERENCES t INITIALLY DEFERRED); INSERT INTO t VALUES (1)");
+  ASSERT_TRUE(session.parse("insert", "INSERT INTO child VALUES (1)", {}));
+  ASSERT_TRUE(session.parse("lift", "SET statement_timeout = 0", {}));
+  // The last statement starts under the short timeout, and checks nothing.
+  ASSERT_TRUE(session.parse("shorten", "SET statement_timeout = 1", {}));
+  for (const std::string_view statement : {"insert", "shorten", "lift"}) sql.execute(statement);
+  sleep_for(2ms);
+  EXPECT_TRUE(session.sync());
+  EXPECT_EQ(sql("TABLE child"), "1");
 }
 
 TEST_F(SessionLife, PreparingAStatementOpensNoTransactionThatCouldIdle) {
@@ -73,6 +96,16 @@ TEST_F(SessionLife, TheNameOfTheDatabaseMustBeText) {
   ASSERT_FALSE(refused);
   EXPECT_EQ(refused.error().sqlstate, "22021");
   EXPECT_TRUE(refused.error().fatal());
+}
+
+TEST_F(SessionLife, TooManyWritersAreToldToTryAgain) {
+  std::deque<TestSession> writers;
+  std::string answer = "INSERT 0 1";
+  while (answer == "INSERT 0 1" && writers.size() <= 4096)
+    answer = writers.emplace_back(node)(fmt::format("BEGIN; INSERT INTO t VALUES ({})", writers.size()));
+  EXPECT_EQ(answer, "53000");
+  EXPECT_EQ(writers.front()("COMMIT"), "COMMIT");
+  EXPECT_EQ(sql("INSERT INTO t VALUES (-1)"), "INSERT 0 1");
 }
 
 }  // namespace

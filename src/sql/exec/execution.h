@@ -132,7 +132,6 @@ struct Execution {
   txn::Snapshot snapshot;
   const Value* parameters = nullptr;
   std::uint64_t rows_written = 0;
-  bool skipped_rows = false;
   std::uint32_t checks = 0;  // For interrupts: a measure of its work that no waiting adds to.
 
  private:

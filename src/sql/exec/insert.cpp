@@ -53,7 +53,6 @@ class Insert final : public Operator {
       if (!plan_.on_conflict) {
         writer_.insert(*row);
       } else if (!upsert(*plan_.on_conflict, *row)) {
-        execution().skipped_rows = true;
         continue;
       }
       ++execution().rows_written;

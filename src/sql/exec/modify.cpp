@@ -66,7 +66,6 @@ class TargetOperator : public Operator {
         outcome = RowOutcome::kGone;  // As in PostgreSQL, the reason for passing over it must last.
       }
     }
-    if (outcome != RowOutcome::kDone) execution().skipped_rows = true;
     return outcome == RowOutcome::kDone;
   }
 

@@ -25,7 +25,6 @@ class RowLocks final : public Operator {
       input_values_.clear();
       if (!input().next()) return false;
       if (lock_all() && (input_values_.empty() || evaluate_again())) return true;
-      execution().skipped_rows = true;
     }
   }
 

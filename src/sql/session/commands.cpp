@@ -175,11 +175,15 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   runtime_.statement_text = portal.prepared->script->text();
-  const bool in_written_block = among_others || block_.state() == TransactionBlock::State::kExplicit;
-  const bool in_block = in_written_block || block_.has_run_statement();
-  const auto refuse_in_block = [&](std::string_view what) {
-    if (in_written_block)
+  const bool in_block =
+      among_others || block_.state() == TransactionBlock::State::kExplicit || block_.has_run_statement();
+  // Such a statement is a transaction of its own, even at the start of a pipeline.
+  const auto run_alone = [&](std::string_view what, const auto& body) {
+    if (in_block)
       throw SqlError(sqlstate::kActiveTransaction, "{} cannot run inside a transaction block", what);
+    std::string tag = body();
+    block_.end_implicit();
+    return tag;
   };
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
@@ -209,7 +213,8 @@ std::string Commands::run(Portal& portal, bool among_others) {
       portals_.close(node.close_portal_stmt->portalname);
       return "CLOSE CURSOR";
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
-      if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL) refuse_in_block("DISCARD ALL");
+      if (node.discard_stmt->target == PG_QUERY__DISCARD_MODE__DISCARD_ALL)
+        return run_alone("DISCARD ALL", [&] { return discard(*node.discard_stmt); });
       return discard(*node.discard_stmt);
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
       return "UNLISTEN";  // Pools send it, and nobody can be listening.
@@ -218,9 +223,14 @@ std::string Commands::run(Portal& portal, bool among_others) {
       lock_tables(runtime_, *node.lock_stmt);
       return "LOCK TABLE";
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      if (node.vacuum_stmt->is_vacuumcmd != 0) refuse_in_block("VACUUM");
-      check_vacuum(runtime_, *node.vacuum_stmt);
-      return node.vacuum_stmt->is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
+      if (node.vacuum_stmt->is_vacuumcmd == 0) {
+        check_vacuum(runtime_, *node.vacuum_stmt);
+        return "ANALYZE";
+      }
+      return run_alone("VACUUM", [&] {
+        check_vacuum(runtime_, *node.vacuum_stmt);
+        return "VACUUM";
+      });
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
       if (!in_block)
         runtime_.warn(sqlstate::kNoActiveTransaction,
@@ -232,20 +242,17 @@ std::string Commands::run(Portal& portal, bool among_others) {
   }
   const std::string_view concurrent = concurrent_command(node);
   if (concurrent.empty()) return run_ddl(runtime_, node);
-  refuse_in_block(concurrent);
-  if (runtime_.transaction.has_written())
-    throw SqlError(sqlstate::kActiveTransaction, "{} cannot be executed within a pipeline", concurrent);
-  return run_concurrent_ddl(runtime_, node,
-                            {.commit_and_begin =
-                                 [this] {
-                                   block_.end_implicit();
-                                   block_.admit(nullptr);
-                                 },
-                             .roll_back_and_begin =
-                                 [this] {
-                                   block_.fail();
-                                   block_.admit(nullptr);
-                                 }});
+  const TransactionControl control{.commit_and_begin =
+                                       [this] {
+                                         block_.end_implicit();
+                                         block_.admit(nullptr);
+                                       },
+                                   .roll_back_and_begin =
+                                       [this] {
+                                         block_.fail();
+                                         block_.admit(nullptr);
+                                       }};
+  return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control); });
 }
 
 std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_block) {

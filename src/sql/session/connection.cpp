@@ -42,7 +42,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
                killed_.get_token()),
       gate_(runtime_, options, killed_.get_token()),
       portals_(runtime_),
-      block_(runtime_, portals_, gate_, [this] { heed_interrupts(); }),
+      block_(runtime_, portals_, gate_, killed_.get_token()),
       commands_(runtime_, portals_, block_),
       shared_(statements),
       slow_log_(slow_log),
@@ -146,11 +146,14 @@ void Connection::heed_interrupts() const {
     throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to transaction timeout");
 }
 
-void Connection::set_limits(Instant start) {
+txn::WaitLimits Connection::limits_from(Instant start) const {
   const Settings::Effects& effects = runtime_.settings.effects();
-  runtime_.transaction.set_limits(
-      {effects.lock_timeout,
-       std::min(deadline_after(start, effects.statement_timeout), transaction_deadline())});
+  return {effects.lock_timeout,
+          std::min(deadline_after(start, effects.statement_timeout), transaction_deadline())};
+}
+
+void Connection::set_limits(Instant start) {
+  runtime_.transaction.set_limits(limits_from(start));
   heed_interrupts();  // Only now, as the transaction has just forgotten any cancel.
 }
 
@@ -470,6 +473,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
             results_.encode(portal.plan().statement.query->columns, portal.formats, row)));
       if (++rows != row_limit || !sends_rows) continue;
       note_end("suspended");
+      block_.statement_completed();
       portals_.leave(false);
       return PortalState::kSuspended;
     }
@@ -479,7 +483,10 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
-  if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) block_.end_implicit();
+  if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) {
+    if (runtime_.transaction.has_written()) heed_interrupts();
+    block_.end_implicit();
+  }
   must(tag_.empty() ? runtime_.client.empty_query() : runtime_.client.command_complete(tag_));
   return PortalState::kComplete;
 }
@@ -571,6 +578,12 @@ Diagnostic Connection::idle_timeout() const {
     return fatal(kIdleSessionTimeout, "terminating connection due to idle-session timeout");
   }
   return fatal(kIdleInTransactionTimeout, "terminating connection due to idle-in-transaction timeout");
+}
+
+void Connection::note_pause() {
+  paused_ = true;
+  // The last statement's time ran out with it, but its answer may have yet to wait.
+  runtime_.transaction.set_limits(limits_from(now()));
 }
 
 void Connection::cancel() {

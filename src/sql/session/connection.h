@@ -46,7 +46,7 @@ class Connection final : public Session {
   [[nodiscard]] Instant stall_deadline() const override;
   [[nodiscard]] Diagnostic idle_timeout() const override;
   void cancel() override;
-  void note_pause() override { paused_ = true; }
+  void note_pause() override;
   [[nodiscard]] std::uint32_t id() const override { return id_; }
 
   // These two are for other threads.
@@ -60,6 +60,7 @@ class Connection final : public Session {
 
   // Throws for a kill, a cancel or the transaction's timeout, which short statements never stop to look for.
   void heed_interrupts() const;
+  [[nodiscard]] txn::WaitLimits limits_from(Instant start) const;
   void set_limits(Instant start);
   void begin_statement(const Node* statement);
   // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.

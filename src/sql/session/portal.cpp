@@ -28,8 +28,7 @@ void Portal::lock_and_take_snapshot() {
     if (plan_) {
       const Execution& execution = plan_->execution;
       if (!execution.write_action.empty()) runtime_.require_writable(execution.write_action);
-      for (const auto& [table, mode] : execution.tables)
-        must(runtime_.transaction.lock_table(table->oid, mode));
+      take_locks(plan_->locks, runtime_);
     }
     txn::Snapshot snapshot = runtime_.take_snapshot();
     if (plan_ && plan_->is_current() && (fresh || plan_->suits(parameters.data()))) {
@@ -37,11 +36,7 @@ void Portal::lock_and_take_snapshot() {
       break;
     }
   }
-  if (runtime_.mode.repeatable()) {
-    for (const auto& [table, mode] : plan_->execution.tables) {
-      if (mode != txn::LockMode::kRead) runtime_.require_unchanged(*plan_->execution.catalog, *table);
-    }
-  }
+  require_writable_as_seen(plan_->locks, *plan_->execution.catalog, runtime_);
 }
 
 void Portal::start(std::unique_ptr<Plan> plan) {
@@ -54,7 +49,6 @@ void Portal::open() {
   execution.parameters = parameters.data();
   execution.mark_stack();
   execution.rows_written = 0;
-  execution.skipped_rows = false;
   execution.checks = 0;
   runtime_.execution = &execution;
   state_ = State::kRunning;

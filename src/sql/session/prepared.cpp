@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "sql/plan/view_text.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -31,11 +33,31 @@ std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>&
   return known;
 }
 
+// The views come first, as in PostgreSQL.
+std::vector<RelationLock> locks_of(const Execution& execution) {
+  std::vector<RelationLock> locks;
+  locks.reserve(execution.views.size() + execution.tables.size());
+  for (const auto& view : execution.views) locks.push_back({view->oid, txn::LockMode::kRead});
+  for (const auto& [table, mode] : execution.tables) locks.push_back({table->oid, mode});
+  return locks;
+}
+
 bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
   return !known.owner_before(present) && !present.owner_before(known);
 }
 
 }  // namespace
+
+void take_locks(std::span<const RelationLock> locks, Runtime& runtime) {
+  for (const auto& [relation, mode] : locks) must(runtime.transaction.lock_table(relation, mode));
+}
+
+void require_writable_as_seen(std::span<const RelationLock> locks, const Catalog& seen, Runtime& runtime) {
+  if (!runtime.mode.repeatable()) return;
+  for (const auto& [relation, mode] : locks) {
+    if (mode != txn::LockMode::kRead) runtime.require_unchanged(seen, *seen.find_table(relation));
+  }
+}
 
 bool Plan::is_for(const Runtime& session) const {
   return role == session.role_oid && (only_for == nullptr || only_for == &session) &&
@@ -80,6 +102,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
       plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
   made->execution.keep_plan(runtime.take_plan_memory());
   require_same_result(*made);
+  made->locks = locks_of(made->execution);
   std::shared_ptr<const KnownKeys> keys = keys_of(made->execution.known_rows);
   const std::scoped_lock lock(mutex_);
   known_keys_.swap(keys);
@@ -126,8 +149,7 @@ std::shared_ptr<const KnownKeys> Prepared::known_keys() const {
 void Prepared::note_description(const Plan& plan) {
   described_catalog_ = plan.execution.catalog;
   described_rights_ = plan.newer_rights;
-  described_tables_.clear();
-  for (const auto& [table, mode] : plan.execution.tables) described_tables_.emplace_back(table->oid, mode);
+  described_locks_ = plan.locks;
 }
 
 bool Prepared::was_described_as_for(const Runtime& runtime) const {
@@ -137,14 +159,11 @@ bool Prepared::was_described_as_for(const Runtime& runtime) const {
 
 bool Prepared::lock_as_described(Runtime& runtime) const {
   if (!was_described_as_for(runtime)) return false;
-  for (const auto& [table, mode] : described_tables_) must(runtime.transaction.lock_table(table, mode));
+  take_locks(described_locks_, runtime);
   (void)runtime.take_snapshot();
   if (!was_described_as_for(runtime)) return false;
   // An old snapshot would give the parameters old types, which outlive the transaction.
-  for (const auto& [table, mode] : described_tables_) {
-    if (runtime.mode.repeatable() && mode != txn::LockMode::kRead)
-      runtime.require_unchanged(runtime.catalog(), *runtime.catalog().find_table(table));
-  }
+  require_writable_as_seen(described_locks_, runtime.catalog(), runtime);
   return true;
 }
 

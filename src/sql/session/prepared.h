@@ -15,6 +15,14 @@ struct ResultChanged : SqlError {
   static constexpr std::string_view kRoutine = "RevalidateCachedQuery";
 };
 
+struct RelationLock {
+  Oid relation;
+  txn::LockMode mode;
+};
+void take_locks(std::span<const RelationLock> locks, Runtime& runtime);
+// Under REPEATABLE READ, throws 40001 if a table that is to be written is no longer as in `seen`.
+void require_writable_as_seen(std::span<const RelationLock> locks, const Catalog& seen, Runtime& runtime);
+
 struct Plan {
   explicit Plan(Runtime& runtime) : execution(runtime) {}
   // If both hold, planning again under the statement's snapshot would give the same.
@@ -36,6 +44,7 @@ struct Plan {
   std::weak_ptr<const Catalog> idle_catalog;
   std::uint64_t catalog_version = 0;
   PlannedStatement statement;
+  std::vector<RelationLock> locks;
   CatalogPtr newer_rights;
   std::string binding;
   Oid role = 0;
@@ -118,7 +127,7 @@ class Prepared {
 
   std::weak_ptr<const Catalog> described_catalog_;
   std::weak_ptr<const Catalog> described_rights_;
-  std::vector<std::pair<Oid, txn::LockMode>> described_tables_;
+  std::vector<RelationLock> described_locks_;
   Bytes key_;
   MemoryCharge memory_;
 };

@@ -22,7 +22,7 @@ void TransactionBlock::commit() {
   runtime_.key_checks.before_commit();
   runtime_.key_checks.end_transaction();
   const bool wrote = runtime_.transaction.has_written();
-  if (wrote) last_check_();
+  if (wrote && killed_.stop_requested()) throw terminated();
   must(runtime_.transaction.commit());
   portals_.committed();
   runtime_.settings.commit();

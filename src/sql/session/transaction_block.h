@@ -13,9 +13,9 @@ class TransactionBlock {
  public:
   enum class State : std::uint8_t { kNone, kImplicit, kExplicit, kFailed };
 
-  // `last_check` is called just before a write commits, and may throw.
-  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate, std::function<void()> last_check)
-      : runtime_(runtime), portals_(portals), gate_(gate), last_check_(std::move(last_check)) {}
+  // No write commits once the session is `killed`.
+  TransactionBlock(Runtime& runtime, Portals& portals, OutputGate& gate, std::stop_token killed)
+      : runtime_(runtime), portals_(portals), gate_(gate), killed_(std::move(killed)) {}
 
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Instant started_at() const { return started_at_; }
@@ -63,7 +63,7 @@ class TransactionBlock {
   Runtime& runtime_;
   Portals& portals_;
   OutputGate& gate_;
-  std::function<void()> last_check_;
+  std::stop_token killed_;
   State state_ = State::kNone;
   Instant started_at_;
   bool has_run_statement_ = false;
