@@ -13,8 +13,10 @@
 #include "base/bytes.h"
 #include "base/logging.h"
 #include "runtime/address_space.h"
+#include "runtime/fault.h"
 #include "runtime/file.h"
 #include "runtime/futex.h"
+#include "runtime/spare_task.h"
 #include "runtime/stand_in.h"
 #include "runtime/worker.h"
 
@@ -108,7 +110,9 @@ void Task::detach() {
   state_.reset();
 }
 
-Task start_task(std::string name, std::function<void(std::stop_token)> body) {
+namespace {
+
+std::optional<Task> start(std::string name, std::function<void(std::stop_token)> body, bool waits) {
   auto state = std::make_shared<Task::State>();
   state->body = std::move(body);
   const auto run = [state] {
@@ -123,13 +127,22 @@ Task start_task(std::string name, std::function<void(std::stop_token)> body) {
   }
   // A shortage passes as connections end, and is no reason to end the node.
   for (bool first = true;; first = false) {
-    if (const std::optional<pthread_t> thread = start_thread(name, run)) {
-      state->thread = thread;
-      return Task(std::move(state));
-    }
+    state->thread = fault_point("task.start") ? start_thread(name, run) : std::nullopt;
+    if (state->thread) return Task(std::move(state));
+    if (!waits) return std::nullopt;
     if (first) report_warning("task.delayed", "no thread for {}; raise the limit on tasks", name);
     sleep_for(50ms);
   }
+}
+
+}  // namespace
+
+Task start_task(std::string name, std::function<void(std::stop_token)> body) {
+  return start(std::move(name), std::move(body), true).value_or(Task());
+}
+
+std::optional<Task> start_spare_task(std::string name, std::function<void(std::stop_token)> body) {
+  return start(std::move(name), std::move(body), false);
 }
 
 Result<> start_light_task(std::function<void()> body) {

@@ -97,3 +97,8 @@ def test_roles_move_out_with_their_passwords_and_settings(folder, lone_node, pos
     psql(postgres_program("psql").parent, postgres, file=folder / "roles.sql")
     rights = "SELECT current_setting('search_path'), pg_has_role('pg_read_all_data', 'member')"
     assert sql(postgres + " user=auditor password=secret", rights) == [("books, public", True)]
+
+
+def test_a_dump_that_creates_the_database_has_its_grants(lone_node):
+    sql(lone_node.conninfo(), "CREATE ROLE builder; GRANT CREATE ON DATABASE tideline TO builder")
+    assert "GRANT CREATE ON DATABASE tideline TO builder;" in dump(lone_node.conninfo(), "--create")

@@ -126,3 +126,22 @@ def test_exclusive_mode_keeps_the_check_of_a_key_out(lone_node, postgres, table,
         assert holder.run(f"BEGIN; LOCK {table} IN EXCLUSIVE MODE").state == "00000"
         assert other.run(f"SET lock_timeout = '10ms'; {write}").state == "55P03"
         holder.run("ROLLBACK; DROP TABLE waited_notes")
+
+
+def test_a_view_is_locked_as_a_table_is(lone_node, postgres):
+    view = "CREATE OR REPLACE VIEW waited_fees AS SELECT {} AS fee"
+    for conninfo in (postgres, lone_node.conninfo()):
+        reader, other = Peer(conninfo), Peer(conninfo)
+        reader.run(view.format(200) + "; CREATE VIEW waited_outer AS SELECT * FROM waited_fees")
+        answer, _ = behind(
+            conninfo,
+            view.format(20),
+            "UPDATE waited_accounts SET held = fee FROM waited_outer RETURNING held",
+        )
+        assert answer.rows == [[b"20"]] * 3
+
+        reader.run("BEGIN; SELECT * FROM waited_outer")
+        other.run("SET lock_timeout = '10ms'")
+        for change in (view.format(7), "DROP VIEW waited_outer", "ALTER VIEW waited_fees RENAME TO other"):
+            assert other.run(change).state == "55P03", change
+        reader.run("ROLLBACK")

@@ -91,5 +91,13 @@ TEST(Namespaces, SurviveARestartAndARenaming) {
   EXPECT_EQ(TestSession(node)("INSERT INTO r.t DEFAULT VALUES; SELECT * FROM r.t ORDER BY k"), "c|a;a|c");
 }
 
+TEST_F(EngineTest, ALabelOfAFullEnumCanBeRenamed) {
+  std::string labels = "'0'";
+  for (int i = 1; i < 100'000; ++i) labels += fmt::format(",'{}'", i);
+  given(fmt::format("CREATE TYPE code AS ENUM ({})", labels));
+  expect({{"ALTER TYPE code RENAME VALUE '0' TO 'none'", "ALTER TYPE"},
+          {"ALTER TYPE code ADD VALUE 'more'", "54000"}});
+}
+
 }  // namespace
 }  // namespace tideline::sql_test

@@ -84,6 +84,19 @@ ByteView row_key_of(const Index& index, const txn::Row& entry) {
   return key;
 }
 
+void encode_row(const Table& table, const Value* row, Bytes& out, MemoryCharge& memory) {
+  const std::span values(row, table.columns.size());
+  std::size_t large_bytes = 0;
+  for (const Value value : values) large_bytes += value.is_large() ? value.as_bytes().size() : 0;
+  out.clear();
+  if (large_bytes > memory.bytes()) [[unlikely]] {
+    memory.resize(large_bytes);
+    // Growing by doubling would take up to three times as much.
+    out.reserve(large_bytes + std::min<std::size_t>(values.size() * 4 * kKiB, large_bytes / 8) + kKiB);
+  }
+  table.codec.encode(values, out);
+}
+
 void append_row_key(txn::Transaction& transaction, const Table& table, const Value* row, Bytes& out) {
   if (const Index* primary = table.primary_key()) return append_key_parts(primary->parts, row, out);
   const auto number = must(transaction.next_value(kRowNumberSequence, {}));

@@ -82,6 +82,9 @@ class EntryDecoder {
 // The key of the row that an entry of a secondary index stands for.
 [[nodiscard]] ByteView row_key_of(const Index& index, const txn::Row& entry);
 
+// Replaces `out` with a row's stored value. `memory` first grows to pay for a large one.
+void encode_row(const Table& table, const Value* row, Bytes& out, MemoryCharge& memory);
+
 // The key of a new row: its primary key, or else the next row number.
 void append_row_key(txn::Transaction& transaction, const Table& table, const Value* row, Bytes& out);
 

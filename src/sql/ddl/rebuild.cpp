@@ -16,7 +16,7 @@ void for_each_row(Runtime& runtime, const txn::Snapshot& snapshot, const Table& 
       runtime.transaction.scan(snapshot, table.tree, {}, Direction::kForward, decoder.fetch());
   cursor.expect_to_read_all();
   std::vector<Value> row(table.columns.size());
-  Arena arena;
+  Arena arena(runtime.memory);
   EvalContext context{&runtime, &arena, row.data()};
   while (const txn::Row* stored = must(cursor.next())) {
     arena.reset();
@@ -130,15 +130,15 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
   std::vector<Value> row(sources.size());
   Bytes key;
   Bytes value;
+  MemoryCharge value_memory(runtime.memory);
   for_each_row(runtime, must(runtime.transaction.latest_snapshot()), before, RowDecoder(before),
                [&](EvalContext& context, ByteView) {
                  for (std::size_t i = 0; i < row.size(); ++i) row[i] = sources[i]->evaluate(context);
                  EvalContext rewritten{&runtime, context.arena, row.data()};
                  verifier.verify(rewritten);
                  key.clear();
-                 value.clear();
+                 encode_row(after, row.data(), value, value_memory);
                  append_row_key(runtime.transaction, after, row.data(), key);
-                 after.codec.encode(row, value);
                  sorter.add(key, value);
                });
   load_sorted(runtime, sorter, after.tree, after, after.primary_key());

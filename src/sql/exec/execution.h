@@ -50,7 +50,7 @@ struct Execution {
 
  public:
   struct TableUse {
-    const Table* table;
+    const Object* table;  // Or a view.
     txn::LockMode mode;
   };
 

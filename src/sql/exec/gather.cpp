@@ -3,8 +3,8 @@
 #include <deque>
 #include <mutex>
 
+#include "runtime/spare_task.h"
 #include "runtime/sync.h"
-#include "runtime/task.h"
 
 namespace tideline::sql {
 namespace {
@@ -78,7 +78,7 @@ class Team {
     helpers_.clear();
   }
 
-  // False if the operators cannot be copied, at least not yet.
+  // False if the operators cannot be copied, at least not yet, or there is no thread.
   bool start(Slots& slots, const Operator& root, const TableScan& driver) {
     adapt_stretches_to(driver);
     while (helpers_.size() < tokens_.count()) {
@@ -89,10 +89,12 @@ class Team {
       if (!helper.root) return false;
     }
     for (const auto& helper : helpers_) {
-      helper->thread =
-          start_task("sql-helper", [this, &helper = *helper](const std::stop_token&) { work(helper); });
+      auto thread =
+          start_spare_task("sql-helper", [this, &helper = *helper](const std::stop_token&) { work(helper); });
+      if (!thread) break;
+      helper->thread = *std::move(thread);
     }
-    return true;
+    return helpers_[0]->thread.joinable();
   }
 
   // A cancel or a timeout reaches the caller through the helpers, which fail with it.

@@ -65,7 +65,7 @@ const CatalogPtr& Runtime::latest_catalog() {
   return latest_view_.catalog;
 }
 
-void Runtime::require_unchanged(const Catalog& seen, const Table& table) {
+void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
   const Catalog& latest = *latest_catalog();
   if (&latest == &seen) return;
   const auto now = latest.table_records.find(table.oid);

@@ -55,7 +55,7 @@ class Runtime final : public Environment {
   // After the transaction has changed the catalog, or undone a change.
   void catalog_changed() { ++catalog_edits_; }
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
-  void require_unchanged(const Catalog& seen, const Table& table);
+  void require_unchanged(const Catalog& seen, const Object& table);
 
   // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its

@@ -103,8 +103,7 @@ void TableWriter::validate(const Value* row) {
 
 void TableWriter::prepare(const Value* row, bool with_key) {
   validate(row);
-  value_.clear();
-  table_.codec.encode({row, table_.columns.size()}, value_);
+  encode_row(table_, row, value_, value_memory_);
   if (!with_key) return;
   key_.clear();
   append_row_key(transaction(), table_, row, key_);
@@ -313,7 +312,8 @@ bool TableWriter::can_defer_erasures(const Table& table) {
 
 TableWriter::Deferred& TableWriter::deferred() {
   if (!deferred_)
-    deferred_.reset(new Deferred{{}, {execution_.runtime(), table_}});  // NOLINT(*-owning-memory)
+    deferred_.reset(new Deferred{WriteBuffer(execution_.memory()),
+                                 {execution_.runtime(), table_}});  // NOLINT(*-owning-memory)
   return *deferred_;
 }
 
@@ -374,6 +374,8 @@ void TableWriter::finish_deferred() {
 void TableWriter::release_buffers() noexcept {
   deferred_.reset();
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
+  value_memory_.release();
+  arena_.reset();
 }
 
 void TableWriter::fail_duplicate(const Index& index, ByteView key) const {

@@ -95,10 +95,11 @@ class TableWriter {
   Bytes key_;
   Bytes old_key_;
   Bytes value_;
+  MemoryCharge value_memory_{execution_.memory()};
   IndexEntry entry_;
   IndexEntry old_entry_;
   txn::Row found_entry_;
-  Arena arena_;
+  Arena arena_{execution_.memory()};
   std::unique_ptr<Deferred> deferred_;
 };
 

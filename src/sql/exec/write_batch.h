@@ -16,6 +16,8 @@ class WriteBuffer {
   // Must make the write with this number itself, by the calls for single rows.
   using Fallback = std::function<void(std::size_t number, const txn::BatchWrite& write)>;
 
+  explicit WriteBuffer(MemoryAccount* account = nullptr) : arena_(account) {}
+
   void add(txn::BatchWrite::Action action, ByteView key, ByteView value,
            const txn::RowHeader* replaces = nullptr) {
     txn::BatchWrite& write = writes_.emplace_back();
@@ -71,7 +73,7 @@ class DeferredEntries {
   Runtime& runtime_;
   const Table& table_;
   std::vector<Proposal> proposals_;
-  Arena arena_;
+  Arena arena_{runtime_.memory};
   Sorter sorter_;
   WriteBuffer buffer_;
 };

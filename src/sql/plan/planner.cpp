@@ -12,7 +12,7 @@ void Planning::require(const Object& table, Privileges needed) const {
   if (!defines_view) execution.runtime().require(*execution.catalog, table, needed);
 }
 
-void Planning::use(const Table& table, txn::LockMode mode, Privileges needed) const {
+void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) const {
   require(table, needed);
   execution.tables.push_back({&table, mode});
 }

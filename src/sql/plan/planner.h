@@ -15,8 +15,8 @@ struct CommonTable;
 struct Planning {
   // Checks privileges.
   void require(const Object& table, Privileges needed) const;
-  // The same, and has the table locked before each execution.
-  void use(const Table& table, txn::LockMode mode, Privileges needed) const;
+  // The same, and has the table or view locked before each execution.
+  void use(const Object& table, txn::LockMode mode, Privileges needed) const;
 
   // For a query inside this one.
   [[nodiscard]] Planning inside() const {

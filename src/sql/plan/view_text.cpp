@@ -141,7 +141,7 @@ std::string view_definition(const View& view, Runtime& runtime) {
 Relation& add_view(QueryScope& scope, const View& view) {
   Planning planning = scope.planning;
   Execution& execution = planning.execution;
-  planning.require(view, privilege::kSelect);
+  planning.use(view, txn::LockMode::kRead, privilege::kSelect);
   if (++planning.view_depth > execution.catalog->views.size() + 1)
     throw SqlError(kInvalidObjectDefinition, "infinite recursion detected in view \"{}\"", view.name);
   planning.common_tables = nullptr;

@@ -99,11 +99,15 @@ bool may_match_expressions(std::string_view text) {
          lower.contains("partition");
 }
 
-bool has_index_with_literal(const Execution::TableUse& use) {
-  return std::ranges::any_of(use.table->indexes, [](const Index& index) {
+bool uses_index_with_literal(const Execution& execution) {
+  const auto has_literal = [](const Index& index) {
     return std::ranges::any_of(index.parts, [](const KeyPart& part) {
       return part.expression && contains(*part.expression.folded, kConstant);
     });
+  };
+  return std::ranges::any_of(execution.tables, [&](const Execution::TableUse& use) {
+    const Table* table = execution.catalog->find_table(use.table->oid);
+    return table != nullptr && std::ranges::any_of(table->indexes, has_literal);
   });
 }
 
@@ -205,9 +209,7 @@ void Shape::prepare(std::shared_ptr<const Script> script, std::string_view text,
   for (const ExprPtr& expr : folded) unfolded.add(expr);
   if (unfolded.decides || (unfolded.in_volatile && may_match_expressions(text))) return;
   std::unique_ptr<Plan> plan = statement->borrow_plan(runtime);
-  if (!plan ||
-      (unfolded.in_call_on_row && std::ranges::any_of(plan->execution.tables, has_index_with_literal)))
-    return;
+  if (!plan || (unfolded.in_call_on_row && uses_index_with_literal(plan->execution))) return;
   statement->keep_plan(std::move(plan));
   unfolded_ = std::move(unfolded.exprs);
   prepared = std::move(statement);

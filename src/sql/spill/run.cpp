@@ -38,7 +38,7 @@ void RunFile::seal_block() {
 
 void RunFile::flush() {
   workspace_.require_disk_space();
-  must(file_.write_at(written_, buffer_));
+  must(file_->write_at(written_, buffer_));
   written_ += buffer_.size();
   buffer_.clear();
   block_start_ = 0;
@@ -59,12 +59,12 @@ bool RunReader::read_block() {
   if (start == rest_of_run_.end) return false;
   // A block ends with the record that fills it, so one read of a little more usually has it all.
   block_.resize(file_->block_bytes_ + kKiB);
-  std::size_t got = must(file_->file_.read_at(start, block_));
+  std::size_t got = must(file_->file_->read_at(start, block_));
   const auto header = load<BlockHeader>(block_.data());
   const bool plausible = header.size > sizeof header && header.size <= rest_of_run_.end - start;
   if (plausible) {
     block_.resize(header.size);
-    if (got < header.size) got += must(file_->file_.read_at(start + got, ByteSpan(block_).subspan(got)));
+    if (got < header.size) got += must(file_->file_->read_at(start + got, ByteSpan(block_).subspan(got)));
   }
   if (!plausible || got < header.size || crc32c(ByteView(block_).substr(sizeof header)) != header.checksum) {
     throw SqlError(sqlstate::kDataCorrupted, "a temporary file of this statement is damaged")

@@ -38,7 +38,7 @@ class RunFile {
   static constexpr std::size_t kWriteBytes = 128 * kKiB;
 
   RunFile(Workspace& workspace, std::size_t block_bytes)
-      : workspace_(workspace), file_(workspace.create_file()), block_bytes_(block_bytes) {}
+      : workspace_(workspace), file_(workspace), block_bytes_(block_bytes) {}
 
   void add(const SpillRecord& record);
   // Whether the next record starts a block, and where that block will lie.
@@ -53,7 +53,7 @@ class RunFile {
   void flush();
 
   Workspace& workspace_;
-  File file_;
+  TemporaryFile file_;
   std::size_t block_bytes_;
   Bytes buffer_;
   std::size_t block_start_ = 0;

@@ -4,7 +4,7 @@
 #include <array>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
-#include "runtime/task.h"
+#include "runtime/spare_task.h"
 
 namespace tideline::sql {
 namespace {
@@ -137,7 +137,7 @@ void Sorter::sort_part(std::span<Entry> entries, std::size_t helpers) const {
   const auto split = std::partition(entries.begin(), entries.end(),
                                     [&](const Entry& entry) { return before(entry, median); });
   std::exception_ptr failure;
-  Task helper = start_task("sql-helper", [&](const std::stop_token&) {
+  std::optional<Task> helper = start_spare_task("sql-helper", [&](const std::stop_token&) {
     try {
       sort_part({entries.begin(), split}, (helpers - 1) / 2);
     } catch (...) {
@@ -145,7 +145,7 @@ void Sorter::sort_part(std::span<Entry> entries, std::size_t helpers) const {
     }
   });
   sort_part({split, entries.end()}, helpers / 2);
-  helper.join();
+  helper ? helper->join() : sort_part({entries.begin(), split}, 0);
   if (failure) std::rethrow_exception(failure);
 }
 

@@ -5,15 +5,20 @@
 #include "base/ids.h"
 #include "log/log.h"
 #include "log/tightest_disk.h"
+#include "runtime/net.h"
 #include "sql/error.h"
 
 namespace tideline::sql {
 
-File Workspace::create_file() const {
-  const Path path = directory_ / ("spill-" + random_hex(8));
-  File file = must(File::open(path, {.write = true, .create = true, .exclusive = true}));
+TemporaryFile::TemporaryFile(Workspace& workspace) : counted_in_(&workspace) {
+  // Connections may have half of the descriptors, and these a quarter.
+  if (++workspace.open_files_ > affordable_connections() / 2) {
+    throw SqlError("53000", "too many temporary files are open")
+        .with_hint("Close cursors and end transactions, or raise the node's limit on open files.");
+  }
+  const Path path = workspace.directory_ / ("spill-" + random_hex(8));
+  file_ = must(File::open(path, {.write = true, .create = true, .exclusive = true}));
   must(remove_file(path));
-  return file;
 }
 
 void Workspace::require_disk_space() const {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "runtime/file.h"
@@ -21,8 +22,6 @@ class Workspace {
         bytes_each_(bytes_each),
         idle_helpers_(helpers) {}
 
-  // It has no name, so it vanishes when closed or when the process dies.
-  [[nodiscard]] File create_file() const;
   // Throws 53100 before temporary files take the space that the log needs.
   void require_disk_space() const;
 
@@ -31,11 +30,33 @@ class Workspace {
  private:
   friend class MemoryGrant;
   friend class HelperTokens;
+  friend class TemporaryFile;
 
   Turns turns_;
   Path directory_;
   std::uint64_t bytes_each_;
   std::atomic<std::size_t> idle_helpers_;
+  std::atomic<std::size_t> open_files_ = 0;
+};
+
+// It has no name, so it vanishes when closed or when the process dies.
+class TemporaryFile {
+ public:
+  // Throws 53000 before such files take the descriptors that the log needs.
+  explicit TemporaryFile(Workspace& workspace);
+  TemporaryFile(const TemporaryFile&) = delete;
+  TemporaryFile& operator=(const TemporaryFile&) = delete;
+  ~TemporaryFile() = default;
+
+  [[nodiscard]] const File* operator->() const { return &file_; }
+
+ private:
+  struct Uncount {
+    void operator()(Workspace* workspace) const { --workspace->open_files_; }
+  };
+
+  std::unique_ptr<Workspace, Uncount> counted_in_;
+  File file_;
 };
 
 // The right to start some helper threads. Never waits, and so may give none.

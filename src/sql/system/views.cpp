@@ -21,8 +21,12 @@ SystemView pg_namespace() {
 
 SystemView pg_database() {
   const auto current = [](const Catalog& catalog, Environment& environment) {
-    return std::vector<Object>{
-        {.name = environment.setting("database").value_or(""), .owner = listing_of(catalog).system_owner}};
+    Object database{.name = environment.setting("database").value_or(""),
+                    .owner = listing_of(catalog).system_owner};
+    for (const auto& [name, role] : catalog.roles) {
+      if (role.can_create_schemas) database.grants[role.oid] = privilege::kCreate;
+    }
+    return std::vector{database};
   };
   return ViewBuilder<Object>(1262, "pg_database", current)
       .column("oid", kOid, kDatabaseOid)
@@ -36,7 +40,10 @@ SystemView pg_database() {
       .column("datconnlimit", kInt4, -1)
       .columns({"datcollate", "datctype"}, kText, "C")
       .columns({"datlocale", "daticulocale", "daticurules", "datcollversion"}, kText, Value())
-      .column("datacl", array_of(kText), Value())
+      .column("datacl", array_of(kText),
+              [](const Object& database, const Reader& reader) {
+                return granted_on(reader.catalog, 'd', &database);
+              })
       .build();
 }
 
