@@ -85,6 +85,9 @@ void print_discarded(const std::string& node, const Json& report) {
   fmt::print("{} discarded {} of timeline {}, from {} on, with {} commits. None of them is in the shard.\n",
              node, format_size(report.at("log_bytes")), report.at("timeline").dump(),
              report.at("fork_lsn").get<std::string>(), transactions.size());
+  if (const auto unlisted = report.value("unlisted_log_bytes", std::uint64_t{0}); unlisted > 0)
+    fmt::print("It also threw away the commits in the first {} of that log, and cannot list them.\n",
+               format_size(unlisted));
   if (transactions.empty()) return;
   Table table({"COMMIT TIME", "TRANSACTION", "POSITION", "ACTION", "TABLE", "KEY", "BEFORE", "AFTER"});
   for (const Json& transaction : transactions) {

@@ -2,6 +2,7 @@
 // one, then the other. So once it has returned, either file may lose a block or go back in time, and nothing
 // is forgotten, least of all a promise. Each file has two slots that take turns, so that a crash tears
 // neither file's last state. They are overwritten in place, so a full disk does not matter.
+// A slot is one piece of the file, or with a very long history several: the two slots' pieces alternate.
 #include "log/control.h"
 
 #include <algorithm>
@@ -13,15 +14,21 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "base/memory.h"
+#include "runtime/bad_sectors.h"
+#include "runtime/clock.h"
 #include "runtime/fault.h"
+#include "runtime/file_advice.h"
 #include "runtime/held_folder.h"
 #include "runtime/sync.h"
 
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TIDECTRL", 2, 1};     // Version 1 names no patches.
-constexpr std::size_t kSlotBytes = 512 * kKiB;  // Room for some 25,000 timelines.
+// Version 1 names no patches. Version 3 only keeps out programs that would not keep all notes of pages
+// current.
+constexpr Format kFormat{"TIDECTRL", 3, 1};
+constexpr std::size_t kPieceBytes = 512 * kKiB;  // Room for some 25,000 timelines.
+constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kLongestReason = 4 * kKiB;
 constexpr const char* kTwinName = "control.twin";
 // A sequence number's low bits count updates. The others are drawn when a state is made anew, since counts
@@ -76,9 +83,13 @@ struct Newest {
 };
 
 Result<Newest> read_newest(const File& file) {
-  const AlignedBuffer buffer(2 * kSlotBytes);
-  (void)TRY(file.read_at(0, buffer.span()));
-  std::array slots{decode({buffer.data(), kSlotBytes}), decode({buffer.data() + kSlotBytes, kSlotBytes})};
+  const std::size_t pieces = std::max<std::size_t>(TRY(file.size()) / (2 * kPieceBytes), 1);
+  const std::array buffers{AlignedBuffer(pieces * kPieceBytes), AlignedBuffer(pieces * kPieceBytes)};
+  for (std::size_t piece = 0; piece < 2 * pieces; ++piece) {
+    const ByteSpan into = buffers[piece % 2].span().subspan(piece / 2 * kPieceBytes, kPieceBytes);
+    (void)TRY(read_past_bad_blocks(file, piece * kPieceBytes, into));
+  }
+  std::array slots{decode(view_of(buffers[0].span())), decode(view_of(buffers[1].span()))};
   for (const auto& slot : slots) {
     if (!slot && slot.error().code == ErrorCode::kUnsupported) {
       return fail(slot.error().context(file.path().string()));
@@ -91,6 +102,11 @@ Result<Newest> read_newest(const File& file) {
   return Newest{*std::move(slots[best]), 1 - best};
 }
 
+Result<> make_room(const File& file, ByteView sealed) {
+  const std::uint64_t wanted = (sealed.size() + kPieceBytes - 1) / kPieceBytes * 2 * kPieceBytes;
+  return TRY(file.size()) < wanted ? file.allocate(0, wanted) : Result<>();
+}
+
 Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
   Bytes room(sealed.size() + 2 * kDirectAlignment, '\0');
   const std::size_t size = round_up_to_block(sealed.size());
@@ -98,14 +114,16 @@ Result<> write_slot(const File& file, std::size_t index, ByteView sealed) {
   std::size_t space = room.size();
   std::align(kDirectAlignment, size, aligned, space);
   store_raw(static_cast<char*>(aligned), sealed);
-  TRY(file.write_at(index * kSlotBytes, {static_cast<char*>(aligned), size}));
+  const ByteView padded(static_cast<char*>(aligned), size);
+  for (std::size_t at = 0; at < size; at += kPieceBytes)
+    TRY(file.write_at(2 * at + index * kPieceBytes, padded.substr(at, kPieceBytes)));
   return file.sync();
 }
 
 // The rename is durable once the folder is synced.
 Result<> create_copy(const Path& path, const Slot& slot) {
   const File file = TRY(File::open(path.parent_path() / "control.new", {.create = true, .direct = true}));
-  TRY(file.allocate(0, 2 * kSlotBytes));
+  TRY(make_room(file, encode(slot)));
   for (const std::size_t index : {0, 1}) TRY(write_slot(file, index, encode(slot)));
   return rename_file(file.path(), path);
 }
@@ -132,7 +150,21 @@ struct Copy {
   std::size_t older_slot;
 
   Result<> write(ByteView sealed) {
-    return write_slot(file, std::exchange(older_slot, 1 - older_slot), sealed);
+    TRY(write_slot(file, older_slot, sealed));
+    older_slot = 1 - older_slot;
+    return {};
+  }
+
+  // A file system that copies on write needs room even for this. A failed sync is never kDiskFull.
+  Result<> write_once_there_is_room(ByteView sealed) {
+    Result<> written = write(sealed);
+    for (bool told = false; !written && written.error().code == ErrorCode::kDiskFull;
+         written = write(sealed)) {
+      if (!std::exchange(told, true))
+        report_error("control.disk_full", "waiting for space: {}", written.error().message);
+      sleep_for(kFullDiskRetry);
+    }
+    return written;
   }
 };
 
@@ -207,14 +239,14 @@ class ControlFile final : public Control {
     if (next.state == slot_.state) return {};
     ++next.sequence;
     const Bytes sealed = encode(next);
-    if (sealed.size() > kSlotBytes) {
-      return fail(ErrorCode::kTooLarge, "the timeline history outgrew the control file's {} bytes",
-                  kSlotBytes);
+    if (sealed.size() > kPieceBytes) {
+      TRY(make_room(own_.file, sealed));
+      if (twin_) TRY(make_room(twin_->file, sealed));
     }
     TRY(fault_point("control.before_update"));
-    auto written = own_.write(sealed);
+    auto written = own_.write_once_there_is_room(sealed);
     if (written) written = fault_point("control.between_slots");
-    if (written) written = (twin_ ? *twin_ : own_).write(sealed);
+    if (written) written = (twin_ ? *twin_ : own_).write_once_there_is_room(sealed);
     // The disk may now hold either state, and only a restart finds out which.
     if (!written) panic(written.error().message);
     const std::lock_guard lock(state_mutex_);
@@ -243,8 +275,11 @@ Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, FolderLock& l
   Newest newest = TRY(read_newest(file));
   Copy own{std::move(file), newest.other_index};
   std::optional<Copy> twin = TRY(open_twin(data_dir, newest.slot));
-  TRY(own.write(encode(newest.slot)));
-  if (twin) TRY(twin->write(encode(newest.slot)));
+  const Bytes sealed = encode(newest.slot);
+  TRY(make_room(own.file, sealed));
+  if (twin) TRY(make_room(twin->file, sealed));
+  TRY(own.write(sealed));
+  if (twin) TRY(twin->write(sealed));
   return std::make_unique<ControlFile>(data_dir, std::move(lock), std::move(own), std::move(twin),
                                        std::move(newest.slot));
 }
@@ -264,6 +299,9 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged i
   FolderLock lock{.folder = TRY(HeldFolder::hold(data_dir))};
   lock.file = TRY(File::open(data_dir / "lock", {.create = true}));
   TRY(lock.file.lock());
+  for (const Path& path : {data_dir, data_dir / "log", data_dir / "pages"}) {
+    if (const Result<File> folder = File::open(path)) overwrite_in_place(*folder);
+  }
   auto control = open_locked(data_dir, lock);
   if (control || control.error().code != ErrorCode::kCorrupt || if_damaged == IfDamaged::kFail)
     return control;

@@ -49,6 +49,8 @@ class LogKeeper {
 
   // For a standby that is about to take log from `end` on.
   [[nodiscard]] Result<> admit_received(Lsn end) const;
+  // Whether so much log, which ends an election, may go into the last half of the reserve.
+  [[nodiscard]] bool may_reserve_take(std::uint64_t bytes) const { return bytes <= reserve_bytes_ / 4; }
   // Makes the segments reach `until` now.
   [[nodiscard]] Result<> cover(Lsn until, bool may_use_reserve);
   // Wakes the thread early once a good part of what it prepared is used.

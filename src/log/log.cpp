@@ -27,6 +27,20 @@ constexpr std::size_t kScanBytes = 2 * kMiB;
 constexpr std::size_t kVerifyBytes = 2 * kMaxRecordBytes;  // Still in the processor's cache from the copy.
 constexpr std::uint64_t kTimelineStartRoomBytes = 64 * kKiB;
 
+// A sector that cannot be read does no harm past the log's end, where it is written before it is needed. So
+// this gives the log up to such a sector, if the padding of a flush or a record that does not verify comes
+// before it.
+Result<std::size_t> read_tail(const Segments& segments, Lsn from, ByteSpan into, const History& history) {
+  Result<std::size_t> got = read_unaligned(segments, from, into);
+  if (got || got.error().code != ErrorCode::kCorrupt) return got;
+  const Lsn bad = TRY(segments.find_bad_sector(block_start(from), block_end(from + into.size())));
+  into = into.first(std::min(into.size(), bad.bytes_since(from)));
+  const ByteView bytes(into.data(), TRY(read_unaligned(segments, from, into)));
+  const ByteView rest = bytes.substr(intact_prefix(bytes, from, history));
+  const bool ends = rest.starts_with(Bytes(record_bytes(0, 0), '\0')) || whole_prefix(rest) > 0;
+  return ends ? bytes.size() : got;
+}
+
 Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
   const Lsn vouched = std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
   if (vouched > state.log_start && segments.extent().end < vouched) {
@@ -36,7 +50,8 @@ Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
   Lsn end = vouched;
   const AlignedBuffer buffer(kScanBytes, AlignedBuffer::Pages::kSmall);
   for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kScanBytes)) {
-    const ByteView bytes(buffer.data(), TRY(read_unaligned(segments, end, buffer.span().first(size))));
+    const ByteView bytes(buffer.data(),
+                         TRY(read_tail(segments, end, buffer.span().first(size), state.history)));
     const std::size_t intact = intact_prefix(bytes, end, state.history);
     end = end + intact;
     if (size - intact >= kMaxRecordBytes) break;
@@ -81,7 +96,7 @@ class SegmentedLog final : public Log {
   }
   Result<> await_buffer_room() const override {
     // Half the ring trails the flush, so this leaves writers a quarter.
-    return await_flush(Lsn(end().bytes_since(Lsn(ring_.size() / 4))));
+    return await_flush(Lsn(written_.get().bytes_since(Lsn(ring_.size() / 4))));
   }
   LogRoom disk_room() const override { return keeper_.disk_room(); }
   void limit_to(LogRoom of_standbys) override { keeper_.limit_to(of_standbys); }
@@ -103,9 +118,13 @@ class SegmentedLog final : public Log {
     if (start != end()) {
       return fail(ErrorCode::kInvalid, "received log from {}, but this log ends at {}", start, end());
     }
-    TRY(keeper_.admit_received(start));
-    TRY(keeper_.cover(start + records.size() + kTimelineStartRoomBytes, false));
     const auto history = shared_history();
+    // Log is freed only under a primary, and a winner needs a standby to flush the start of its timeline.
+    const Lsn newest = history->entries().empty() ? Lsn() : history->entries().back().start;
+    const bool elects =
+        !history->entries().empty() && start <= newest && keeper_.may_reserve_take(newest.bytes_since(start));
+    if (!elects) TRY(keeper_.admit_received(start));
+    TRY(keeper_.cover(start + records.size() + (elects ? 0 : kTimelineStartRoomBytes), elects));
     while (!records.empty()) {
       const std::size_t intact =
           intact_prefix(records.substr(0, LogRing::kLargestAppendBytes), end(), *history);

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/memory.h"
+#include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
 
@@ -28,6 +29,13 @@ std::optional<Lsn> start_in(const std::string& name) {
   std::uint64_t offset = 0;
   std::from_chars(name.data(), name.data() + name.size(), offset, 16);
   return name == name_of(Lsn(offset)) ? std::optional(Lsn(offset)) : std::nullopt;
+}
+
+Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan into) {
+  Result<std::size_t> got = file.read_at(offset, into);
+  if (got || TRY(find_bad_block(file, offset, into.size())) == offset + into.size()) return got;
+  return fail(ErrorCode::kCorrupt, "{} has a sector that cannot be read; resync this node",
+              file.path().string());
 }
 
 }  // namespace
@@ -101,7 +109,7 @@ Result<File> Segments::open_checked(Extent segment, bool write) const {
     if (found != chain_.end() && found->second.header_checked) return file;
   }
   HeaderBlock header;
-  (void)TRY(file.read_at(0, header.bytes));
+  (void)TRY(read_past_bad_blocks(file, 0, header.bytes));
   const auto payload = kFormat.open(view_of(header.bytes));
   if (!payload) return fail(payload.error().context(file.path().string()));
   if (*payload != bytes_of(segment)) {
@@ -122,11 +130,22 @@ Result<std::size_t> Segments::read(Lsn from, ByteSpan into) const {
     const File file = TRY(open_checked(*segment, false));
     const ByteSpan piece =
         into.subspan(done, std::min(into.size() - done, segment->end.bytes_since(position)));
-    const std::size_t got = TRY(file.read_at(kHeaderBytes + position.bytes_since(segment->start), piece));
+    const std::size_t got = TRY(read_piece(file, kHeaderBytes + position.bytes_since(segment->start), piece));
     if (got < piece.size()) return fail(ErrorCode::kCorrupt, "{} was cut short", file.path().string());
     done += got;
   }
   return done;
+}
+
+Result<Lsn> Segments::find_bad_sector(Lsn from, Lsn to) const {
+  for (auto segment = find(from); segment && from < to; segment = find(from)) {
+    const std::uint64_t offset = kHeaderBytes + from.bytes_since(segment->start);
+    const std::uint64_t length = std::min(to, segment->end).bytes_since(from);
+    const std::uint64_t bad = TRY(find_bad_block(TRY(open_checked(*segment, false)), offset, length));
+    if (bad < offset + length) return from + (bad - offset);
+    from = from + length;
+  }
+  return to;
 }
 
 Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {

@@ -46,6 +46,8 @@ class Segments {
   // Fills less than `into` only at the chain's end. The bytes are meaningless if their segment was
   // retired meanwhile.
   [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
+  // The first block that cannot be read, or `to`.
+  [[nodiscard]] Result<Lsn> find_bad_sector(Lsn from, Lsn to) const;
   // Durable on return. False, having written nothing, if the chain is too short.
   [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts);
   [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;

@@ -49,6 +49,7 @@ std::optional<Error> Instance::failure() const {
 }
 
 Result<> Instance::admit_write(bool frees_space) const {
+  TRY(cache_->log().await_buffer_room());
   return frees_space ? cache_->log().admit_deletion() : cache_->log().admit();
 }
 

@@ -258,8 +258,10 @@ class RunningNode final : public Node {
   Result<DiscardedReport> discarded() override {
     storage_.discarded_rows.await_listing();
     const Discarded discarded = TRY(read_discarded(config_.data_dir));
-    DiscardedReport report{
-        .fork = discarded.fork, .timeline = discarded.timeline, .log_bytes = discarded.log_bytes};
+    DiscardedReport report{.fork = discarded.fork,
+                           .timeline = discarded.timeline,
+                           .log_bytes = discarded.log_bytes,
+                           .unlisted_bytes = discarded.unlisted_bytes};
     for (const DiscardedCommit& commit : discarded.commits) {
       report.transactions.push_back({commit.position, commit.time, commit.transaction});
       const auto instance = service_.serving.borrow();

@@ -47,6 +47,7 @@ struct DiscardedReport {
   Lsn fork;
   Timeline timeline;
   std::uint64_t log_bytes = 0;
+  std::uint64_t unlisted_bytes = 0;
   std::vector<DiscardedTransaction> transactions;
 };
 

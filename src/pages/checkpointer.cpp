@@ -50,6 +50,23 @@ Result<> Checkpointer::checkpoint(Duration spread, const std::stop_token& stop) 
   return write_everything(position_.settled().get(), pace, stop);
 }
 
+// Each file falls to one page, so that a pass over the pages reads them all, and no step takes long.
+Result<> Checkpointer::mend_patches(PageRange range, const std::stop_token& stop) {
+  const ControlState state = control_.state();
+  for (const PatchFile& file : state.patches) {
+    const PageId page{file.number % PatchFiles::kUsualFiles * state.page_count / PatchFiles::kUsualFiles};
+    if (page < range.first || page >= range.first + range.count) continue;
+    const Result<> checked = check_patch_file(control_, file);
+    if (checked) continue;
+    if (checked.error().code != ErrorCode::kCorrupt) return checked;
+    report_warning("patches.mending",
+                   "patch file {} is damaged, so its pages are written from memory; check this node's disk",
+                   file.number);
+    return checkpoint({}, stop);
+  }
+  return {};
+}
+
 Lsn Checkpointer::admit_replay(Lsn position, const std::stop_token& stop) const {
   const Lsn needed((position + kMaxRecordBytes).bytes_since(Lsn(options_.redo_bytes)));
   // Short of `position`, or this would wait for a step that has nothing to do.

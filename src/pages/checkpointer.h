@@ -21,6 +21,9 @@ class Checkpointer {
   // See PageCache.
   [[nodiscard]] Result<> move_redo_pointer(const std::stop_token& stop);
   [[nodiscard]] Result<> checkpoint(Duration spread, const std::stop_token& stop);
+  // Reads the patch files that fall to these pages, which only a restart would otherwise do. If one is
+  // damaged, all pages are written, and no file counts.
+  [[nodiscard]] Result<> mend_patches(PageRange range, const std::stop_token& stop);
   // Waits until replay may go on from `position`, and gives how far. No bound holds while steps fail.
   [[nodiscard]] Lsn admit_replay(Lsn position, const std::stop_token& stop) const;
   // Ends the steps. One may be waiting for a standby.

@@ -6,6 +6,7 @@
 #include "pages/edit.h"
 #include "pages/peek.h"
 #include "pages/vacant.h"
+#include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
 #include "runtime/holes.h"
 #include "runtime/task_local.h"
@@ -214,7 +215,14 @@ Result<> PageFiles::transfer(std::span<const PageBuffer> pages, bool writing) {
   }
   if (writing) return write_all(transfers);
   const Waiting waiting(Wait::kRead);
-  return read_all(transfers);
+  if (Result<> read = read_all(transfers); read || read.error().code != ErrorCode::kIo) return read;
+  for (const auto [id, page] : pages) {
+    if (number_of(id) >= limit) continue;
+    clear_page(page);
+    TRY(read_past_bad_blocks(segments_[number_of(id) / kSegmentPages]->file,
+                             number_of(id) % kSegmentPages * kPageBytes, {page, kPageBytes}));
+  }
+  return {};
 }
 
 Result<> PageFiles::grow(std::uint64_t page_count) {

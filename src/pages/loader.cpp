@@ -38,12 +38,25 @@ Result<> Loader::load(std::span<const PagePin> pins) {
   return {};
 }
 
+std::optional<Lsn> Loader::missing_write(const Frame& frame) {
+  PositionFile::Note note;
+  // The page's read has brought its note into memory.
+  if (!files_.positions().read(frame.id, {&note, 1}) || !note.exact) return std::nullopt;
+  const bool may_be_replayed =
+      position_.opened_at < note.position && note.position <= position_.consistent_at;
+  if (may_be_replayed || page_position(frame.page) >= note.position) return std::nullopt;
+  return note.position;
+}
+
 void Loader::finish_loading(Frame& frame) {
-  bool whole = page_is_intact(frame.id, frame.page);
+  const bool whole = page_is_intact(frame.id, frame.page);
+  const std::optional<Lsn> missing = whole ? std::nullopt : missing_write(frame);
   if (!whole) store(frame.page, Lsn());
   {
     // Under the slot's latch, so replay either finds the frame loaded, or has left its edit in time.
     PendingEdits::Slot slot(pending_, frame.id);
+    // Later edits might make its CRC32C come out right, though it lacks a change. So none of it is kept.
+    if (missing && slot.oldest() > *missing) std::fill_n(page_body(frame.page), kPageBodyBytes, '\xFF');
     set_torn(frame, !slot.apply(frame.page, !whole));
   }
   futex_wake(&frame.state);
@@ -83,6 +96,11 @@ std::optional<Error> Loader::damage() const {
   if (auto failure = pending_.failure()) return failure;
   const std::optional<PageId> page = first_damaged();
   return page ? std::optional(damaged_page(*page)) : std::nullopt;
+}
+
+std::optional<PageId> Loader::take_suspect() {
+  const PageId suspect = suspect_.exchange(PageId{kMaxPageCount});
+  return number_of(suspect) < kMaxPageCount ? std::optional(suspect) : std::nullopt;
 }
 
 std::optional<PageId> Loader::first_damaged() const {

@@ -30,11 +30,16 @@ class Loader {
   [[nodiscard]] std::optional<PageId> first_damaged() const;
   [[nodiscard]] static Error damaged_page(PageId id);
   void note_lost(PageId id) { lost_ = id; }
+  // For a page that is damaged in the files, though nobody has needed it from there.
+  void note_suspect(PageId id) { suspect_ = id; }
+  [[nodiscard]] std::optional<PageId> take_suspect();
   [[nodiscard]] std::uint64_t pages_read() const { return pages_read_; }
   [[nodiscard]] PendingEdits& pending() { return pending_; }
 
  private:
   void finish_loading(Frame& frame);
+  // For a page that is not intact: the position of a write that it lacks and that replay will not repeat.
+  [[nodiscard]] std::optional<Lsn> missing_write(const Frame& frame);
 
   PageFiles& files_;
   PendingEdits& pending_;
@@ -46,6 +51,7 @@ class Loader {
   alignas(64) std::atomic<bool> any_torn_ = false;
   std::array<std::atomic<bool>, 16'384> ever_torn_{};  // By page, modulo. It spares most the mutex.
   std::atomic<PageId> lost_ = PageId{kMaxPageCount};   // A page of zeros that should hold something.
+  std::atomic<PageId> suspect_ = PageId{kMaxPageCount};
 };
 
 }  // namespace tideline

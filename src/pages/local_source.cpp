@@ -138,12 +138,14 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   if (pin.frame().dirty() && parts_.checkpointer.redo().get() <= parts_.position.consistent_at) return {};
   store(page, Lsn());
   if (PendingEdits::apply(PendingEdits::Slot(parts_.pending, id).copy(), page, true)) return {};
+  parts_.loader.note_suspect(id);
   return fail(Loader::damaged_page(id));
 }
 
 // Reads the files even where the cache has the page, since they are what a restart would find.
 Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
   TRY(parts_.pending.await_inherited());
+  TRY(parts_.checkpointer.mend_patches(range, parts_.interruption.get_token()));
   std::vector<Digest> digests;
   const AlignedBuffer buffer(kDigestBatchPages * kPageBytes);
   Lsn newest;

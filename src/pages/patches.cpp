@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/memory.h"
+#include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -66,7 +67,7 @@ Result<> read_patches(const Path& folder, const PatchFile& expected, ByteSpan bu
   const auto file =
       File::open(folder / name_of(expected.number), {.urgency = Urgency::kCatchingUp, .direct = true});
   if (!file && file.error().code != ErrorCode::kNotFound) return fail(file.error());
-  if (!file || TRY(file->read_at(0, buffer.first(expected.bytes))) != expected.bytes)
+  if (!file || TRY(read_past_bad_blocks(*file, 0, buffer.first(expected.bytes))) != expected.bytes)
     return fail(damaged(folder, expected));
   return {};
 }
@@ -258,6 +259,14 @@ Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
   TRY(read_all_patches(folder_of(control), control.state().patches, take, {}));
   for (const PageId page : pages) zones.at(zone_of(page)).for_each(page, visit);
   return {};
+}
+
+Result<> check_patch_file(const Control& control, const PatchFile& file) {
+  const Result<bool> read =
+      read_all_patches(folder_of(control), {file}, [](const ZoneEdits::Piece&) { return true; }, {});
+  // One that no longer counts may have been used again.
+  if (read || std::ranges::count(control.state().patches, file) == 0) return {};
+  return fail(read.error());
 }
 
 Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages) {

@@ -50,6 +50,9 @@ class PatchFiles {
 [[nodiscard]] Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
                                       const std::function<void(const Edit&, Lsn position)>& visit);
 
+// Reads one file that the control state named, beside an open cache. Fails like the next.
+[[nodiscard]] Result<> check_patch_file(const Control& control, const PatchFile& file);
+
 // Adds every page that has a patch to `pages`, and leaves those sorted and distinct.
 // kCorrupt if a file is missing, damaged, or not the one that the control state names.
 [[nodiscard]] Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages);

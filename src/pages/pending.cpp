@@ -54,6 +54,13 @@ bool PendingEdits::Slot::apply(char* page, bool torn) {
   return !torn;
 }
 
+Lsn PendingEdits::Slot::oldest() const {
+  Lsn oldest = Lsn::max();
+  if (bytes() != 0)
+    zone_->for_each(page_, [&](const Edit&, Lsn position) { oldest = std::min(oldest, position); });
+  return oldest;
+}
+
 void PendingEdits::Slot::append(const Edit& edit, Lsn position) {
   const std::size_t before = zone().memory();
   zone_->append(edit, position);

@@ -40,6 +40,8 @@ class PendingEdits {
     Slot(PendingEdits& all, PageId page);
 
     [[nodiscard]] std::size_t bytes() const { return zone_ != nullptr ? zone_->bytes_of(page_) : 0; }
+    // The position of its first edit, or Lsn::max().
+    [[nodiscard]] Lsn oldest() const;
     // As apply_edit(), for each. Edits that a whole page has already are forgotten.
     [[nodiscard]] bool apply(char* page, bool torn);
     void append(const Edit& edit, Lsn position);

@@ -4,7 +4,9 @@
 #include <mutex>
 
 #include "base/checksum.h"
+#include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
+#include "runtime/file_advice.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -15,6 +17,12 @@ constexpr std::uint64_t kHoleBit = std::uint64_t{1} << 63;
 Lsn position_in(Lsn stored) { return Lsn(stored.bytes_since(Lsn()) & ~kHoleBit); }
 
 bool is_hole(Lsn stored) { return stored != position_in(stored); }
+
+// A hole has no header that would say where it is, so at one position it counts for more.
+Lsn later_of(Lsn one, Lsn other) {
+  return std::pair(position_in(one), is_hole(one)) < std::pair(position_in(other), is_hole(other)) ? other
+                                                                                                   : one;
+}
 
 struct Seal {
   std::uint64_t exact;
@@ -54,15 +62,13 @@ Result<> cut_to(const File& file, std::uint64_t wanted) {
 Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir) {
   File positions = TRY(File::open(data_dir / "positions.1", {.create = true}));
   File seals = TRY(File::open(data_dir / "position-seals.1", {.create = true}));
-  File holes = TRY(File::open(data_dir / "holes.1", {.create = true}));
+  File twins = TRY(File::open(data_dir / "position-twins.1", {.create = true}));
   std::vector<Change> changes;
   PositionJournal journal = TRY(PositionJournal::open(data_dir, changes));
   TRY(sync_directory(data_dir));
   // A process that crashed may have left them unsynced, and what is read is not stored again.
-  TRY(positions.sync());
-  TRY(seals.sync());
-  TRY(holes.sync());
-  auto opened = std::make_unique<PositionFile>(std::move(positions), std::move(seals), std::move(holes),
+  for (const File* file : {&positions, &seals, &twins}) TRY(sync_and_forget(*file));
+  auto opened = std::make_unique<PositionFile>(std::move(positions), std::move(seals), std::move(twins),
                                                std::move(journal));
   opened->page_count_ = TRY(opened->positions_.size()) / sizeof(Lsn);
   for (const Change& change : changes) {
@@ -72,16 +78,15 @@ Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir) {
   return opened;
 }
 
-PositionFile::PositionFile(File positions, File seals, File holes, PositionJournal journal)
+PositionFile::PositionFile(File positions, File seals, File twins, PositionJournal journal)
     : positions_(std::move(positions)),
       seals_(std::move(seals)),
-      holes_(std::move(holes)),
+      twins_(std::move(twins)),
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
 
 void PositionFile::Chunk::set(std::uint64_t at, Lsn note) {
   positions[at] = note;
-  if (is_hole(note)) holed[at / kBlockNotes] = true;
   exact[at / kSectorNotes] |= std::uint64_t{1} << at % kSectorNotes;
   unstored[at / kBlockNotes] = true;
 }
@@ -91,22 +96,23 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
   if (const auto found = chunks.find(index); found != chunks.end()) return found->second.get();
   auto chunk = std::make_unique<Chunk>();
   std::array<Seal, kChunkNotes / kSectorNotes> seals{};
-  TRY(positions_.read_at(index * sizeof(chunk->positions), room_of(chunk->positions)));
+  const auto twins = std::make_unique<std::array<Lsn, kChunkNotes>>();
+  TRY(read_past_bad_blocks(positions_, index * sizeof(chunk->positions), room_of(chunk->positions), 0));
+  TRY(read_past_bad_blocks(twins_, index * sizeof(*twins), room_of(*twins), 0));
   TRY(seals_.read_at(index * sizeof(seals), room_of(seals)));
   for (std::size_t i = 0; i < seals.size(); ++i) {
     const auto sector = std::span(chunk->positions).subspan(i * kSectorNotes, kSectorNotes);
-    if (seals[i] == seal_of(index * seals.size() + i, sector, seals[i].exact))
+    const auto twin = std::span(*twins).subspan(i * kSectorNotes, kSectorNotes);
+    const auto is_sealed = [&](std::span<const Lsn> notes) {
+      return seals[i] == seal_of(index * seals.size() + i, notes, seals[i].exact);
+    };
+    if (!std::ranges::equal(sector, twin)) chunk->unstored[i * kSectorNotes / kBlockNotes] = true;
+    if (!is_sealed(sector) && is_sealed(twin)) std::ranges::copy(twin, sector.begin());
+    if (is_sealed(sector)) {
       chunk->exact[i] = seals[i].exact;
-  }
-  const auto holes = std::make_unique<std::array<Lsn, kChunkNotes>>();
-  TRY(holes_.read_at(index * sizeof(*holes), room_of(*holes)));
-  for (std::size_t at = 0; at < kChunkNotes; ++at) {
-    Lsn& stored = chunk->positions[at];
-    const Lsn hole = (*holes)[at];
-    if (!is_hole(stored) && !is_hole(hole)) continue;
-    chunk->holed[at / kBlockNotes] = true;
-    const bool exact = (chunk->exact[at / kSectorNotes] >> at % kSectorNotes & 1) != 0;
-    if (!exact && is_hole(hole) && position_in(hole) >= position_in(stored)) stored = hole;
+    } else {
+      std::ranges::transform(sector, twin, sector.begin(), later_of);
+    }
   }
   if (const auto changes = stripe_of(index).journaled.extract(index)) {
     for (const auto [page, note] : changes.mapped()) chunk->set(number_of(page) % kChunkNotes, note);
@@ -148,7 +154,7 @@ Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
 }
 
 Result<> PositionFile::grow(std::uint64_t page_count) {
-  TRY(extend_to(holes_, page_count * sizeof(Lsn)));
+  TRY(extend_to(twins_, page_count * sizeof(Lsn)));
   TRY(extend_to(positions_, page_count * sizeof(Lsn)));
   TRY(extend_to(seals_, (page_count + kSectorNotes - 1) / kSectorNotes * sizeof(Seal)));
   raise_to(page_count_, page_count);
@@ -175,7 +181,7 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
   }
   TRY(journal_.page_limit() > page_count ? store_all() : store_chunks(last, last + 1));
   page_count_ = std::min(page_count_.load(), page_count);
-  TRY(cut_to(holes_, page_count * sizeof(Lsn)));
+  TRY(cut_to(twins_, page_count * sizeof(Lsn)));
   TRY(cut_to(positions_, page_count * sizeof(Lsn)));
   return cut_to(seals_, (page_count + kSectorNotes - 1) / kSectorNotes * sizeof(Seal));
 }
@@ -192,14 +198,9 @@ Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
   const std::size_t first = std::ranges::find(chunk.unstored, true) - chunk.unstored.begin();
   const std::size_t end =
       chunk.unstored.rend() - std::find(chunk.unstored.rbegin(), chunk.unstored.rend(), true);
-  TRY(write_within(positions_, index * all.size() + first * kBlockBytes,
-                   all.substr(first * kBlockBytes, (end - first) * kBlockBytes)));
-  for (std::size_t block = first; block < end; ++block) {
-    if (!chunk.unstored[block] || !chunk.holed[block]) continue;
-    std::array<Lsn, kBlockNotes> holes{};
-    std::ranges::replace_copy_if(std::span(chunk.positions).subspan(block * kBlockNotes, kBlockNotes),
-                                 holes.begin(), std::not_fn(is_hole), Lsn());
-    TRY(write_within(holes_, index * all.size() + block * kBlockBytes, view_of(room_of(holes))));
+  for (const File* file : {&positions_, &twins_}) {
+    TRY(write_within(*file, index * all.size() + first * kBlockBytes,
+                     all.substr(first * kBlockBytes, (end - first) * kBlockBytes)));
   }
   return write_within(seals_, index * sizeof(seals), view_of(room_of(seals)));
 }
@@ -208,7 +209,6 @@ Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
 Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
   const auto copy = std::make_unique<Chunk>();
   bool stored = false;
-  bool holed = false;
   for (std::uint64_t index = first; index < end; ++index) {
     Stripe& stripe = stripe_of(index);
     std::unique_lock lock(stripe.mutex);
@@ -216,12 +216,7 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
     Chunk& chunk = *TRY(load(index));
     if (std::ranges::count(chunk.unstored, true) == 0) continue;
     *copy = chunk;
-    for (std::size_t block = 0; block < chunk.holed.size(); ++block) {
-      if (!std::exchange(chunk.unstored[block], false) || !chunk.holed[block]) continue;
-      holed = true;
-      chunk.holed[block] =
-          std::ranges::any_of(std::span(chunk.positions).subspan(block * kBlockNotes, kBlockNotes), is_hole);
-    }
+    chunk.unstored = {};
     lock.unlock();
     TRY(store(index, *copy));
     stored = true;
@@ -229,7 +224,7 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
   if (!stored) return {};
   constexpr std::uint64_t kBytes = sizeof(Chunk::positions);
   constexpr std::uint64_t kSealBytes = kChunkNotes / kSectorNotes * sizeof(Seal);
-  if (holed) TRY(holes_.sync_in_pieces(first * kBytes, end * kBytes));
+  TRY(twins_.sync_in_pieces(first * kBytes, end * kBytes));
   TRY(positions_.sync_in_pieces(first * kBytes, end * kBytes));
   return seals_.sync_in_pieces(first * kSealBytes, end * kSealBytes);
 }

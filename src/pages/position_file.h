@@ -16,12 +16,12 @@ namespace tideline {
 //
 //   positions.1      = 8 bytes for each page: its position, or zero. The top bit says that it is a hole
 //   position-seals.1 = 16 bytes for each sector of that: which notes are exact (8), and a checksum of both
-//   holes.1          = positions.1 again, but only for holes, which have no header to say where they are
+//   position-twins.1 = positions.1 again
 //
-// A note is exact only if the first two files agree, so neither can go back in time unnoticed. Notes are read
-// once, when first needed, and then stay in memory: a thousandth of the pages' size. Only sync() stores them:
-// in the journal, which overrules these files, and from there in a slow pass over them.
-// Thread-safe.
+// A note is exact only if its seal matches one of the two copies, so no file can go back in time unnoticed,
+// and no note is lost with one. Notes are read once, when first needed, and then stay in memory: a thousandth
+// of the pages' size. Only sync() stores them: in the journal, which overrules these files, and from there in
+// a slow pass over them. Thread-safe.
 class PositionFile {
  public:
   struct Note {
@@ -35,7 +35,7 @@ class PositionFile {
 
   // Creates the files where there are none.
   static Result<std::unique_ptr<PositionFile>> open(const Path& data_dir);
-  PositionFile(File positions, File seals, File holes, PositionJournal journal);
+  PositionFile(File positions, File seals, File twins, PositionJournal journal);
 
   // Those from `first` on.
   [[nodiscard]] Result<> read(PageId first, std::span<Note> notes);
@@ -64,7 +64,6 @@ class PositionFile {
     std::array<Lsn, kChunkNotes> positions{};
     std::array<std::uint64_t, kChunkNotes / kSectorNotes> exact{};  // A bit for each note.
     std::array<bool, kChunkNotes / kBlockNotes> unstored{};
-    std::array<bool, kChunkNotes / kBlockNotes> holed{};  // Has a hole, here or as stored.
   };
   struct Stripe {
     Mutex mutex;
@@ -88,7 +87,7 @@ class PositionFile {
 
   const File positions_;
   const File seals_;
-  const File holes_;
+  const File twins_;
   std::array<Stripe, 64> stripes_;
   std::atomic<std::size_t> memory_ = 0;
   std::atomic<std::uint64_t> page_count_ = 0;  // Those that have disk space.

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "runtime/fault.h"
+#include "runtime/file_advice.h"
 
 namespace tideline {
 namespace {
@@ -26,7 +27,7 @@ struct Copy {
 
 Result<Copy> read_copy(const File& file) {
   static const std::size_t overhead = kFormat.seal({}).size();
-  TRY(file.sync());  // A process that crashed may have left it unsynced.
+  TRY(sync_and_forget(file));  // A process that crashed may have left it unsynced.
   Copy copy{.bytes = TRY(read_file(file.path()))};
   std::uint64_t end = 0;
   while (end < copy.bytes.size()) {

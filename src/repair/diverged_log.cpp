@@ -12,6 +12,7 @@ namespace tideline {
 namespace {
 
 constexpr Format kDiscardedFormat{"TLDISCRD", 1};
+constexpr Format kPartialFormat{"TLDISPRT", 1};  // The same, after the number of bytes that are not listed.
 constexpr std::string_view kSuffix = ".commits";
 
 Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
@@ -19,6 +20,12 @@ Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
 Path file_of(const Path& data_dir, const Discarded& discarded) {
   return discarded_folder(data_dir) /
          fmt::format("{:010}-{:016X}{}", discarded.timeline.number, discarded.fork.offset(), kSuffix);
+}
+
+bool is_kept(const Control& control, const Discarded& discarded) {
+  const auto kept = read_discarded(control.data_dir());
+  return kept && kept->fork == discarded.fork && kept->timeline == discarded.timeline &&
+         kept->log_bytes >= discarded.log_bytes;
 }
 
 }  // namespace
@@ -62,12 +69,14 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
   if (discarded.log_bytes == 0) return {};
   Bytes payload;
   Encoder out(payload);
+  if (discarded.unlisted_bytes > 0) out.put(discarded.unlisted_bytes);
   out.put(discarded.fork).put(discarded.timeline).put(discarded.log_bytes);
   for (const DiscardedCommit& commit : discarded.commits) {
     out.put(commit.position).put(commit.time).put(commit.transaction).put_sized(commit.summary);
   }
+  const Format& format = discarded.unlisted_bytes > 0 ? kPartialFormat : kDiscardedFormat;
   auto written = make_directories(discarded_folder(data_dir));
-  if (written) written = replace_file(file_of(data_dir, discarded), kDiscardedFormat.seal(payload));
+  if (written) written = replace_file(file_of(data_dir, discarded), format.seal(payload));
   // None of it was acknowledged, and a node that cannot rejoin cannot free its disk either.
   if (!written && written.error().code == ErrorCode::kDiskFull) {
     report_warning("rewind.discarded_not_kept", "{} discarded commits are not listed: {}",
@@ -79,11 +88,7 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
 
 Result<> keep_discarded(DataFolder& folder, Discarded discarded) {
   const Control& control = folder.control();
-  const auto kept = read_discarded(control.data_dir());
-  if (kept && kept->fork == discarded.fork && kept->timeline == discarded.timeline &&
-      kept->log_bytes >= discarded.log_bytes) {
-    return {};
-  }
+  if (is_kept(control, discarded)) return {};
   folder.discarded_rows.await_listing();  // It may be about to write the same file.
   TRY(write_discarded(control.data_dir(), discarded));
   folder.discarded_rows.begin(control, folder.log(), std::move(discarded));
@@ -95,6 +100,24 @@ Result<> keep_discarded_log(DataFolder& folder, Lsn fork) {
   return keep_discarded(folder, TRY(DivergedLog::scan(folder.log(), fork, fork)).discarded);
 }
 
+Result<> note_discarded_log(DataFolder& folder, Lsn fork, Lsn list_from) {
+  Log& log = folder.log();
+  const Lsn end = log.end();
+  Discarded discarded{
+      fork, log.history().timeline_until(end), end.bytes_since(fork), {}, end.bytes_since(fork)};
+  if (fork >= end || is_kept(folder.control(), discarded)) return {};
+  const Retention::Hold hold = log.retention().hold_all("the list of discarded commits");
+  const Lsn from = std::min(std::max({fork, list_from, hold.position()}), end);
+  Result<DivergedLog> scanned = DivergedLog::scan(log, from, from);
+  if (!scanned && scanned.error().code != ErrorCode::kCorrupt) return fail(scanned.error());
+  if (scanned) {
+    discarded.commits = std::move(scanned->discarded.commits);
+    discarded.unlisted_bytes = from.bytes_since(fork);
+  }
+  folder.discarded_rows.await_listing();
+  return write_discarded(folder.control().data_dir(), discarded);
+}
+
 Result<Discarded> read_discarded(const Path& data_dir) {
   const Path folder = discarded_folder(data_dir);
   auto names = path_exists(folder) ? TRY(list_directory(folder)) : std::vector<std::string>();
@@ -103,10 +126,12 @@ Result<Discarded> read_discarded(const Path& data_dir) {
 
   const Path path = folder / names.back();
   const Bytes sealed = TRY(read_file(path));
-  const auto payload = kDiscardedFormat.open(sealed);
+  const auto partial = kPartialFormat.open(sealed);
+  const auto payload = partial ? partial : kDiscardedFormat.open(sealed);
   if (!payload) return fail(payload.error().context(path.string()));
   Decoder in(*payload);
-  Discarded discarded{in.get<Lsn>(), in.get<Timeline>(), in.get<std::uint64_t>()};
+  const std::uint64_t unlisted_bytes = partial ? in.get<std::uint64_t>() : 0;
+  Discarded discarded{in.get<Lsn>(), in.get<Timeline>(), in.get<std::uint64_t>(), {}, unlisted_bytes};
   while (in.ok() && !in.finished()) {
     discarded.commits.push_back(
         {in.get<Lsn>(), in.get<WallTime>(), in.get<std::uint64_t>(), Bytes(in.get_sized())});

@@ -61,6 +61,9 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
       !needs_rewind(state, primary_.history) && !plan_.predates_restore) {
     return cut_log(folder_, primary_.history, false);
   }
+  // After a rollback, the catalog would not know the tables of those commits.
+  if (folder_.has_log())
+    TRY(note_discarded_log(folder_, plan_.fork, plan_.predates_restore ? Lsn::max() : plan_.fork));
   if (!kept) before_dropping_log();
   return set_log_aside(kept);
 }

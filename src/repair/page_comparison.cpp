@@ -111,14 +111,19 @@ class Comparer {
   };
 
   bool decide(OpenPage& page, const std::vector<Copy>& copies, Lsn applied) {
+    const auto support = [&](const Copy& copy) {
+      return std::ranges::count(copies, copy.digest, &Copy::digest);
+    };
     Lsn due = page.newest;
     for (const Copy& copy : copies) {
       if (copy.digest.position <= applied) due = std::max(due, copy.digest.position);
       page.newest = std::max(page.newest, copy.digest.position);
     }
-    const auto support = [&](const Copy& copy) {
-      return std::ranges::count(copies, copy.digest, &Copy::digest);
-    };
+    // A higher position need not be a later one: it may be of a timeline that was abandoned.
+    const auto most = std::ranges::find_if(
+        copies, [&](const Copy& copy) { return 2 * support(copy) > std::ssize(copies); });
+    const bool agreed = most != copies.end() && support(*most) > 1 && page.newest <= applied;
+    if (agreed) due = most->digest.position;
     bool differs = false;
     for (const Copy& copy : copies) {
       // The majority is taken to be right, and in a tie the earlier node.
@@ -130,6 +135,11 @@ class Comparer {
         add_difference(copy.node,
                        fmt::format("page {} is at {} and lacks the change at {}", number_of(page.id),
                                    copy.digest.position, due),
+                       page.id);
+      } else if (agreed && copy.digest.position > due) {
+        add_difference(copy.node,
+                       fmt::format("page {} has a change at {} that most nodes do not", number_of(page.id),
+                                   copy.digest.position),
                        page.id);
       } else if (const auto other = std::ranges::find_if(copies, outvotes); other != copies.end()) {
         add_difference(copy.node,

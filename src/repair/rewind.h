@@ -56,6 +56,10 @@ struct RewindPlan {
 // Sets aside the commits past `fork`, for `tideline discarded`. rewind() does this itself.
 [[nodiscard]] Result<> keep_discarded_log(DataFolder& folder, Lsn fork);
 
+// The same before a resync, whose log may be damaged or no longer reach back to `fork`. It lists no rows, and
+// commits only from `list_from` on.
+[[nodiscard]] Result<> note_discarded_log(DataFolder& folder, Lsn fork, Lsn list_from);
+
 struct DiscardedCommit {
   Lsn position;
   WallTime time;
@@ -67,6 +71,7 @@ struct Discarded {
   Timeline timeline;
   std::uint64_t log_bytes = 0;
   std::vector<DiscardedCommit> commits;
+  std::uint64_t unlisted_bytes = 0;  // The first of those, whose commits are unknown.
 };
 // kNotFound if the node never discarded anything.
 [[nodiscard]] Result<Discarded> read_discarded(const Path& data_dir);

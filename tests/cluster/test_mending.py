@@ -5,7 +5,7 @@ import os
 
 import psycopg
 import pytest
-from harness import Payments, eventually
+from harness import Payments, eventually, position
 from prometheus import Prometheus
 
 PAGE = 8192
@@ -60,6 +60,33 @@ def test_a_primarys_bad_page_that_nobody_reads_is_found_and_fetched(new_shard, f
     payments.check(shard.conninfo())
     eventually("the alert fires", lambda: monitor.fires("PagesDiffer"))
     eventually("status is content", lambda: not monitor.said("On the disk"))
+
+
+def test_a_bad_page_that_compare_meets_is_fetched(new_shard):
+    shard = shard_with_a_note(new_shard)
+    file, place = place_of(shard, "n1", b"first words")
+    overwrite(file, place + 4000, b"!")
+    assert "n1" in shard.refusal("compare")
+    log = shard.dir / "n1.log"
+    eventually("it says so", lambda: "pages.differ" in log.read_text(), patience_s=30)
+    await_mending(shard, "n1")
+
+
+def test_a_damaged_patch_file_that_compare_meets_is_replaced(new_shard):
+    shard = shard_with_a_note(new_shard, "page_check_interval=0s")
+    place_of(shard, "n2", b"first words")
+    shard.sql("UPDATE notes SET note = 'later words'")
+    goal = position(shard.status()["saved_lsn"])
+    eventually("a checkpoint has passed it", lambda: position(shard.node("n2")["redo_lsn"]) >= goal)
+    files = list((shard.dir / "n2/patches").iterdir())
+    assert any(b"later" in file.read_bytes() for file in files)
+    for file in files:
+        overwrite(file, 30, b"damage")
+    shard.run("compare")
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2")
+    shard.await_state("n2", "standby")
+    assert shard.sql(NOTE, node="n2") == [("later words",)]
 
 
 def test_a_stale_page_that_its_note_hides_too(new_shard):

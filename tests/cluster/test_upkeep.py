@@ -63,7 +63,7 @@ def test_the_session_that_blocks_others_can_be_found_and_ended(shard):
 
 
 def test_compare_finds_a_page_altered_on_disk_and_resync_repairs_it(new_shard):
-    shard = new_shard().up(settings=["redo_time=200ms"])
+    shard = new_shard().up(settings=["redo_time=200ms", "page_check_interval=0s"])  # Or it is mended first.
     marker = b"a row that never changes"
     shard.sql(Payments.TABLE)
     shard.sql("CREATE TABLE notes (note text)")

@@ -41,13 +41,40 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 3}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 4}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
   overwrite(dir, 20, "damage");
   overwrite(dir, kSecondSlot + 20, "damage");
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
+}
+
+// It would change pages and leave the journal of their notes as it is.
+TEST(Control, IsRefusedByAProgramThatKnowsOnlyVersionTwo) {
+  const ScratchDir dir;
+  store_state(dir);
+  const Bytes stored = must(read_file(dir.path() / "control"));
+  EXPECT_TRUE(fails_with(Format{"TIDECTRL", 2, 1}.open(stored), ErrorCode::kUnsupported));
+}
+
+TEST(Control, GrowsWithItsHistory) {
+  constexpr std::uint64_t kTimelines = 100'000;
+  Bytes entries;
+  Encoder out(entries);
+  out.put_varint(kTimelines);
+  for (std::uint64_t number = 1; number <= kTimelines; ++number)
+    out.put_varint(number).put(number).put_varint(number * kMiB);
+  History history = must(History::decode(entries));
+  const ScratchDir dir;
+  for (std::uint64_t number = kTimelines + 1; number < kTimelines + 4; ++number) {
+    history = history.branch({number, number}, Lsn(number * kMiB));
+    must(must(Control::open(dir.path()))->update([&](ControlState& state) { state.history = history; }));
+    EXPECT_TRUE(must(Control::peek(dir.path())).history == history);
+  }
+  overwrite(dir, 2 * kSecondSlot, "damage");
+  must(remove_file(dir.path() / "control.twin"));
+  EXPECT_GE(must(Control::open(dir.path()))->state().history.entries().size(), kTimelines + 2);
 }
 
 TEST(Control, ForgetsNothingIfEitherFileGoesBackInTime) {
@@ -126,7 +153,7 @@ TEST(Control, OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched) {
 
 // The checksum is mended, so that the fields themselves are tried.
 TEST(Control, AnyFieldsGiveAnErrorOrAPossibleState) {
-  constexpr Format kFormat{"TIDECTRL", 2};
+  constexpr Format kFormat{"TIDECTRL", 3};
   const ScratchDir dir;
   must(must(Control::open(dir.path()))->update([](ControlState& state) {
     state.shard_id = "shard";

@@ -160,6 +160,23 @@ TEST(Space, AShortDiskRefusesWritesButStillStartsATimeline) {
   EXPECT_TRUE(eventually([&] { return node.log->admit().has_value(); }));
 }
 
+TEST(Space, AShortStandbyStillTakesTheLogThatEndsAnElection) {
+  LogNode winner;
+  std::mt19937_64 random(10);
+  must(winner.log->start_timeline({1, 11}));
+  winner.write_random(2 * kMiB, random);
+  const Lsn started = must(winner.log->start_timeline({2, 22}));
+  const Bytes records = winner.contents();
+
+  LogNode standby;
+  const ArmedFault short_disk("log.disk_space", disk_full);
+  must(standby.log->adopt(winner.log->history()));
+  must(standby.log->receive(Lsn(), records));
+  EXPECT_EQ(standby.flush(), started);
+  winner.write_random(2 * kMiB, random);
+  EXPECT_TRUE(fails_with(standby.log->receive(started, winner.contents(started)), ErrorCode::kDiskFull));
+}
+
 // Under load this much would take over a quarter of an hour to trickle back.
 Path reopen_with_retired_file(LogNode& node) {
   const Path retired = node.dir.path() / "log/0123456789abcdef.retired";

@@ -1,4 +1,5 @@
 // A disk that gives back a whole page as it was before its last write.
+#include "base/checksum.h"
 #include "runtime/fault.h"
 #include "support/page_load.h"
 
@@ -105,10 +106,50 @@ TEST_F(LostWrite, ThatWasNeverSyncedIsMendedByReplay) {
 TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   node_.close();
   must(remove_file(positions()));
+  must(remove_file(node_.dir.path() / "position-twins.1"));
   restart();
   (void)must(node_.cache->pin(kVictim));
   must(node_.cache->checkpoint());
   put_on_disk(older_);
+  restart();
+  expect_it_is_refused();
+}
+
+TEST_F(LostWrite, IsNoticedThoughAFileOfNotesLostItsWriteToo) {
+  for (const char* name : {"positions.1", "position-twins.1", "position-seals.1"}) {
+    const Bytes older_page = victim_on_disk();
+    const Bytes older_notes = must(read_file(node_.dir.path() / name));
+    change_and_checkpoint();
+    const Bytes page = victim_on_disk();
+    node_.close();
+    put_on_disk(older_page);
+    must(replace_file(node_.dir.path() / name, older_notes));
+    restart();
+    expect_it_is_refused();
+    node_.close();
+    put_on_disk(page);
+    restart();
+  }
+}
+
+TEST_F(LostWrite, IsNotTakenForMendedWhenTheChecksumComesOutRight) {
+  const auto write = [&](std::size_t offset, Bytes message) {
+    message += bytes_of(crc32c(message));
+    const PagePin pin = must(node_.cache->pin(kVictim));
+    const WriteLatch page(pin);
+    Change change(*node_.cache);
+    change.write(page, offset, message);
+    return change.commit();
+  };
+  Bytes older;
+  for (const char* message : {"pay 100 to alice", "pay 999 to bobby"}) {
+    older = victim_on_disk();
+    ASSERT_TRUE(node_.log->saved().wait(write(0, message)));
+    must(node_.cache->checkpoint());
+  }
+  write(100, "another column");
+  node_.close();
+  put_on_disk(older);
   restart();
   expect_it_is_refused();
 }
@@ -124,7 +165,7 @@ TEST_F(LostWrite, PositionsAreSyncedWithThePages) {
   int syncs = 0;
   const ArmedFault count("file.sync", [&]() -> Result<> { return ++syncs, Result<>(); });
   must(files->sync());
-  EXPECT_EQ(syncs, 3);
+  EXPECT_EQ(syncs, 4);
 }
 
 TEST_F(LostWrite, OfANoteHidesNoChange) {

@@ -104,7 +104,7 @@ TEST_F(Vacant, AStaleNoteDoesNotHideALivePage) {
 }
 
 TEST_F(Vacant, HolesOutliveAnyOneFileGoingBackInTime) {
-  for (const char* name : {"positions.1", "position-seals.1", "holes.1"}) {
+  for (const char* name : {"positions.1", "position-seals.1", "position-twins.1"}) {
     const Path file = node_.dir.path() / name;
     const Bytes older = must(read_file(file));
     fill("second");

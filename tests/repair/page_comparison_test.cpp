@@ -92,6 +92,11 @@ TEST_F(PageComparisonTest, ALostWriteIsFound) {
   EXPECT_EQ(findings(), "n2: page 2500 is at 0/5 and lacks the change at 0/A;");
 }
 
+TEST_F(PageComparisonTest, APageOfAnAbandonedTimelineIsLaidOnItsNode) {
+  fix(0, {50, 'z'});
+  EXPECT_EQ(findings(), "n1: page 2500 has a change at 0/32 that most nodes do not;");
+}
+
 TEST_F(PageComparisonTest, ALaggingNodeIsReadAgain) {
   fix(0, {150, 'b'});
   fix(1, {150, 'b'});

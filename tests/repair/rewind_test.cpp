@@ -390,6 +390,47 @@ TEST_F(Rewind, ResyncKeepsTheLogThatItSharesWithTheSource) {
   expect_it_rejoins(next_);
 }
 
+TEST_F(Rewind, ResyncDropsNoLogThatItMerelyFailedToRead) {
+  diverge();
+  must(old_.control->update([](ControlState& state) { state.condition = Condition::kUnusable; }));
+  const Path segment = old_.dir.path() / "log/0000000000000000.log";
+  std::filesystem::rename(segment, old_.dir.path() / "aside");
+  std::filesystem::create_symlink(segment, segment);  // Opening it now fails.
+  EXPECT_TRUE(fails_with(resync(progress_), ErrorCode::kIo));
+  ASSERT_TRUE(old_.log);
+  EXPECT_GT(old_.log->end(), fork_);
+}
+
+TEST_F(Rewind, ResyncListsTheCommitsThatItDiscards) {
+  diverge();
+  must(old_.control->update([](ControlState& state) { state.condition = Condition::kUnusable; }));
+  must(resync(progress_));
+  const Discarded discarded = must(read_discarded(old_.dir.path()));
+  EXPECT_EQ(discarded.fork, fork_);
+  EXPECT_EQ(discarded.unlisted_bytes, 0U);
+  ASSERT_EQ(discarded.commits.size(), 1U);
+  EXPECT_EQ(discarded.commits[0].summary, "a payment");
+}
+
+TEST_F(Rewind, ResyncSaysHowMuchOfWhatItDiscardsItCannotList) {
+  diverge();
+  const Lsn start = old_.log->end();
+  Bytes note;
+  CommitNote{wall_now(), 43, "the last payment"}.encode(note);
+  ASSERT_TRUE(old_.log->flushed().wait(old_.log->append(RecordKind::kCommit, note)));
+  old_.log.reset();
+  must(old_.control->update([&](ControlState& state) {
+    state.condition = Condition::kUnusable;
+    state.log_start = state.redo = state.ceiling = start;
+  }));
+  old_.log = must(Log::open(*old_.control, {}));
+  must(resync(progress_));
+  const Discarded discarded = must(read_discarded(old_.dir.path()));
+  EXPECT_EQ(discarded.unlisted_bytes, start.bytes_since(fork_));
+  ASSERT_EQ(discarded.commits.size(), 1U);
+  EXPECT_EQ(discarded.commits[0].summary, "the last payment");
+}
+
 TEST_F(Rewind, AnInterruptedResyncLeavesASoundNodeSound) {
   diverge();
   must(rewind_from(next_));

@@ -12,7 +12,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 KNOBS = """disk_full failing_sync delay_microseconds bytes_per_second clock_seconds repository_errno
-           repository_hangs repository_elsewhere log_stalls disk_stalls journaling generation""".split()
+           repository_hangs repository_elsewhere log_stalls disk_stalls bad_inode bad_offset
+           journaling generation""".split()
 WRITE, CREATE, RENAME, REMOVE = range(4)
 ENTRY = struct.Struct("4q")
 SECTOR = 512
@@ -55,9 +56,36 @@ class Disk:
         shutil.rmtree(self._journals)
 
     def settle(self) -> None:
-        """All that was written counts as synced. The node must be down."""
+        """All that was written counts as synced, unless its sync failed. The node must be down."""
+        self._empty_cache()
         for file in [*self._journals.glob("*.*"), *self._victims.iterdir()]:
             file.unlink()
+
+    def _empty_cache(self) -> None:
+        if not any(self._journals.glob("unstored-*")):
+            return
+        for folder, _, names in os.walk(self.data):
+            for path in (Path(folder, name) for name in names):
+                with contextlib.suppress(FileNotFoundError):  # Litter comes and goes.
+                    for stored in self._journals.glob(f"unstored-{path.stat().st_ino}-*"):
+                        offset = int(stored.name.split("-")[2])
+                        with path.open("r+b") as file:
+                            room = max(path.stat().st_size - offset, 0)
+                            os.pwrite(file.fileno(), stored.read_bytes()[:room], offset)
+        for stored in self._journals.glob("unstored-*"):
+            stored.unlink()
+
+    def fail_to_store(self, earlier: dict[Path, bytes]) -> None:
+        """What these files have gained is only in the cache, as after failed syncs. The node must be down."""
+        for path, old in earlier.items():
+            for at in range(0, path.stat().st_size, BLOCK):
+                stored = self._journals / f"unstored-{path.stat().st_ino}-{at}"
+                stored.write_bytes(old[at : at + BLOCK].ljust(BLOCK, b"\0"))
+
+    def spoil(self, path: Path, offset: int) -> None:
+        """That block cannot be read until it is written. Reads through io_uring do not notice."""
+        self["bad_offset"] = offset // BLOCK * BLOCK
+        self["bad_inode"] = path.stat().st_ino
 
     def contents(self, pattern: str) -> dict[Path, bytes]:
         found = {}

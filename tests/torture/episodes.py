@@ -16,7 +16,7 @@ NEEDS_NO_REPAIR = (
     "control",
     "control.twin",
     "position-seals.1",
-    "holes.1",
+    "position-twins.1",
     "members-need",
     "shard.json",
     "position-changes.*",

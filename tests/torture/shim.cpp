@@ -4,6 +4,9 @@
 // A journal is named "<inode>.<generation>". A sync starts a new generation, and removes the older
 // ones when it succeeds. Journals outlive the process, as unsynced writes do. Since they decide
 // what survives, the real disk is spared direct I/O and syncs, and many shards can share it.
+//
+// After a failed sync of a cached file, its blocks stay readable though the disk lacks them. A file named
+// "unstored-<inode>-<offset>" then holds what the disk has, until that block is written or leaves the cache.
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -30,6 +33,7 @@
 #include <map>
 #include <mutex>
 #include <ranges>
+#include <set>
 #include <string>
 #include <thread>
 #include <utility>
@@ -47,6 +51,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr useconds_t kSyncMicroseconds = 200;
+constexpr off_t kBlockBytes = 4096;
+constexpr std::string_view kUnstored = "unstored-";
 
 // In the order of disk.KNOBS.
 struct Control {
@@ -60,6 +66,8 @@ struct Control {
   std::atomic<std::int64_t> repository_elsewhere;  // Its path leads to "<path>.decoy".
   std::atomic<std::int64_t> log_stalls;
   std::atomic<std::int64_t> disk_stalls;
+  std::atomic<std::int64_t> bad_inode;  // With the next: a block that cannot be read until it is written.
+  std::atomic<std::int64_t> bad_offset;
   std::atomic<std::int64_t> journaling;
   std::atomic<std::int64_t> generation;
 };
@@ -78,6 +86,8 @@ struct Journal {
   std::mutex mutex;                // Held across an operation and its entry.
   std::vector<std::string> files;  // Oldest first, with the victims that they keep alive.
   std::string current;
+  bool direct = false;
+  std::set<off_t> unstored;  // Blocks.
 };
 
 std::string setting(const char* name) {
@@ -94,6 +104,12 @@ struct State {
     control = static_cast<Control*>(shared);
     for (const std::string& folder : {journals, victims}) {
       for (const fs::path& path : fs::directory_iterator(folder)) {
+        if (const std::string name = path.filename(); name.starts_with(kUnstored)) {
+          char* rest = nullptr;
+          const ino_t inode = std::strtoull(name.c_str() + kUnstored.size(), &rest, 10);
+          by_inode[inode].unstored.insert(std::strtoll(rest + 1, nullptr, 10));
+          continue;
+        }
         by_inode[std::strtoull(path.filename().c_str(), nullptr, 10)].files.push_back(path);
       }
     }
@@ -190,6 +206,28 @@ void forget(const std::vector<std::string>& files) {
   for (const std::string& file : files) REAL(unlink)(file.c_str());
 }
 
+std::string unstored_name(ino_t inode, off_t block) {
+  return state->journals + "/" + std::string(kUnstored) + std::to_string(inode) + "-" + std::to_string(block);
+}
+
+std::string contents_of(const std::string& file) {
+  std::ifstream in(file, std::ios::binary);
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+bool meets_bad_block(int descriptor, off_t offset, std::size_t length) {
+  if (state == nullptr || state->control->bad_inode == 0) return false;
+  const std::int64_t bad = state->control->bad_offset;
+  return length > 0 && offset < bad + kBlockBytes && bad < offset + static_cast<off_t>(length) &&
+         std::cmp_equal(facts_of(descriptor).st_ino, state->control->bad_inode.load());
+}
+
+std::size_t length_of(const iovec* parts, int count) {
+  std::size_t length = 0;
+  for (int part = 0; part < count; ++part) length += parts[part].iov_len;
+  return length;
+}
+
 void slow_down(std::string_view path, std::int64_t bytes) {
   while (state->control->disk_stalls != 0 || (state->control->log_stalls != 0 && path.ends_with(".log"))) {
     usleep(10'000);
@@ -213,12 +251,21 @@ auto change_file(int descriptor, off_t offset, std::size_t length, off_t end, Ch
   if (!is_data(path)) return change();
   slow_down(path, static_cast<std::int64_t>(length));
   if (state->control->disk_full != 0 && end > facts_of(descriptor).st_size) return failure(ENOSPC);
+  if (meets_bad_block(descriptor, offset, length)) state->control->bad_inode = 0;
   if (state->control->journaling == 0) return change();
   const ino_t inode = facts_of(descriptor).st_ino;
   Journal& journal = journal_of(inode);
   const std::lock_guard lock(journal.mutex);
+  // A write makes its whole blocks dirty again.
+  for (auto block = journal.unstored.upper_bound(offset - kBlockBytes);
+       length > 0 && block != journal.unstored.end() && *block < offset + static_cast<off_t>(length);
+       block = journal.unstored.erase(block)) {
+    const std::string stored = contents_of(unstored_name(inode, *block));
+    append(journal, inode, {static_cast<int>(Kind::kWrite), *block, facts_of(descriptor).st_size, 0}, stored);
+    forget({unstored_name(inode, *block)});
+  }
   std::string old(length, '\0');
-  if (pread(descriptor, old.data(), length, offset) < 0) return change();  // Which fails as well.
+  if (REAL(pread)(descriptor, old.data(), length, offset) < 0) return change();  // Which fails as well.
   append(journal, inode, {static_cast<int>(Kind::kWrite), offset, facts_of(descriptor).st_size, 0}, old);
   return change();
 }
@@ -244,11 +291,11 @@ int change_folder(Kind kind, const char* from, const char* to, Change change) {
   return outcome;
 }
 
-// As Linux does after a failed write-back: the data is gone, and the next sync succeeds.
-void drop_unsynced(int descriptor, const std::vector<std::string>& files) {
+// Calls `undo` with the offset of each write and what it replaced, newest first.
+template <class Undo>
+void for_each_unsynced(const std::vector<std::string>& files, Undo undo) {
   for (const std::string& file : files | std::views::reverse) {
-    std::ifstream in(file, std::ios::binary);
-    const std::string text(std::istreambuf_iterator<char>(in), {});
+    const std::string text = contents_of(file);
     std::vector<std::pair<Entry, const char*>> entries;
     for (std::size_t at = 0; at + sizeof(Entry) <= text.size();) {
       Entry entry{};
@@ -256,9 +303,45 @@ void drop_unsynced(int descriptor, const std::vector<std::string>& files) {
       at += sizeof entry + entry.length;
       if (at <= text.size()) entries.emplace_back(entry, &text[at - entry.length]);
     }
-    for (const auto& [entry, bytes] : entries | std::views::reverse) {
-      REAL(pwrite)(descriptor, bytes, entry.length, entry.offset);
+    for (const auto& [entry, bytes] : entries | std::views::reverse)
+      undo(entry.offset, std::string_view(bytes, entry.length));
+  }
+}
+
+// As Linux does after a failed write-back: the disk lacks the data, the cache keeps it as clean, and the next
+// sync succeeds.
+void drop_unsynced(int descriptor, Journal& journal, const std::vector<std::string>& files) {
+  if (journal.direct) {
+    return for_each_unsynced(files, [&](off_t offset, std::string_view old) {
+      REAL(pwrite)(descriptor, old.data(), old.size(), offset);
+    });
+  }
+  std::map<off_t, std::string> blocks;
+  for_each_unsynced(files, [&](off_t offset, std::string_view old) {
+    while (!old.empty()) {
+      const auto [block, is_new] = blocks.try_emplace(offset / kBlockBytes * kBlockBytes, kBlockBytes, '\0');
+      if (is_new) REAL(pread)(descriptor, block->second.data(), kBlockBytes, block->first);
+      const off_t skipped = offset - block->first;
+      const std::size_t copied = old.copy(&block->second[skipped], kBlockBytes - skipped);
+      old.remove_prefix(copied);
+      offset += static_cast<off_t>(copied);
     }
+  });
+  for (const auto& [offset, stored] : blocks) {
+    std::ofstream(unstored_name(facts_of(descriptor).st_ino, offset), std::ios::binary) << stored;
+    journal.unstored.insert(offset);
+  }
+}
+
+void empty_cache(int descriptor) {
+  const struct stat facts = facts_of(descriptor);
+  Journal& journal = journal_of(facts.st_ino);
+  const std::lock_guard lock(journal.mutex);
+  for (const off_t block : std::exchange(journal.unstored, {})) {
+    const std::string name = unstored_name(facts.st_ino, block);
+    const std::string stored = contents_of(name).substr(0, std::max<off_t>(facts.st_size - block, 0));
+    REAL(pwrite)(descriptor, stored.data(), stored.size(), block);
+    forget({name});
   }
 }
 
@@ -274,7 +357,7 @@ int sync_file(int descriptor, int (*real)(int)) {
   const bool fails = state->control->failing_sync > 0 && --state->control->failing_sync == 0;
   if (fails && S_ISDIR(facts.st_mode)) return failure(EIO);
   if (fails) {
-    drop_unsynced(descriptor, covered);
+    drop_unsynced(descriptor, journal, covered);
   } else {
     lock.unlock();
     slow_down(path, 0);
@@ -293,6 +376,8 @@ void forget_inode(ino_t inode) {
   const std::lock_guard lock(journal.mutex);
   forget(std::exchange(journal.files, {}));
   journal.current.clear();
+  journal.direct = false;
+  for (const off_t block : std::exchange(journal.unstored, {})) forget({unstored_name(inode, block)});
 }
 
 template <class Create>
@@ -338,6 +423,11 @@ int fcntl(int descriptor, int command, ...) {
   va_start(rest, command);
   long argument = va_arg(rest, long);
   va_end(rest);
+  if (command == F_SETFL && (argument & O_DIRECT) != 0 && state != nullptr) {
+    Journal& journal = journal_of(facts_of(descriptor).st_ino);
+    const std::lock_guard lock(journal.mutex);
+    journal.direct = true;
+  }
   if (command == F_SETFL) argument &= ~O_DIRECT;
   return REAL(fcntl)(descriptor, command, argument);
 }
@@ -360,14 +450,29 @@ int unlink(const char* path) {
   return change_folder(Kind::kRemove, "", path, [&] { return REAL(unlink)(Mounted(path).path()); });
 }
 
+ssize_t pread(int descriptor, void* bytes, size_t length, off_t offset) {
+  return meets_bad_block(descriptor, offset, length) ? failure(EIO)
+                                                     : REAL(pread)(descriptor, bytes, length, offset);
+}
+
+ssize_t preadv(int descriptor, const iovec* parts, int count, off_t offset) {
+  if (meets_bad_block(descriptor, offset, length_of(parts, count))) return failure(EIO);
+  return REAL(preadv)(descriptor, parts, count, offset);
+}
+
+int posix_fadvise(int descriptor, off_t offset, off_t length, int advice) {
+  if (advice == POSIX_FADV_DONTNEED && state != nullptr && is_data(path_of(descriptor)))
+    empty_cache(descriptor);
+  return REAL(posix_fadvise)(descriptor, offset, length, advice);
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t offset) {
   return change_file(descriptor, offset, length, offset + static_cast<off_t>(length),
                      [&] { return REAL(pwrite)(descriptor, bytes, length, offset); });
 }
 
 ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
-  std::size_t length = 0;
-  for (int part = 0; part < count; ++part) length += parts[part].iov_len;
+  const std::size_t length = length_of(parts, count);
   return change_file(descriptor, offset, length, offset + static_cast<off_t>(length),
                      [&] { return REAL(pwritev)(descriptor, parts, count, offset); });
 }

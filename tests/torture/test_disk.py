@@ -1,6 +1,7 @@
 """The simulated disk loses what a real one may lose, and nothing else."""
 
 import errno
+import fcntl
 import random
 import subprocess
 import sys
@@ -69,13 +70,33 @@ def test_a_later_process_can_sync_what_an_earlier_one_left(disk):
     assert contents(disk) == {"a": b"a", "b": b""}
 
 
-def test_failed_sync_drops_the_data_though_a_retry_succeeds(disk):
+def fail_a_sync(disk, first="pass"):
     run(disk, "durable('a', b'old')")
     disk["failing_sync"] = 1
-    assert not run(
-        disk, "f = create('a'); write(f, b'new'); assert [c.fdatasync(f), c.fdatasync(f)] == [-1, 0]"
-    )
+    script = f"f = create('a'); {first}; write(f, b'new'); assert [c.fdatasync(f), c.fdatasync(f)] == [-1, 0]"
+    assert not run(disk, script)
+
+
+def test_failed_sync_of_a_direct_file_drops_the_data_though_a_retry_succeeds(disk):
+    fail_a_sync(disk, f"c.fcntl(f, {fcntl.F_SETFL}, os.O_DIRECT)")
     assert contents(disk) == {"a": b"old"}
+
+
+@pytest.mark.parametrize(
+    "then, left",
+    [
+        ("c.fdatasync(f)", b"old"),
+        ("write(f, b'N')", b"old"),
+        ("write(f, b'N'); c.fdatasync(f)", b"New"),
+        ("c.posix_fadvise(f, 0, 0, os.POSIX_FADV_DONTNEED); write(f, b'N'); c.fdatasync(f)", b"Nld"),
+    ],
+)
+def test_failed_sync_of_a_cached_file_leaves_the_data_in_the_cache_alone(disk, then, left):
+    fail_a_sync(disk)
+    assert contents(disk) == {"a": b"new"}
+    assert not run(disk, f"f = create('a'); {then}")
+    disk.lose_power(random.Random(1), ("drop",))
+    assert contents(disk) == {"a": left}
 
 
 def test_full_disk_refuses_only_growth(disk):

@@ -85,6 +85,7 @@ Result<Json> discarded(Node& node, const Json& /*given*/, Stop /*stop*/) {
   return Json{{"fork_lsn", report.fork.to_string()},
               {"timeline", report.timeline.number},
               {"log_bytes", report.log_bytes},
+              {"unlisted_log_bytes", report.unlisted_bytes},
               {"transactions", transactions}};
 }
 

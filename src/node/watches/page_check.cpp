@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "node/duties/mending.h"
+#include "pages/parts.h"
 #include "repair/damaged_pages.h"
 #include "repair/page_comparison.h"
 
@@ -14,6 +15,7 @@ namespace {
 constexpr std::uint64_t kStepPages = 1024;
 constexpr std::size_t kMostFindings = 16;
 constexpr Duration kLongestGap = 1min;
+constexpr Duration kSuspectGap = 2s;
 
 // The primary first, since it wins a tie. A member that does not serve is left out.
 Result<PageComparison> compare_with(Links& links, std::size_t most_peers, PageRange range,
@@ -67,14 +69,31 @@ void PageCheck::describe(NodeStatus& status) const {
   if (!findings_.empty()) status.page_trouble = findings_.begin()->second;
 }
 
+// Meanwhile it follows up damage that another reader of the files has met, such as `tideline compare`.
+bool PageCheck::rest(Duration time, const std::stop_token& stop) {
+  for (const Instant until = now() + time; sleep_for(std::min(until - now(), kSuspectGap), stop);) {
+    std::optional<PageId> suspect;
+    if (const auto instance = service_.serving.borrow())
+      suspect = instance->cache().parts().loader.take_suspect();
+    if (suspect) {
+      const PageId first{number_of(*suspect) / kStepPages * kStepPages};
+      std::unique_lock lock(mutex_);
+      const bool known = findings_.contains(first);
+      lock.unlock();
+      if (!known) (void)check({first, kStepPages}, stop);
+    }
+    if (now() >= until) return true;
+  }
+  return false;
+}
+
 void PageCheck::run(const std::stop_token& stop) {
   const Duration interval = config_.page_check_interval;
   if (interval == 0s) return;
   std::uint64_t steps = 1;
   std::optional<std::uint64_t> step;
   Instant next_recheck;
-  for (Instant due = now();
-       sleep_for(std::min(interval / static_cast<std::int64_t>(steps), kLongestGap), stop);) {
+  for (Instant due = now(); rest(std::min(interval / static_cast<std::int64_t>(steps), kLongestGap), stop);) {
     if (!standing_.view().serving()) continue;
     steps = storage_.control().state().page_count / kStepPages + 1;
     if (now() >= next_recheck) {

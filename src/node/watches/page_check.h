@@ -20,6 +20,7 @@ class PageCheck {
 
  private:
   void run(const std::stop_token& stop);
+  bool rest(Duration time, const std::stop_token& stop);  // False once stopped.
   Result<> check(PageRange range, const std::stop_token& stop);
 
   const Config& config_;

@@ -13,8 +13,7 @@ constexpr Duration kLongestCutOff = 30s;
 Result<> check_files(const Path& data_dir) {
   TRY(check_read_and_write(data_dir));
   for (const std::string& name : list_directory(data_dir).value_or(std::vector<std::string>())) {
-    const bool is_notes = name.starts_with("position") || name == "holes.1";
-    if (is_notes || name == "control" || name == "control.twin" || name == "lock")
+    if (name.starts_with("position") || name == "control" || name == "control.twin" || name == "lock")
       TRY(check_read_and_write(data_dir / name));
   }
   for (const char* folder : {"log", "pages", "patches", "temporary", "discarded"}) {

@@ -1,0 +1,91 @@
+"""Nodes on small file systems of their own. Mounting those takes root."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+import psycopg
+import pytest
+from harness import connect, eventually, require_tool
+
+MIB = 1 << 20
+TABLE = "CREATE TABLE hot (id int PRIMARY KEY, note text); INSERT INTO hot SELECT generate_series(1, 1000)"
+CHURN = "UPDATE hot SET note = repeat(md5(random()::text), 30)"
+
+
+@pytest.fixture
+def mount(folder):
+    """Set up before the shard, so that it is torn down after that."""
+    points = []
+
+    def make(point, *words):
+        point.mkdir(parents=True)
+        if subprocess.run(["mount", *words, point], capture_output=True).returncode != 0:
+            pytest.skip("this user cannot mount such a file system")
+        points.append(point)
+        return point
+
+    yield make
+    for point in points:
+        subprocess.run(["umount", "--lazy", point], check=True)
+
+
+def in_memory(mib):
+    return "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs"
+
+
+def fill(disk, leaving_mib=0):
+    with open(disk / "other", "ab", buffering=0) as file, contextlib.suppress(OSError):
+        while not leaving_mib or shutil.disk_usage(disk).free > leaving_mib * MIB:
+            file.write(bytes(MIB // 4))
+        os.fsync(file.fileno())
+
+
+def takes(shard, statement):
+    try:
+        shard.sql(statement)
+    except psycopg.errors.DiskFull:
+        return False
+    return True
+
+
+def test_a_log_on_its_own_disk_has_a_reserve(mount, folder, new_shard):
+    disk = mount(folder / "data/log", *in_memory(128))
+    shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={folder}/data"])
+    shard.sql(TABLE)
+    fill(disk, leaving_mib=4)
+    eventually("it says so", lambda: shard.node("n1")["refusing_writes"], patience_s=30)
+    assert not takes(shard, CHURN)
+    (disk / "other").unlink()
+    eventually("writes resume", lambda: takes(shard, CHURN))
+
+
+def test_temporary_files_leave_the_reserve(mount, folder, new_shard):
+    disk = mount(folder / "disk", *in_memory(256))
+    shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data", "query_memory=64MiB"])
+    shard.sql(TABLE)
+    fill(disk, leaving_mib=100)
+    sort = "SELECT repeat(md5(id::text), 30) FROM generate_series(1, 30000) id ORDER BY 1"
+    with connect(shard.conninfo()) as session:
+        least = 100 * MIB
+        with pytest.raises(psycopg.errors.DiskFull):
+            for cursor in range(100):
+                session.execute(f"DECLARE c{cursor} CURSOR FOR {sort}; FETCH 1 FROM c{cursor}")
+                least = min(least, shutil.disk_usage(disk).free)
+    assert least > 256 * MIB // 8
+
+
+def test_a_node_stays_up_on_a_full_btrfs_disk(mount, folder, new_shard):
+    image = folder / "image"
+    with image.open("w") as file:
+        file.truncate(400 * MIB)
+    subprocess.run([require_tool("mkfs.btrfs"), "-q", image], check=True, capture_output=True)
+    disk = mount(folder / "disk", "-o", "loop", image)
+    shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data"])
+    shard.sql(TABLE)
+    shard.kill("n1")
+    fill(disk)
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    assert shard.sql("SELECT count(*) FROM hot") == [(1000,)]
