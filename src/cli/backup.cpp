@@ -34,21 +34,7 @@ struct BackupFlags {
   std::string work_dir;
 };
 
-Json json_of(const BackupInfo& backup) {
-  const bool complete = backup.state == BackupState::kComplete;
-  return {{"id", backup.id},
-          {"state", name_of(backup.state)},
-          {"start_lsn", backup.start ? Json(backup.start->to_string()) : Json()},
-          {"end_lsn", complete ? Json(backup.end.to_string()) : Json()},
-          {"started_at", format_time(backup.started_at)},
-          {"ended_at", backup.ended_at ? Json(format_time(*backup.ended_at)) : Json()},
-          {"bytes", backup.bytes},
-          {"bytes_read", backup.bytes_read},
-          {"kind", backup.parent.empty() ? "full" : "incremental"},
-          {"parent", backup.parent.empty() ? Json() : Json(backup.parent)},
-          {"timeline", backup.timeline.number},
-          {"failure", backup.failure.empty() ? Json() : Json(backup.failure)}};
-}
+Json json_of(const BackupInfo& backup) { return Json::parse(repo::entry_of(backup)); }
 
 Json json_of(const std::vector<BackupInfo>& backups) {
   Json all = Json::array();
@@ -97,20 +83,24 @@ Result<> create(const BackupFlags& flags) {
   repo::BackupRequest request = flags.request;
   request.id = repo::new_backup_id();
   const Instant began = now();
-  TRY(drive_backup(link, request, flags.from));
-
-  // The repository may be out of this machine's reach; the node's word is enough.
-  const std::vector<BackupInfo> backups = backups_in(link.config()).value_or(std::vector<BackupInfo>());
-  const auto made = std::ranges::find(backups, request.id, &BackupInfo::id);
+  std::string entry = TRY(drive_backup(link, request, flags.from));
+  if (entry.empty()) {
+    const std::vector<BackupInfo> backups = backups_in(link.config()).value_or(std::vector<BackupInfo>());
+    const auto listed = std::ranges::find(backups, request.id, &BackupInfo::id);
+    if (listed != backups.end()) entry = repo::entry_of(*listed);
+  }
+  // Only a node of 0.3.0 gives none, and the repository may be out of this machine's reach.
+  const Json made = entry.empty() ? Json{{"id", request.id}, {"state", "complete"}} : Json::parse(entry);
   if (flags.json) {
-    print_json(made != backups.end() ? json_of(*made) : Json{{"id", request.id}, {"state", "complete"}});
+    print_json(made);
     return {};
   }
   fmt::print("Backup {} is complete, after {}.\n", request.id, format_duration(now() - began));
-  if (made == backups.end()) return {};
+  if (entry.empty()) return {};
   fmt::print("It is {}: {} read, {} stored. It restores to any point from {} on.\n",
-             made->parent.empty() ? "a full one" : "built on " + made->parent, format_size(made->bytes_read),
-             format_size(made->bytes), made->end);
+             made.at("parent").is_null() ? "a full one" : "built on " + made.at("parent").get<std::string>(),
+             format_size(made.at("bytes_read")), format_size(made.at("bytes")),
+             made.at("end_lsn").get<std::string>());
   return {};
 }
 

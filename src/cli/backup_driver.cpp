@@ -31,12 +31,12 @@ class BackupDriver {
  public:
   BackupDriver(const ShardLink& link, const repo::BackupRequest& request) : link_(link), request_(request) {}
 
-  Result<> run(Member node) {
+  Result<std::string> run(Member node) {
     TRY(start_on(node));
     while (true) {
       const auto ended = follow(node);
       line_.clear();
-      if (ended && ended->phase == Phase::kComplete) return {};
+      if (ended && ended->phase == Phase::kComplete) return ended->entry;
       if (ended && ended->phase == Phase::kFailed) {
         return fail(ErrorCode::kUnavailable, "backup {} failed: {}", request_.id, ended->failure);
       }
@@ -110,7 +110,7 @@ class BackupDriver {
   std::size_t turn_ = 0;
 };
 
-// The nodes of a local shard share one machine, and only the primary can hurry the archive along.
+// The nodes of a local shard share one machine.
 Result<const NodeView*> default_source(const ShardLink& link, const Survey& survey) {
   const NodeView* primary = TRY(survey.require_primary());
   if (link.local() || !survey.record) return primary;
@@ -138,8 +138,8 @@ Result<Names> cancel_backups(const ShardLink& link, const std::string& id) {
               id.empty() ? "a backup" : "that backup");
 }
 
-Result<> drive_backup(const ShardLink& link, repo::BackupRequest request,
-                      const std::vector<std::string>& from) {
+Result<std::string> drive_backup(const ShardLink& link, repo::BackupRequest request,
+                                 const std::vector<std::string>& from) {
   const Survey survey = link.survey();
   const NodeView* node =
       TRY(from.empty() ? default_source(link, survey) : survey.require_answering(from.front()));
@@ -150,7 +150,7 @@ Result<> drive_backup(const ShardLink& link, repo::BackupRequest request,
     request.helpers.push_back(TRY(survey.require_answering(helper))->member.name);
   if (from.empty() && !link.local() && survey.record)
     request.helpers = backup_helpers(*survey.record, node->member.name);
-  // Only the primary knows how much is saved.
+  // The node asks for this again, with proof, unless it or the primary is of 0.3.0.
   request.at_least = TRY(survey.require_primary())->position("saved_lsn");
   return BackupDriver(link, request).run(node->member);
 }

@@ -8,8 +8,9 @@ namespace tideline::cli {
 // Has a node take the backup, with a progress line, and has another carry it on if that one is lost.
 // `from` names the first node; empty means the one that disturbs commits least. Succeeds only once the backup
 // is complete.
-[[nodiscard]] Result<> drive_backup(const ShardLink& link, repo::BackupRequest request,
-                                    const std::vector<std::string>& from);
+// Gives BackupProgress::entry.
+[[nodiscard]] Result<std::string> drive_backup(const ShardLink& link, repo::BackupRequest request,
+                                               const std::vector<std::string>& from);
 
 // Ends the running backup `id`, or all if that is empty, and gives their ids.
 [[nodiscard]] Result<Names> cancel_backups(const ShardLink& link, const std::string& id);

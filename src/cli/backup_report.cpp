@@ -66,6 +66,7 @@ Result<> list_points(const Flags& flags) {
   Json points = Json::array();
   Table table({"NAME", "POSITION", "LAST COMMIT BEFORE", ""});
   const auto add = [&](repo::LogSearch& history, Lsn fork, const std::string& timeline) -> Result<> {
+    TRY(history.find_lost_landmarks(std::numeric_limits<std::size_t>::max()));
     for (const auto& [position, name] : TRY(history.restore_points())) {
       if (position <= fork) continue;
       const auto commit = TRY(history.last_commit(position, Lsn::max()));

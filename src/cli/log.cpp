@@ -50,15 +50,23 @@ class Describer {
 
   [[nodiscard]] bool knows_names() const { return link_.has_value(); }
 
+  // The shard has given these numbers anew since it gave their history up.
+  void distrust(const std::set<std::uint32_t>& serials) {
+    for (const std::uint32_t serial : serials) tables_.try_emplace(serial);
+    distrusted_ = serials;
+  }
+
   // The first writes with their keys, then each other table and action.
   Result<Json> writes_of(const CommitSummary& summary) {
     Json writes = Json::array();
-    if (link_ && !summary.writes.empty()) writes = TRY(ask(summary.writes));
-    for (const Write& write : link_ ? summary.later_kinds : all_of(summary)) {
+    std::vector<Write> named = summary.writes;
+    std::erase_if(named, [&](const Write& write) { return distrusted_.contains(write.tree_serial); });
+    if (link_ && !named.empty()) writes = TRY(ask(named));
+    for (const Write& write : all_of(summary)) {
       const auto same_kind = [&](const Write& first) {
         return first.tree_serial == write.tree_serial && first.operation == write.operation;
       };
-      if (link_ && std::ranges::any_of(summary.writes, same_kind)) continue;
+      if (link_ && std::ranges::any_of(named, same_kind)) continue;
       const std::optional<std::string> table = TRY(table_of(write));
       if (link_ && (write.operation == Operation::kCreateTree || table == "" ||
                     (write.operation == Operation::kDropTree && write.key.empty()))) {
@@ -127,7 +135,29 @@ class Describer {
   std::optional<ShardLink> link_;
   Member member_;
   std::map<std::uint32_t, std::optional<std::string>> tables_;
+  std::set<std::uint32_t> distrusted_;
 };
+
+// The trees that were made in `log` after it parted from the present history.
+Result<std::set<std::uint32_t>> trees_given_up(repo::Repository& repository, repo::LogSearch& log) {
+  const Lsn fork =
+      log.history().fork_from(TRY(repo::ArchiveIndex::open_timeline(repository, 0, {})).history());
+  std::set<std::uint32_t> serials;
+  if (fork >= log.end()) return serials;
+  const auto note_trees = [&](const repo::ArchivedCommit& commit) -> Result<bool> {
+    const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
+    for (const auto* writes : {&summary.writes, &summary.later_kinds}) {
+      for (const Write& write : *writes) {
+        if (write.operation == Operation::kCreateTree) serials.insert(write.tree_serial);
+      }
+    }
+    return false;
+  };
+  TRY(repo::list_commits(repository, log,
+                         {.from = fork, .limit = 1, .wanted = note_trees, .on_progress = [](auto, auto) {}},
+                         {}));
+  return serials;
+}
 
 // Such as "delete orders (id)=(7) ...; insert audit".
 std::string in_brief(const Json& commit) {
@@ -186,6 +216,8 @@ Result<> list_log(const LogFlags& flags) {
   repo::LogSearch log = TRY(repo::LogSearch::open(*repository, TRY(parse_timeline(flags.timeline)), {}));
   Describer describer(flags.repo);
   if (!describer.knows_names()) note("No node of the shard serves, so tables are shown by number, as #N.");
+  if (describer.knows_names() && !flags.timeline.empty())
+    describer.distrust(TRY(trees_given_up(*repository, log)));
 
   std::set<Lsn> uncertain;
   std::vector<repo::Gap> gaps;

@@ -178,9 +178,10 @@ std::string draw_status(const Json& report) {
     const auto bound = [&](const std::string& side) {
       const std::string position = text_of(range.at(side + "_lsn"));
       const Json& time = range.at(side + "_time");
-      return time.is_null()
-                 ? position
-                 : fmt::format("{}Z ({})", text_of(time).substr(0, text_of(time).find('.')), position);
+      if (time.is_null()) return position;
+      // Cutting off the fraction would put the first time outside the range.
+      if (side == "from") return fmt::format("{} ({})", text_of(time), position);
+      return fmt::format("{}Z ({})", text_of(time).substr(0, text_of(time).find('.')), position);
     };
     out += labelled("Restorable", fmt::format("from {} to {}", bound("from"), bound("to")));
   }

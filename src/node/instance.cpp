@@ -88,7 +88,9 @@ void Instance::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repo
   };
   source.takes_commits = [this] { return promoted(); };
   source.free_pages = Space::free_pages;
-  backups_ = repo::BackupRunner::create(repository, std::move(source), {});
+  backups_ = repo::BackupRunner::create(
+      repository, std::move(source),
+      {.archive_patience = repo::BackupOptions().archive_patience + config_.archive_interval});
 }
 
 Result<> Instance::promote(LogSender& sender, const std::string& shard_id) {

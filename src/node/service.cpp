@@ -28,13 +28,18 @@ Result<> Service::open_instance() {
 
 void Service::serve_copies() {
   const auto hurry_archive = [this](const std::stop_token& stop) {
-    const auto leading = leader.borrow();
-    if (leading) (void)leading->drain_archive(now() + 5s, EitherStop(stop, leading.recalled()).token());
+    (void)ask_primary(*this, links_, Request::kHurryArchive, stop);
+  };
+  const auto confirmed_saved = [this](const std::stop_token& stop) -> Result<Lsn> {
+    const Result<Bytes> reply = ask_primary(*this, links_, Request::kConfirmSaved, stop);
+    if (!reply && reply.error().code == ErrorCode::kUnsupported) return Lsn();  // It is of 0.3.0.
+    return Decoder(TRY(reply)).get<Lsn>();
   };
   instance_->serve_copies(*links_.peer_server, links_.repository,
                           {.hurry_archive = hurry_archive,
                            .leftover = leftover_for_backups(standing_, *links_.others),
-                           .ask_helper = std::bind_front(ask_for_help, std::ref(links_))});
+                           .ask_helper = std::bind_front(ask_for_help, std::ref(links_)),
+                           .confirmed_saved = confirmed_saved});
 }
 
 void Service::let_clients_in(NodeState state, std::string reason) {

@@ -79,6 +79,7 @@ struct NodeStatus {
   std::optional<Rejoin> last_rejoin;
   std::optional<WorkProgress> copy;            // A running rewind or resync.
   std::optional<repo::Inspection> repository;  // On the primary: its last look that succeeded.
+  std::string expiry_error;                    // Why the last scheduled expiry failed, if it did.
   std::string repository_error;                // Why the last look failed, if it did.
   PageStatistics pages{};
   std::uint64_t sessions = 0;

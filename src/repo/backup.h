@@ -44,6 +44,7 @@ struct BackupProgress {
   std::uint64_t bytes_total = 0;
   std::uint64_t bytes_done = 0;
   std::string failure;
+  std::string entry;  // Once it is complete: entry_of() it. Nodes of 0.3.0 leave it empty.
 
   [[nodiscard]] bool finished() const { return phase >= Phase::kComplete; }
   [[nodiscard]] std::string to_json() const;
@@ -52,12 +53,15 @@ struct BackupProgress {
 
 [[nodiscard]] std::string_view name_of(BackupProgress::Phase phase);
 
+// As `backup list --json` shows it.
+[[nodiscard]] std::string entry_of(const BackupInfo& backup);
+
 // What a backup needs of a node.
 struct BackupSource {
   PageSource* pages = nullptr;
   // PageCache::checkpoint().
   std::function<Result<>(Duration spread, const std::stop_token&)> checkpoint;
-  // Optional: Archiver::drain(), where the node has an archiver.
+  // Optional: Archiver::drain(), on whichever node archives.
   std::function<void(const std::stop_token&)> hurry_archive;
   // Optional: whether the node is the primary. While it is, the backup gives way to commits.
   std::function<bool()> takes_commits;
@@ -67,6 +71,8 @@ struct BackupSource {
   std::function<Result<FreePages>(PageSource&, std::uint64_t page_count)> free_pages;
   // Optional: calls BackupRunner::help() on that node.
   std::function<Result<Bytes>(const std::string& node, ByteView share, const std::stop_token&)> ask_helper;
+  // Optional: how much is saved, from a primary that has then been confirmed in its role.
+  std::function<Result<Lsn>(const std::stop_token&)> confirmed_saved;
 };
 
 // A serving node's backups, each on threads of its own. Thread-safe. Destroy it before the source:

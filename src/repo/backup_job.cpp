@@ -55,10 +55,11 @@ void BackupJob::cancel() {
   ending_.request_stop();
 }
 
-void BackupJob::enter(Phase phase, std::string failure) {
+void BackupJob::enter(Phase phase, std::string failure, std::string entry) {
   const std::lock_guard lock(mutex_);
   progress_.phase = phase;
   progress_.failure = std::move(failure);
+  progress_.entry = std::move(entry);
   changed_.notify_all();
 }
 
@@ -87,7 +88,7 @@ void BackupJob::run(const std::stop_token& shutdown) {
     (void)folder.remove_leases();
     report_info("backup.complete", "backup {} is complete, from {} to {}", request_.id,
                 outcome->plan.start.position, outcome->end.position);
-    enter(Phase::kComplete);
+    enter(Phase::kComplete, {}, entry_of(info_of(request_.id, *outcome)));
   } else {
     report_warning("backup.failed", "backup {} failed: {}", request_.id, outcome->failure);
     enter(Phase::kFailed, outcome->failure);
@@ -141,6 +142,8 @@ Result<BackupPlan> BackupJob::begin() {
 }
 
 Result<BackupPlan> BackupJob::make_plan() {
+  Lsn at_least = request_.at_least;
+  if (source_.confirmed_saved) at_least = std::max(at_least, TRY(source_.confirmed_saved(stop_)));
   const std::vector<BackupInfo> backups = TRY(list_backups(*patient_, stop_));
   History archived = TRY(ArchiveIndex::open_timeline(*patient_, 0, stop_)).history();
   // The archive's history may be newer than a lagging standby's, or else be a copy's.
@@ -149,7 +152,6 @@ Result<BackupPlan> BackupJob::make_plan() {
     archived = own.history;
   }
   const BackupInfo* newest = nullptr;
-  Lsn at_least = request_.at_least;
   for (const BackupInfo& backup : backups) {
     if (!backup.restorable_on(archived)) continue;
     newest = &backup;

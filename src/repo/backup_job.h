@@ -36,7 +36,7 @@ class BackupJob {
   Result<> await_archive(const History& history, Lsn from, Lsn to);
   Result<> renew_lease(const std::stop_token& stop);
   void keep_lease(const std::stop_token& stop);
-  void enter(Phase phase, std::string failure = {});
+  void enter(Phase phase, std::string failure = {}, std::string entry = {});
 
   const std::shared_ptr<Repository> repository_;
   const std::shared_ptr<Repository> patient_;  // The same. Once the backup has begun, it waits out an outage.

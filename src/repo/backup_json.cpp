@@ -28,6 +28,24 @@ std::string dump(const json& value) { return value.dump(-1, ' ', false, json::er
 
 std::string_view name_of(BackupProgress::Phase phase) { return kPhaseNames.at(std::to_underlying(phase)); }
 
+std::string entry_of(const BackupInfo& backup) {
+  using Json = nlohmann::ordered_json;
+  const bool complete = backup.state == BackupState::kComplete;
+  const Json entry = {{"id", backup.id},
+                      {"state", name_of(backup.state)},
+                      {"start_lsn", backup.start ? Json(backup.start->to_string()) : Json()},
+                      {"end_lsn", complete ? Json(backup.end.to_string()) : Json()},
+                      {"started_at", format_time(backup.started_at)},
+                      {"ended_at", backup.ended_at ? Json(format_time(*backup.ended_at)) : Json()},
+                      {"bytes", backup.bytes},
+                      {"bytes_read", backup.bytes_read},
+                      {"kind", backup.parent.empty() ? "full" : "incremental"},
+                      {"parent", backup.parent.empty() ? Json() : Json(backup.parent)},
+                      {"timeline", backup.timeline.number},
+                      {"failure", backup.failure.empty() ? Json() : Json(backup.failure)}};
+  return entry.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
 std::string BackupRequest::to_json() const {
   return dump({{"id", id},
                {"incremental", incremental},
@@ -59,7 +77,8 @@ std::string BackupProgress::to_json() const {
   return dump({{"phase", name_of(phase)},
                {"bytes_total", bytes_total},
                {"bytes_done", bytes_done},
-               {"failure", failure}});
+               {"failure", failure},
+               {"entry", entry}});
 }
 
 Result<BackupProgress> BackupProgress::from_json(std::string_view text) {
@@ -71,6 +90,7 @@ Result<BackupProgress> BackupProgress::from_json(std::string_view text) {
     progress.bytes_total = in.at("bytes_total");
     progress.bytes_done = in.at("bytes_done");
     progress.failure = in.at("failure");
+    progress.entry = in.value("entry", "");
     return progress;
   });
 }

@@ -31,19 +31,12 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
   const std::optional<LeaseName>& lease = contents.lease;
   const auto outcome = folder.outcome();
   if (outcome && *outcome && (*outcome)->complete()) {
-    const Outcome& manifest = **outcome;
-    apply_plan(manifest.plan, info);
+    apply_plan((*outcome)->plan, info);
     // A run that slept through its own expiry may have written a manifest afterwards.
     if (!contents.has_plan && !TRY(folder.plan())) {
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kPlan));
     }
-    info.state = BackupState::kComplete;
-    info.exact = manifest.exact();
-    info.end = manifest.end.position;
-    info.timeline = manifest.end.timeline;
-    info.ended_at = manifest.ended_at;
-    info.bytes = manifest.stored_bytes;
-    info.bytes_read = manifest.bytes_read;
+    info = info_of(info.id, **outcome);
     return true;
   }
 
@@ -74,6 +67,18 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
 }
 
 }  // namespace
+
+BackupInfo info_of(std::string id, const Outcome& manifest) {
+  BackupInfo info{.id = std::move(id), .state = BackupState::kComplete};
+  apply_plan(manifest.plan, info);
+  info.exact = manifest.exact();
+  info.end = manifest.end.position;
+  info.timeline = manifest.end.timeline;
+  info.ended_at = manifest.ended_at;
+  info.bytes = manifest.stored_bytes;
+  info.bytes_read = manifest.bytes_read;
+  return info;
+}
 
 std::string_view name_of(BackupState state) {
   switch (state) {

@@ -41,6 +41,9 @@ struct BackupInfo {
   }
 };
 
+struct Outcome;
+[[nodiscard]] BackupInfo info_of(std::string id, const Outcome& manifest);
+
 // Oldest first: in log order within a history, and those that were given up before their successors.
 [[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
                                                            const std::stop_token& stop);

@@ -112,6 +112,9 @@ std::pair<std::optional<WallTime>, std::optional<WallTime>> Inspection::times_of
     if (!backup.restorable_on(overview.history)) continue;
     if (backup.end == range.from && from == WallTime()) from = backup.ended_at.value_or(from);
   }
+  // A backup's end was timed by whichever node took it, and a restore goes by the log.
+  if (const auto logged = logged_by.find(range.from); logged != logged_by.end())
+    from = logged->second == WallTime() ? WallTime() : std::max(from, logged->second);
   const auto known = [](WallTime time) { return time == WallTime() ? std::nullopt : std::optional(time); };
   return {known(to == WallTime() ? from : std::min(from, to)), known(to)};
 }
@@ -140,7 +143,22 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
   if (stop.stop_requested() || !ended.stop_requested()) TRY(patrolled);
   // Expiry marks what it is about to take.
   if (!found_.losses.empty() && found_.losses != before) TRY(survey(repository, stop));
+  TRY(time_ranges(repository, stop));
   return found_;
+}
+
+Result<> Inspector::time_ranges(Repository& repository, const std::stop_token& stop) {
+  std::map<Lsn, WallTime> times;
+  for (const Inspection::Range& range : found_.restorable()) {
+    if (range.from == Lsn()) continue;
+    const auto known = found_.logged_by.find(range.from);
+    times[range.from] =
+        known != found_.logged_by.end() && known->second != WallTime()
+            ? known->second
+            : TRY(TRY(ArchiveIndex::open(repository, found_.overview.history, stop)).time_before(range.from));
+  }
+  found_.logged_by = std::move(times);
+  return {};
 }
 
 Result<> Inspector::survey(Repository& repository, const std::stop_token& stop) {

@@ -32,6 +32,9 @@ struct Inspection {
   std::vector<Finding> findings;
   Lsn log_needed_from = Lsn::max();  // Zero while the archive alone is meant to restore the shard.
 
+  // By the end mark at which a range begins: a time in the log that is not before it. Zero if it has none.
+  std::map<Lsn, WallTime> logged_by;
+
   // The times at which a range of restorable() begins and ends, where they are known.
   [[nodiscard]] std::pair<std::optional<WallTime>, std::optional<WallTime>> times_of(
       const Range& range) const;
@@ -62,6 +65,7 @@ class Inspector {
   Result<> survey(Repository& repository, const std::stop_token& stop);
   Result<std::vector<Part>> parts_up_to(Lsn end, ArchiveIndex& archive) const;
   Result<> patrol(Repository& repository, Lsn end, const std::stop_token& stop);
+  Result<> time_ranges(Repository& repository, const std::stop_token& stop);
   Result<> check_log(ArchiveIndex& archive, Lsn from, Lsn to);
   Result<> check_backup(Repository& repository, const std::string& id, const std::stop_token& stop);
 

@@ -2,7 +2,8 @@
 //
 //   landmarks/<position>-<timeline id>-<kind>-<two numbers>
 //
-// They are stored before the chunk that they lie in. Only indexed streams have them.
+// They are stored before the chunk that they lie in. Only indexed streams have them. A primary adds those
+// steps of its clock that it sees itself; see clock_watch.h.
 #pragma once
 
 #include <vector>
@@ -19,16 +20,21 @@ struct Landmarks {
     Lsn start;
     std::uint64_t name_checksum;
   };
-  // In or just before the chunk that begins at `start`, the times go back.
+  // In or just before the chunk that begins at `start`, the times go back. Or else the clock did, just after
+  // the record that holds that position.
   struct ClockStep {
     Lsn start;
     WallTime from;
     WallTime to;
+
+    [[nodiscard]] std::string key(const History& history) const;
   };
   std::vector<RestorePoint> restore_points;  // Both are in log order.
   std::vector<ClockStep> clock_steps;
 
   static Result<Landmarks> read(Repository& repository, const History& history, const std::stop_token& stop);
+  // Ignores one that is off that history.
+  void add(std::string_view key, const History& history);
   static Result<> remove_before(Repository& repository, Lsn position, const std::stop_token& stop);
 };
 

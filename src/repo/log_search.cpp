@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/checksum.h"
+#include "repo/lost_landmarks.h"
 
 namespace tideline::repo {
 namespace {
@@ -71,6 +72,15 @@ Result<std::optional<Chunk>> LogSearch::chunk_from(Lsn position) {
 Result<const Landmarks*> LogSearch::landmarks() {
   if (!landmarks_) landmarks_ = TRY(Landmarks::read(*repository_, history(), stop_));
   return &*landmarks_;
+}
+
+Result<bool> LogSearch::find_lost_landmarks(std::size_t most_batches) {
+  const std::vector<Lsn> starts = TRY(archive_.batch_starts(Lsn(), end_));
+  if (starts.size() > most_batches) return false;
+  for (const std::string& key :
+       TRY(lost_landmarks(*repository_, archive_, starts, end_, *TRY(landmarks()), stop_)))
+    landmarks_->add(key, history());
+  return true;
 }
 
 Result<Lsn> LogSearch::boundary(Lsn position) {
@@ -209,7 +219,8 @@ Result<std::optional<Lsn>> LogSearch::first_later_in(const Chunk& chunk, Walk& w
     }
     if (!walk.certain) {
       return fail(ErrorCode::kInvalid,
-                  "the archive lacks the log just before {}; it goes on at {}. Choose a later target",
+                  "the archive lacks the log just before {}; it goes on at {}. Choose a later target, or a "
+                  "position with --to-lsn",
                   format_time(walk.time), format_time(*logged));
     }
     const Lsn later = record->start;
@@ -249,15 +260,28 @@ Result<> LogSearch::require_no_step_after(WallTime time, Lsn later, WallTime log
   return pulse_ && pulse_->saved > later ? check(pulse_->time) : Result<>();
 }
 
-// Nor does the last commit's time count if an earlier one is much later.
+// Whether the step is known to have put the clock right: the time that it left has not come yet.
+Result<bool> LogSearch::was_ahead(const Landmarks::ClockStep& step) {
+  const WallTime latest = pulse_ ? pulse_->time : TRY(archive_.time_before(end_));
+  return step.from > std::max(wall_now(), latest) + kClockTolerance;
+}
+
+// Nor does the last commit's time count if the clock had been much later before it.
 Result<> LogSearch::require_no_step_before(const Walk& walk, Lsn target) {
   const auto last = TRY(last_commit(target, Lsn::max()));
-  if (!last || last->position <= walk.highest_at || last->time >= walk.highest - kClockTolerance) return {};
-  return clock_went_back(walk.time, walk.highest_at, walk.highest, last->time);
+  if (!last) return {};
+  if (last->position > walk.highest_at && last->time < walk.highest - kClockTolerance)
+    return clock_went_back(walk.time, walk.highest_at, walk.highest, last->time);
+  for (const Landmarks::ClockStep& step : TRY(landmarks())->clock_steps) {
+    if (step.start <= last->start && last->time < step.from - kClockTolerance && !TRY(was_ahead(step)))
+      return clock_went_back(walk.time, step.start, step.from, step.to);
+  }
+  return {};
 }
 
 Result<Lsn> LogSearch::end_of_time(WallTime time, Lsn hint) {
   Walk walk{time, TRY(back_to(time, hint))};
+  walk.certain = walk.position == Lsn() || TRY(archive_.covering(Lsn(walk.position.offset() - 1)));
   while (true) {
     TRY(skip_ahead(walk));
     const auto chunk = TRY(chunk_from(walk.position));

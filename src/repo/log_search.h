@@ -36,6 +36,10 @@ class LogSearch {
   [[nodiscard]] const History& history() const { return archive_.history(); }
   [[nodiscard]] Lsn end() const { return end_; }
 
+  // Landmarks may be lost like any object. This reads the names of all chunks, and finds those again that
+  // they show. If that takes more than `most_batches` listings, it does nothing and gives false.
+  [[nodiscard]] Result<bool> find_lost_landmarks(std::size_t most_batches);
+
   // The last record boundary at or before `position`, if the archive has that place.
   [[nodiscard]] Result<Lsn> boundary(Lsn position);
   // The last that ends by `position`, unless it is far away. It ignores unreadable log before `needed_from`.
@@ -67,6 +71,7 @@ class LogSearch {
   // The next chunk that is part of the archive, gaps or not.
   Result<std::optional<Chunk>> chunk_from(Lsn position);
   Result<const Landmarks*> landmarks();
+  Result<bool> was_ahead(const Landmarks::ClockStep& step);
   Result<bool> passed_twice(WallTime time);
   Result<Lsn> back_to(WallTime time, Lsn position);
   Result<Lsn> bisect(WallTime time, Lsn low, Lsn high);

@@ -241,8 +241,11 @@ class Foreman {
       std::vector<Task> helpers;
       for (const std::string& name :
            copy_.source.ask_helper ? request_.helpers : std::vector<std::string>()) {
+        // Its first share is set aside now. This node's threads would take all of a small backup at once.
         helpers.push_back(
-            start_task("backup-helper", [this, name](const std::stop_token& stop) { employ(name, stop); }));
+            start_task("backup-helper", [this, name, first = take_for_helper()](const std::stop_token& stop) {
+              employ(name, first, stop);
+            }));
       }
       TRY(work());
       std::unique_lock lock(mutex_);
@@ -372,18 +375,28 @@ class Foreman {
     });
   }
 
-  void employ(const std::string& helper, const std::stop_token& stop) {
+  // One that has pages to copy.
+  std::optional<Share> take_for_helper() {
     const std::uint64_t slices_a_second = request_.max_rate / (plan_.slice_pages * kPageBytes);
     const std::uint64_t most = request_.max_rate == 0
                                    ? kMostSlicesInShare
                                    : std::clamp<std::uint64_t>(slices_a_second / 4, 1, kMostSlicesInShare);
+    std::optional<Share> share = take(most);
+    for (; share && share->bytes() == 0; share = take(most)) {
+      finish(*share, {});
+      hand_back();
+    }
+    return share;
+  }
+
+  void employ(const std::string& helper, std::optional<Share> first, const std::stop_token& stop) {
+    (void)fault_point("backup.helper_begins");
     const auto ask = [&](const Share& share) -> Result<std::vector<Piece>> {
-      if (share.bytes() == 0) return {};
       TRY(limit_.take(share.bytes(), stop));
       return decode_pieces(TRY(copy_.source.ask_helper(helper, share.encode(), stop)), plan_);
     };
     std::uint64_t bytes = 0;
-    while (const auto share = take(most)) {
+    for (std::optional<Share> share = std::move(first); share; share = take_for_helper()) {
       const auto pieces = ask(*share);
       if (pieces) take_over(*share, *pieces);
       hand_back();

@@ -13,6 +13,7 @@ Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
     : repository_(std::move(repository)),
       primary_(std::move(primary)),
       pulse_{.history = primary_.history, .interval = primary_.interval},
+      clock_(primary_.history, primary_.log_end ? primary_.log_end : primary_.saved, primary_.wall_clock),
       tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -31,7 +32,7 @@ void Presence::run(const std::stop_token& stop) {
 
 Result<> Presence::beat(const std::stop_token& stop) {
   const History& history = primary_.history;
-  pulse_.time = wall_now();
+  pulse_.time = primary_.wall_clock();
   pulse_.saved = primary_.saved();
   // Until its first record is saved, a timeline may yet be abandoned.
   if (pulse_.saved <= history.entries().back().start)
@@ -53,6 +54,7 @@ Result<> Presence::beat(const std::stop_token& stop) {
     }
   }
 
+  if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
   for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
@@ -96,6 +98,7 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   for (const Pulse& pulse : TRY(read_pulses(*repository_, stop))) {
     const Timeline timeline = pulse.timeline();
     if (timeline == pulse_.timeline()) continue;
+    if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
     Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, now()).first->second;
     if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = now();
     // A deposed primary may have had one pulse under way, but cannot have begun another.

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "repo/clock_watch.h"
 #include "repo/pulse.h"
 #include "runtime/task.h"
 
@@ -21,6 +22,8 @@ class Presence {
     // Succeeds only if the node still led its own shard at some time after the call began.
     std::function<Result<>(const std::stop_token&)> confirm_role;
     std::function<Lsn()> archived;  // By its own archiver. Optional.
+    std::function<Lsn()> log_end;   // Without it, `saved` stands in.
+    std::function<WallTime()> wall_clock = wall_now;
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -44,6 +47,7 @@ class Presence {
   const std::shared_ptr<Repository> repository_;
   const Primary primary_;
   Pulse pulse_;
+  ClockWatch clock_;
   bool in_conflict_ = false;
   std::map<Timeline, Watched> watched_;
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.

@@ -1,6 +1,7 @@
 #include "repo/refill.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "repo/archive_index.h"
 #include "repo/landmarks.h"
@@ -8,14 +9,34 @@
 namespace tideline::repo {
 namespace {
 
-// Without it nobody can tell which log is the newest.
-Result<> put_history_back(Repository& repository, const ArchiveIndex& archive, const std::stop_token& stop) {
-  for (const ArchiveIndex::Stream& stream : archive.streams()) {
-    if (stream.name.timeline != archive.history().newest()) continue;
+constexpr std::size_t kStreamsWithMendedHistories = 64;
+
+// As it was while that timeline was the newest. Empty if it is not part of `history`.
+History history_of(Timeline timeline, const History& history) {
+  History then;
+  for (const auto& [each, start] : history.entries()) {
+    then = then.branch(each, start);
+    if (each == timeline) return then;
+  }
+  return {};
+}
+
+// Without them nobody can tell which log is the newest.
+Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
+                            const std::stop_token& stop) {
+  for (const ArchiveIndex::Stream& stream :
+       archive.streams() | std::views::take(kStreamsWithMendedHistories)) {
+    const History history = history_of(stream.name.timeline, archive.history());
+    if (history.entries().empty()) continue;
     const auto found = repository.get(stream.name.history_key(), stop);
-    if (found || found.error().code != ErrorCode::kNotFound) continue;
+    if (found || (found.error().code != ErrorCode::kNotFound && found.error().code != ErrorCode::kCorrupt))
+      continue;
+    // Expiry may just have taken the whole stream.
+    if (history != archive.history() && TRY(repository.list(stream.name.folder(), stop)).folders.empty())
+      continue;
     TRY(repository.connect_to_write(stop));
-    TRY(repository.put(stream.name.history_key(), archive.history().encode(), stop));
+    if (found.error().code == ErrorCode::kCorrupt) TRY(repository.remove(stream.name.history_key(), stop));
+    TRY(repository.put(stream.name.history_key(), history.encode(), stop));
   }
   return {};
 }
@@ -38,7 +59,7 @@ Result<std::uint64_t> refill_archive(Repository& repository, Log& log, Lsn from,
   const Lsn to = std::min({archived, log.saved().get(), log.flushed().get()});
   const History history = log.history();
   ArchiveIndex archive = TRY(ArchiveIndex::open(repository, history, stop));
-  TRY(put_history_back(repository, archive, stop));
+  TRY(put_histories_back(repository, archive, stop));
   std::vector<Gap> gaps = TRY(lost_between(archive, std::max(from, log.start()), to));
   if (gaps.empty()) return 0;
 

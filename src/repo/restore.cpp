@@ -67,6 +67,8 @@ class Restore {
     TRY(check_restore_folder(data_dir_, options_));
     control_ = TRY(Control::open(data_dir_));
     TRY(check_state(control_->state(), data_dir_, options_));
+    // From now on no node takes it for a new folder.
+    if (control_->state() == ControlState()) TRY(mark_unfinished());
     for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
 
@@ -141,17 +143,21 @@ class Restore {
     return {};
   }
 
+  Result<> mark_unfinished() {
+    return control_->update([&](ControlState& state) {
+      state = {.condition = Condition::kUnusable,
+               .unusable_because = std::string(kUnfinished),
+               .consistency_point = plan_.target};
+    });
+  }
+
   // In this order, so that wherever it stops, the folder is as it was or has no notes that mislead.
   Result<> claim_folder(Standing& kept) {
     const auto slices = std::ranges::count_if(kept.slices, &std::optional<Lsn>::has_value);
     if (slices == 0) kept = {};
     progress_.kept = std::min(slices * kept.slice_pages * kPageBytes, plan_.page_bytes);
     if (slices == 0 || !is_ours(control_->state())) TRY(RestoreNotes::remove(data_dir_));
-    TRY(control_->update([&](ControlState& state) {
-      state = {.condition = Condition::kUnusable,
-               .unusable_because = std::string(kUnfinished),
-               .consistency_point = plan_.target};
-    }));
+    TRY(mark_unfinished());
     if (slices == 0) TRY(remove_contents(data_dir_ / "pages"));
     files_ = TRY(PageFiles::open(data_dir_, 0));
     if (slices != 0) TRY(note(kept));
@@ -225,6 +231,8 @@ class Restore {
 };
 
 }  // namespace
+
+bool is_unfinished_restore(const ControlState& state) { return state.unusable_because == kUnfinished; }
 
 // A data folder is known by its control state, and any other contents are left alone.
 Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& options) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "log/control.h"
 #include "repo/log_search.h"
 
 namespace tideline::repo {
@@ -62,6 +63,8 @@ struct Progress {
   std::atomic<std::uint64_t> kept = 0;    // Of the backup's pages, which the folder had already.
   std::atomic<bool> unprotected = false;  // It could not write its lease, so expiry does not know of it.
 };
+
+[[nodiscard]] bool is_unfinished_restore(const ControlState& state);
 
 // Whether restore() would take this folder.
 [[nodiscard]] Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& options);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxNameLength = 200;
 constexpr std::size_t kBatchesInAQuickPlan = 64;
+constexpr std::size_t kBatchesInAQuickSearch = 16;
 constexpr std::uint64_t kSlicesInAQuickPlan = 4096;
 
 class Planner {
@@ -30,6 +31,8 @@ class Planner {
     damaged_ =
         TRY(still_damaged(repository_, damaged_objects(TRY(read_findings(repository_, stop_))), stop_));
     archive_.distrust(damaged_);
+    if (target_.name || target_.time)
+      objects_unseen_ = !TRY(log_.find_lost_landmarks(quick_ ? kBatchesInAQuickSearch : kAnyNumber));
     plan_.target = TRY(resolve_among_histories());
     if (plan_.target == Lsn()) return fail(ErrorCode::kInvalid, "the target lies before the shard began");
     plan_.history = history_before(plan_.archive_history, plan_.target);
@@ -41,7 +44,7 @@ class Planner {
                   "{}; put it back, or restore to a position before the gap with --to-lsn",
                   seen_whole.error().message);
     }
-    if (!TRY(seen_whole) || pieces_unseen_) {
+    if (!TRY(seen_whole) || objects_unseen_) {
       plan_.warnings.emplace_back(
           "a dry run of this size does not look for every object; the restore does, before it writes");
     }
@@ -192,7 +195,7 @@ class Planner {
         return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
       links.push_back(*link);
       plan_.page_bytes = std::max(plan_.page_bytes, plan.page_count * kPageBytes);
-      pieces_unseen_ = pieces_unseen_ || (quick_ && plan.slice_count() > kSlicesInAQuickPlan);
+      objects_unseen_ = objects_unseen_ || (quick_ && plan.slice_count() > kSlicesInAQuickPlan);
     }
     if (links.back().id != backup.id) {
       plan_.warnings.push_back(fmt::format(
@@ -245,7 +248,7 @@ class Planner {
   const std::stop_token stop_;
   RestorePlan plan_;
   std::set<std::string> damaged_;  // As verifications found.
-  bool pieces_unseen_ = false;
+  bool objects_unseen_ = false;
 };
 
 }  // namespace

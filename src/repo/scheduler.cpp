@@ -21,6 +21,8 @@ constexpr Duration kFirstRetry = 200ms;
 constexpr Duration kLongestSilentRetry = 2500ms;
 // A backup that fails for good is taken anew this often; then it waits for its next turn.
 constexpr int kAttemptsPerTurn = 3;
+constexpr int kQuietFailures =
+    6;  // Of expiry, which gives way to a restore or a backup that is just starting.
 
 class PrimaryScheduler final : public Scheduler {
  public:
@@ -31,6 +33,11 @@ class PrimaryScheduler final : public Scheduler {
         delegate_(std::move(delegate)),
         policy_(std::move(policy)),
         thread_(start_task("scheduler", [this](const std::stop_token& stop) { run(stop); })) {}
+
+  std::string expiry_failure() const override {
+    const std::lock_guard lock(mutex_);
+    return expiry_failure_;
+  }
 
  private:
   void run(const std::stop_token& stop) {
@@ -88,14 +95,28 @@ class PrimaryScheduler final : public Scheduler {
       if (!complete && sole_pulse(*repository_, stop))
         (void)remove_pieces_of_failed_backups(*repository_, stop);
     }
-    if (const auto keep = complete ? TRY(policy_.retention(stop)) : std::nullopt) {
-      const Expiry expiry = TRY(expire(*repository_, *keep, false, stop));
-      if (expiry.still_full) return fail(ErrorCode::kDiskFull, "the repository is full, even after expiry");
-      report_info("backup.expired", "expired {} backups, and the log before {}", expiry.removed.size(),
-                  expiry.log_kept_from);
-    }
+    if (complete) TRY(note_expiry(expire_old_backups(stop)));
     finished_turn_ = turn;
     return {};
+  }
+
+  Result<> expire_old_backups(const std::stop_token& stop) {
+    const auto keep = TRY(policy_.retention(stop));
+    if (!keep) return {};
+    const Expiry expiry = TRY(expire(*repository_, *keep, false, stop));
+    if (expiry.still_full) return fail(ErrorCode::kDiskFull, "the repository is full, even after expiry");
+    report_info("backup.expired", "expired {} backups, and the log before {}", expiry.removed.size(),
+                expiry.log_kept_from);
+    return {};
+  }
+
+  Result<> note_expiry(Result<> outcome) {
+    failed_expiries_ = outcome ? 0 : failed_expiries_ + 1;
+    const bool lasts =
+        !outcome && (outcome.error().code == ErrorCode::kDenied || failed_expiries_ > kQuietFailures);
+    const std::lock_guard lock(mutex_);
+    expiry_failure_ = lasts ? outcome.error().message : "";
+    return outcome;
   }
 
   Result<BackupProgress> take(const BackupRequest& request, bool elsewhere, const std::stop_token& stop) {
@@ -127,6 +148,9 @@ class PrimaryScheduler final : public Scheduler {
   ScheduleOptions options_;
   std::chrono::seconds every_{};
   WallTime finished_turn_;
+  int failed_expiries_ = 0;  // In a row.
+  mutable Mutex mutex_;
+  std::string expiry_failure_;  // Guarded by mutex_.
   Task thread_;
 };
 

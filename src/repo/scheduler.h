@@ -24,6 +24,9 @@ class Scheduler {
   static std::unique_ptr<Scheduler> start(std::shared_ptr<Repository> repository, BackupRunner& runner,
                                           Policy policy, Delegate delegate = {});
   virtual ~Scheduler() = default;
+
+  // Empty unless expiry is refused, or has failed several times in a row. Thread-safe.
+  [[nodiscard]] virtual std::string expiry_failure() const = 0;
 };
 
 }  // namespace tideline::repo

@@ -120,11 +120,33 @@ class Survey {
     // What the target lacks must be restorable afterwards, so the archive counts only up to a gap in that.
     const Lsn given_up_from = std::min(state_.history.fork_from(folder_.plan.history), folder_.plan.target);
     Lsn archived = TRY(archive.end());
-    if (given_up_from < archived) archived = TRY(archive.reach(given_up_from, std::min(archived, held)));
+    if (given_up_from < archived)
+      archived = TRY(readable_until(archive, given_up_from, std::min(archived, held)));
     if (held <= archived || (held == (*log)->end() && only_upkeep_from(**log, archived))) return {};
     return fail(ErrorCode::kConflict,
                 "{} holds commits up to {}, and the archive has its history only up to {}. {}",
                 folder_.control.data_dir().string(), held, archived, advice);
+  }
+
+  // As ArchiveIndex::reach(), but it reads each chunk: the folder may have the last sound copy of that log.
+  Result<Lsn> readable_until(ArchiveIndex& archive, Lsn from, Lsn until) const {
+    until = std::min(until, TRY(archive.reach(from, until)));
+    ObjectBuffers& buffers = task_local<ObjectBuffers>();
+    std::set<std::string> damaged;
+    while (from < until) {
+      const std::optional<Chunk> chunk = TRY(archive.covering(from));
+      if (!chunk) break;
+      const Result<> loaded =
+          load_chunk(folder_.repository, *chunk, archive.history(), buffers.contents, buffers.scratch, stop_);
+      if (loaded) {
+        from = chunk->usable_end;
+        continue;
+      }
+      if (!is_about_contents(loaded.error())) return fail(loaded.error());
+      damaged.insert(chunk->key);
+      archive.distrust(damaged);  // Another stream may have it too.
+    }
+    return from;
   }
 
   // Calls `visit` with the edits of the chunk that leads up to `end`.

@@ -19,6 +19,7 @@ def bucket():
 
 def write_key(file, name):
     file.write_text(json.dumps({"Version": 1, "AccessKeyId": name, "SecretAccessKey": "dummy"}))
+    file.chmod(0o600)
 
 
 def shard_on(bucket, new_shard, folder, *settings):
@@ -96,6 +97,22 @@ def test_expiry_works_at_the_quota_and_removes_many_objects_at_once(bucket, new_
     assert len(expiry["removed"]) == 1 and expiry["log_objects_removed"] >= 30
     assert bucket.requests["DELETE"] + bucket.requests["POST"] < 10
     shard.run("restore", "--into", folder / "copy")
+
+
+def test_a_credentials_file_must_be_closed_to_others(bucket, new_shard, folder):
+    shard = shard_on(bucket, new_shard, folder)
+    (folder / "key").chmod(0o644)
+    assert "chmod 600" in shard.refusal("backup", "list")
+    (folder / "key").chmod(0o600)
+
+
+def test_status_says_that_the_bucket_denies_expiry(bucket, new_shard, folder):
+    bucket.may_delete = False
+    schedule = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1", "backup_keep=1"]
+    shard = shard_on(bucket, new_shard, folder, f"s3_credentials_file={folder / 'key'}", *schedule)
+    eventually("it is reported", lambda: "Old backups are not expired" in " ".join(shard.status()["problems"]))
+    bucket.may_delete = True
+    eventually("it passes", lambda: "Old backups" not in " ".join(shard.status()["problems"]))
 
 
 @pytest.mark.parametrize("source", ["s3_credentials_file={}", "s3_credentials_command=cat {}"])

@@ -294,5 +294,25 @@ TEST(Backup, IsNotCompleteIfAPieceVanishedMeanwhile) {
   EXPECT_NE(shard.listed("b").state, BackupState::kComplete);
 }
 
+TEST(Backup, AHelperWhoseTaskStartsLateStillGetsAShare) {
+  Shard shard;
+  shard.commit_many(400);
+  const auto helper = shard.runner_on(shard.first);
+  std::atomic<int> shares = 0;
+  const auto ask = [&](const std::string&, ByteView share, const std::stop_token& stop) {
+    ++shares;
+    return helper->help(share, stop);
+  };
+  const ArmedFault late("backup.helper_begins", [&]() -> Result<> {
+    sleep_for(1s);  // The runner needs less for all the rest.
+    return {};
+  });
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.first.cache->source(), .ask_helper = ask}, kSmallPieces);
+  must(runner->start({.id = "shared", .helpers = {"helper"}}));
+  EXPECT_EQ(must(runner->wait("shared", {})).phase, Phase::kComplete);
+  EXPECT_GT(shares, 0);
+}
+
 }  // namespace
 }  // namespace tideline::repo

@@ -252,4 +252,20 @@ inline void take(Shard& shard, const std::string& id, bool incremental = false) 
   shard.back_up({.id = id, .incremental = incremental});
 }
 
+inline void commit_at(Shard& shard, std::initializer_list<WallTime> times, bool in_one_chunk) {
+  if (in_one_chunk) shard.archiver.reset();
+  for (const WallTime time : times) {
+    shard.commit(kPages, time);
+    if (!in_one_chunk) shard.archive_all();
+  }
+  if (in_one_chunk) shard.start_archiver();
+  shard.archive_all();
+}
+
+inline void turn_a_bit(const Path& path) {
+  Bytes bytes = must(read_file(path));
+  bytes[bytes.size() / 2] ^= 1;
+  must(replace_file(path, bytes));
+}
+
 }  // namespace tideline::repo

@@ -19,12 +19,6 @@ void write_file(const Path& path, ByteView contents) {
   must(replace_file(path, contents));
 }
 
-void turn_a_bit(const Path& path) {
-  Bytes bytes = must(read_file(path));
-  bytes[bytes.size() / 2] ^= 1;
-  write_file(path, bytes);
-}
-
 VerifyReport verify_all(const Shard& shard) {
   Progress progress;
   return must(verify(shard.repository, {.work_dir = shard.dir.path() / "copy"}, progress, {}));

@@ -40,16 +40,6 @@ TEST(Restore, ToATimeInclusive) {
   EXPECT_THAT(refusal(shard.plan({.time = noon - 24h})), HasSubstr("before the shard began"));
 }
 
-void commit_at(Shard& shard, std::initializer_list<WallTime> times, bool in_one_chunk) {
-  if (in_one_chunk) shard.archiver.reset();
-  for (const WallTime time : times) {
-    shard.commit(kPages, time);
-    if (!in_one_chunk) shard.archive_all();
-  }
-  if (in_one_chunk) shard.start_archiver();
-  shard.archive_all();
-}
-
 // As 0.2.1 left it: without landmarks, and with no sign in its streams' names that there should be any.
 void remove_index(Shard& shard) {
   shard.archiver.reset();

@@ -29,6 +29,7 @@ class StandIn(http.server.ThreadingHTTPServer):
         self.requests = collections.Counter()
         self.busy_until = 0.0
         self.full = False
+        self.may_delete = True
         self.access_key = None  # Any, if none is set.
         self.hosts = set()
 
@@ -87,6 +88,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return error(503, "SlowDown")
         if server.access_key and f"Credential={server.access_key}/" not in self.headers["Authorization"]:
             return error(400, "ExpiredToken")
+        if kind in ("DELETE", "POST") and not server.may_delete:
+            return error(403, "AccessDenied")
         return error(403, "QuotaExceeded") if kind == "PUT" and server.full else None
 
     def answer(self, kind, key, query, body):

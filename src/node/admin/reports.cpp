@@ -142,6 +142,7 @@ Json json_of(const NodeStatus& status) {
       {"archive_delay_seconds", seconds_of(status.archive_delay)},
       {"archiver", text_or_null(status.archiver)},
       {"archive_error", text_or_null(status.archive_error)},
+      {"expiry_error", text_or_null(status.expiry_error)},
       {"repo_error", text_or_null(status.repository_error)},
       {"repo_losses", status.repository ? json_of(status.repository->losses) : Json()},
       {"etcd_error", text_or_null(status.etcd_error)},

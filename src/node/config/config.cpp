@@ -379,7 +379,8 @@ Result<Config> finish(Config config, std::span<const std::string> overrides) {
     const auto [key, given] = TRY(split_assignment(assignment));
     TRY(apply(config, key, given));
   }
-  for (const Path& key : {config.tls.key, config.etcd_tls.key}) TRY(check_private(key));
+  for (const Path& key : {config.tls.key, config.etcd_tls.key, config.s3_credentials_file})
+    TRY(check_private(key));
   for (const auto member : kSecrets) {
     if (!(config.*member).file.empty()) config.*member = TRY(Secret::read((config.*member).file));
   }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "node/roles/leader.h"
+#include "node/service.h"
+#include "node/waiting.h"
 #include "runtime/backoff.h"
 
 namespace tideline {
@@ -47,6 +50,34 @@ Result<Bytes> ask_for_help(Links& links, const std::string& helper, ByteView sha
   const Member* member = record.member(helper);
   if (member == nullptr) return fail(ErrorCode::kNotFound, "it is no member");
   return links.peers->call(*member, Request::kHelpBackup, share, now() + 2 * repo::kOutagePatience, stop);
+}
+
+Result<Bytes> answer_as_primary(Service& service, Request request, const std::stop_token& stop) {
+  const auto leader = service.leader.borrow();
+  if (!leader) return fail(ErrorCode::kUnavailable, "the shard has no primary");
+  const EitherStop either(stop, leader.recalled());
+  if (request == Request::kConfirmSaved)
+    return Bytes(bytes_of(TRY(leader->confirmed_saved(now() + kPatience, either.token()))));
+  (void)leader->drain_archive(now() + kPatience, either.token());
+  return Bytes();
+}
+
+Result<Bytes> ask_primary(Service& service, Links& links, Request request, const std::stop_token& stop) {
+  const auto ask = [&]() -> Result<Bytes> {
+    const ShardRecord record = *links.records.known();
+    const Member* primary = record.member(record.primary);
+    if (primary == nullptr || primary->name == links.config.name)
+      return answer_as_primary(service, request, stop);
+    return links.peers->call(*primary, request, {}, now() + 2 * kPatience, stop);
+  };
+  // A primary lets clients in just before it answers these.
+  Result<Bytes> reply = ask();
+  const Instant deadline = now() + kPatience;
+  for (Backoff pause(10ms, 500ms); !reply && reply.error().code != ErrorCode::kUnsupported; reply = ask()) {
+    if (now() > deadline || !sleep_for(pause.next(), stop))
+      return fail(ErrorCode::kUnavailable, "no primary confirms its role: {}", reply.error().message);
+  }
+  return reply;
 }
 
 Result<repo::BackupProgress> back_up_on_standby(Storage& storage, Links& links, repo::BackupRequest request,

@@ -17,7 +17,9 @@ enum class Request : MessageType {
   kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
   kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
   kHelpBackup = 20,     // See repo::BackupRunner::help().
-  kTally = 30,          // Gives repo::Tally::known().
+  kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
+  kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.
+  kTally = 30,          // Gives repo::Tally::known(), then Leader::may_found_repository() as a byte.
   kSettings = 31,       // See SettingsKeeper::answer().
 };
 

@@ -1,6 +1,8 @@
 #include "node/peers/peer_service.h"
 
+#include "node/duties/standby_backup.h"
 #include "node/roles/identity.h"
+#include "node/roles/leader.h"
 #include "node/waiting.h"
 #include "node/watches/disk_trial.h"
 #include "runtime/fault.h"
@@ -64,6 +66,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kBackupProgress:
     case Request::kHelpBackup:
       return answer_about_backup(links, service, message, stop);
+    case Request::kConfirmSaved:
+    case Request::kHurryArchive:
+      return answer_as_primary(service, static_cast<Request>(message.type), stop);
     case Request::kTryDisk: {
       Decoder in(message.payload);
       const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);
@@ -72,8 +77,14 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     }
     case Request::kSettings:
       return links.settings.answer(message.payload);
-    case Request::kTally:
-      return Bytes(bytes_of(links.tally_keeper->tally()->known()));
+    case Request::kTally: {
+      const auto leader = service.leader.borrow();
+      Bytes reply;
+      Encoder(reply)
+          .put(links.tally_keeper->tally()->known())
+          .put(static_cast<std::uint8_t>(leader && leader->may_found_repository()));
+      return reply;
+    }
     case Request::kWhoAnswers:
       return Bytes(bytes_of(TRY(who_answers(links, std::string(message.payload), stop))));
   }

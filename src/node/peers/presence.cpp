@@ -21,7 +21,8 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
           [&sender, interval](const std::stop_token& stop) {
             return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
           },
-      .archived = [&archiver] { return archiver.status().archived; }};
+      .archived = [&archiver] { return archiver.status().archived; },
+      .log_end = [&log] { return log.end(); }};
   return std::make_unique<repo::Presence>(links.repository, std::move(primary));
 }
 

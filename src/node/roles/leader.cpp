@@ -80,9 +80,11 @@ Result<> Leader::run(const std::string& why, Order* order) {
                                               standbys_changed_);
   if (links_.repository) {
     // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
-    const bool is_new = !storage_.knows_of_archive() && (first_primary || log.start() == Lsn());
+    began_without_archive_ =
+        first_primary || log.start() == Lsn() || links_.tally_keeper->primary_had_no_archive();
     using enum repo::Archiver::IfAbsent;
-    archiver_ = std::make_unique<ArchiveDuty>(storage_, links_, *sender_, is_new ? kCreate : kWait);
+    archiver_ =
+        std::make_unique<ArchiveDuty>(storage_, links_, *sender_, may_found_repository() ? kCreate : kWait);
     presence_ = start_presence(storage_, links_, *sender_, *archiver_);
   }
   const std::string reason =
@@ -324,6 +326,12 @@ bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
   return !archiver_ || archiver_->drain(deadline, stop);
 }
 
+Result<Lsn> Leader::confirmed_saved(Instant deadline, const std::stop_token& stop) {
+  if (!sender_->confirm_leadership(sender_->ask_leadership(), deadline, stop))
+    return fail(ErrorCode::kUnavailable, "no synchronous standby answers {}", config_.name);
+  return storage_.log().saved().get();
+}
+
 void Leader::describe(NodeStatus& status) const {
   status.standbys = standbys();
   status.flow_limit = standing_.steering().limit;
@@ -332,6 +340,7 @@ void Leader::describe(NodeStatus& status) const {
   const repo::ArchiveStatus archive = archiver_->status();
   status.archived = std::max(status.archived, archive.archived);
   status.archiver = archiver_->holder();
+  if (scheduler_) status.expiry_error = scheduler_->expiry_failure();
   status.archive_delay = archive.delay;
   if (archive.failure) status.archive_error = archive.failure->message;
 }

@@ -11,6 +11,7 @@
 #include "node/roles/leader.h"
 #include "node/waiting.h"
 #include "node/watches/health_watch.h"
+#include "repo/restore.h"
 #include "runtime/backoff.h"
 
 namespace tideline {
@@ -197,6 +198,13 @@ Result<> join_shard(Storage& storage, Standing& standing, Links& links, const Re
         "the first node of a new shard, or run `tideline rollback`, and restart {3}. To rejoin this one, "
         "run `tideline resync {3}`, which fetches only what differs",
         links.config.data_dir.string(), found.consistency_point, record.name, links.config.name);
+  }
+  // The others wait for the first node. If it answered, they would start the shard empty.
+  if (repo::is_unfinished_restore(found) && record.timeline == Timeline()) {
+    return fail(ErrorCode::kDenied,
+                "the restore into {} did not finish. Stop {}, and run the same restore again; or empty that "
+                "folder, to start the shard without data",
+                links.config.data_dir.string(), links.config.name);
   }
   standing.remember(record);
   const std::string& shard_id = record.id;

@@ -85,7 +85,7 @@ Result<> RepositoryWatch::inspect(repo::Inspector& inspector, const std::stop_to
     return inspector.look(*repository_, archived, kListingsForEachLook, stop);
   };
   auto found = look();
-  if (found ? !found->losses.gaps.empty() : found.error().code == ErrorCode::kNotFound) {
+  if (found ? !found->losses.gaps.empty() : repo::is_about_contents(found.error())) {
     if (refill(found ? found->losses.gaps.front().from : Lsn(), stop)) found = look();
   }
   const std::vector<std::string> losses = TRY(found).losses.describe();

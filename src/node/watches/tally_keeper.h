@@ -15,6 +15,10 @@ class TallyKeeper {
   // Before a node follows, since it may lead a moment later. Only its first leader is asked.
   [[nodiscard]] Result<> hear_from(const Member& leader, const std::stop_token& stop);
 
+  // Whether a primary has said, since this node started, that the shard had never archived. All log that the
+  // node has had since is still there, unless it has heard of an archive.
+  [[nodiscard]] bool primary_had_no_archive() const { return primary_had_no_archive_; }
+
  private:
   void run(const std::stop_token& stop);
   void ask_shard(const std::stop_token& stop);
@@ -25,6 +29,7 @@ class TallyKeeper {
   RecordCache& records_;
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
+  std::atomic<bool> primary_had_no_archive_ = false;
   std::atomic<bool> has_followed_ = false;
   std::atomic<bool> has_canvassed_ = false;
   std::atomic<std::uint64_t> unaware_timeline_ = 0;  // One whose primary is of 0.3.0, and keeps no tally.

@@ -1,0 +1,118 @@
+// A restore to a time or a name gives that place or is refused, whatever a clock says and whichever landmark
+// is lost.
+#include <gmock/gmock.h>
+
+#include "repo/expire.h"
+#include "repo/fixture.h"
+#include "repo/inspection.h"
+
+namespace tideline::repo {
+namespace {
+
+using testing::HasSubstr;
+
+std::string refusal_of(const Shard& shard, const RestoreTarget& target) {
+  const auto plan = shard.plan(target);
+  return plan ? "none" : plan.error().message;
+}
+
+// The backup's node is an hour behind the primary, and the last chunks before the backup have no commit.
+class SlowBackupClock : public testing::Test {
+ protected:
+  SlowBackupClock() {
+    commit_at(shard, {noon, noon + 10s, noon + 20s}, false);
+    for (const char* name : {"a", "b"}) {
+      shard.first.log->append(RecordKind::kRestorePoint, name);
+      quiet = shard.archive_all();
+    }
+    shard.back_up();
+    commit_at(shard, {noon + 40s}, false);
+    must(expire(*shard.repository, 1, false, {}));
+  }
+
+  Shard shard;
+  const WallTime noon = wall_now() + 1h;
+  Lsn quiet;
+};
+
+TEST_F(SlowBackupClock, DoesNotMakeAnExpiredTimeRestorable) {
+  EXPECT_THAT(refusal_of(shard, {.time = noon + 5s}), HasSubstr("lacks the log just before"));
+  EXPECT_EQ(must(shard.plan({.time = noon + 30s})).target, quiet);
+}
+
+TEST_F(SlowBackupClock, DoesNotSetTheFirstRestorableTime) {
+  const Inspection seen = must(Inspector().look(*shard.repository, Lsn(), 100, {}));
+  const WallTime first = seen.times_of(seen.restorable().at(0)).first.value_or(WallTime());
+  EXPECT_EQ(first, noon + 20s);
+  EXPECT_TRUE(shard.plan({.time = first}));
+}
+
+// The primary's clock is ten minutes behind for a while, in which a backup is taken.
+TEST(Times, ABackupHidesNoStepOfTheClock) {
+  Shard shard;
+  const WallTime began = wall_now();
+  commit_at(shard, {began, began - 10min, began - 10min + 1s}, false);
+  shard.back_up();
+  const WallTime target = wall_now() + 1s;
+  commit_at(shard, {began - 10min + 2s, began - 9min, target + 1min}, false);
+  EXPECT_THAT(refusal_of(shard, {.time = target}), HasSubstr("clock was stepped"));
+  must(remove_tree(shard.root() / "landmarks"));
+  EXPECT_THAT(refusal_of(shard, {.time = target}), HasSubstr("clock was stepped"));
+}
+
+bool has_landmark(const Shard& shard) {
+  return !must(shard.repository->list("landmarks", {})).objects.empty();
+}
+
+TEST(Times, APrimarySeesAStepThatNoCommitsSurround) {
+  Shard shard;
+  std::atomic<bool> ahead = true;
+  std::atomic<int> looks = 0;
+  Presence::Primary primary = primary_on(shard.first);
+  primary.wall_clock = [&] { return wall_now() + (ahead ? 1h : 0h); };
+  primary.log_end = [&] { return ++looks, shard.first.log->end(); };
+  std::optional<Presence> presence(std::in_place, shard.repository, primary);
+  const WallTime began = wall_now();
+  commit_at(shard, {began, began + 1h}, false);
+  ASSERT_TRUE(eventually([&] { return looks > 1; }));
+  ahead = false;
+  ASSERT_TRUE(eventually([&] { return has_landmark(shard); }));
+  presence.reset();
+  must(remove_tree(shard.root() / "pulses"));
+  commit_at(shard, {began + 2h}, false);
+  EXPECT_THAT(refusal_of(shard, {.time = began + 30min}), HasSubstr("clock was stepped"));
+}
+
+TEST(Times, APrimarySeesThatItsPredecessorWasAhead) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.archive_all();
+  must(store_pulse(
+      *shard.repository,
+      {.history = shard.first.log->history(), .interval = 1ms, .time = wall_now() + 1h, .admitted = true},
+      {}));
+  shard.second.catch_up_with(shard.first);
+  shard.lead(shard.second);
+  const Presence presence(shard.repository, primary_on(shard.second));
+  EXPECT_TRUE(eventually([&] { return has_landmark(shard); }));
+}
+
+TEST(Names, AreFoundWithoutTheirLandmarks) {
+  Shard shard;
+  shard.commit_many(5);
+  shard.first.log->append(RecordKind::kRestorePoint, "close");
+  shard.archive_all();
+  const auto kept = keys_in(shard.root(), "landmarks/");
+  shard.commit_many(5);
+  shard.first.log->append(RecordKind::kRestorePoint, "close");
+  const Lsn audit = shard.first.log->append(RecordKind::kRestorePoint, "audit");
+  shard.archive_all();
+  for (const std::string& key : keys_in(shard.root(), "landmarks/")) {
+    if (key != kept.at(0)) must(remove_file(shard.root() / key));
+  }
+  EXPECT_THAT(refusal_of(shard, {.name = "close"}), HasSubstr("several"));
+  EXPECT_TRUE(shard.restores({.name = "audit"}, audit));
+}
+
+}  // namespace
+}  // namespace tideline::repo
