@@ -27,10 +27,6 @@ struct Version {
   std::uint64_t bytes = 0;
 };
 
-std::unexpected<Error> cut_short() {
-  return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
-}
-
 std::string text_of(const pugi::xml_document& document) {
   std::ostringstream text;
   document.save(text, "", pugi::format_raw);
@@ -158,8 +154,8 @@ class S3Store final : public Store {
       }
       const std::string token = page.child_value("NextContinuationToken");
       more = page.child("IsTruncated").text().as_bool(!token.empty());
-      if (std::exchange(request.query["continuation-token"], token) == token && more) return cut_short();
-      if (more && token.empty()) return cut_short();
+      const bool moves_on = std::exchange(request.query["continuation-token"], token) != token && !token.empty();
+      if (more && !moves_on) return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
     }
     return listing;
   }
@@ -227,7 +223,7 @@ class S3Store final : public Store {
     return stay;
   }
 
-  // Of objects that are hidden. Gives the bytes that stay, or one for each object if it may not even look.
+  // Of objects that are hidden. Gives the bytes that stay, or one for each object if it cannot see them all.
   Result<std::uint64_t> remove_versions(const std::set<std::string>& keys, const std::stop_token& stop) {
     const std::string& first = *keys.begin();
     const std::string& last = *keys.rbegin();
@@ -251,7 +247,7 @@ class S3Store final : public Store {
       const std::string next = page->child_value("NextKeyMarker");
       const bool cut = page->child("IsTruncated").text().as_bool(!next.empty());
       // Removing the markers of versions that were not listed would bring those back.
-      if (cut && next.empty()) return cut_short();
+      if (cut && next.empty()) return keys.size();
       more = cut && next <= last;
       request.query["key-marker"] = next;
       request.query["version-id-marker"] = page->child_value("NextVersionIdMarker");

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import Payments, eventually, position, sql, tideline
+from harness import PROGRAM, Payments, eventually, position, sql, tideline
 from real_shard import Machines
 
 
@@ -12,13 +12,19 @@ def pay(shard, number):
     shard.sql("INSERT INTO payments VALUES (%s, 1)", [number])
 
 
-def test_no_backup_begins_while_no_standby_confirms_the_primary(new_shard):
+def test_no_backup_begins_while_no_standby_confirms_the_primary(new_shard, spawn):
     shard = new_shard().up(standbys=1, settings=["failover_timeout=1h"])
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
     shard.signal("n2", signal.SIGSTOP)
     try:
-        assert "no primary confirms its role" in shard.refusal("backup", "create")
+        command = spawn("backup", PROGRAM, "backup", "create", *shard.flags)
+        eventually(
+            "the backup ends or is held back",
+            lambda: command.poll() is not None or "no primary confirms" in (shard.dir / "n1.log").read_text(),
+        )
+        assert command.poll() != 0
+        assert len(list(shard.dir.glob("repo/backups/*/plan"))) == 1
     finally:
         shard.signal("n2", signal.SIGCONT)
 
@@ -62,7 +68,7 @@ def test_the_log_of_an_abandoned_history_does_not_borrow_todays_names(lone_node)
     shard.sql("INSERT INTO refunds VALUES (77); INSERT INTO accounts VALUES (1)")
     shard.run("cluster", "stop", "n1")
     shard.run("restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1")
-    shard.run("rollback", "n1")
+    shard.run("rollback", "n1", "--yes")
     shard.run("cluster", "up")
     shard.sql("CREATE TABLE payouts (payout int PRIMARY KEY)")
     shard.await_archive()

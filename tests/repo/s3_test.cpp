@@ -115,7 +115,7 @@ TEST(S3, KeepsDeleteMarkersWhenAListingOfVersionsIsCut) {
              "<ListVersionsResult><IsTruncated>true</IsTruncated><DeleteMarker><Key>key"
              "</Key><VersionId>2</VersionId></DeleteMarker></ListVersionsResult>"),
        reply(200, "<DeleteResult/>")});
-  EXPECT_TRUE(fails_with(server.store(1)->remove("key", {}), ErrorCode::kUnavailable));
+  EXPECT_GT(must(server.store(1)->remove_all(std::array{std::string("key")}, {})), 0);
   EXPECT_EQ(server.requests, 2);
 }
 
