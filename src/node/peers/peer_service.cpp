@@ -2,7 +2,6 @@
 
 #include "node/duties/standby_backup.h"
 #include "node/roles/identity.h"
-#include "node/roles/leader.h"
 #include "node/waiting.h"
 #include "node/watches/disk_trial.h"
 #include "runtime/fault.h"
@@ -78,11 +77,10 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {
-      const auto leader = service.leader.borrow();
+      const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
+                          links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
       Bytes reply;
-      Encoder(reply)
-          .put(links.tally_keeper->tally()->known())
-          .put(static_cast<std::uint8_t>(leader && leader->may_found_repository()));
+      Encoder(reply).put(links.tally_keeper->tally()->known()).put(static_cast<std::uint8_t>(is_new));
       return reply;
     }
     case Request::kWhoAnswers:

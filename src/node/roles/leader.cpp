@@ -53,6 +53,9 @@ Result<> Leader::run(const std::string& why, Order* order) {
   const Lsn started = TRY(log.start_timeline(turn_.timeline));
   TRY(fault_point("promotion.timeline_started"));
   if (turn_.stop.stop_requested()) return fail(deposed());
+  // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
+  if (links_.records.known()->timeline == Timeline() || log.start() == Lsn())
+    links_.tally_keeper->note_no_archive();
   SenderOptions options{
       .heartbeat = std::min<Duration>(100ms, config_.failover_timeout / 10),
       .silence_limit = config_.failover_timeout * 3,
@@ -71,7 +74,6 @@ Result<> Leader::run(const std::string& why, Order* order) {
   close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
   standing_.set_activity(Standing::Activity::kLeading);
 
-  const bool first_primary = links_.records.known()->timeline == Timeline();
   const Seats sync_set = TRY(record_timeline(started));
   standing_.became_primary();
   repairs_.resync_wanted = ResyncCause::kNone;
@@ -79,12 +81,9 @@ Result<> Leader::run(const std::string& why, Order* order) {
   sync_keeper_ = std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, turn_.timeline, sync_set,
                                               standbys_changed_);
   if (links_.repository) {
-    // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
-    began_without_archive_ =
-        first_primary || log.start() == Lsn() || links_.tally_keeper->primary_had_no_archive();
+    const bool is_new = links_.tally_keeper->began_without_archive() && !storage_.knows_of_archive();
     using enum repo::Archiver::IfAbsent;
-    archiver_ =
-        std::make_unique<ArchiveDuty>(storage_, links_, *sender_, may_found_repository() ? kCreate : kWait);
+    archiver_ = std::make_unique<ArchiveDuty>(storage_, links_, *sender_, is_new ? kCreate : kWait);
     presence_ = start_presence(storage_, links_, *sender_, *archiver_);
   }
   const std::string reason =

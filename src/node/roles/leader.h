@@ -46,10 +46,6 @@ class Leader {
   [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
   // At least all that the shard had saved when the call began. A deposed primary fails.
   [[nodiscard]] Result<Lsn> confirmed_saved(Instant deadline, const std::stop_token& stop);
-  // Whether the shard is known never to have archived.
-  [[nodiscard]] bool may_found_repository() const {
-    return began_without_archive_ && !storage_.knows_of_archive();
-  }
   void describe(NodeStatus& status) const;
   // Null without a repository.
   [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
@@ -86,7 +82,6 @@ class Leader {
   std::unique_ptr<LogSender> sender_;
   std::optional<OnStop<std::function<void()>>> close_sender_;
   std::unique_ptr<SyncKeeper> sync_keeper_;
-  bool began_without_archive_ = false;
   std::unique_ptr<ArchiveDuty> archiver_;
   std::unique_ptr<repo::Presence> presence_;
   std::unique_ptr<SettingsKeeper::Lead> settings_;

@@ -34,7 +34,7 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   const Bytes reply = TRY(peers_.call(member, Request::kTally, {}, now() + config_.failover_timeout, stop));
   Decoder in(reply);
   tally_->learn(in.get<std::uint64_t>());
-  if (!in.finished() && in.get<std::uint8_t>() != 0) primary_had_no_archive_ = true;
+  if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
   return {};
 }
 

@@ -15,9 +15,10 @@ class TallyKeeper {
   // Before a node follows, since it may lead a moment later. Only its first leader is asked.
   [[nodiscard]] Result<> hear_from(const Member& leader, const std::stop_token& stop);
 
-  // Whether a primary has said, since this node started, that the shard had never archived. All log that the
-  // node has had since is still there, unless it has heard of an archive.
-  [[nodiscard]] bool primary_had_no_archive() const { return primary_had_no_archive_; }
+  // Whether a primary, this node or one that it followed, knew that the shard had never archived. Unless the
+  // node has heard of an archive since, it has deleted no log since either.
+  [[nodiscard]] bool began_without_archive() const { return began_without_archive_; }
+  void note_no_archive() { began_without_archive_ = true; }
 
  private:
   void run(const std::stop_token& stop);
@@ -29,7 +30,7 @@ class TallyKeeper {
   RecordCache& records_;
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
-  std::atomic<bool> primary_had_no_archive_ = false;
+  std::atomic<bool> began_without_archive_ = false;
   std::atomic<bool> has_followed_ = false;
   std::atomic<bool> has_canvassed_ = false;
   std::atomic<std::uint64_t> unaware_timeline_ = 0;  // One whose primary is of 0.3.0, and keeps no tally.
