@@ -154,8 +154,10 @@ class S3Store final : public Store {
       }
       const std::string token = page.child_value("NextContinuationToken");
       more = page.child("IsTruncated").text().as_bool(!token.empty());
-      const bool moves_on = std::exchange(request.query["continuation-token"], token) != token && !token.empty();
-      if (more && !moves_on) return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
+      const bool moves_on =
+          std::exchange(request.query["continuation-token"], token) != token && !token.empty();
+      if (more && !moves_on)
+        return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
     }
     return listing;
   }

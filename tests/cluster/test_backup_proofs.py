@@ -85,7 +85,9 @@ def test_reuse_keeps_a_folder_whose_later_log_is_damaged_in_the_archive(lone_nod
     shard.run("cluster", "stop", "n1")
     chunk = min(set(shard.dir.glob("repo/log/*/*/*")) - earlier)
     chunk.write_bytes(chunk.read_bytes()[::-1])
-    assert "holds commits" in shard.refusal("restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1")
+    assert "holds commits" in shard.refusal(
+        "restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1"
+    )
 
 
 @pytest.mark.parametrize("harm", ["lost", "damaged"])

@@ -110,7 +110,9 @@ def test_status_says_that_the_bucket_denies_expiry(bucket, new_shard, folder):
     bucket.may_delete = False
     schedule = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1", "backup_keep=1"]
     shard = shard_on(bucket, new_shard, folder, f"s3_credentials_file={folder / 'key'}", *schedule)
-    eventually("it is reported", lambda: "Old backups are not expired" in " ".join(shard.status()["problems"]))
+    eventually(
+        "it is reported", lambda: "Old backups are not expired" in " ".join(shard.status()["problems"])
+    )
     bucket.may_delete = True
     eventually("it passes", lambda: "Old backups" not in " ".join(shard.status()["problems"]))
 
