@@ -1,5 +1,6 @@
 // What the catalog and an index hold does not depend on who wrote or reads them.
 #include "sql/catalog/store.h"
+#include "sql/catalog/view.h"
 #include "sql/engine_fixture.h"
 
 namespace tideline::sql_test {
@@ -71,6 +72,20 @@ TEST_F(StoredExpressionTest, OneThatDoesNotBindStopsOnlyTheWritersOfItsTable) {
 
 TEST_F(StoredExpressionTest, NothingIsStoredThatTheLastReleaseCannotLoad) {
   EXPECT_EQ(sql("CREATE TABLE t (a timestamp DEFAULT pg_clock_bound(now(), true))"), "42883");
+}
+
+TEST_F(StoredExpressionTest, ATypeKeepsItsNameWhileAnOlderViewTakesIt) {
+  given("CREATE DOMAIN cents AS int; CREATE VIEW v AS SELECT 1::cents");
+  txn::Transaction writer(*node.database);
+  writer.begin();
+  View view = *load_catalog(writer, sql::must(writer.snapshot()), nullptr)->views.begin()->second;
+  view.text.resize(view.mentions.at(0).at);  // Without the alias, as release 0.3.0 stored it.
+  CatalogWriter(writer).put(view);
+  sql::must(writer.commit());
+  expect(
+      {{"ALTER DOMAIN cents RENAME TO amount", "0A000"},
+       {"CREATE OR REPLACE VIEW v AS SELECT 1::cents; ALTER DOMAIN cents RENAME TO amount", "ALTER DOMAIN"},
+       {"SELECT pg_get_viewdef('v') LIKE '%amount AS cents%'", "t"}});
 }
 
 TEST_F(StoredExpressionTest, ADerivedNameOfANotNullYieldsToAnyOther) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/ddl/views.h"
+#include "sql/plan/view_text.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -126,6 +127,19 @@ void set_owner(SchemaChange& change, const Node& node) {
   change.save(type);
 }
 
+void require_no_view_takes_its_name(SchemaChange& change, const UserType& type) {
+  Runtime& runtime = change.runtime;
+  (void)runtime.take_snapshot();
+  const CatalogPtr seen = runtime.shared_catalog();
+  const UserType* as_seen = find_user_type(*seen, type.oid);
+  for (const auto& [oid, view] : change.catalog().views) {
+    const View* old = find_view(*seen, oid);
+    if (as_seen == nullptr || old == nullptr || !takes_a_name_from(*as_seen, *old, runtime)) continue;
+    throw unsupported(fmt::format("renaming a type after which view {} names a column", view->name))
+        .with_hint("First define the view again with CREATE OR REPLACE VIEW.");
+  }
+}
+
 void rename_or_move(SchemaChange& change, const Node& node) {
   const bool renames = NODE_IS(node, RENAME_STMT);
   UserType type =
@@ -133,6 +147,7 @@ void rename_or_move(SchemaChange& change, const Node& node) {
                    txn::LockMode::kRead);
   change.release(type.schema, type.name);
   if (renames) {
+    require_no_view_takes_its_name(change, type);
     type.name = node.rename_stmt->newname;
   } else {
     type.schema = change.schema_to_create_in(node.alter_object_schema_stmt->newschema);

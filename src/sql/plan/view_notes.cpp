@@ -211,6 +211,30 @@ void ViewNotes::fix_type(const Node& node) {
   if (of_array) edit.text = "[]";
 }
 
+int ViewNotes::end_of_target(int location) const {
+  constexpr std::string_view kFollowers =
+      " , ) from where group having window order limit offset fetch for union intersect except ";
+  std::size_t at = token_at(location);
+  for (int depth = 0; at < tokens_.size(); ++at) {
+    const std::string word = lowercase(tokens_[at]);
+    if (at > 0 && tokens_[at - 1] == ".") continue;
+    if (depth == 0 && kFollowers.contains(fmt::format(" {} ", word))) break;
+    if (word == "(" || word == "[" || word == "case") ++depth;
+    if (word == ")" || word == "]" || word == "end") --depth;
+  }
+  return static_cast<int>(tokens_[at - 1].data() + tokens_[at - 1].size() - statement_.data());
+}
+
+// The type may be renamed. Call it after fix_type().
+void ViewNotes::fix_name(const Node& node) {
+  const auto is_mentioned = [this](const PgQuery__TypeName& type) { return edits_.contains(type.location); };
+  if (!is_named_after_type(node, is_mentioned)) return;
+  if (!NODE_IS(node, RES_TARGET)) throw unsupported("in a view, a cast in FROM without an alias");
+  const int end = end_of_target(node.res_target->location);
+  edits_[end] = {static_cast<std::size_t>(end),
+                 " AS " + quote_identifier(column_heading(*node.res_target->val))};
+}
+
 void ViewNotes::fill(View& view, const Node& query) {
   make_aliases_unique();
   for (const auto& [location, qualifier] : qualifiers_) {
@@ -220,6 +244,7 @@ void ViewNotes::fill(View& view, const Node& query) {
   for (const auto& [location, star] : stars_) spell_out(location, star);
   for (const auto& [location, literal] : literals_) fix_value(location, literal);
   for_each_node(query.base, [this](const Node& node) { fix_type(node); });
+  for_each_node(query.base, [this](const Node& node) { fix_name(node); });
 
   view.text.clear();
   view.mentions.clear();

@@ -67,6 +67,8 @@ class ViewNotes {
   void spell_out(int location, const Star& star);
   void fix_value(int location, const Literal& literal);
   void fix_type(const Node& node);
+  void fix_name(const Node& node);
+  [[nodiscard]] int end_of_target(int location) const;
 
   const Runtime& runtime_;
   std::string_view statement_;

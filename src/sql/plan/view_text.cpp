@@ -89,11 +89,42 @@ std::vector<Oid> find_domains(Runtime& runtime, const View& view) {
 }  // namespace
 
 int append_apart(std::string& text, std::string_view words, std::string_view following) {
-  if (!text.empty() && !is_space(text.back()) && !std::string_view("(:").contains(text.back())) text += ' ';
+  if (!text.empty() && !is_space(text.back()) && !words.starts_with(' ') &&
+      !std::string_view("(:").contains(text.back()))
+    text += ' ';
   const auto location = static_cast<int>(text.size());
   text += words;
   if (!following.empty() && (is_letter(following[0]) || following[0] == '"')) text += ' ';
   return location;
+}
+
+bool is_named_after_type(const Node& item, const std::function<bool(const PgQuery__TypeName&)>& is_meant) {
+  const Node* value = nullptr;
+  if (NODE_IS(item, RES_TARGET) && *item.res_target->name == '\0') value = item.res_target->val;
+  if (NODE_IS(item, RANGE_FUNCTION) && item.range_function->alias == nullptr)
+    value = item.range_function->functions[0]->list->items[0];
+  // A subquery has the name of its own item.
+  if (value == nullptr || NODE_IS(*value, SUB_LINK)) return false;
+  const std::string heading = column_heading(*value);
+  bool found = false;
+  for_each_node(item.base, [&](const Node& node) {
+    if (!NODE_IS(node, TYPE_CAST)) return;
+    const PgQuery__TypeName& type = *node.type_cast->type_name;
+    found = found || (heading == NODES(type, names).back()->string->sval && is_meant(type));
+  });
+  return found;
+}
+
+bool takes_a_name_from(const UserType& type, const View& view, Runtime& runtime) {
+  if (!types_used_by(view).contains(type.oid)) return false;
+  const auto is_it = [&](const PgQuery__TypeName& name) {
+    return type.name == NODES(name, names).back()->string->sval;
+  };
+  bool found = false;
+  const auto bound = parse_view(view, runtime, runtime.memory);
+  for_each_node(bound->script->statements()[0]->base,
+                [&](const Node& node) { found = found || is_named_after_type(node, is_it); });
+  return found;
 }
 
 void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog& catalog) {

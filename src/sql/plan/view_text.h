@@ -27,6 +27,13 @@ void name_as_mentioned(Relation& relation, const Mention& mention, const Catalog
 // One that gives them under their own names.
 [[nodiscard]] std::string view_definition(const View& view, Runtime& runtime);
 
+// Whether an item of a select list or of FROM has no alias, and so takes the name of a type in a cast, which
+// `is_meant` picks out.
+[[nodiscard]] bool is_named_after_type(const Node& item,
+                                       const std::function<bool(const PgQuery__TypeName&)>& is_meant);
+// Only a view of release 0.3.0 can have such an item for a user's type.
+[[nodiscard]] bool takes_a_name_from(const UserType& type, const View& view, Runtime& runtime);
+
 // What `words` replace may have needed no space around it, as in FROM"t"WHERE. Gives their location.
 int append_apart(std::string& text, std::string_view words, std::string_view following);
 

@@ -68,3 +68,13 @@ ROLLBACK
 ALTER TABLE vother.vz DROP COLUMN at CASCADE; SELECT to_regclass('v_late'), to_regclass('v_sum')
 DROP SCHEMA vother CASCADE; SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1
 DROP VIEW v_cat, v_next; DROP TABLE va, vb; DROP TYPE vstage; DROP SEQUENCE vseq2
+-- A column that is named after a type keeps that name.
+CREATE DOMAIN vsum AS numeric(12, 2); CREATE TYPE vside AS ENUM ('debit'); CREATE TABLE vbill (id int, vsum numeric, "end" int); INSERT INTO vbill VALUES (1, 999, 2)
+CREATE VIEW v_inner AS SELECT id FROM vbill WHERE EXISTS (SELECT FROM (SELECT (id * 2)::vsum)l WHERE vsum < 100)
+CREATE VIEW v_with AS WITH l AS (SELECT CAST(id + 1 AS vsum),vside 'debit', '{debit}'::_vside FROM vbill) SELECT vsum, vside, _vside FROM l
+CREATE VIEW v_ordered AS SELECT CASE WHEN id IS DISTINCT FROM b.end THEN -id ELSE 0 END::public.vsum FROM vbill b ORDER BY vsum LIMIT 1
+CREATE VIEW v_scalar AS SELECT vsum FROM (SELECT (SELECT 5::vsum) UNION SELECT ((ARRAY[6, 7])[1]::text || '')::vsum) s ORDER BY 1
+CREATE VIEW v_last AS SELECT 1::vsum
+ALTER DOMAIN vsum RENAME TO vtotal; ALTER TYPE vside RENAME TO vway
+SELECT * FROM v_inner, v_with, v_ordered, v_scalar, v_last ORDER BY v_scalar.vsum
+DROP VIEW v_inner, v_with, v_ordered, v_scalar, v_last; DROP TABLE vbill; DROP DOMAIN vtotal; DROP TYPE vway
