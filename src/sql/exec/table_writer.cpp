@@ -376,6 +376,7 @@ void TableWriter::release_buffers() noexcept {
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
   value_memory_.release();
   arena_.reset();
+  domains_.reset();
 }
 
 void TableWriter::fail_duplicate(const Index& index, ByteView key) const {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "sql/plan/view_text.h"
-
 namespace tideline::sql {
 namespace {
 
@@ -31,15 +29,6 @@ std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>&
     known->keys.push_back(std::move(key));
   }
   return known;
-}
-
-// The views come first, as in PostgreSQL.
-std::vector<RelationLock> locks_of(const Execution& execution) {
-  std::vector<RelationLock> locks;
-  locks.reserve(execution.views.size() + execution.tables.size());
-  for (const auto& view : execution.views) locks.push_back({view->oid, txn::LockMode::kRead});
-  for (const auto& [table, mode] : execution.tables) locks.push_back({table->oid, mode});
-  return locks;
 }
 
 bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
@@ -102,7 +91,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
       plan_statement({made->execution, shared_ != nullptr ? copy.emplace(parameters) : parameters}, *node);
   made->execution.keep_plan(runtime.take_plan_memory());
   require_same_result(*made);
-  made->locks = locks_of(made->execution);
+  for (const auto& [relation, mode] : made->execution.tables) made->locks.push_back({relation->oid, mode});
   std::shared_ptr<const KnownKeys> keys = keys_of(made->execution.known_rows);
   const std::scoped_lock lock(mutex_);
   known_keys_.swap(keys);
