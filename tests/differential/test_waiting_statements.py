@@ -31,7 +31,13 @@ def reuse_key(times):
     return "UPDATE waited_accounts SET id = 9 WHERE id = 1;" + again * times
 
 
-RENUMBERINGS = [renumber("line + 1"), renumber("31 - line"), renumber("line + 1", "line > 15")]
+# The last writes each line once, and so holds no lock on their invoice.
+RENUMBERINGS = [
+    renumber("line + 1"),
+    renumber("31 - line"),
+    renumber("line + 1", "line > 15"),
+    ";".join(f"UPDATE waited_lines SET line = line + 1 WHERE line = {n}" for n in range(30, 0, -1)),
+]
 OVER_LINES = [
     "UPDATE waited_lines SET amount = amount + 1 WHERE invoice = 1",
     "UPDATE waited_lines SET amount = amount + line WHERE place < 0 AND line % 3 > 0 RETURNING *",

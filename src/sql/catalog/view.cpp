@@ -43,6 +43,8 @@ std::set<Oid> types_used_by(const View& view) {
   };
   for (const ViewColumn& column : view.columns) add(column.type.id);
   for (const Mention& mention : view.mentions) {
+    if (mention.kind == Mention::Kind::kLiteral && TypeId{mention.oid} == TypeId::kRegtype)
+      add(TypeId{static_cast<Oid>(mention.value.get().as_integer())});
     if (mention.kind == Mention::Kind::kType) types.insert(mention.oid);
     if (mention.kind == Mention::Kind::kLiteral) add(TypeId{mention.oid});
   }

@@ -42,7 +42,7 @@ std::vector<std::string_view> whole_tokens(std::string_view text) {
 
 bool names_an_object(TypeId type) {
   const TypeId element = is_array(type) ? info_of(type).element : type;
-  return static_cast<Oid>(element) >= kFirstUserOid || element == TypeId::kRegclass;
+  return static_cast<Oid>(element) >= kFirstUserOid || (is_oid(element) && element != TypeId::kOid);
 }
 
 // Whether the text has these values whatever the session's settings and the day.

@@ -78,3 +78,11 @@ CREATE VIEW v_last AS SELECT 1::vsum
 ALTER DOMAIN vsum RENAME TO vtotal; ALTER TYPE vside RENAME TO vway
 SELECT * FROM v_inner, v_with, v_ordered, v_scalar, v_last ORDER BY v_scalar.vsum
 DROP VIEW v_inner, v_with, v_ordered, v_scalar, v_last; DROP TABLE vbill; DROP DOMAIN vtotal; DROP TYPE vway
+-- A literal that names a type or a schema keeps meaning that one.
+CREATE SCHEMA vbooks; CREATE TYPE vstate AS ENUM ('open'); CREATE DOMAIN vcode AS int; CREATE TABLE vbooks.entry (id int, s vstate)
+CREATE VIEW v_named AS SELECT attname::text, 'vcode'::regtype::text AS code, 'vstate[]'::regtype::text AS states FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE relnamespace = 'vbooks'::regnamespace AND attnum > 0 AND atttypid IN ('vstate'::regtype, 'int'::regtype)
+SET search_path = vbooks; SELECT * FROM public.v_named ORDER BY 1; RESET search_path
+ALTER SCHEMA vbooks RENAME TO vledger; ALTER TYPE vstate RENAME TO vold; CREATE TYPE vstate AS ENUM ('new')
+SELECT * FROM v_named ORDER BY 1
+DROP DOMAIN vcode
+DROP VIEW v_named; DROP SCHEMA vledger CASCADE; DROP TYPE vstate, vold, vcode

@@ -1,0 +1,11 @@
+# A view read its `regtype` and `regnamespace` literals anew each time
+
+**Found by** the outside check of SQL on 0.4.0. Such a view failed under another `search_path` or after a rename, and gave other rows once another type had the name.
+
+**Cause.** Only literals of `regclass` and of users' types were stored by value.
+
+**Fix.** All literals that name an object are. The view then depends on the type that it names.
+
+**Test.** `tests/differential/cases/views.sql`.
+
+**Cost.** None. Views of 0.3.0 keep the text until they are defined again. A schema or a role that only such a literal names can still be dropped; the literal then matches nothing.
