@@ -34,11 +34,7 @@ class Membership {
   Result<> remove() {
     const Survey survey = link_.survey();
     const NodeView* leaving = TRY(survey.require_member(flags_.old_name));
-    if (survey.nodes.size() == 2 && leaving != survey.primary()) {
-      note(fmt::format("{} is the last standby. Without it, a write is saved once one node alone has it.",
-                       flags_.old_name));
-      if (can_ask()) TRY(confirm("Remove it?"));
-    }
+    if (survey.nodes.size() == 2 && leaving != survey.primary()) TRY(confirm_one_copy());
     return retire();
   }
 
@@ -54,6 +50,15 @@ class Membership {
     }
     const NodePlace place = TRY(new_place(old.member.zone));
     const bool takes_its_place = place.name == flags_.old_name || place.client == old.member.client;
+    if (takes_its_place && survey.nodes.size() == 2) {
+      if (old.serves()) {
+        return fail(ErrorCode::kConflict,
+                    "{} is the last standby, and would have to go first, so writes would be saved on one "
+                    "disk. Give the new node another name and address, or add a third node first",
+                    flags_.old_name);
+      }
+      TRY(confirm_one_copy());
+    }
     if (takes_its_place) TRY(release(flags_.old_name));
     const std::string name = TRY(admit(place));
     if (survey.record && survey.record->is_barred(flags_.old_name)) TRY(set_barred(name, true));
@@ -66,6 +71,12 @@ class Membership {
   }
 
  private:
+  Result<> confirm_one_copy() const {
+    note(fmt::format("{} is the last standby. Without it, a write is saved once one node alone has it.",
+                     flags_.old_name));
+    return can_ask() ? confirm("Remove it?") : Result<>();
+  }
+
   Result<> retire() {
     TRY(release(flags_.old_name));
     const auto peers = TRY(flags_.shard.load()).etcd_peers;  // A successor may have taken its place there.

@@ -12,17 +12,15 @@ namespace {
 // etcd changes its members only once they have been connected for five seconds.
 constexpr Duration kChangePatience = 30s;
 
-std::string peer_url(const Address& peer) { return "https://" + peer.to_string(); }
-
 // It looks first, since a change that timed out may have happened. etcd's manual puts the removal
 // first, so that a dead member never counts towards a larger majority.
 Result<> try_to_move(Etcd& etcd, const Address& from, const Address& to) {
   const std::vector<EtcdMember> members = TRY(etcd.members());
-  const auto old = std::ranges::find(members, peer_url(from), &EtcdMember::peer_url);
-  const auto added = std::ranges::find(members, peer_url(to), &EtcdMember::peer_url);
+  const auto old = std::ranges::find(members, etcd_peer_url(from), &EtcdMember::peer_url);
+  const auto added = std::ranges::find(members, etcd_peer_url(to), &EtcdMember::peer_url);
   if (added != members.end() && (added != old || !added->started)) return {};
   if (old != members.end()) TRY(etcd.remove_member(*old));
-  return etcd.add_member(peer_url(to));
+  return etcd.add_member(etcd_peer_url(to));
 }
 
 // Gives the place of the member at `from` to one that will start, empty, at `to`. A member that still
@@ -53,6 +51,8 @@ std::optional<std::string> zone_with_majority(const std::vector<std::string>& zo
   return std::nullopt;
 }
 
+std::string etcd_peer_url(const Address& peer) { return "https://" + peer.to_string(); }
+
 std::string etcd_endpoint(Address peer) {
   --peer.port;
   return "https://" + peer.to_string();
@@ -77,14 +77,14 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
   }
   std::vector<std::string> members;
   for (const auto& [member, peer] : config.etcd_peers) {
-    members.push_back(member + "=" + peer_url(peer));
+    members.push_back(member + "=" + etcd_peer_url(peer));
   }
   const Address bound = listen_address(self->second);
   std::vector<std::string> command = {"etcd", "--name=" + name, "--data-dir=" + data_dir.string(),
                                       "--listen-client-urls=" + etcd_endpoint(bound),
                                       "--advertise-client-urls=" + etcd_endpoint(self->second),
-                                      "--listen-peer-urls=" + peer_url(bound),
-                                      "--initial-advertise-peer-urls=" + peer_url(self->second),
+                                      "--listen-peer-urls=" + etcd_peer_url(bound),
+                                      "--initial-advertise-peer-urls=" + etcd_peer_url(self->second),
                                       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
                                       "--auto-compaction-retention=1h", "--logger=zap", "--log-level=warn",
                                       // Behind NAT or with two interfaces, a member calls from an address

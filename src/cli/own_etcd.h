@@ -17,6 +17,7 @@ inline constexpr std::size_t kEtcdMembers = 3;  // In a shard with that many nod
                                                             const Path& data_dir);
 // Given the zone of each member: the one whose loss would stop etcd.
 [[nodiscard]] std::optional<std::string> zone_with_majority(const std::vector<std::string>& zones);
+[[nodiscard]] std::string etcd_peer_url(const Address& peer);
 // Where a member with this peer address serves clients.
 [[nodiscard]] std::string etcd_endpoint(Address peer);
 // `etcd_peers` and `etcd_endpoints`, as KEY=VALUE.

@@ -6,6 +6,7 @@
 #include "base/certificates.h"
 #include "base/logging.h"
 #include "cli/commands.h"
+#include "cli/etcd_start.h"
 #include "cli/own_etcd.h"
 #include "cli/process.h"
 #include "node/admin/routes.h"
@@ -76,8 +77,10 @@ Result<> serve(const ShardChoice& choice) {
 
 Result<> serve_etcd(Config config, bool joining) {
   if (joining) config.etcd_newcomer = config.name;
-  std::vector<std::string> command =
-      TRY(etcd_command(config, config.name, config.data_dir.string() + ".etcd"));
+  const Path data_dir = config.data_dir.string() + ".etcd";
+  if (config.etcd_peers.contains(config.name) && TRY(await_etcd_start(config, data_dir)))
+    config.etcd_newcomer = config.name;
+  std::vector<std::string> command = TRY(etcd_command(config, config.name, data_dir));
   TRY(make_directories(config.data_dir.parent_path()));
   TRY(replace_file(etcd_authority_copy(config), TRY(read_file(config.etcd_tls.authority))));
   const std::vector<char*> arguments = argv_of(command);

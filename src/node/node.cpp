@@ -34,6 +34,8 @@ class RunningNode final : public Node {
         standing_(config_.name,
                   [this](NodeReport& report) {
                     storage_.describe(report);
+                    report.vigilant = links_.records.vigil().unbroken(now());
+                    report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();
                   }),

@@ -104,6 +104,7 @@ void Storage::describe_locked(NodeReport& report) {
     report.start = log->start();
     report.replayed = state.redo;
     report.sound = state.condition == Condition::kSound;
+    report.copying = state.condition == Condition::kResyncing;
   } else {
     report.trusted = false;
   }

@@ -150,6 +150,7 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
     if (record.member(seat.name) == nullptr)
       return fail(ErrorCode::kNotFound, "{} was removed from the shard", seat.name);
   }
+  record.growing = record.growing && sync_set.empty() && record.primary == primary.name;
   record.timeline = timeline;
   record.primary = primary.name;
   record.awaits_archive = false;
@@ -164,7 +165,7 @@ bool starts_alone(const ShardRecord& record, const std::string& self, Reports re
   if (record.sync_set.empty() || record.awaits_archive || mandate == Mandate::kAcceptDataLoss) return true;
   const History& history = best_log(record, reports, self).history;
   return std::ranges::none_of(reports, [&](const NodeReport& other) {
-    return may_be_sync(record, self, other.name) && can_adopt(other, history);
+    return may_be_sync(record, self, other.name) && (other.copying || can_adopt(other, history));
   });
 }
 

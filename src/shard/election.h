@@ -20,12 +20,15 @@ struct NodeReport {
   Lsn ceiling;  // Its log cannot be cut below here without a rewind.
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
-  bool sound = false;  // Replay alone makes its pages usable.
+  bool sound = false;     // Replay alone makes its pages usable.
+  bool vigilant = false;  // See Vigil.
 
   // These decide only when to try, and who.
   bool leading = false;  // It is primary on `promised`, or campaigns for it.
   bool hears_primary = false;
   bool serving = false;
+  bool copying = false;  // A resync or clone has begun, which takes log before it has the pages.
+  bool reaches_etcd = false;
   bool starved = false;             // It leads, and no standby saves its writes.
   Lsn start;                        // Of its log.
   Lsn replayed;                     // Its redo pointer, while its cache is closed.

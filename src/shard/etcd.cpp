@@ -17,6 +17,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxAnswerBytes = 64 * kMiB;
+constexpr const char* kWriteMethod = "kv/txn";
 
 // gRPC status codes, as the gateway reports them.
 constexpr int kInvalidArgument = 3;
@@ -55,7 +56,8 @@ class Connection {
     }
   }
 
-  Result<std::string> post(const std::string& url, const std::string& token, const std::string& body,
+  // A POST, unless `body` is empty.
+  Result<std::string> send(const std::string& url, const std::string& token, const std::string& body,
                            const Attempt& attempt) {
     const std::stop_token& stop = attempt.stop;
     std::string answer;
@@ -63,7 +65,7 @@ class Connection {
     if (!token.empty()) headers.push_back("Authorization: " + token);
     curl_.set(CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.patience / 1ms));
     curl_.set(CURLOPT_URL, url.c_str());
-    curl_.set(CURLOPT_POSTFIELDS, body.c_str());
+    if (!body.empty()) curl_.set(CURLOPT_POSTFIELDS, body.c_str());
     curl_.set(CURLOPT_WRITEDATA, &answer);
     const CURLcode outcome = curl_.perform(headers, stop);
     if (outcome == CURLE_OK) return answer;
@@ -96,6 +98,9 @@ Result<Json> parse_answer(const std::string& text) {
     return fail(ErrorCode::kUnavailable,
                 "its JSON gateway is off; add `enable-grpc-gateway: true` to etcd's configuration file");
   }
+  // That is how `serve-etcd` answers in a member's place.
+  if (json.is_object() && json["error"].is_object())
+    return fail(ErrorCode::kUnavailable, "this member has no data, and waits for the others");
   if (!json.is_object() || !json["code"].is_number_integer() || !json["message"].is_string()) {
     return fail(ErrorCode::kUnavailable, "unexpected answer: {:?}", text.substr(0, 200));
   }
@@ -159,7 +164,7 @@ class Gateway final : public Etcd {
     const Json request = {{"compare", Json::array({unchanged})},
                           {"success", Json::array({put, look})},
                           {"failure", Json::array({look})}};
-    const Json answer = TRY(call("kv/txn", request, stop));
+    const Json answer = TRY(call(kWriteMethod, request, stop));
     // Finding the value there is success, whichever of this call's tries stored it.
     const std::vector<EtcdEntry> present =
         TRY(read_fields([&] { return entries_of(answer.at("responses").back().at("response_range")); }));
@@ -231,6 +236,7 @@ class Gateway final : public Etcd {
     const std::size_t first = preferred_;
     const Instant give_up_at = now() + options_.timeout;
     Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
+    bool unanswered = false;
     for (bool any_silent = true; std::exchange(any_silent, false) && now() < give_up_at;) {
       for (std::size_t i = 0; i < count; ++i) {
         const std::size_t endpoint = (first + i) % count;
@@ -248,7 +254,13 @@ class Gateway final : public Etcd {
           any_silent = true;
           last.code = ErrorCode::kUnavailable;
         }
-        if (last.code != ErrorCode::kUnavailable) return fail(last);
+        if (last.code == ErrorCode::kUnavailable) {
+          unanswered = true;
+          continue;
+        }
+        // This refusal says nothing of the earlier try.
+        if (unanswered && method == kWriteMethod && is_refusal(last)) last.code = ErrorCode::kUnavailable;
+        return fail(last);
       }
     }
     return fail(last);
@@ -287,7 +299,7 @@ class Gateway final : public Etcd {
     std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
     const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    const std::string answer = TRY(connection->post(url + "/v3/" + method, token, body, attempt));
+    const std::string answer = TRY(connection->send(url + "/v3/" + method, token, body, attempt));
     const std::scoped_lock lock(mutex_);
     idle_.push_back(std::move(connection));
     return parse_answer(answer);
@@ -310,6 +322,18 @@ class Gateway final : public Etcd {
 };
 
 }  // namespace
+
+Result<std::vector<EtcdMember>> Etcd::members_known_to(const std::string& peer_url, const TlsFiles& tls,
+                                                       Duration patience) {
+  const std::string answer =
+      TRY(Connection({.tls = tls}).send(peer_url + "/members", "", "", {0, patience, {}}));
+  return read_fields([&] {
+    std::vector<EtcdMember> members;
+    for (const Json& member : Json::parse(answer))
+      members.push_back({member.at("id").dump(), member.at("peerURLs").at(0), member.contains("clientURLs")});
+    return members;
+  });
+}
 
 std::unique_ptr<Etcd> Etcd::connect(EtcdOptions options) {
   if (stand_in != nullptr) return stand_in(options);

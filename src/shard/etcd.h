@@ -42,6 +42,10 @@ class Etcd {
   static inline std::unique_ptr<Etcd> (*stand_in)(const EtcdOptions& options) = nullptr;
   virtual ~Etcd() = default;
 
+  // As one member has them, which answers on its peer port even without a majority.
+  static Result<std::vector<EtcdMember>> members_known_to(const std::string& peer_url, const TlsFiles& tls,
+                                                          Duration patience);
+
   // Later calls connect anew, and so also read the certificates again.
   virtual void set_password(std::string password) = 0;
 
@@ -51,9 +55,15 @@ class Etcd {
 
   // Stores `value` if the key's revision is still `expected` (0: absent), and gives the new revision.
   // Finding `value` already there is success. kConflict means that the key has another revision, so this
-  // write cannot happen later. After any other error it may have happened, or happen later.
+  // write cannot happen later. After any other error it may have happened, and unless is_refusal(), may
+  // happen later.
   [[nodiscard]] virtual Result<std::int64_t> swap(const std::string& key, std::int64_t expected,
                                                   ByteView value, const std::stop_token& stop = {}) = 0;
+
+  // etcd stores the write that takes it over its quota, and refuses it too.
+  [[nodiscard]] static bool is_refusal(const Error& error) {
+    return error.code == ErrorCode::kDiskFull || error.code == ErrorCode::kDenied;
+  }
 
   // What reads do not show, but would stop a failover: endpoints that do not answer, and alarms, such
   // as that of a full quota, under which etcd takes no write. It asks every endpoint, and tries a write of

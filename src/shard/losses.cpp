@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "shard/sync_set.h"
+
 namespace tideline {
 
 Names unheard_members(const ShardRecord& record, Reports reports) {
@@ -60,8 +62,24 @@ Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& arch
       archive.end, doubt);
 }
 
-bool rests_on_the_record(const ShardRecord& record, Reports reports) {
-  return record.timeline != Timeline() && unheard_members(record, reports).size() > 1;
+Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts) {
+  if (record.timeline == Timeline()) return Doubt::kNone;
+  if (record.members.size() == 1) return Doubt::kSlight;  // It may be an older copy of itself.
+  const Names unheard = unheard_members(record, reports);
+  const auto hosts_etcd = [&](const std::string& name) { return std::ranges::count(etcd_hosts, name) > 0; };
+  const bool etcd_may_be_older =
+      (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
+      std::ranges::any_of(reports,
+                          [&](const NodeReport& node) { return !node.trusted && hosts_etcd(node.name); });
+  if (etcd_may_be_older) {
+    const bool all_restarted = std::ranges::none_of(reports, &NodeReport::trusted);
+    return all_restarted && !record.sync_set.empty() ? Doubt::kUntilHeard : Doubt::kUnlessWitnessed;
+  }
+  for (const std::string& one : unheard) {
+    const auto partner = [&](const std::string& other) { return may_be_sync(record, one, other); };
+    if (std::ranges::any_of(unheard, partner)) return Doubt::kUnlessWitnessed;
+  }
+  return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
 }
 
 }  // namespace tideline

@@ -38,8 +38,15 @@ struct ArchivedLog {
 // last primary's own word shows how much that is, and that it has stopped saving.
 [[nodiscard]] Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& archive);
 
-// Whether only the record's word says that `reports` hold every saved byte: two members, who may have saved
-// writes between them, are unheard. An etcd that came back from a snapshot gives that word wrongly.
-[[nodiscard]] bool rests_on_the_record(const ShardRecord& record, Reports reports);
+// Only the record's word says that `reports` hold every saved byte, and an etcd that has gone back in time
+// gives that word wrongly. This is how much else must speak for it.
+enum class Doubt : std::uint8_t {
+  kNone,             // Any two nodes that could have saved a write include one that is heard.
+  kSlight,           // A glance at the archive, which need not answer.
+  kUnlessWitnessed,  // The archive must agree, or a node must have kept its Vigil.
+  kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
+};
+// `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.
+[[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts);
 
 }  // namespace tideline

@@ -50,6 +50,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   for (const auto& [name, id] : json.value("incarnations", std::map<std::string, std::string>()))
     record.incarnations[name] = Incarnation{std::stoull(id)};
   record.generation = json.at("generation");
+  record.growing = json.value("growing", false);
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
@@ -126,6 +127,7 @@ Result<> ShardRecord::add_member(const Member& added) {
   if (members.size() >= kMaxMembers) {
     return fail(ErrorCode::kTooLarge, "a shard has at most {} nodes; remove one first", kMaxMembers);
   }
+  if (members.size() == 1 && timeline != Timeline()) growing = true;
   members.push_back(added);
   return {};
 }
@@ -178,6 +180,7 @@ Bytes ShardRecord::encode() const {
                      {"primary", primary},
                      {"sync_set", sync_set},
                      {"incarnations", ids},
+                     {"growing", growing},
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},

@@ -54,6 +54,9 @@ struct ShardRecord {
   // Of the primary and the sync set. A record that version 0.2.1 wrote has none.
   std::map<std::string, Incarnation> incarnations;
 
+  // The primary was the only member, and goes on saving alone until one that was added can join the set.
+  bool growing = false;
+
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.

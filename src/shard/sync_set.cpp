@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 
 namespace tideline {
 
@@ -9,52 +10,58 @@ bool may_be_sync(const ShardRecord& record, std::string_view primary, std::strin
   const Member* leader = record.member(primary);
   const Member* other = record.member(standby);
   if (leader == nullptr || other == nullptr || leader == other || record.is_barred(standby)) return false;
-  return other->zone != leader->zone || std::ranges::all_of(record.members, [&](const Member& each) {
-           return each.zone == leader->zone || record.is_barred(each.name);
-         });
+  const auto elsewhere = [&](const Member& member) {
+    return !member.zone.empty() && member.zone != leader->zone && !record.is_barred(member.name);
+  };
+  return elsewhere(*other) || std::ranges::none_of(record.members, elsewhere);
 }
 
 Seats choose_sync_set(const ShardRecord& record, const std::string& primary, const Seats& current,
-                      std::span<const StandbyFitness> standbys, Need need) {
+                      std::span<const StandbyFitness> standbys) {
   if (record.members.size() == 1) return {};
-  Seats chosen;
-  Seats spare;
-  Seats last_resorts;
-  bool any_prompt = false;
+  std::vector<StandbyFitness> left;
+  Fitness best = Fitness::kLost;
   for (const StandbyFitness& standby : standbys) {
     if (standby.fitness == Fitness::kLost || !may_be_sync(record, primary, standby.name)) continue;
-    any_prompt = any_prompt || standby.fitness == Fitness::kFitToJoin;
-    const Seat seat{standby.name, standby.incarnation};
-    if (standby.fitness == Fitness::kLastResort) {
-      last_resorts.push_back(seat);
-    } else if (std::ranges::find(current, seat) != current.end()) {
-      chosen.push_back(seat);
-    } else if (standby.fitness == Fitness::kFitToJoin) {
-      spare.push_back(seat);
-    }
+    left.push_back(standby);
+    best = std::max(best, standby.fitness);
   }
-  if (chosen.empty() && spare.empty() && need == Need::kUrgent && !last_resorts.empty()) {
-    std::ranges::sort(last_resorts);
-    last_resorts.resize(std::min(last_resorts.size(), kSyncSetSize));
-    return last_resorts;
-  }
-  if (!any_prompt) return current;  // When every standby is slow, no other set is better.
+  if (left.empty()) return current;
 
-  const auto in_new_zone = [&](const Seat& seat) {
-    return std::ranges::none_of(chosen, [&](const Seat& taken) {
-      return record.member(taken.name)->zone == record.member(seat.name)->zone;
-    });
+  const auto is_seated = [&](const StandbyFitness& standby) {
+    return std::ranges::count(current, standby.name, &Seat::name) > 0;
   };
-  std::ranges::sort(spare);
-  while (chosen.size() < kSyncSetSize && !spare.empty()) {
-    auto next = std::ranges::find_if(spare, in_new_zone);
-    if (next == spare.end()) next = spare.begin();
-    chosen.push_back(*next);
-    spare.erase(next);
+  // When every standby is slow, no other set is better.
+  const Fitness to_stay = best == Fitness::kFitToJoin ? Fitness::kFitToStay : Fitness::kFar;
+  std::erase_if(
+      left, [&](const StandbyFitness& each) { return each.fitness < (is_seated(each) ? to_stay : best); });
+
+  Seats chosen;
+  const auto handicap = [&](const StandbyFitness& standby) {
+    const bool zone_taken = std::ranges::any_of(chosen, [&](const Seat& taken) {
+      return record.member(taken.name)->zone == record.member(standby.name)->zone;
+    });
+    const bool outclassed = standby.fitness < std::min(best, Fitness::kFitToStay);
+    return std::tuple(outclassed, !is_seated(standby), zone_taken, standby.name);
+  };
+  while (chosen.size() < kSyncSetSize && !left.empty()) {
+    const auto next = std::ranges::min_element(left, {}, handicap);
+    chosen.push_back({next->name, next->incarnation});
+    left.erase(next);
   }
-  chosen.resize(std::min(chosen.size(), kSyncSetSize));
   std::ranges::sort(chosen);
   return chosen;
+}
+
+Seats absent_sync_set(const ShardRecord& record, const std::string& primary, const Seats& current) {
+  Seats seats;
+  for (const Seat& seat : current) {
+    if (may_be_sync(record, primary, seat.name)) seats.push_back({seat.name, kAbsent});
+  }
+  for (const Member& member : record.members) {
+    if (seats.empty() && may_be_sync(record, primary, member.name)) seats.push_back({member.name, kAbsent});
+  }
+  return seats;
 }
 
 Seats SyncSet::counted() const {

@@ -10,14 +10,19 @@ namespace tideline {
 
 inline constexpr std::size_t kSyncSetSize = 2;
 
-// Where the members that are not barred span zones, only another zone may save the primary's writes.
+// Where the members that are not barred span zones, only another zone may save the primary's writes. A member
+// without a zone may be in any.
 [[nodiscard]] bool may_be_sync(const ShardRecord& record, std::string_view primary, std::string_view standby);
 
-// The gap between the last two keeps the set from flapping. A last resort keeps up, but limps or lacks pages.
-enum class Fitness : std::uint8_t { kLost, kLastResort, kFitToStay, kFitToJoin };
-
-// Whether a last resort is better than nobody.
-enum class Need : bool { kOrdinary, kUrgent };
+// Promptness chooses among standbys, and is never a reason to do without one. The gap between the last two
+// keeps the set from flapping.
+enum class Fitness : std::uint8_t {
+  kLost,
+  kFar,         // It serves, but its flushes are far behind.
+  kLastResort,  // It keeps up, but limps or lacks pages.
+  kFitToStay,
+  kFitToJoin
+};
 
 struct StandbyFitness {
   std::string name;
@@ -28,8 +33,15 @@ struct StandbyFitness {
 // The set to aim for. Standbys that are not listed are lost. It is empty only if `current` is, or the
 // primary is the only member. A member that has restarted joins anew.
 [[nodiscard]] Seats choose_sync_set(const ShardRecord& record, const std::string& primary,
-                                    const Seats& current, std::span<const StandbyFitness> standbys,
-                                    Need need = Need::kUrgent);
+                                    const Seats& current, std::span<const StandbyFitness> standbys);
+
+// No process has this incarnation, so such a seat saves nothing, and in an election it needs the primary.
+inline constexpr Incarnation kAbsent{2};
+
+// The set that lets a lost standby be removed while all that could take its place are lost too. `record` is
+// without that standby. Nobody in it need hold all that is saved.
+[[nodiscard]] Seats absent_sync_set(const ShardRecord& record, const std::string& primary,
+                                    const Seats& current);
 
 // One change at a time:
 //

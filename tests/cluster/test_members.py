@@ -110,10 +110,16 @@ def test_a_new_member_that_leads_keeps_the_log_of_an_absent_one_held(new_shard):
     write_log(shard, 10)
     shard.await_replay()
     eventually("old log goes", lambda: position(shard.node("n1")["log"]["start_lsn"]) > 0)
-    needed = position(shard.node("n3")["flushed_lsn"])
     shard.kill("n3")
-    write_log(shard, 10)
+    shard.await_state("n3", "down")
+    write_log(shard, 1)
+    beyond_n3 = position(shard.status()["saved_lsn"])
+    write_log(shard, 9)
     shard.await_archive()
+    # Clean-up writes log of its own, so only now is it known how far n3 got.
+    holds = {hold["holder"]: hold["from_lsn"] for hold in shard.node("n1")["log"]["held_by"]}
+    needed = position(holds["standby n3"])
+    assert needed <= beyond_n3 - 2**20
     shard.run("node", "add", "n4")
     assert shard.json("switchover", "--to", "n4")["primary"] == "n4"
     write_log(shard, 10)

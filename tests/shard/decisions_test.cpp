@@ -120,6 +120,14 @@ TEST(Election, OnlyTheNewestClaimCanBeRecorded) {
   EXPECT_FALSE(record.electing());
 }
 
+TEST(Election, APartnerInMidCopyCanSaveWrites) {
+  std::vector reports = {standby("n2", 90), restarted("n3", 90)};
+  reports[1].sound = false;
+  EXPECT_TRUE(starts_alone(five_nodes(), "n2", reports, Mandate::kNone));
+  reports[1].copying = true;
+  EXPECT_FALSE(starts_alone(five_nodes(), "n2", reports, Mandate::kNone));
+}
+
 TEST(Candidacy, AmongNearlyEqualLogsTheFirstMemberGoesFirst) {
   const std::vector reports = {standby("n4", 90), standby("n3", 90), standby("n2", 80)};
   EXPECT_EQ(candidacy("n2", reports).rank, 0);
@@ -239,7 +247,39 @@ TEST(SyncSet, ReplacesOnlyWhoIsLost) {
   EXPECT_THAT(choose(five_nodes(), {{"n3", kFitToStay}, {"n4", kFitToStay}, {"n5", kFitToJoin}}),
               ElementsAre("n3", "n5"));
   EXPECT_THAT(choose(five_nodes(), {{"n3", kFitToJoin}}), ElementsAre("n3"));
-  EXPECT_THAT(choose(five_nodes(), {{"n4", kFitToStay}}), ElementsAre("n2", "n3"));
+  EXPECT_THAT(choose(five_nodes(), {{"n2", kFar}, {"n3", kFar}, {"n4", kFar}}), ElementsAre("n2", "n3"));
+  EXPECT_THAT(choose(five_nodes(), {}), ElementsAre("n2", "n3"));
+}
+
+TEST(SyncSet, ASlowStandbyIsBetterThanALostOneOrNone) {
+  using enum Fitness;
+  EXPECT_THAT(choose(five_nodes(), {{"n4", kFitToStay}}), ElementsAre("n4"));
+  EXPECT_THAT(choose(five_nodes(), {{"n3", kFitToStay}}), ElementsAre("n3"));
+  ShardRecord record = five_nodes();
+  record.sync_set.clear();
+  for (const Fitness fitness : {kFar, kLastResort, kFitToStay})
+    EXPECT_THAT(choose(record, {{"n4", fitness}, {"n5", fitness}}), ElementsAre("n4", "n5"));
+}
+
+TEST(SyncSet, AFarZoneIsBetterThanThePrimarysOwnOrNone) {
+  using enum Fitness;
+  ShardRecord record = five_nodes();
+  record.members = {{"n1", "a"}, {"n2", "a"}, {"n3", ""}, {"n4", "b"}};
+  EXPECT_THAT(choose(record, {{"n2", kFitToJoin}, {"n3", kFitToJoin}, {"n4", kFar}}), ElementsAre("n4"));
+}
+
+TEST(SyncSet, ASlowMemberThatRestartedIsRecordedAgain) {
+  const std::vector<StandbyFitness> standbys = {{"n2", Fitness::kFitToStay, Incarnation{3}}};
+  EXPECT_THAT(choose_sync_set(five_nodes(), "n1", {{"n2", Incarnation{1}}}, standbys),
+              ElementsAre(Seat{"n2", Incarnation{3}}));
+}
+
+TEST(SyncSet, ASeatThatStandsInForARemovedNodeVouchesForNothing) {
+  ShardRecord record = five_nodes();
+  std::erase_if(record.members, [](const Member& member) { return member.name == "n2"; });
+  must(record_leadership(record, kFirst, {"n1"}, absent_sync_set(record, "n1", record.sync_seats())));
+  EXPECT_THAT(record.sync_set, ElementsAre("n3"));
+  EXPECT_THAT(still_needed(record, std::vector{standby("n3", 80)}), ElementsAre("n1"));
 }
 
 TEST(SyncSet, StaysOutOfThePrimarysZoneAndSpreadsOverOthers) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "shard/vigil.h"
 #include "support/support.h"
 
 namespace tideline {
@@ -47,9 +48,48 @@ TEST(Losses, AnAbandonedArchiveDoesNotDisplaceTheTimelineThatAbandonedIt) {
   EXPECT_TRUE(abandoned.is_ahead_of(on(kFirst), one_log(second_from(50), 100)));
 }
 
+NodeReport running(std::string name) { return {.name = std::move(name), .trusted = true}; }
+
 TEST(Losses, TheLossOfOneNodeNeverNeedsTheArchive) {
-  EXPECT_FALSE(rests_on_the_record(on(kFirst), std::vector<NodeReport>{{"n2"}, {"n3"}, {"n4"}}));
-  EXPECT_TRUE(rests_on_the_record(on(kFirst), std::vector<NodeReport>{{"n2"}, {"n3"}}));
+  const Names hosts{"n1", "n2", "n3"};
+  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3"), running("n4")}, hosts),
+            Doubt::kNone);
+  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3")}, hosts),
+            Doubt::kUnlessWitnessed);
+}
+
+TEST(Losses, TheNodesOfOneZoneSaveNothingBetweenThem) {
+  ShardRecord record = on(kFirst);
+  record.members = {{"n1", "a"}, {"n2", "b"}, {"n3", "c"}, {"n4", "a"}};
+  EXPECT_EQ(doubt_about(record, std::vector{running("n2"), running("n3")}, {}), Doubt::kSlight);
+}
+
+TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, reports, {"n1"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n4"}), Doubt::kNone);
+  EXPECT_EQ(doubt_about(record, reports, {}), Doubt::kNone);
+  reports[1].trusted = true;
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+}
+
+TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
+  const Instant start = Instant() + 1h;
+  Vigil vigil;
+  vigil.read_record(start);
+  EXPECT_FALSE(vigil.unbroken(start));
+  vigil.heard_partner(start);
+  for (int second = 1; second <= 20; ++second) vigil.read_record(start + second * 1s);
+  EXPECT_TRUE(vigil.unbroken(start + 21s));
+  EXPECT_FALSE(vigil.unbroken(start + 30s));
+  vigil.heard_partner(start + 30s);
+  vigil.read_record(start + 33s);
+  EXPECT_FALSE(vigil.unbroken(start + 33s));
+  vigil.heard_partner(start + 34s);
+  EXPECT_TRUE(vigil.unbroken(start + 34s));
 }
 
 TEST(Losses, OnlyTheLastPrimarysStopShowsThatAllIsArchived) {

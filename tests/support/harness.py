@@ -125,6 +125,12 @@ class Shard:
     def await_state(self, name, state):
         eventually(f"{name} is {state}", lambda: self.node(name)["state"] == state)
 
+    def await_sync_set(self, *names):
+        eventually(f"the sync set is {names}", lambda: sorted(self.status()["sync_set"]) == sorted(names))
+
+    def reason(self, name):
+        return self.node(name).get("reason") or ""
+
     def await_replay(self):
         goal = position(self.status()["saved_lsn"])
         eventually(

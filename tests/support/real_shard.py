@@ -57,11 +57,14 @@ class Machines(Shard):
         self.start(node, "serve")
         self.run("status", "--wait", "90s")
 
-    def destroy(self, *nodes):
+    def power_off(self, *nodes):
         for (node, _), process in self.processes.items():
             if node in nodes:
                 process.kill()
                 process.wait()
+
+    def destroy(self, *nodes):
+        self.power_off(*nodes)
         for node in nodes:
             shutil.rmtree(self.home / node)
 

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
                                      &NodeReport::hears_primary, &NodeReport::serving};
+constexpr std::array kLaterFlags = {&NodeReport::vigilant, &NodeReport::copying, &NodeReport::reaches_etcd};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};
@@ -59,6 +60,7 @@ Bytes encode(const NodeReport& report) {
   out_later.put(report.strain_percent)
       .put(static_cast<std::uint8_t>(report.vitals.too_weak))
       .put(report.vitals.load);
+  for (const auto flag : kLaterFlags) out_later.put(static_cast<std::uint8_t>(report.*flag));
   out.put_sized(later);
   return bytes;
 }
@@ -86,6 +88,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.strain_percent = later.get<std::uint8_t>();
   report.vitals.too_weak = later.get<std::uint8_t>() != 0;
   report.vitals.load = later.get<Load>();
+  for (const auto flag : kLaterFlags) report.*flag = later.get<std::uint8_t>() != 0;
   TRY(finish(in));
   return report;
 }

@@ -52,6 +52,8 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
     if (record->generation != copied_generation_) read_.ring();
   }
   last_read_ = now();
+  answers_ = true;
+  vigil_.read_record(now());
   on_read_(*record);
   return record;
 }
@@ -64,6 +66,7 @@ Result<ShardRecord> RecordCache::refresh(const std::stop_token& stop) {
   }
   if (!record && record.error().code == ErrorCode::kStopped) return record;
 
+  answers_ = record.has_value();
   std::unique_lock lock(mutex_);
   const bool was_well = std::exchange(error_, record ? "" : record.error().message).empty();
   lock.unlock();

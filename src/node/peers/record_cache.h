@@ -10,6 +10,7 @@
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/record.h"
+#include "shard/vigil.h"
 
 namespace tideline {
 
@@ -40,8 +41,11 @@ class RecordCache {
   [[nodiscard]] std::optional<ShardRecord> known() const;
   // Why the last refresh failed; empty if it did not.
   [[nodiscard]] std::string error() const;
+  // Whether the last refresh succeeded, or a later swap.
+  [[nodiscard]] bool answers() const { return answers_; }
   // When etcd last gave or took a record.
   [[nodiscard]] Instant last_read() const { return last_read_; }
+  [[nodiscard]] Vigil& vigil() { return vigil_; }
   // From now on, a thread keeps the copy in the data folder current.
   void start_copying();
 
@@ -56,6 +60,8 @@ class RecordCache {
   const Path copy_path_;
   const std::function<void(const ShardRecord&)> on_read_;
   std::atomic<Instant> last_read_{};
+  std::atomic<bool> answers_ = false;
+  Vigil vigil_;
   std::atomic<std::uint64_t> copied_generation_ = 0;
 
   mutable Mutex mutex_;  // Guards the next three.

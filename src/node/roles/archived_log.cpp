@@ -39,11 +39,11 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
       archive.error().message);
 }
 
-ArchivedLog glance_at_archive(Links& links, const ShardRecord& record, const History& known,
-                              const std::stop_token& stop) {
-  if (!links.repository) return {};
-  return read_within(links.config.failover_timeout, *links.repository, record, known, stop)
-      .value_or(ArchivedLog());
+std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
+                                             const std::stop_token& stop) {
+  if (!links.repository) return std::nullopt;
+  auto archive = read_within(links.config.failover_timeout, *links.repository, record, known, stop);
+  return archive ? std::optional(*std::move(archive)) : std::nullopt;
 }
 
 }  // namespace tideline

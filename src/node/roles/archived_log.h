@@ -14,8 +14,8 @@ namespace tideline {
                                                       const Losses& losses, const std::stop_token& stop);
 
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the
-// repository. Empty unless it answers within `failover_timeout`.
-[[nodiscard]] ArchivedLog glance_at_archive(Links& links, const ShardRecord& record, const History& known,
-                                            const std::stop_token& stop);
+// repository. Nothing unless it answers within `failover_timeout`.
+[[nodiscard]] std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record,
+                                                           const History& known, const std::stop_token& stop);
 
 }  // namespace tideline

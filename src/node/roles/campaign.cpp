@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/record_check.h"
 #include "repair/executor.h"
 #include "repo/archive_reader.h"
 #include "runtime/fault.h"
@@ -140,15 +141,6 @@ Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, 
   return reports;
 }
 
-Result<> check_against_members(const ShardRecord& record, Reports probed) {
-  const auto later =
-      std::ranges::find_if(probed, [&](const NodeReport& each) { return outdates(each, record); });
-  if (later == probed.end()) return {};
-  return fail(ErrorCode::kConflict,
-              "{} has seen a newer shard record than etcd gave; if that lasts, run `tideline recover-etcd`",
-              later->name);
-}
-
 }  // namespace
 
 std::vector<NodeReport> probe_members(Standing& standing, Links& links, const ShardRecord& record,
@@ -166,34 +158,6 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
   return with(std::move(answers.reports), standing.report());
 }
 
-Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
-                                 const std::stop_token& stop) {
-  TRY(check_against_members(record, probed));
-  if (!still_needed(record, probed).empty()) return {};  // The record claims nothing of these logs.
-  std::unique_lock lock(links.unexplained_mutex);
-  ArchivedLog archive = links.unexplained;
-  lock.unlock();
-  if (!archive.is_ahead_of(record, probed)) {
-    if (!rests_on_the_record(record, probed)) return {};
-    archive = glance_at_archive(links, record, standing.report().history, stop);
-    if (!archive.is_ahead_of(record, probed)) return {};
-    // A primary that still runs may have saved that since the probe.
-    const std::vector<NodeReport> later =
-        probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
-    if (!archive.is_ahead_of(record, later)) return {};
-    if (!still_needed(record, later).empty() || TRY(links.records.refresh(stop)).revision != record.revision)
-      return fail(ErrorCode::kConflict, "the shard changed while the archive was read");
-    lock.lock();
-    links.unexplained = archive;
-  }
-  return fail(
-      ErrorCode::kUnavailable,
-      "the archive holds saved writes up to {} that no node within reach has, so etcd has gone back in "
-      "time. Bring back {}, and run `tideline recover-etcd`; if they are lost for good, run `tideline "
-      "failover --accept-data-loss`",
-      archive.end, fmt::join(unheard_members(record, probed), " and "));
-}
-
 Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Service& service,
                          const ShardRecord& record, Reports probed, Mandate mandate, const Losses& losses) {
   const bool takes_archive = mandate == Mandate::kAcceptDataLoss || record.awaits_archive;
@@ -205,7 +169,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
                                             losses, standing.stopping()))
                         .as_report());
   } else {
-    TRY(check_record_is_current(standing, links, record, probed, standing.stopping()));
+    TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping()));
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.

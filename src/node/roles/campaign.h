@@ -15,11 +15,6 @@ namespace tideline {
                                                     Duration patience, const std::stop_token& stop,
                                                     const std::string& except = {});
 
-// Before a change of the record, which would make an etcd that came back from a snapshot look current. Fails
-// if a member or the archive shows that it is not.
-[[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
-                                               Reports probed, const std::stop_token& stop);
-
 // A claim that this node won the right to lead: its log holds every saved byte.
 struct Victory {
   Turn turn;

@@ -326,6 +326,7 @@ class Follower {
                          .on_progress =
                              [this](const PrimaryProgress& primary) {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
+                               links_.records.vigil().heard_partner(primary.last_heard);
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived);
                              },

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/peers/peer_service.h"
 #include "node/roles/leader.h"
+#include "node/roles/record_check.h"
 #include "node/time_limit.h"
 #include "runtime/fault.h"
 
@@ -140,6 +141,11 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links) {
                     .unheard = unheard_members(record, reports),
                     .log_end = tip_of(record, best).end,
                     .best_owner = best.name};
+  if (plan.silent.empty()) {
+    const Result<> current = check_record_is_current(standing, links, record, reports, Proof::kWitness, stop);
+    if (!current && current.error().code == ErrorCode::kUnavailable)
+      plan.silent = plan.unheard.empty() ? Names{"a newer copy of " + best.name} : plan.unheard;
+  }
   plan.may_lose = !plan.silent.empty();
   return plan;
 }
@@ -166,7 +172,8 @@ Result<> check_before_removal(Standing& standing, Links& links) {
   const ShardRecord record = TRY(links.records.refresh(stop));
   return check_record_is_current(
       standing, links, record,
-      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop), stop);
+      probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop),
+      Proof::kNoneAgainst, stop);
 }
 
 }  // namespace tideline

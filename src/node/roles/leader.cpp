@@ -88,8 +88,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   }
   const std::string reason =
       fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);
-  const bool lacks_standby = sync_set.empty() && links_.records.known()->members.size() > 1;
-  if (lacks_standby) service_.shut_clients_out(NodeState::kCatchingUp, reason);
+  if (!sync_keeper_->filled()) service_.shut_clients_out(NodeState::kCatchingUp, reason);
   TRY(finish_replay(started));
 
   Instance& instance = *service_.instance();
@@ -156,7 +155,7 @@ Result<Seats> Leader::first_sync_set(const ShardRecord& record, Lsn started) {
                            rebuilding(standby) || standby.limps ? Fitness::kLastResort : Fitness::kFitToJoin,
                            standby.incarnation});
     }
-    Seats chosen = choose_sync_set(record, config_.name, {}, holders, Need::kUrgent);
+    Seats chosen = choose_sync_set(record, config_.name, {}, holders);
     if (!chosen.empty()) return chosen;
     if (awaited.empty()) {
       standbys_changed_.sleep(kIdleTick, turn_.stop);
@@ -192,11 +191,14 @@ std::optional<std::string> Leader::reason_to_refuse_clients(const std::vector<St
   }
   // The others have probably moved on, and clients that find this node first would wait here for ever.
   const Instant lately = now() - config_.failover_timeout;
-  const auto heard = [&](const StandbyProgress& standby) { return standby.last_heard > lately; };
+  // Without etcd, no other standby can take a place in the sync set.
+  const auto heard = [&](const StandbyProgress& standby) {
+    return standby.last_heard > lately && sync_keeper_->could_save(standby);
+  };
   const bool alone =
       !standbys.empty() && std::ranges::none_of(standbys, heard) && links_.records.last_read() < lately;
   if (isolation_.observe(alone) > kLongestIsolation) {
-    return "it was the primary, but is cut off from etcd and from every standby";
+    return "it was the primary, but is cut off from etcd and from its synchronous standbys";
   }
   return std::nullopt;
 }

@@ -55,10 +55,11 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
 
   // The archive is read before the members are asked, since a primary may still be adding to both.
   const std::array own{standing.report()};
-  const ArchivedLog archive = losses.members.empty() && !losses.repository
-                                  ? glance_at_archive(links, known, own[0].history, standing.stopping())
-                                  : TRY(account_for_archive(links.repository.get(), known, own[0].history,
-                                                            own, losses, standing.stopping()));
+  const ArchivedLog archive =
+      losses.members.empty() && !losses.repository
+          ? glance_at_archive(links, known, own[0].history, standing.stopping()).value_or(ArchivedLog())
+          : TRY(account_for_archive(links.repository.get(), known, own[0].history, own, losses,
+                                    standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
   record.revision = TRY(revision_to_replace(links, known, probed));
   for (const NodeReport& report : probed) {
@@ -87,6 +88,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.timeline = tip_of(record, best).timeline;
   record.primary = best.name;
   record.sync_set.clear();
+  record.growing = false;
   record.incarnations.clear();
   record.stopped_at.reset();
   for (const NodeReport& report : reports) {

@@ -57,7 +57,8 @@ inline constexpr Lsn kRebuilding{1};
 }
 
 [[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {
-  if (standby.flush_lag == Lag::kFar || standby.flushed <= timeline_start) return Fitness::kLost;
+  if (!standby.present || standby.flushed <= timeline_start) return Fitness::kLost;
+  if (standby.flush_lag == Lag::kFar) return standby.serving ? Fitness::kFar : Fitness::kLost;
   if (standby.limps || rebuilding(standby)) return Fitness::kLastResort;
   return standby.flush_lag == Lag::kPrompt ? Fitness::kFitToJoin : Fitness::kFitToStay;
 }

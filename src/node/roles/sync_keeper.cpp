@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/logging.h"
+#include "node/roles/campaign.h"
+#include "node/roles/record_check.h"
 #include "node/roles/standbys.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -12,11 +14,14 @@ namespace tideline {
 namespace {
 
 constexpr Duration kTick = 100ms;
+constexpr Duration kRetryGap = 1s;
 constexpr Duration kLeavingPatience = 10s;
 
 bool contains(const Names& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
+
+bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 
 }  // namespace
 
@@ -44,7 +49,8 @@ void SyncKeeper::run(const std::stop_token& stop) {
 
 bool SyncKeeper::step(const std::stop_token& stop) {
   const ShardRecord known = *links_.records.known();
-  if (set_.steady() && choose(known) == set_.recorded() && known.sync_seats() == set_.recorded())
+  const Seats wish = choose(known);
+  if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_))
     return false;
 
   // Reading first means that nobody stops being counted while etcd is known to be down.
@@ -56,46 +62,93 @@ bool SyncKeeper::step(const std::stop_token& stop) {
   }
   ShardRecord record = *read;
   // Outside a swap, the seats differ only if an older program rewrote the record without incarnations.
-  if (set_.in_doubt() ? record.revision != swapped_revision_ : record.sync_seats() != set_.recorded()) {
+  if (set_.in_doubt() ? record.revision != swapped_revision_ || !swap_may_land_
+                      : record.sync_seats() != set_.recorded()) {
     settle(record.sync_seats());
     return true;
   }
 
-  set_.aim_for(choose(record));
+  const Seats wanted = choose(record);
+  if (set_.steady() && wanted != set_.recorded() && !may_change(record, stop)) return false;
+  set_.aim_for(wanted);
   count();
   if (set_.steady()) return false;
-  if (!set_.in_doubt() && !set_.wanted().empty() &&
+  if (!set_.in_doubt() && !std::ranges::all_of(set_.wanted(), is_absent) &&
       !sender_.wait_for_flush(stream_seats(record, set_.wanted()), storage_.log().saved().get(),
                               now() + kTick, stop)) {
     return false;
   }
+  return swap(std::move(record), stop);
+}
+
+// Cut off for a while, this node may have been deposed in a record that etcd has since forgotten.
+bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& stop) {
+  if (!starved_ || links_.records.vigil().unbroken(now())) return true;
+  std::vector<NodeReport> reports =
+      probe_members(standing_, links_, record, Mandate::kTakeOver, config_.failover_timeout, stop);
+  for (NodeReport& report : reports) {
+    // Having followed this node shows nothing.
+    if (report.name != config_.name) report.trusted = report.vigilant = false;
+  }
+  const Proof proof = leaving().empty() ? Proof::kWitness : Proof::kNoneAgainst;
+  const Result<> current = check_record_is_current(standing_, links_, record, reports, proof, stop);
+  if (!current) hold_off(current.error());
+  return current.has_value();
+}
+
+void SyncKeeper::hold_off(const Error& why) {
+  if (why.message != obstacle_) report_warning("sync_set.held", "it stays as it is: {}", why.message);
+  obstacle_ = why.message;
+  next_try_ = now() + kRetryGap;
+}
+
+bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
   if (!record_leadership(record, timeline_, standing_.self(), set_.wanted())) return false;
   set_.begin_swap();
   swapped_revision_ = record.revision;
+  const bool earlier_may_land = std::exchange(swap_may_land_, true);
   if (!fault_point("sync_set.before_swap")) return false;
   const auto swapped = links_.records.swap(record, stop);
+  if (!swapped && Etcd::is_refusal(swapped.error()) && !earlier_may_land) {
+    swap_may_land_ = false;
+    hold_off(swapped.error());
+    return true;
+  }
   if (!swapped || !fault_point("sync_set.after_swap")) return false;
   settle(swapped->sync_seats());
   return true;
 }
 
-Seats SyncKeeper::choose(ShardRecord record) {
-  {
-    const std::scoped_lock lock(mutex_);
-    std::erase_if(record.members, [&](const Member& member) { return contains(leaving_, member.name); });
-  }
+Seats SyncKeeper::choose(const ShardRecord& record) {
+  const Names leaving = this->leaving();
+  const Seats& recorded = set_.recorded();
   const Lsn timeline_start = storage_.log().history().entries().back().start;
   std::vector<StandbyFitness> standbys;
-  bool starved = !set_.recorded().empty();
+  bool starved = !recorded.empty();
+  bool any_leaver_present = false;
   for (const StandbyProgress& standby : standbys_of(record, sender_)) {
-    standbys.push_back({standby.name, fitness_of(standby, timeline_start), standby.incarnation});
-    const bool counted = std::ranges::count(set_.recorded(), Seat{standby.name, standby.incarnation}) > 0;
+    // With an empty set no commit waits, and this node's pages may be the only ones yet.
+    if (!recorded.empty() || !rebuilding(standby))
+      standbys.push_back({standby.name, fitness_of(standby, timeline_start), standby.incarnation});
+    const bool counted = std::ranges::count(recorded, Seat{standby.name, standby.incarnation}) > 0;
     if (counted && standby.present) starved = false;
+    if (contains(leaving, standby.name) && standby.present) any_leaver_present = true;
   }
   starved_ = starved;
-  // With an empty set no commit waits, and this node's pages may be the only ones yet.
-  const Need need = set_.recorded().empty() ? Need::kOrdinary : Need::kUrgent;
-  return choose_sync_set(record, config_.name, set_.recorded(), standbys, need);
+  if (!starved) links_.records.vigil().heard_partner(now());
+
+  ShardRecord remaining = record;
+  std::erase_if(remaining.members, [&](const Member& member) { return contains(leaving, member.name); });
+  Seats chosen = choose_sync_set(remaining, config_.name, recorded, standbys);
+  const auto leaves = [&](const Seat& seat) { return contains(leaving, seat.name); };
+  if (std::ranges::none_of(chosen, leaves) || any_leaver_present || !starved) return chosen;
+  const Seats absent = absent_sync_set(remaining, config_.name, recorded);
+  return absent.empty() ? chosen : absent;
+}
+
+Names SyncKeeper::leaving() {
+  const std::scoped_lock lock(mutex_);
+  return leaving_;
 }
 
 void SyncKeeper::count() {
@@ -109,6 +162,7 @@ void SyncKeeper::settle(const Seats& recorded) {
                 fmt::join(names_of(recorded), " "));
   }
   set_.settle(recorded);
+  swap_may_land_ = false;
   count();
   const std::scoped_lock lock(mutex_);
   recorded_ = names_of(recorded);
@@ -117,7 +171,13 @@ void SyncKeeper::settle(const Seats& recorded) {
 
 bool SyncKeeper::filled() {
   const std::scoped_lock lock(mutex_);
-  return !recorded_.empty() || links_.records.known()->members.size() == 1;
+  const ShardRecord record = *links_.records.known();
+  return !recorded_.empty() || record.members.size() == 1 || record.growing;
+}
+
+bool SyncKeeper::could_save(const StandbyProgress& standby) {
+  const std::scoped_lock lock(mutex_);
+  return recorded_.empty() || contains(recorded_, standby.name);
 }
 
 Result<> SyncKeeper::without(const std::string& name, const std::function<Result<>()>& then,

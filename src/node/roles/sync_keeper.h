@@ -20,10 +20,12 @@ class SyncKeeper {
   SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender, Timeline timeline,
              const Seats& recorded, Doorbell& bell);
 
-  // Whether the set has a member, or the shard no other node.
+  // Whether the set has a member, or the shard has had none since it was one node.
   [[nodiscard]] bool filled();
   // Whether commits wait for a standby, and none that counts is heard.
   [[nodiscard]] bool starved() const { return starved_; }
+  // Whether it is in the set. While that is empty, every standby is.
+  [[nodiscard]] bool could_save(const StandbyProgress& standby);
   // Takes `name` out of the set, and keeps it out while `then` runs.
   [[nodiscard]] Result<> without(const std::string& name, const std::function<Result<>()>& then,
                                  const std::stop_token& stop);
@@ -32,7 +34,11 @@ class SyncKeeper {
   void run(const std::stop_token& stop);
   // False when there is nothing to do until something changes.
   bool step(const std::stop_token& stop);
-  [[nodiscard]] Seats choose(ShardRecord record);
+  [[nodiscard]] bool may_change(const ShardRecord& record, const std::stop_token& stop);
+  void hold_off(const Error& why);
+  bool swap(ShardRecord record, const std::stop_token& stop);
+  [[nodiscard]] Seats choose(const ShardRecord& record);
+  [[nodiscard]] Names leaving();
   void count();
   void settle(const Seats& recorded);
 
@@ -44,8 +50,11 @@ class SyncKeeper {
   const Timeline timeline_;
   Doorbell& bell_;
 
-  SyncSet set_;  // This and the next are the thread's.
+  SyncSet set_;  // These are the thread's.
   std::int64_t swapped_revision_ = 0;
+  bool swap_may_land_ = false;
+  Instant next_try_;
+  std::string obstacle_;
 
   std::atomic<bool> starved_ = false;
 

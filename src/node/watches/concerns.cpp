@@ -5,6 +5,7 @@
 #include "node/config/units.h"
 #include "node/duties/settings_keeper.h"
 #include "node/status.h"
+#include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
@@ -67,6 +68,29 @@ void add_verification_concern(std::vector<Concern>& concerns, const repo::Inspec
   }
 }
 
+std::string weakness_of_copies(const ShardRecord& record) {
+  const std::string& primary = record.primary;
+  if (record.members.size() == 1) {
+    return fmt::format("Only {} holds the data, and no node can take over. Add one with: tideline node add",
+                       primary);
+  }
+  if (record.sync_set.empty())
+    return fmt::format("Writes are saved on {} alone, until another node serves.", primary);
+  const auto beside_primary = [&](const std::string& name) { return !may_be_sync(record, primary, name); };
+  if (const auto near = std::ranges::find_if(record.sync_set, beside_primary);
+      near != record.sync_set.end() && !record.is_barred(*near)) {
+    return fmt::format("Writes are saved in the zone of {} alone, until a node in another zone serves.",
+                       primary);
+  }
+  const auto has_zone = [](const Member& member) { return !member.zone.empty(); };
+  const auto zoneless = std::ranges::find_if_not(record.members, has_zone);
+  if (zoneless == record.members.end() || std::ranges::none_of(record.members, has_zone)) return "";
+  return fmt::format(
+      "{0} has no zone, so writes may be saved in one zone while it leads. Give it one with: "
+      "tideline node replace {0}",
+      zoneless->name);
+}
+
 }  // namespace
 
 std::vector<Concern> concerns_about(const repo::Inspection& repository, const Config& config, WallTime time) {
@@ -97,11 +121,9 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
                         "Backups have settings, but none is taken without backup_at. Run: tideline settings "
                         "set backup_at=HH:MM"});
   }
-  if (status.state == NodeState::kPrimary && status.record && status.record->members.size() == 1) {
-    concerns.push_back(
-        {kSingleCopy,
-         fmt::format("Only {} holds the data, and no node can take over. Add one with: tideline node add",
-                     status.name)});
+  if (status.state == NodeState::kPrimary && status.record) {
+    if (std::string weakness = weakness_of_copies(*status.record); !weakness.empty())
+      concerns.push_back({kSingleCopy, std::move(weakness)});
   }
   if (!status.unusable_file.empty()) {
     concerns.push_back(

@@ -1,0 +1,83 @@
+#include "node/roles/record_check.h"
+
+#include <fmt/format.h>
+
+#include "node/roles/archived_log.h"
+#include "node/roles/campaign.h"
+
+namespace tideline {
+namespace {
+
+Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
+  Names hosts;
+  for (const auto& [name, address] : links.config.etcd_peers) hosts.push_back(name);
+  const Doubt doubt = doubt_about(record, probed, hosts);
+  // A node that is down may have left its member of etcd running.
+  const bool outvoted = doubt == Doubt::kUntilHeard && hosts.size() > 1;
+  return outvoted && links.records.etcd_troubles(stop).empty() ? Doubt::kUnlessWitnessed : doubt;
+}
+
+Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt, bool archive_agrees) {
+  const bool witnessed = archive_agrees || std::ranges::any_of(probed, &NodeReport::vigilant);
+  if (doubt <= Doubt::kSlight || (doubt == Doubt::kUnlessWitnessed && witnessed)) return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "waiting for {}{}, since nothing else shows that etcd has not gone back in time; remove what is "
+      "lost for good with `tideline node remove`",
+      fmt::join(unheard_members(record, probed), " and "),
+      doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "");
+}
+
+}  // namespace
+
+Result<> check_against_members(const ShardRecord& record, Reports probed) {
+  const auto later =
+      std::ranges::find_if(probed, [&](const NodeReport& each) { return outdates(each, record); });
+  if (later == probed.end()) return {};
+  return fail(ErrorCode::kConflict,
+              "{} has seen a newer shard record than etcd gave; if that lasts, run `tideline recover-etcd`",
+              later->name);
+}
+
+Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
+                                 Proof proof, const std::stop_token& stop) {
+  TRY(check_against_members(record, probed));
+  if (!still_needed(record, probed).empty()) return {};  // The record claims nothing of these logs.
+  std::unique_lock lock(links.unexplained_mutex);
+  ArchivedLog archive = links.unexplained;
+  lock.unlock();
+  if (!archive.is_ahead_of(record, probed)) {
+    const Doubt doubt = doubt_here(links, record, probed, stop);
+    if (doubt == Doubt::kNone) return {};
+    const std::optional<ArchivedLog> seen = glance_at_archive(links, record, standing.report().history, stop);
+    const auto witness = [&](Reports reports) {
+      return proof == Proof::kWitness ? require_witness(record, reports, doubt, seen.has_value())
+                                      : Result<>();
+    };
+    archive = seen.value_or(ArchivedLog());
+    if (!archive.is_ahead_of(record, probed)) return witness(probed);
+    // A primary that still runs may have saved that since the probe.
+    const std::vector<NodeReport> later =
+        probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
+    if (!archive.is_ahead_of(record, later)) return witness(later);
+    if (!still_needed(record, later).empty() || TRY(links.records.refresh(stop)).revision != record.revision)
+      return fail(ErrorCode::kConflict, "the shard changed while the archive was read");
+    lock.lock();
+    links.unexplained = archive;
+  }
+  const Names unheard = unheard_members(record, probed);
+  if (unheard.empty()) {
+    return fail(ErrorCode::kUnavailable,
+                "the archive holds saved writes up to {} that no node has, so this folder is an older copy. "
+                "Start the newest; if that is lost for good, run `tideline failover --accept-data-loss`",
+                archive.end);
+  }
+  return fail(
+      ErrorCode::kUnavailable,
+      "the archive holds saved writes up to {} that no node within reach has, so etcd has gone back in "
+      "time. Bring back {}, and run `tideline recover-etcd`; if they are lost for good, run `tideline "
+      "failover --accept-data-loss`",
+      archive.end, fmt::join(unheard, " and "));
+}
+
+}  // namespace tideline

@@ -1,0 +1,23 @@
+// Whether etcd's record is the newest that there ever was. A change of the record would make one that has
+// gone back in time look current, so these come first.
+#pragma once
+
+#include "node/links.h"
+#include "node/standing.h"
+
+namespace tideline {
+
+// Fails if a member has seen a later record.
+[[nodiscard]] Result<> check_against_members(const ShardRecord& record, Reports probed);
+
+// What a step needs, where unheard members may have saved writes that the record does not account for.
+enum class Proof : std::uint8_t {
+  kNoneAgainst,  // An operator has declared one of them lost.
+  kWitness,      // See Doubt.
+};
+
+// Also fails if the archive shows saved writes that no member in `probed` has, or for want of `proof`.
+[[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
+                                               Reports probed, Proof proof, const std::stop_token& stop);
+
+}  // namespace tideline

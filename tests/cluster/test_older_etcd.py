@@ -1,0 +1,138 @@
+"""etcd goes back in time, by a lost disk or a snapshot, while all who know better are down."""
+
+import os
+import shutil
+import signal
+import time
+
+import pytest
+from harness import Payments, eventually
+
+PAID = "SELECT * FROM payments"
+
+
+def leader_or_reason(shard, name, *words):
+    """Waits until a node leads, which it gives, or until `name` says that it waits, in one of `words`."""
+    eventually("a decision", lambda: shard.status()["primary"] or any(each in shard.reason(name) for each in words))
+    return shard.status()["primary"]
+
+
+def recover_if_need_be(shard):
+    """A node that was killed before it had kept its copy of the record has only its log to show."""
+    eventually(
+        "a current record",
+        lambda: shard.status()["primary"] or shard.run("recover-etcd", check=False).returncode == 0,
+    )
+
+
+def copy_frozen(processes, source, target):
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+    shutil.copytree(source, target)
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("disk", ["empty", "older"])
+def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, disk):
+    machines.sql(Payments.TABLE)
+    machines.await_sync_set("n2", "n3")
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    machines.power_off("n2")
+    (folder / "repo").rename(folder / "unmounted")
+    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
+    copy_frozen(on_n1, machines.home / "n1", folder / "older")
+    machines.start("n3", "serve-etcd", "serve")
+    machines.await_sync_set("n3")
+    machines.await_state("n1", "primary")
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node="n1")
+    machines.power_off("n3")
+    machines.destroy("n1")
+    (folder / "unmounted").rename(folder / "repo")
+
+    machines.install("n1") if disk == "empty" else (folder / "older").rename(machines.home / "n1")
+    machines.start("n1", "serve-etcd", "serve")
+    etcd_log = folder / "ledger-n1-serve-etcd.log"
+    if disk == "empty":
+        eventually("n1's etcd waits", lambda: "waits to hear from another" in etcd_log.read_text(), 20)
+    machines.start("n2", "serve-etcd", "serve")
+    if disk == "empty":
+        eventually("n1's etcd knows why", lambda: "has lost its data" in etcd_log.read_text())
+    else:
+        assert not leader_or_reason(machines, "n2", "waiting for n3", "Bring back n3")
+
+    machines.start("n3", "serve")
+    if disk == "empty":
+        machines.start("n3", "serve-etcd")
+    else:
+        recover_if_need_be(machines)
+    machines.primary()
+    assert machines.sql(PAID) == [(1, 5)]
+
+
+def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(machines):
+    machines.sql(Payments.TABLE)
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    machines.sql("INSERT INTO payments VALUES (1, 5)")
+    machines.power_off("n1", "n2")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve-etcd", "serve")
+    assert not leader_or_reason(machines, "n2", "waiting for n3")
+    assert "only on n3" in machines.refusal("failover")
+    machines.run("node", "remove", "n3")
+    machines.primary()
+    assert machines.sql(PAID) == [(1, 5)]
+
+
+def test_a_snapshot_passes_over_no_write_while_the_archive_is_away(new_shard):
+    shard = new_shard().up(standbys=4)
+    shard.sql(Payments.TABLE)
+    for name in ("n4", "n5"):
+        shard.run("node", "bar", name)
+    shard.await_sync_set("n2", "n3")
+    for name in ("n4", "n5"):
+        shard.run("node", "unbar", name)
+    shard.run("cluster", "stop", "etcd")
+    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    conninfo = shard.conninfo("n1")
+    for name in ("n2", "n3"):
+        shard.signal(name, signal.SIGSTOP)
+    frozen_at = time.monotonic()
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.run("cluster", "start", "etcd")
+    shard.await_sync_set("n4", "n5")
+    with Payments(conninfo) as payments:
+        eventually("they have missed a while", lambda: time.monotonic() > frozen_at + 6)
+
+    shard.kill("n1", "n4", "n5")
+    shard.run("cluster", "stop", "etcd")
+    shutil.rmtree(shard.dir / "etcd")
+    (shard.dir / "snapshot").rename(shard.dir / "etcd")
+    shard.run("cluster", "start", "etcd")
+    for name in ("n2", "n3"):
+        shard.signal(name, signal.SIGCONT)
+    assert not leader_or_reason(shard, "n2", "or for the repository")
+    for name in ("n1", "n4", "n5"):
+        shard.run("cluster", "start", name)
+    recover_if_need_be(shard)
+    shard.primary()
+    payments.check(shard.conninfo())
+
+
+def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.signal("n1", signal.SIGSTOP)
+    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
+    lone_node.signal("n1", signal.SIGCONT)
+    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
+    lone_node.await_archive()
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    lone_node.run("cluster", "start", "n1")
+    assert not leader_or_reason(lone_node, "n1", "an older copy")
+    lone_node.run("failover", "--accept-data-loss")
+    assert lone_node.sql(PAID) == [(1, 5)]

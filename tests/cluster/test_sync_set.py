@@ -1,0 +1,110 @@
+"""A write is saved on two nodes, in two zones, whenever a second serves; and the set can always change."""
+
+import contextlib
+import http.client
+import signal
+import ssl
+
+import harness
+import psycopg
+import pytest
+from harness import Payments, eventually
+
+SLOW_DISK = {"TIDELINE_FAULTS": "log.sync=sleep:400"}
+
+
+def zones(letters):
+    return [f"n{number}.zone={zone}" for number, zone in enumerate(letters, start=1)]
+
+
+def problems(shard):
+    return " ".join(shard.status()["problems"])
+
+
+def test_a_slow_standby_saves_the_writes_of_a_shard_that_grew(lone_node):
+    lone_node.sql(Payments.TABLE)
+    with Payments(lone_node.conninfo()):
+        lone_node.run("node", "add", "n2", env=SLOW_DISK)
+        eventually("n2 saves writes", lambda: lone_node.status()["sync_set"] == ["n2"], 30)
+
+
+def test_a_slow_second_zone_saves_the_writes(new_shard):
+    shard = new_shard().up(standbys=1, settings=zones("aa"))
+    shard.sql(Payments.TABLE)
+    with Payments(shard.conninfo()):
+        shard.run("node", "add", "n3@b", env=SLOW_DISK)
+        eventually("n3 saves writes", lambda: shard.status()["sync_set"] == ["n3"], 30)
+
+
+def test_a_node_without_a_zone_does_not_pass_for_another_zone(new_shard):
+    shard = new_shard().up(standbys=1, settings=zones("ab"))
+    shard.run("node", "add", "n3")
+    assert "n3 has no zone" in problems(shard)
+    assert shard.status()["sync_set"] == ["n2"]
+
+
+def test_the_last_working_standby_is_not_replaced_in_place(new_shard):
+    shard = new_shard().up(standbys=1)
+    assert "one disk" in shard.refusal("node", "replace", "n2", "n2@b")
+    assert shard.status()["sync_set"] == ["n2"]
+
+
+def test_a_single_node_that_restarts_while_it_grows_goes_on_and_says_so(lone_node, spawn):
+    lone_node.sql(Payments.TABLE)
+    stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}
+    spawn("add", harness.PROGRAM, "node", "add", "n2", *lone_node.flags, env=stuck)
+    eventually("n2 runs", lambda: "catching_up" in [node["state"] for node in lone_node.status()["nodes"]])
+    assert "saved on n1 alone" in problems(lone_node)
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "start", "n1")
+    lone_node.primary()
+    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
+    lone_node.kill("n2")
+
+
+@pytest.mark.parametrize("letters", ["aaa", "aabb"])
+def test_standbys_that_are_lost_together_can_be_removed(new_shard, letters):
+    shard = new_shard().up(standbys=len(letters) - 1, settings=zones(letters))
+    shard.sql(Payments.TABLE)
+    lost = [f"n{len(letters) - 1}", f"n{len(letters)}"]
+    shard.await_sync_set(*lost)
+    shard.kill(*lost)
+    for name in lost:
+        shard.await_state(name, "down")
+        shard.run("node", "remove", name)
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+
+
+def test_a_standby_that_outlives_its_removed_partner_saves_writes_again(shard):
+    shard.sql(Payments.TABLE)
+    shard.await_sync_set("n2", "n3")
+    shard.signal("n3", signal.SIGSTOP)
+    shard.kill("n2")
+    shard.run("node", "remove", "n2")
+    shard.signal("n3", signal.SIGCONT)
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+
+
+def fill_etcd(shard):
+    port = int(psycopg.conninfo.conninfo_to_dict(shard.conninfo("n1"))["port"]) + 98
+    secrets = shard.dir / "secrets"
+    trust = ssl.create_default_context(cafile=secrets / "etcd-ca.crt")
+    trust.load_cert_chain(secrets / "etcd.crt", secrets / "etcd.key")
+    with contextlib.closing(http.client.HTTPSConnection("127.0.0.1", port, context=trust)) as etcd:
+        etcd.request(
+            "POST", "/v3/maintenance/alarm", '{"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}'
+        )
+        assert etcd.getresponse().status == 200
+
+
+def test_a_change_that_a_full_etcd_refused_leaves_the_old_set_counted(shard):
+    shard.sql(Payments.TABLE)
+    shard.await_sync_set("n2", "n3")
+    fill_etcd(shard)
+    with Payments(shard.conninfo()) as payments:
+        shard.signal("n2", signal.SIGSTOP)
+        eventually("etcd refuses", lambda: "sync_set.held" in (shard.dir / "n1.log").read_text())
+        shard.signal("n2", signal.SIGCONT)
+        shard.kill("n3")
+        payments.await_more()
