@@ -58,9 +58,6 @@ Seats absent_sync_set(const ShardRecord& record, const std::string& primary, con
   for (const Seat& seat : current) {
     if (may_be_sync(record, primary, seat.name)) seats.push_back({seat.name, kAbsent});
   }
-  for (const Member& member : record.members) {
-    if (seats.empty() && may_be_sync(record, primary, member.name)) seats.push_back({member.name, kAbsent});
-  }
   return seats;
 }
 

@@ -38,7 +38,7 @@ struct StandbyFitness {
 // No process has this incarnation, so such a seat saves nothing, and in an election it needs the primary.
 inline constexpr Incarnation kAbsent{2};
 
-// The set that lets a lost standby be removed while all that could take its place are lost too. `record` is
+// The set that lets a lost standby be removed while its partner in the set is lost too. `record` is
 // without that standby. Nobody in it need hold all that is saved.
 [[nodiscard]] Seats absent_sync_set(const ShardRecord& record, const std::string& primary,
                                     const Seats& current);

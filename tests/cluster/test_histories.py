@@ -35,14 +35,14 @@ def test_a_copy_of_the_shard_cannot_take_over_its_repository(new_shard, lone_nod
     original.run("backup", "create")
     original.down()
     shutil.copytree(original.dir, copy.dir, ignore=shutil.ignore_patterns("repo"))
-    (copy.dir / "repo").symlink_to(repo)
     original.run("cluster", "up")
     pay(original, 2)
     original.down()
 
     copy.run("cluster", "up")
     copy.down()
-    copy.run("cluster", "up")
+    copy.run("cluster", "up")  # With the archive in sight, it would not lead.
+    (copy.dir / "repo").symlink_to(repo)
     pay(copy, 91)
     eventually("the copy reports it", lambda: "two histories" in " ".join(copy.status()["problems"]))
     assert "two histories" in copy.refusal("backup", "create")

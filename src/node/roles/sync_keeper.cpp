@@ -191,7 +191,7 @@ Result<> SyncKeeper::without(const std::string& name, const std::function<Result
   const Result<> outcome =
       left ? then()
            : fail(ErrorCode::kUnavailable,
-                  "no other standby can take the place of {} in the sync set; start one first", name);
+                  "no other standby can take the place of {} in the sync set; start one, or first remove those that are lost", name);
   lock.lock();
   leaving_.erase(std::ranges::find(leaving_, name));
   return outcome;
