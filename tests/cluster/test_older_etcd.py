@@ -13,7 +13,9 @@ PAID = "SELECT * FROM payments"
 
 def leader_or_reason(shard, name, *words):
     """Waits until a node leads, which it gives, or until `name` says that it waits, in one of `words`."""
-    eventually("a decision", lambda: shard.status()["primary"] or any(each in shard.reason(name) for each in words))
+    eventually(
+        "a decision", lambda: shard.status()["primary"] or any(each in shard.reason(name) for each in words)
+    )
     return shard.status()["primary"]
 
 

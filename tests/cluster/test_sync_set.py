@@ -63,26 +63,35 @@ def test_a_single_node_that_restarts_while_it_grows_goes_on_and_says_so(lone_nod
     lone_node.kill("n2")
 
 
+def lose_together(shard, *names):
+    """Without etcd, the set cannot shrink to the one that dies last."""
+    shard.await_sync_set(*names)
+    shard.run("cluster", "stop", "etcd")
+    for name in names:
+        shard.run("cluster", "stop", name)
+    shard.run("cluster", "start", "etcd")
+    eventually("etcd is back", lambda: shard.run("resume", check=False).returncode == 0)
+    shard.await_sync_set(*names)
+
+
 @pytest.mark.parametrize("letters", ["aaa", "aabb"])
 def test_standbys_that_are_lost_together_can_be_removed(new_shard, letters):
     shard = new_shard().up(standbys=len(letters) - 1, settings=zones(letters))
     shard.sql(Payments.TABLE)
     lost = [f"n{len(letters) - 1}", f"n{len(letters)}"]
-    shard.await_sync_set(*lost)
-    shard.kill(*lost)
+    lose_together(shard, *lost)
     for name in lost:
-        shard.await_state(name, "down")
         shard.run("node", "remove", name)
+    shard.await_state("n1", "primary")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
 
 
 def test_a_standby_that_outlives_its_removed_partner_saves_writes_again(shard):
     shard.sql(Payments.TABLE)
-    shard.await_sync_set("n2", "n3")
-    shard.signal("n3", signal.SIGSTOP)
-    shard.kill("n2")
+    lose_together(shard, "n2", "n3")
     shard.run("node", "remove", "n2")
-    shard.signal("n3", signal.SIGCONT)
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n1", "primary")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
 
 

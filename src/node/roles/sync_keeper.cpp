@@ -188,10 +188,11 @@ Result<> SyncKeeper::without(const std::string& name, const std::function<Result
   const bool left =
       changed_.wait_for(lock, stop, kLeavingPatience, [&] { return !contains(recorded_, name); });
   lock.unlock();
-  const Result<> outcome =
-      left ? then()
-           : fail(ErrorCode::kUnavailable,
-                  "no other standby can take the place of {} in the sync set; start one, or first remove those that are lost", name);
+  const Result<> outcome = left ? then()
+                                : fail(ErrorCode::kUnavailable,
+                                       "no other standby can take the place of {} in the sync set; start "
+                                       "one, or first remove those that are lost",
+                                       name);
   lock.lock();
   leaving_.erase(std::ranges::find(leaving_, name));
   return outcome;
