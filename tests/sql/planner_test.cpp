@@ -66,6 +66,11 @@ TEST_F(PlannerTest, TakesThePathThatReadsLeast) {
   EXPECT_THAT(sql("EXPLAIN SELECT max(ref) FROM t WHERE org = 1"), HasSubstr("by_org"));
 }
 
+TEST_F(PlannerTest, AFewSlowProbesStartNoScan) {
+  fill();
+  EXPECT_LT(cost("SELECT FROM few JOIN t ON id = few.txn WHERE pg_sleep(0.005 * org) IS NOT NULL"), 3000);
+}
+
 TEST_F(PlannerTest, APreparedStatementFollowsItsValuesAndTheData) {
   ASSERT_TRUE(sql.session->parse("p", "EXPLAIN SELECT ref FROM t WHERE org = $1 AND txn > $2", {}));
   ASSERT_TRUE(sql.session->parse(

@@ -7,6 +7,8 @@ namespace {
 
 // A short statement never pays for a table.
 constexpr Duration kProbingBeforeBuilding = 1ms;
+// One slow probe says little: its thread may only have had to wait for a processor.
+constexpr std::uint64_t kProbesBeforeBuilding = 8;
 constexpr std::uint64_t kRowsPerBuildingStep = 256;
 
 template <class Next>
@@ -146,7 +148,8 @@ void Lookup::build(std::uint64_t rows) {
 void Lookup::open() {
   if (!complete_ && !plan_.probe) build(UINT64_MAX);
   // On disk, the table is of use only if its probes can be sorted.
-  while (!complete_ && (may_sort_probes || !store_.will_spill()) &&
+  const bool has_probed_enough = ++probes_ > kProbesBeforeBuilding;
+  while (!complete_ && has_probed_enough && (may_sort_probes || !store_.will_spill()) &&
          probing_time_ > building_time_ + kProbingBeforeBuilding) {
     const Instant start = now();
     build(kRowsPerBuildingStep);
@@ -173,6 +176,7 @@ void Lookup::close() noexcept {
   if (plan_.probe) plan_.probe->close();
   plan_.all->close();
   if (building_) store_.reset();
+  probes_ = 0;
   probing_time_ = building_time_ = {};
   building_ = complete_ = sorted_probes_ = false;
 }

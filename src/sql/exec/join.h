@@ -9,8 +9,9 @@ namespace tideline::sql {
 // The rows of one relation that match the current outer row, for a join or a correlated subquery.
 //
 // There are no statistics, so it decides as it runs. It starts with index probes, if there is an
-// index. Between them it fills a hash table, for as long as the probes have taken, and uses that when
-// it is complete. So it costs about twice the better of the two plans at worst, in the cache or out of it.
+// index. After the first few, it fills a hash table between them, for as long as the probes have taken, and
+// uses that when it is complete. So it costs about twice the better of the two plans at worst, in the cache
+// or out of it.
 class Lookup final : public Operator {
  public:
   struct Plan {
@@ -48,6 +49,7 @@ class Lookup final : public Operator {
 
   Plan plan_;
   KeyedStore store_;
+  std::uint64_t probes_ = 0;
   Duration probing_time_{};
   Duration building_time_{};
   bool building_ = false;

@@ -46,7 +46,6 @@ std::shared_ptr<const BoundView> parse_view(const View& view, Runtime& runtime, 
     return qualified_name(runtime.catalog(), relation.schema, relation.name);
   };
   auto bound = std::make_shared<BoundView>();
-  bound->oid = view.oid;
   bound->script.emplace(fill_gaps(view, runtime, bare_name, bound->relations), account);
   return bound;
 }

@@ -9,7 +9,6 @@ namespace tideline::sql {
 
 // A view's query, in which names mean what they did when it was made.
 struct BoundView {
-  Oid oid = 0;
   std::map<int, const Mention*> relations;  // By location.
   std::optional<Script> script;
 };
