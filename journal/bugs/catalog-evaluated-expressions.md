@@ -7,6 +7,9 @@
 **Fix.** Loading calls no function. `fold_literals` only gathers arrays, compares constants and casts between numbers, which takes time in step with the text.
 The planner folds an index's expression in the session that wants to match it.
 
-**Test.** `StoredExpressionTest.LoadingCallsNoFunctionAndMakesNoLargeValue`.
+That was not enough. `1e131071` is stored written out, so 1,500 of them made a record of 200 MB, and a login timed out behind its loading. The expressions of one table or domain
+may now have 1 MiB of text. Loading still takes time in step with the whole catalog, which a role that may create tables can make large.
 
-**Cost.** A constant call in a check, a default or an index is evaluated for each row.
+**Test.** `StoredExpressionTest.LoadingCallsNoFunctionAndMakesNoLargeValue` and `ShortLiteralsDoNotMakeAHugeDefinition`.
+
+**Cost.** That limit. A constant call in a check, a default or an index is evaluated for each row.

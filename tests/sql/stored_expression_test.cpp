@@ -37,6 +37,16 @@ TEST_F(StoredExpressionTest, LoadingCallsNoFunctionAndMakesNoLargeValue) {
           {"INSERT INTO t VALUES (md5(repeat('x', 1000000)))", "23514"}});
 }
 
+TEST_F(StoredExpressionTest, ShortLiteralsDoNotMakeAHugeDefinition) {
+  const std::string five_eighths = "IN (1e131071, 2e131071, 3e131071, 4e131071, 5e131071))";
+  given("CREATE TABLE t (a numeric CHECK (a " + five_eighths + "); CREATE DOMAIN d numeric CHECK (VALUE " +
+        five_eighths);
+  EXPECT_EQ(sql("ALTER TABLE t ADD CHECK (a " + five_eighths), "54000");
+  EXPECT_EQ(sql("ALTER DOMAIN d ADD CHECK (VALUE " + five_eighths), "54000");
+  rewrite("t", [](Table& table) { table.checks[0].condition.text += std::string(kMiB, ' '); });
+  EXPECT_EQ(sql("ALTER TABLE t ADD b int"), "ALTER TABLE");
+}
+
 TEST_F(StoredExpressionTest, AnIndexWithConstantPartsServesTheSameText) {
   given(
       "CREATE TABLE t (a int); CREATE INDEX i ON t ((a + 2 * 3)) WHERE a < 10 * 10; SET enable_seqscan = "

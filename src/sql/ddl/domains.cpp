@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/ddl/namespaces.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/expr/function.h"
 
 namespace tideline::sql {
@@ -13,6 +14,12 @@ constexpr std::size_t kMaxDomainNesting = 100;
 std::vector<const UserType*> lineage(const Catalog& catalog, Oid domain) {
   std::vector<const UserType*> all;
   for (; domain != 0; domain = all.back()->base_domain) all.push_back(catalog.types.at(domain).get());
+  return all;
+}
+
+std::vector<const StoredExpr*> expressions_in(const UserType& domain) {
+  std::vector<const StoredExpr*> all{&domain.default_value};
+  for (const Check& check : domain.checks) all.push_back(&check.condition);
   return all;
 }
 
@@ -55,7 +62,12 @@ class DomainEditor {
     change_.runtime.notice(kSuccess, absent + ", skipping");
   }
 
-  void save() { change_.save(domain_); }
+  void save() {
+    const UserType* before = find_user_type(change_.catalog(), domain_.oid);
+    limit_expressions(expressions_in(domain_),
+                      before != nullptr ? expressions_in(*before) : std::vector<const StoredExpr*>());
+    change_.save(domain_);
+  }
 
  private:
   StoredExpr bind(const Node& expression, bool is_check) {
@@ -70,7 +82,7 @@ class DomainEditor {
           return function_name(node) == kDomainCheck || node.type.id == TypeId::kRegclass;
         }))
       throw unsupported("a domain or a relation in a domain's expression");
-    return {deparse(*bound, holder.column_names()), bound, bound};
+    return to_stored(bound, holder.column_names(), change_.runtime);
   }
 
   [[nodiscard]] std::string constraint_name(const std::string& given, std::string_view suffix) const {

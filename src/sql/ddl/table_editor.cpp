@@ -7,6 +7,15 @@
 namespace tideline::sql {
 namespace {
 
+constexpr std::size_t kMaxExpressionBytes = kMiB;
+
+SqlError too_much_text() {
+  return {
+      sqlstate::kLimitExceeded,
+      "the defaults, checks and index expressions of a table or a domain may have {} bytes of text at most",
+      kMaxExpressionBytes};
+}
+
 // The parser gives a column constraint's DEFERRABLE and its kin as constraints of their own, after it.
 bool apply_attribute(const PgQuery__Constraint& attribute, std::vector<PgQuery__Constraint>& constraints) {
   const auto type = attribute.contype;
@@ -57,6 +66,28 @@ void check_storage_options(NodeList options, bool of_table) {
   }
 }
 
+StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns, Runtime& runtime) {
+  runtime.check_interrupts();
+  // Writing out very long numbers cannot be interrupted.
+  std::size_t constant_bytes = 0;
+  const auto is_too_much = [&](const Expr& node) {
+    const Value value = node.constant.get();
+    return value.is_large() && (constant_bytes += value.as_bytes().size()) > 4 * kMaxExpressionBytes;
+  };
+  if (any_node(*bound, is_too_much)) throw too_much_text();
+  return {deparse(*bound, columns), bound, bound};
+}
+
+void limit_expressions(const std::vector<const StoredExpr*>& now,
+                       const std::vector<const StoredExpr*>& before) {
+  const auto bytes = [](const std::vector<const StoredExpr*>& all) {
+    std::size_t total = 0;
+    for (const StoredExpr* expr : all) total += expr->text.size();
+    return total;
+  };
+  if (bytes(now) > std::max(kMaxExpressionBytes, bytes(before))) throw too_much_text();
+}
+
 TableEditor::TableEditor(SchemaChange& change, Table table, std::string_view action)
     : change_(change), before_(table), table_(std::move(table)) {
   change.runtime.require_unused(table_, action);
@@ -70,7 +101,7 @@ StoredExpr TableEditor::bind(const Node& expression, const Table* columns, std::
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, change_.runtime);
   const ExprPtr bound = coerce(binder, binder.bind(expression));
-  return {deparse(*bound, (columns != nullptr ? *columns : table_).column_names()), bound, bound};
+  return to_stored(bound, (columns != nullptr ? *columns : table_).column_names(), change_.runtime);
 }
 
 StoredExpr TableEditor::bind_condition(const Node& expression, std::string_view construct) {
@@ -229,6 +260,7 @@ void TableEditor::save() {
     if (column.not_null && column.not_null_name.empty())
       column.not_null_name = change_.choose_name(table_, column.name, "not_null", NameOf::kConstraint);
   }
+  limit_expressions(expressions_of(table_), expressions_of(before_));
   add_foreign_keys();
   update_parents();
   update_trees();

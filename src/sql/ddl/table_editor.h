@@ -103,6 +103,12 @@ class TableEditor {
   bool rewrites_ = false;
 };
 
+[[nodiscard]] StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
+                                   Runtime& runtime);
+// Every node binds them while all its sessions wait, so their text is limited. What is larger already may
+// stay.
+void limit_expressions(const std::vector<const StoredExpr*>& now,
+                       const std::vector<const StoredExpr*>& before);
 // Accepts only those that cannot change a result.
 void check_storage_options(NodeList options, bool of_table = false);
 // Refuses those that PostgreSQL keeps for itself, so that a dump loads there.
