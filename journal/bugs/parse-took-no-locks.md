@@ -12,8 +12,10 @@ catalog had narrowed that to the statement that waited, and to any that a driver
 Under an old `REPEATABLE READ` snapshot, preparing a write to a table that has changed gives `40001`, since the types would outlive the transaction. Time spent waiting
 in Parse and Bind counts towards `statement_timeout`, and the statement shows in `pg_stat_activity`.
 
+A standby's replay heeds no lock. There, Bind parses the statement again if the catalog has changed since its Parse and the client was told nothing of it.
+
 A statement that was prepared before the migration keeps its parameters' types, as in PostgreSQL.
 
-**Test.** `PortalTest.AStatementThatWaitedForAMigrationHasTheNewTypes` and the three after it.
+**Test.** `PortalTest.AStatementThatWaitedForAMigrationHasTheNewTypes` and those after it; `test_a_standby_that_replays_a_migration_between_parse_and_bind_uses_the_new_table`.
 
 **Cost.** One more snapshot for each Parse. A client that prepares and sends no Sync, as asyncpg's `prepare` does, now holds DDL up, as it does in PostgreSQL.

@@ -2,7 +2,9 @@
 
 import asyncio
 
+import pytest
 from harness import skip_without
+from messages import FLUSH, SYNC, Wire, bind, describe, execute, parse
 from psycopg.conninfo import conninfo_to_dict
 
 
@@ -32,3 +34,21 @@ def test_asyncpg_prepares_again_when_a_result_has_changed(lone_node):
         {"id": 1, "balance": 20, "credit": 5000},
         {"id": 1, "credit": 5000, "balance": None},
     ]
+
+
+@pytest.mark.parametrize(("columns", "names"), [("*", [b"id", b"due", b"note"]), ("id", [b"id"])])
+def test_a_standby_that_replays_a_migration_between_parse_and_bind_uses_the_new_table(
+    new_shard, columns, names
+):
+    shard = new_shard().up(standbys=1)
+    shard.sql("CREATE TABLE t (id int, due timestamp); INSERT INTO t VALUES (1, '2024-03-04 05:30')")
+    shard.await_replay()
+    with Wire(shard.conninfo("n2")) as reader:
+        reader.ask(parse("", f"SELECT {columns} FROM t WHERE due = $1") + FLUSH, until="1")
+        shard.sql("ALTER TABLE t ALTER due TYPE timestamptz, ADD note text")
+        shard.await_replay()
+        replies = dict(
+            reader.ask(bind("", "", "2024-03-04 10:30+05") + describe("P", "") + execute("") + SYNC)
+        )
+    assert replies.get("C") == "SELECT 1", replies
+    assert [name for name, _ in replies["T"]] == names

@@ -24,8 +24,9 @@ def parse(statement, text):
     return message("P", statement, text, bytes(2))
 
 
-def bind(portal, statement):
-    return message("B", portal, statement, bytes(6))
+def bind(portal, statement, *values):
+    sized = (struct.pack("!i", len(value.encode())) + value.encode() for value in values)
+    return message("B", portal, statement, struct.pack("!hh", 0, len(values)), *sized, bytes(2))
 
 
 def describe(kind, name):

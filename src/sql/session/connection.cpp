@@ -176,6 +176,7 @@ void Connection::begin_preparing(const Prepared& prepared) {
 void Connection::become_idle() {
   paused_ = true;
   has_executed_ = false;
+  untold_.reset();
   spent_preparing_ = {};
   Settings& settings = runtime_.settings;
   if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
@@ -288,45 +289,58 @@ bool Connection::run_by_shape(std::shared_ptr<const Shape> shape, std::string_vi
   return true;
 }
 
+std::shared_ptr<Prepared> Connection::prepare(std::string_view text,
+                                              std::span<const std::uint32_t> parameter_types, bool named) {
+  SharedStatements::key_of_parse(runtime_, text, parameter_types, key_);
+  if (std::shared_ptr<Prepared> known = shared_.find(key_)) {
+    begin_preparing(*known);
+    if (known->plannable) (void)runtime_.take_snapshot();
+    const bool is_current = !known->plannable || known->lock_as_described(runtime_);
+    end_preparing();
+    if (is_current) return known;
+  }
+  const std::shared_ptr<Script> script = parse_text(text);
+  if (script->statements().size() > 1) {
+    throw SqlError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
+  }
+  auto prepared =
+      std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
+  begin_preparing(*prepared);
+  for (const Oid oid : parameter_types) {
+    if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
+    const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
+    if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
+    prepared->parameters.add(*type);
+  }
+  commands_.describe(*prepared);
+  end_preparing();
+  const bool reusable =
+      prepared->plannable ||
+      (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT) && parameter_types.empty());
+  if (reusable) shared_.offer(key_, prepared, *script, named);
+  return prepared;
+}
+
 Outcome<> Connection::parse(std::string_view statement, std::string_view text,
                             std::span<const std::uint32_t> parameter_types) {
   return guarded([&] {
     if (statement.empty()) commands_.close_statement("");
-    SharedStatements::key_of_parse(runtime_, text, parameter_types, key_);
-    if (std::shared_ptr<Prepared> known = shared_.find(key_)) {
-      begin_preparing(*known);
-      if (known->plannable) (void)runtime_.take_snapshot();
-      const bool is_current = !known->plannable || known->lock_as_described(runtime_);
-      end_preparing();
-      if (is_current) return commands_.add_statement(statement, std::move(known));
-    }
-    const std::shared_ptr<Script> script = parse_text(text);
-    if (script->statements().size() > 1) {
-      throw SqlError(sqlstate::kSyntaxError, "cannot insert multiple commands into a prepared statement");
-    }
-    auto prepared =
-        std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
-    begin_preparing(*prepared);
-    for (const Oid oid : parameter_types) {
-      if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
-      const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
-      if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
-      prepared->parameters.add(*type);
-    }
-    commands_.describe(*prepared);
-    end_preparing();
-    const bool reusable =
-        prepared->plannable ||
-        (prepared->node != nullptr && NODE_IS(*prepared->node, TRANSACTION_STMT) && parameter_types.empty());
-    if (reusable) shared_.offer(key_, prepared, *script, !statement.empty());
-    commands_.add_statement(statement, std::move(prepared));
+    commands_.add_statement(statement, prepare(text, parameter_types, !statement.empty()));
+    untold_.reset();
+    if (runtime_.in_recovery())
+      untold_ = {std::string(statement), {parameter_types.begin(), parameter_types.end()}};
   });
+}
+
+std::optional<Connection::Untold> Connection::take_untold(std::string_view statement) {
+  return untold_ && untold_->statement == statement ? std::exchange(untold_, std::nullopt) : std::nullopt;
 }
 
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
   return guarded([&] {
     Prepared& prepared = *commands_.find_statement(statement);
-    if (prepared.plannable && prepared.columns) {
+    const bool is_new = take_untold(statement).has_value();
+    if (prepared.plannable && prepared.columns && !is_new) {
       begin_preparing(prepared);
       commands_.check_description(prepared);
       end_preparing();
@@ -355,36 +369,56 @@ Value Connection::read_parameter(TypeId type, const BoundParameter& parameter, A
   return sql::parse_text(type, bytes, runtime_, arena);
 }
 
+void Connection::bind_portal(std::string_view name, std::string_view statement,
+                             const std::shared_ptr<Prepared>& prepared,
+                             std::span<const BoundParameter> parameters,
+                             std::span<const WireFormat> result_formats) {
+  const std::vector<TypeId>& types = prepared->parameters.types;
+  if (parameters.size() != types.size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
+                   parameters.size(), statement, types.size());
+  }
+  if (result_formats.size() > 1 && prepared->columns && result_formats.size() != prepared->columns->size()) {
+    throw SqlError(sqlstate::kProtocolViolation,
+                   "bind message has {} result formats but query has {} columns", result_formats.size(),
+                   prepared->columns->size());
+  }
+  begin_preparing(*prepared);
+  Portal& portal = portals_.create(name, prepared);
+  if (!prepared->plannable) commands_.describe_again(portal);
+  if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
+  portal.formats.assign(result_formats.begin(), result_formats.end());
+  for (std::size_t i = 0; i < types.size(); ++i)
+    portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));
+  if (prepared->plannable) {
+    error_text_ = prepared->script->text();
+    portal.bind();
+  }
+  end_preparing();
+}
+
 Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                            std::span<const BoundParameter> parameters,
                            std::span<const WireFormat> result_formats) {
   return guarded([&] {
     std::shared_ptr<Prepared>& prepared = commands_.find_statement(statement);
-    shared_.bring_home(prepared);
-    const std::vector<TypeId>& types = prepared->parameters.types;
-    if (parameters.size() != types.size()) {
-      throw SqlError(sqlstate::kProtocolViolation,
-                     "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
-                     parameters.size(), statement, types.size());
+    const std::optional<Untold> untold = take_untold(statement);
+    if (!untold || !prepared->plannable) {
+      shared_.bring_home(prepared);
+      return bind_portal(name, statement, prepared, parameters, result_formats);
     }
-    if (result_formats.size() > 1 && prepared->columns &&
-        result_formats.size() != prepared->columns->size()) {
-      throw SqlError(sqlstate::kProtocolViolation,
-                     "bind message has {} result formats but query has {} columns", result_formats.size(),
-                     prepared->columns->size());
+    while (true) {
+      try {
+        bind_portal(name, statement, prepared, parameters, result_formats);
+        if (prepared->was_described_as_for(runtime_)) return;
+      } catch (
+          const ResultChanged&) {  // NOLINT(bugprone-empty-catch): the client has not seen the old result.
+      }
+      portals_.close(name);
+      prepared = prepare(prepared->script->text(), untold->parameter_types, !statement.empty());
+      error_text_ = {};
     }
-    begin_preparing(*prepared);
-    Portal& portal = portals_.create(name, prepared);
-    if (!prepared->plannable) commands_.describe_again(portal);
-    if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
-    portal.formats.assign(result_formats.begin(), result_formats.end());
-    for (std::size_t i = 0; i < types.size(); ++i)
-      portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));
-    if (prepared->plannable) {
-      error_text_ = prepared->script->text();
-      portal.bind();
-    }
-    end_preparing();
   });
 }
 
@@ -456,6 +490,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
   shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
   running_ = has_executed_ = true;
+  untold_.reset();
   portals_.enter(portal);
   if (portal.state() == Portal::State::kReady) {
     start(portal, row_limit, protocol);

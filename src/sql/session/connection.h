@@ -54,6 +54,13 @@ class Connection final : public Session {
   [[nodiscard]] SessionInfo info() const { return shown_.read(gate_.waiting()); }
 
  private:
+  // A statement that was just parsed on a standby, where no lock holds a migration back. Until the client has
+  // been told anything of it, it can be parsed again.
+  struct Untold {
+    std::string statement;
+    std::vector<std::uint32_t> parameter_types;
+  };
+
   template <class Body>
   auto guarded(Body body) -> Outcome<decltype(body())>;
   Diagnostic handle_failure(const SqlError& error, std::string_view routine = {});
@@ -70,6 +77,12 @@ class Connection final : public Session {
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
   std::shared_ptr<Script> parse_text(std::string_view text);
+  std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,
+                                    bool named);
+  std::optional<Untold> take_untold(std::string_view statement);
+  void bind_portal(std::string_view name, std::string_view statement,
+                   const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,
+                   std::span<const WireFormat> result_formats);
   void expect(const KnownKeys& known, const Value* parameters);
   Value read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena);
 
@@ -109,6 +122,7 @@ class Connection final : public Session {
   std::vector<Value> anticipated_values_;
   Arena anticipated_arena_{runtime_.memory};
   std::optional<std::shared_ptr<Prepared>> anticipated_unnamed_;  // Null if its text is new.
+  std::optional<Untold> untold_;
   Literals literals_;
   Bytes key_;  // Of a shared statement, or of an anticipated row.
 
