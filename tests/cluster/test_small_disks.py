@@ -1,7 +1,5 @@
 """Nodes on small file systems of their own. Mounting those takes root."""
 
-import contextlib
-import os
 import shutil
 import subprocess
 
@@ -35,11 +33,8 @@ def in_memory(mib):
     return "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs"
 
 
-def fill(disk, leaving_mib=0):
-    with open(disk / "other", "ab", buffering=0) as file, contextlib.suppress(OSError):
-        while not leaving_mib or shutil.disk_usage(disk).free > leaving_mib * MIB:
-            file.write(bytes(MIB // 4))
-        os.fsync(file.fileno())
+def fill(disk, leaving_mib):
+    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - leaving_mib * MIB))
 
 
 def takes(shard, statement):
@@ -66,7 +61,7 @@ def test_temporary_files_leave_the_reserve(mount, folder, new_shard):
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data", "query_memory=64MiB"])
     shard.sql(TABLE)
     fill(disk, leaving_mib=100)
-    sort = "SELECT repeat(md5(id::text), 30) FROM generate_series(1, 30000) id ORDER BY 1"
+    sort = "SELECT repeat(md5(id::text), 30) FROM generate_series(1, 4000) id ORDER BY 1"
     with connect(shard.conninfo()) as session:
         least = 100 * MIB
         with pytest.raises(psycopg.errors.DiskFull):
@@ -85,7 +80,11 @@ def test_a_node_stays_up_on_a_full_btrfs_disk(mount, folder, new_shard):
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data"])
     shard.sql(TABLE)
     shard.kill("n1")
-    fill(disk)
+    for turn in range(5):  # It finds more room after each commit of its own.
+        for size in ("1M", "4k"):
+            words = ["dd", "if=/dev/zero", f"of={disk}/other-{turn}-{size}", f"bs={size}", "conv=fsync"]
+            subprocess.run(words, capture_output=True)
+        subprocess.run(["sync", "--file-system", disk], check=True)
     shard.run("cluster", "start", "n1")
     shard.primary()
     assert shard.sql("SELECT count(*) FROM hot") == [(1000,)]
