@@ -144,6 +144,7 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   // After the write, so that a sync that clears the flag has this write behind it.
   for (const PageBuffer& page : filled) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
   TRY(written);
+  TRY(fault_point("pages.before_notes"));
   for (const auto [id, page] : filled) TRY(positions_->note(id, page_position(page)));
   return {};
 }

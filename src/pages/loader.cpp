@@ -3,6 +3,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::string_view kDisputed = " (it does not come out as the primary's log says)";
+
 bool claim(Frame& frame) {
   std::uint32_t empty = Frame::kEmpty;
   return frame.state.load() == empty && frame.state.compare_exchange_strong(empty, Frame::kLoading);
@@ -57,7 +59,9 @@ void Loader::finish_loading(Frame& frame) {
     PendingEdits::Slot slot(pending_, frame.id);
     // Later edits might make its CRC32C come out right, though it lacks a change. So none of it is kept.
     if (missing && slot.oldest() > *missing) std::fill_n(page_body(frame.page), kPageBodyBytes, '\xFF');
-    set_torn(frame, !slot.apply(frame.page, !whole));
+    const bool torn = !slot.apply(frame.page, !whole);
+    if (whole && torn) note_disputed();
+    set_torn(frame, torn);
   }
   futex_wake(&frame.state);
 }
@@ -95,8 +99,13 @@ Error Loader::damaged_page(PageId id) {
 std::optional<Error> Loader::damage() const {
   if (auto failure = pending_.failure()) return failure;
   const std::optional<PageId> page = first_damaged();
-  return page ? std::optional(damaged_page(*page)) : std::nullopt;
+  if (!page) return std::nullopt;
+  Error damage = damaged_page(*page);
+  if (disputed_) damage.message += kDisputed;
+  return damage;
 }
+
+bool Loader::is_disputed(std::string_view reason) { return reason.contains(kDisputed); }
 
 std::optional<PageId> Loader::take_suspect() {
   const PageId suspect = suspect_.exchange(PageId{kMaxPageCount});

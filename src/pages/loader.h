@@ -29,6 +29,10 @@ class Loader {
   [[nodiscard]] std::optional<Error> damage() const;
   [[nodiscard]] std::optional<PageId> first_damaged() const;
   [[nodiscard]] static Error damaged_page(PageId id);
+  // Whether the page that damage() gave this reason for was whole, and came out otherwise than the log says. Then
+  // it may be the primary's that is wrong.
+  [[nodiscard]] static bool is_disputed(std::string_view reason);
+  void note_disputed() { disputed_ = true; }
   void note_lost(PageId id) { lost_ = id; }
   // For a page that is damaged in the files, though nobody has needed it from there.
   void note_suspect(PageId id) { suspect_ = id; }
@@ -51,6 +55,7 @@ class Loader {
   alignas(64) std::atomic<bool> any_torn_ = false;
   std::array<std::atomic<bool>, 16'384> ever_torn_{};  // By page, modulo. It spares most the mutex.
   std::atomic<PageId> lost_ = PageId{kMaxPageCount};   // A page of zeros that should hold something.
+  std::atomic<bool> disputed_ = false;
   std::atomic<PageId> suspect_ = PageId{kMaxPageCount};
 };
 

@@ -53,6 +53,8 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
   TRY(cover(newest, unsaved, stop));
   if (auto written = files_.write(copies); !written) {
     if (written.error().code != ErrorCode::kDiskFull) panic(written.error().message);
+    // The files may hold any mixture of these pages now, so each must be written again.
+    for (const auto& [pin, whole] : copied) WriteLatch(*pin).frame().changed.add_all();
     return written;
   }
   pages_written_ += copies.size();

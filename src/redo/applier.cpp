@@ -84,6 +84,7 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged) {
   if (!takes_any && latch.position() >= logged.record_end) return;
   parts_.table.begin_edit(frame, logged.record_start).add(logged.edit);
   const bool whole = apply_edit(frame.page, takes_any, logged.edit, logged.record_end);
+  if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
   if (logged.edit.clears) parts_.table.note_started(frame, logged.edit.runs.size());
 }

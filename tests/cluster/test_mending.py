@@ -116,8 +116,32 @@ def test_a_bad_page_that_a_query_meets_is_fetched(new_shard):
     assert shard.sql(NOTE, node="n2") == [("first words",)]
 
 
-def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard):
-    shard = shard_with_a_note(new_shard)
+@pytest.mark.parametrize("node", ["n1", "n2"])
+def test_one_of_two_nodes_fetches_a_page_that_a_query_meets(new_shard, node):
+    shard = shard_with_a_note(new_shard, "page_check_interval=0s", standbys=1)
+    file, place = place_of(shard, node, b"first words")
+    shard.run("cluster", "down")
+    overwrite(file, place + 4000, b"!")
+    shard.run("cluster", "up")
+    if shard.primary() != "n1":
+        shard.run("switchover")
+    with pytest.raises(psycopg.Error):
+        shard.sql(NOTE, node=node)
+    await_mending(shard, node)
+    assert shard.sql(NOTE, node=node) == [("first words",)]
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+
+
+def test_one_of_two_nodes_fetches_a_page_that_nobody_reads(new_shard):
+    shard = shard_with_a_note(new_shard, "page_check_interval=500ms", standbys=1)
+    file, place = place_of(shard, "n1", b"first words")
+    overwrite(file, place + 4000, b"!")
+    await_mending(shard, "n1")
+
+
+@pytest.mark.parametrize("standbys", [1, 2])
+def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard, standbys):
+    shard = shard_with_a_note(new_shard, standbys=standbys)
     file, place = place_of(shard, "n1", b"first words")
     old = file.read_bytes()[place : place + PAGE]
     shard.sql("INSERT INTO notes VALUES ('later words' || repeat('.', 100))")
@@ -131,7 +155,7 @@ def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard):
     shard.primary()
     with contextlib.suppress(psycopg.Error):
         shard.sql("INSERT INTO notes VALUES ('built on sand')", node="n1")
-    for node in ("n2", "n3"):
+    for node in ("n2", "n3")[:standbys]:
         shard.await_state(node, "unusable")
         assert "pages.mending" not in (shard.dir / f"{node}.log").read_text()
 

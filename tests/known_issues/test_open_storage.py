@@ -4,6 +4,7 @@ import contextlib
 import os
 
 import psycopg
+from harness import eventually
 from known_issues import known_issue, shows_the_bug
 
 PAGE = 8192
@@ -45,3 +46,14 @@ def test_a_page_that_is_lost_with_all_its_notes_is_not_built_on(new_shard):
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
+
+
+@known_issue("under `pause`, a primary does not mend a damaged page")
+def test_a_paused_shards_primary_mends_a_damaged_page(new_shard):
+    shard = shard_with_an_account(new_shard, "page_check_interval=500ms")
+    file, place = write_pages(shard, "n1")
+    shard.run("pause")
+    overwrite(file, place + 4000, b"!")
+    eventually("it finds the damage", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
+    with shows_the_bug():
+        eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0, patience_s=5)

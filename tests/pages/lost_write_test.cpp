@@ -154,6 +154,14 @@ TEST_F(LostWrite, IsNotTakenForMendedWhenTheChecksumComesOutRight) {
   expect_it_is_refused();
 }
 
+TEST_F(LostWrite, IsNotSuspectedOfABatchThatAFullDiskCutShort) {
+  change_pages(*node_.cache, random_, kHot, 100);
+  ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
+  const ArmedFault full("pages.before_notes", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
+  EXPECT_TRUE(fails_with(node_.cache->checkpoint(), ErrorCode::kDiskFull));
+  must(node_.cache->source().digest(kHot));
+}
+
 TEST_F(LostWrite, PositionsAreSyncedWithThePages) {
   node_.close();
   const auto files = must(PageFiles::open(node_.dir.path(), 0));

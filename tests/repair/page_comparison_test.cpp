@@ -95,6 +95,7 @@ TEST_F(PageComparisonTest, ALostWriteIsFound) {
 TEST_F(PageComparisonTest, APageOfAnAbandonedTimelineIsLaidOnItsNode) {
   fix(0, {50, 'z'});
   EXPECT_EQ(findings(), "n1: page 2500 has a change at 0/32 that most nodes do not;");
+  EXPECT_FALSE(compare()->differences.at(0).page);
 }
 
 TEST_F(PageComparisonTest, ALaggingNodeIsReadAgain) {

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "pages/loader.h"
 #include "repair/damaged_pages.h"
 
 namespace tideline {
@@ -23,7 +24,7 @@ MemberPages::MemberPages(const Links& links, const Member& member, const std::st
       interrupt_(stop, [this] { pages_->interrupt(); }) {}
 
 bool Mending::may_help(std::span<const PageId> pages, const ShardRecord& record) {
-  return record.members.size() >= 3 && !pages.empty() && pages.size() <= kMostPagesMended;
+  return record.members.size() >= 2 && !pages.empty() && pages.size() <= kMostPagesMended;
 }
 
 Mending::Outcome Mending::try_to_begin(const std::stop_token& stop) {
@@ -56,6 +57,8 @@ bool Mending::has_witness(const ShardRecord& record, const std::vector<PageId>& 
   if (primary == nullptr || primary->name == config_.name) return false;
   const auto current = MemberPages(links_, *primary, stop)->begin(Lsn());
   const AlignedBuffer copies(pages.size() * kPageBytes);
+  if (current && !Loader::is_disputed(damage_) && MemberPages(links_, *primary, stop)->read(pages, copies.span()))
+    return true;
   return current && std::ranges::any_of(record.members, [&](const Member& member) {
            if (&member == primary || member.name == config_.name) return false;
            const MemberPages witness(links_, member, stop);
