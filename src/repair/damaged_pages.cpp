@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "pages/files.h"
+#include "pages/patches.h"
 
 namespace tideline {
 namespace {
@@ -62,10 +63,12 @@ Result<std::vector<PageId>> survey_damage(const Control& control) {
   for (std::uint64_t i = 0; i < kNeighbourhoodPages; ++i)
     reads.push_back({PageId{first + i}, buffer.data() + i * kPageBytes});
   TRY(TRY(PageFiles::open(control.data_dir(), state.page_count))->read(reads));
+  std::vector<PageId> patched;
+  TRY(add_patched_pages(control, patched));
   for (const auto [id, page] : reads) {
-    // One that was written after the last checkpoint is ahead of its note, and replay mends it.
+    // One that was written after the last checkpoint is ahead of its note, and replay or its patches mend it.
     const bool recent = state.redo < page_position(page) && page_position(page) <= state.ceiling;
-    if (!page_is_intact(id, page) && !recent) pages.push_back(id);
+    if (!page_is_intact(id, page) && !recent && !std::ranges::binary_search(patched, id)) pages.push_back(id);
   }
   sort_and_deduplicate(pages);
   return pages;
