@@ -63,11 +63,17 @@ void Quorum::hear_room(const std::string& name, std::uint64_t stream_id, LogRoom
   limit_log();
 }
 
-// One standby with room is enough, counted or not: it takes the place of a member that stops flushing.
+void Quorum::rule_out(std::vector<std::string> streams) {
+  const std::lock_guard lock(mutex_);
+  ruled_out_ = std::move(streams);
+  limit_log();
+}
+
+// One standby with room is enough, counted or not, if it may take the place of a member that stops flushing.
 void Quorum::limit_log() {
   std::optional<LogRoom> best;
   for (const auto& [name, standby] : standbys_) {
-    if (!standby.progress.connected) continue;
+    if (!standby.progress.connected || std::ranges::count(ruled_out_, name) != 0) continue;
     const LogRoom room = standby.progress.room;
     best = {std::max(room.for_writes, best.value_or(room).for_writes),
             std::max(room.for_deletions, best.value_or(room).for_deletions)};

@@ -16,6 +16,7 @@ class Quorum {
   explicit Quorum(Log& log);
 
   void count(std::vector<std::string> members, bool only_self);
+  void rule_out(std::vector<std::string> streams);
   // Whether a commit or a promotion may be waiting for this standby.
   [[nodiscard]] bool awaits(const std::string& seat) const;
   void close();
@@ -70,6 +71,7 @@ class Quorum {
   CondVar heard_;
   std::map<std::string, Standby> standbys_;
   std::vector<std::string> counted_;
+  std::vector<std::string> ruled_out_;
 };
 
 }  // namespace tideline

@@ -89,6 +89,7 @@ class Sender final : public LogSender, LogObserver {
     reroute();
   }
   void count_only_self() override { quorum_.count({}, true); }
+  void rule_out(std::vector<std::string> streams) override { quorum_.rule_out(std::move(streams)); }
   void close() override { quorum_.close(); }
 
   bool wait_for_flush(const std::vector<std::string>& members, Lsn position, Instant deadline,

@@ -40,6 +40,8 @@ class LogSender {
   virtual void count(std::vector<std::string> members) = 0;
   // For a shard without standbys: the local flush alone saves.
   virtual void count_only_self() = 0;
+  // These streams may never be counted, so the room on their disks admits no write.
+  virtual void rule_out(std::vector<std::string> streams) = 0;
   // Saves and confirms nothing more, and fails waits, now and later. Call it before answering a fence.
   virtual void close() = 0;
 

@@ -56,6 +56,17 @@ def test_a_log_on_its_own_disk_has_a_reserve(mount, folder, new_shard):
     eventually("writes resume", lambda: takes(shard, CHURN))
 
 
+def test_the_room_of_a_barred_standby_admits_no_write(mount, folder, new_shard):
+    disk = mount(folder / "disk", *in_memory(256))
+    shard = new_shard().up(settings=[f"n3.data_dir={disk}/data"])
+    shard.sql(TABLE)
+    shard.run("node", "bar", "n2")
+    fill(disk, leaving_mib=26)
+    eventually("the primary refuses writes", lambda: shard.node("n1")["refusing_writes"], patience_s=30)
+    shard.run("node", "unbar", "n2")
+    eventually("writes resume", lambda: takes(shard, CHURN))
+
+
 def test_temporary_files_leave_the_reserve(mount, folder, new_shard):
     disk = mount(folder / "disk", *in_memory(256))
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data", "query_memory=64MiB"])

@@ -1,5 +1,6 @@
 #include "repair/rewind.h"
 #include "base/checksum.h"
+#include "pages/patches.h"
 #include "repair/damaged_pages.h"
 #include "repair/diverged_log.h"
 #include "repair/executor.h"
@@ -287,6 +288,32 @@ TEST_F(RewindWithPatches, CatchingUpByPagesCopiesThosePatchedTooThoughTheyChange
   must(old_.log->adopt(next_.log->history()));
   EXPECT_TRUE(must(catch_up_by_pages(old_, next_.cache->source(), Lsn::max(), progress_)));
   expect_it_rejoins();
+}
+
+TEST_F(RewindWithPatches, PagesThatWereMergedBesideADamagedOneAreNotDamaged) {
+  lose_the_old_primary();
+  std::vector<PageId> patched;
+  must(add_patched_pages(*old_.control, patched));
+  ASSERT_GT(patched.size(), 2 * kMostPagesMended);
+  patched.resize(2 * kMostPagesMended);
+  const AlignedBuffer copies(patched.size() * kPageBytes);
+  must(next_.cache->source().read(patched, copies.span()));
+  {
+    const auto files = must(PageFiles::open(old_.dir.path(), 0));
+    must(files->grow(kPages));
+    for (const PageId page : patched) must(files->positions().note(page, Lsn()));
+    must(files->sync());
+  }
+  {
+    // It ends before their notes are stored.
+    const auto files = must(PageFiles::open(old_.dir.path(), 0));
+    for (std::size_t i = 0; i < patched.size(); ++i) {
+      const PageBuffer page{patched[i], copies.data() + i * kPageBytes};
+      must(files->write({&page, 1}));
+    }
+  }
+  mark_unusable(*old_.control, {ErrorCode::kCorrupt, "damaged"}, std::span(patched).first(1));
+  EXPECT_EQ(must(survey_damage(*old_.control)), std::vector{patched.front()});
 }
 
 TEST_F(RewindWithPatches, CatchingUpByPagesSparesTheReplayOfLogThatItKeeps) {

@@ -43,5 +43,15 @@ TEST_F(StandbysRoom, OneWithRoomIsEnough) {
   EXPECT_FALSE(refuses());
 }
 
+TEST_F(StandbysRoom, ThatOfOneWhichMayNotSaveWritesIsNotEnough) {
+  full_.log->limit_to({Lsn(), Lsn()});
+  ASSERT_TRUE(eventually([&] { return refuses(); }));
+  Standby roomy("n3");
+  roomy.follow(primary_.server->address());
+  ASSERT_TRUE(eventually([&] { return !refuses(); }));
+  primary_.sender->rule_out({"n3"});
+  EXPECT_TRUE(refuses());
+}
+
 }  // namespace
 }  // namespace tideline

@@ -23,6 +23,14 @@ bool contains(const Names& names, const std::string& name) {
 
 bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 
+Names ineligible_streams(const ShardRecord& record, const std::string& primary) {
+  Names streams;
+  for (const Member& member : record.members) {
+    if (!may_be_sync(record, primary, member.name)) streams.push_back(stream_name(member.name, member.peer));
+  }
+  return streams;
+}
+
 }  // namespace
 
 SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,
@@ -49,6 +57,7 @@ void SyncKeeper::run(const std::stop_token& stop) {
 
 bool SyncKeeper::step(const std::stop_token& stop) {
   const ShardRecord known = *links_.records.known();
+  sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
   if (set_.steady() && ((wish == set_.recorded() && known.sync_seats() == wish) || now() < next_try_))
     return false;
