@@ -29,8 +29,8 @@ class Loader {
   [[nodiscard]] std::optional<Error> damage() const;
   [[nodiscard]] std::optional<PageId> first_damaged() const;
   [[nodiscard]] static Error damaged_page(PageId id);
-  // Whether the page that damage() gave this reason for was whole, and came out otherwise than the log says. Then
-  // it may be the primary's that is wrong.
+  // Whether the page that damage() gave this reason for was whole, and came out otherwise than the log says.
+  // Then it may be the primary's that is wrong.
   [[nodiscard]] static bool is_disputed(std::string_view reason);
   void note_disputed() { disputed_ = true; }
   void note_lost(PageId id) { lost_ = id; }

@@ -134,7 +134,8 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   const PageBuffer again{id, page};
   TRY(parts_.files->read({&again, 1}));
   if (page_is_intact(id, page)) return {};
-  if (const ReadLatch latch(pin); pin.frame().dirty() && pin.frame().changed.bytes() == kPageBytes) return {};  // It is replaced.
+  // Its frame will replace it whole.
+  if (const ReadLatch latch(pin); pin.frame().dirty() && pin.frame().changed.bytes() == kPageBytes) return {};
   // A crash tore it, if its pending edits mend it, or if replay did so in its frame.
   if (pin.frame().dirty() && parts_.checkpointer.redo().get() <= parts_.position.consistent_at) return {};
   store(page, Lsn());

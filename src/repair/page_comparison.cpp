@@ -138,9 +138,8 @@ class Comparer {
                        page.id);
       } else if (agreed && copy.digest.position > due) {
         // No page is named for mending: if the others missed that change alike, this is its only copy.
-        add_difference(copy.node,
-                       fmt::format("page {} has a change at {} that most nodes do not", number_of(page.id),
-                                   copy.digest.position));
+        add_difference(copy.node, fmt::format("page {} has a change at {} that most nodes do not",
+                                              number_of(page.id), copy.digest.position));
       } else if (const auto other = std::ranges::find_if(copies, outvotes); other != copies.end()) {
         add_difference(copy.node,
                        fmt::format("page {} at {} differs from {}'s", number_of(page.id),

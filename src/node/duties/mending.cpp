@@ -57,7 +57,8 @@ bool Mending::has_witness(const ShardRecord& record, const std::vector<PageId>& 
   if (primary == nullptr || primary->name == config_.name) return false;
   const auto current = MemberPages(links_, *primary, stop)->begin(Lsn());
   const AlignedBuffer copies(pages.size() * kPageBytes);
-  if (current && !Loader::is_disputed(damage_) && MemberPages(links_, *primary, stop)->read(pages, copies.span()))
+  if (current && !Loader::is_disputed(damage_) &&
+      MemberPages(links_, *primary, stop)->read(pages, copies.span()))
     return true;
   return current && std::ranges::any_of(record.members, [&](const Member& member) {
            if (&member == primary || member.name == config_.name) return false;

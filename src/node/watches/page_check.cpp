@@ -140,8 +140,9 @@ Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
     if (!known) report_error("pages.differ", "{}", finding);
   }
   // It leaves the shard only while two sound nodes remain. One of two does so if its own checksums fail.
-  const bool pair_suffices = links_.records.known()->members.size() == 2 &&
-                             std::ranges::none_of(comparison.differences, [](const auto& each) { return each.page.has_value(); });
+  const bool pair_suffices =
+      links_.records.known()->members.size() == 2 &&
+      std::ranges::none_of(comparison.differences, [](const auto& each) { return each.page.has_value(); });
   if (pages.empty() || nodes < suspects.size() + (pair_suffices ? 1 : 2)) return {};
   if (standing_.view().state == NodeState::kPrimary) {
     if (!links_.records.known()->paused) step_down_();
