@@ -99,6 +99,8 @@ void Intake::judge(Conduit& conduit, Duration elapsed, Duration median_lag) {
     conduit.silence = conduit.lateness = {};
     return;
   }
+  // On a slow link one piece can outlast any patience, and to give it up only makes the link carry it again.
+  if (conduit.receiving != nullptr && conduit.receiving->stirred()) conduit.note_news();
   conduit.silence += elapsed;
   const bool holds_commits_up = route_->awaited && conduit.subscription && assembler_.next() >= saved_;
   const bool hasty = holds_commits_up || !conduit.subscription;

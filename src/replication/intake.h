@@ -75,6 +75,7 @@ class Intake {
     Instant heard_at;
     Duration silence{};  // These two count only while it owes log that is written.
     Duration lateness{};
+    PeerConnection* receiving = nullptr;  // While it waits for a piece.
     bool connected = false;
     bool delivering = false;
     bool ended = false;
@@ -83,6 +84,10 @@ class Intake {
 
     [[nodiscard]] bool active() const { return !dismissal.stop_requested(); }
     [[nodiscard]] bool reliable() const { return active() && lateness == Duration(); }
+    void note_news() {
+      source.last_heard = heard_at = now();
+      source.usual_silence += (std::exchange(silence, {}) - source.usual_silence) / 16;
+    }
   };
   using Lock = std::unique_lock<Mutex>;
 

@@ -119,12 +119,13 @@ Result<> Intake::fetch(Lock& lock, Conduit& conduit, PeerConnection& connection,
 
 Result<> Intake::receive_until(Lock& lock, Conduit& conduit, PeerConnection& connection, Lsn until,
                                ByteSpan buffer) {
-  Source& source = conduit.source;
   while (conduit.owed.from < until && conduit.active()) {
     ByteSpan bytes = buffer;
+    conduit.receiving = &connection;
     lock.unlock();
     auto message = connection.receive_with_bulk(bytes, kNever);
     lock.lock();
+    conduit.receiving = nullptr;
     const auto chunk = TRY(stream::decode<stream::Chunk>(TRY(std::move(message))));
     const Lsn end = chunk.start + bytes.size();
     if (chunk.start != conduit.owed.from || end > until)
@@ -135,8 +136,7 @@ Result<> Intake::receive_until(Lock& lock, Conduit& conduit, PeerConnection& con
       conduit.dismissal.request_stop();
       break;
     }
-    source.last_heard = conduit.heard_at = now();
-    source.usual_silence += (std::exchange(conduit.silence, {}) - source.usual_silence) / 16;
+    conduit.note_news();
     conduit.delivering = true;
     lock.unlock();
     const Result<> delivered = assembler_.deliver(chunk, view_of(bytes), closing_.get_token());

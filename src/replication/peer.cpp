@@ -98,7 +98,9 @@ Result<> PeerConnection::send_error(const Error& error, Instant deadline) {
 Result<> PeerConnection::read(ByteSpan into, Instant deadline) {
   const std::size_t buffered = unread_.copy(into.data(), into.size());
   unread_.remove_prefix(buffered);
-  return stream_->read_exactly(into.subspan(buffered), deadline);
+  for (into = into.subspan(buffered); !into.empty(); stirred_.store(true, std::memory_order_relaxed))
+    into = into.subspan(TRY(stream_->read_some(into, deadline)));
+  return {};
 }
 
 Result<Message> PeerConnection::read_message(ByteSpan& bulk, Instant deadline) {

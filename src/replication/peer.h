@@ -74,6 +74,8 @@ class PeerConnection {
 
   // From any thread: fails blocked and later calls.
   void shutdown() { stream_->shutdown(); }
+  // From any thread: whether a part of a long message has arrived since the last call.
+  [[nodiscard]] bool stirred() { return stirred_.exchange(false, std::memory_order_relaxed); }
   // The authenticated name of the other end.
   [[nodiscard]] const std::string& peer_name() const { return peer_name_; }
   [[nodiscard]] Incarnation peer_incarnation() const { return peer_incarnation_; }
@@ -100,6 +102,7 @@ class PeerConnection {
   Mutex send_mutex_;
   Bytes inbox_ = Bytes(kKiB, '\0');  // Lets one system call fetch a whole small message.
   ByteView unread_;
+  std::atomic<bool> stirred_ = false;
 };
 
 }  // namespace tideline
