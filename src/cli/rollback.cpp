@@ -8,6 +8,7 @@
 #include "log/log.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
+#include "node/duties/settings_keeper.h"
 #include "node/roles/archived_log.h"
 #include "repo/abandoned.h"
 #include "repo/archive_index.h"
@@ -92,6 +93,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   if (!flags.yes)
     TRY(confirm(fmt::format("Shard {} will give up all that it committed after {}.", record.name, target)));
 
+  TRY(keep_shard_settings(*repository, config.data_dir));
   const std::uint64_t newest = std::max({record.claimed.number, control->state().promised.number,
                                          archive.streams().front().name.timeline.number});
   const Timeline timeline{newest + 1, random_id()};

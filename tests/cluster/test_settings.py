@@ -52,3 +52,14 @@ def test_other_settings_wait_for_a_restart(shard):
     assert (connections["running"]["n2"], connections["needs_restart"]) == ("77", ["n1", "n3"])
     assert "only in the nodes' files" in shard.refusal("settings", "set", "repo=/elsewhere")
     assert "did you mean backup_keep" in shard.refusal("settings", "set", "backup_kep=3")
+
+
+def test_the_primary_has_the_shards_settings_after_a_rollback(shard):
+    shard.run("settings", "set", "max_connections=77")
+    shard.run("backup", "create")
+    for node in (*shard.standbys(), shard.primary()):
+        shard.run("cluster", "stop", node)
+    shard.run("restore", "--reuse", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "up")
+    assert setting(shard, "max_connections")["running"]["n1"] == "77"

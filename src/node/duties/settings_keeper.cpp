@@ -42,6 +42,10 @@ Result<SettingValues> inherit_schedule(repo::Repository& repository, const Path&
   return settings.values;
 }
 
+Result<> keep_shard_settings(repo::Repository& repository, const Path& data_dir) {
+  return write_copy(data_dir, TRY(repo::load_settings(repository, {})));
+}
+
 SettingsKeeper::SettingsKeeper(const Config& config)
     : config_(config), copy_(read_copy(config.data_dir)), shard_(copy_), file_(config.file_values) {}
 

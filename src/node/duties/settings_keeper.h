@@ -65,5 +65,7 @@ class SettingsKeeper {
 
 // Leaves the schedule of the repository's shard in a restored folder. Gives it, if it has one.
 [[nodiscard]] Result<SettingValues> inherit_schedule(repo::Repository& repository, const Path& data_dir);
+// Leaves all of them, in a restored folder that goes on as the same shard.
+[[nodiscard]] Result<> keep_shard_settings(repo::Repository& repository, const Path& data_dir);
 
 }  // namespace tideline
