@@ -277,7 +277,9 @@ Result<> make_directory(const Path& path, const Path& model) {
 }
 
 Result<> make_directories(const Path& path) {
-  if (is_folder(path)) return {};
+  const Result<PathFacts> found = examine(path);
+  if (found && found->folder) return {};
+  if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());
   if (parent_of(path) != path) TRY(make_directories(parent_of(path)));
   TRY(make_directory(path));
   return sync_directory(parent_of(path));

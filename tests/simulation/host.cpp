@@ -33,6 +33,10 @@ Member Host::member() const {
   return {config.name, config.zone, config.peer_address, config.client_address, config.admin_address};
 }
 
+bool Host::failed_disk_explains(std::string_view message) const {
+  return disk_has_failed && message.contains(std::generic_category().message(EIO));
+}
+
 void Host::supervise() {
   for (;; pass(dice().between(10ms, 90ms))) {
     if (up() || true_time() < std::max(down_until, machine.off_until)) continue;
@@ -47,7 +51,7 @@ void Host::run_node() {
   tell("starts");
   auto started = Node::start(config);
   if (!started) {
-    if (!disk_has_failed && started.error().code != ErrorCode::kDiskFull)
+    if (!failed_disk_explains(started.error().message) && started.error().code != ErrorCode::kDiskFull)
       broken("crash", "{} does not start: {}", machine.name, started.error().message);
     kill(500ms);
   }

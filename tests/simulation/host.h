@@ -39,6 +39,7 @@ class Host {
   [[nodiscard]] simulated::Mount& mount() const { return machine.mounts.at(machine.name); }
   [[nodiscard]] simulated::Disk& disk() const { return *mount().disk; }
   [[nodiscard]] Member member() const;
+  [[nodiscard]] bool failed_disk_explains(std::string_view message) const;
 
   Machine& machine;
   Config config;

@@ -32,7 +32,7 @@ Snapshot snapshot_in(std::span<const std::vector<std::string>> rows, const std::
 void require_excusable(const Error& error, const Host& host) {
   const bool wrong = std::ranges::any_of(std::array{"22", "23", "42", "XX"},
                                          [&](const char* state) { return error.message.starts_with(state); });
-  if (wrong && !host.disk_has_failed && !(host.damaged && error.message.starts_with("XX001")))
+  if (wrong && !((host.damaged || host.disk_has_failed) && error.message.starts_with("XX001")))
     broken("wrong error", "{}: {}", host.machine.name, error.message);
 }
 

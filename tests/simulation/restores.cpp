@@ -147,7 +147,7 @@ void Restores::check() {
     return shard_.settings.backup_at ||
            std::ranges::count(overview.backups, repo::BackupState::kRunning, &repo::BackupInfo::state) == 0;
   };
-  if (dice().one_in(4) && !eventually(60s, settled)) broken("stuck", "a backup runs for ever");
+  if (!eventually(60s, settled)) broken("stuck", "a backup runs for ever");
   // A schedule would go on expiring.
   for (Host& host : shard_.hosts) host.kill(1000h);
   settled();

@@ -17,7 +17,7 @@ void hear_report(Severity /*severity*/, std::string_view event, std::string_view
   Host* const host = Host::current();
   if (host != nullptr && host->on_report) host->on_report(event, message);
   if (event != "panic") return;
-  if (host == nullptr || !host->disk_has_failed) broken("crash", "{}", message);
+  if (host == nullptr || !host->failed_disk_explains(message)) broken("crash", "{}", message);
   host->kill(100ms);
 }
 
