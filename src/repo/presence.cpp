@@ -41,6 +41,11 @@ Result<> Presence::beat(const std::stop_token& stop) {
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
+  // The original may be down, and so unable to speak for itself.
+  const Timeline original =
+      pulse_.admitted && pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
+  pulse_.moved = original != Timeline();
+  if (pulse_.moved) pulse_.rival = original;
   // What it has seen is no successor if its own shard still follows it afterwards.
   TRY(primary_.confirm_role(stop));
 
@@ -48,7 +53,8 @@ Result<> Presence::beat(const std::stop_token& stop) {
     const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
     if (archive.history().newest().number < primary_.lossy_timeline) {
       // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
-      if (others_run_) return {};
+      // One look may miss its pulse, as when that is damaged.
+      if (others_run_ || now() < last_heard_ + pulse_.silence()) return {};
       TRY(claim(*repository_, history, stop));
       pulse_.admitted = true;
     }
@@ -77,6 +83,18 @@ void Presence::keep_tally(const std::stop_token& stop) {
   }
 }
 
+Result<Timeline> Presence::possible_original(const std::stop_token& stop) {
+  if (!primary_.all_have_moved || !primary_.all_have_moved(stop)) return Timeline();
+  const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop));
+  const auto earlier = std::ranges::find_if(archive.streams(), [&](const ArchiveIndex::Stream& stream) {
+    return stream.name.timeline < pulse_.timeline();
+  });
+  if (earlier != archive.streams().end() && archive.claim().history != primary_.history)
+    return earlier->name.timeline;
+  primary_.settle();
+  return Timeline();
+}
+
 bool Presence::may_be_predecessor(const Pulse& pulse) const {
   const History& history = primary_.history;
   if (pulse.timeline().number < primary_.lossy_timeline && !pulse.in_conflict()) return true;
@@ -101,6 +119,7 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
     if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
     Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, now()).first->second;
     if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = now();
+    last_heard_ = std::max(last_heard_, seen.changed_at);
     // A deposed primary may have had one pulse under way, but cannot have begun another.
     const bool is_rival = !may_be_predecessor(pulse) || seen.count > seen.first_count + 1;
     if (now() > seen.changed_at + pulse.silence() && (!is_rival || TRY(was_dismissed(timeline, stop)))) {

@@ -24,6 +24,9 @@ class Presence {
     std::function<Lsn()> archived;  // By its own archiver. Optional.
     std::function<Lsn()> log_end;   // Without it, `saved` stands in.
     std::function<WallTime()> wall_clock = wall_now;
+    // Both are optional. Whether no node is where it was, and the word that this is the shard all the same.
+    std::function<bool(const std::stop_token&)> all_have_moved;
+    std::function<void()> settle;
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -41,6 +44,8 @@ class Presence {
   Result<> beat(const std::stop_token& stop);
   [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
   [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
+  // The last timeline that the repository has from before every node moved. Zero unless that is in doubt.
+  Result<Timeline> possible_original(const std::stop_token& stop);
   // Gives a rival, if there is one.
   Result<Timeline> look_at_others(const std::stop_token& stop);
 
@@ -52,6 +57,7 @@ class Presence {
   std::map<Timeline, Watched> watched_;
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
   bool others_run_ = false;
+  Instant last_heard_ = now();  // Of any other primary, or else when this one began to listen.
   Mutex mutex_;
   CondVar pulsed_;
   bool tally_due_ = false;  // Guarded by mutex_.

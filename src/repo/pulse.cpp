@@ -102,7 +102,7 @@ Bytes Pulse::encode() const {
   Bytes bytes;
   Encoder out(bytes);
   out.put_sized(history.encode()).put(count).put(interval).put(time).put(saved).put(members_need);
-  out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived);
+  out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived).put(static_cast<std::uint8_t>(moved));
   return bytes;
 }
 
@@ -113,6 +113,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   Pulse pulse{std::move(history), in.get<std::uint64_t>(), in.get<Duration>(),          in.get<WallTime>(),
               in.get<Lsn>(),      in.get<Lsn>(),           in.get<std::uint8_t>() != 0, in.get<Timeline>()};
   if (in.ok() && !in.finished()) pulse.archived = in.get<Lsn>();
+  if (in.ok() && !in.finished()) pulse.moved = in.get<std::uint8_t>() != 0;
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }
@@ -136,6 +137,16 @@ Result<> remove_pulses(Repository& repository, Timeline timeline, const std::sto
 
 std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses) {
   if (std::ranges::none_of(pulses, &Pulse::in_conflict)) return std::nullopt;
+  if (const Pulse& last = pulses.back();
+      last.moved && std::ranges::count_if(pulses, &Pulse::in_conflict) == 1) {
+    return fmt::format(
+        "two histories of this shard may use the repository: timeline {} runs on copies of the nodes' "
+        "folders, or on "
+        "other machines, and follows timeline {}. If it is a copy, stop it or give it another `repo`. Then "
+        "run "
+        "`tideline backup claim` on the shard that is to stay",
+        name_of(last.timeline()), name_of(last.rival));
+  }
   std::vector<std::string> users;
   users.reserve(pulses.size());
   for (const Pulse& pulse : pulses) {

@@ -28,6 +28,7 @@ struct Pulse {
   bool admitted = false;  // Whether its history may be archived here.
   Timeline rival;         // A primary that it saw while it knew that it still led. Zero if none.
   Lsn archived;           // The repository held the log up to here. Zero if unknown.
+  bool moved = false;     // Its rival is only presumed, since none of its shard's nodes is where it was.
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }

@@ -31,6 +31,13 @@ WallTime time_in(std::string_view report) {
   return WallTime(std::chrono::seconds(timegm(&fields))) + std::chrono::microseconds(micros);
 }
 
+std::optional<WallTime> time_in_name(std::string_view name) {
+  std::istringstream in{std::string(name)};
+  std::tm fields{};
+  in >> std::get_time(&fields, "%Y%m%dT%H%M%SZ");
+  return in ? std::optional(WallTime(std::chrono::seconds(timegm(&fields)))) : std::nullopt;
+}
+
 std::string encode(const Check& check) {
   return json{{"kind", check.kind},
               {"subject", check.subject},
@@ -169,9 +176,16 @@ Result<std::optional<Verification>> last_verification(Repository& repository, co
     // Names give the time in seconds.
     const std::string_view second = std::string_view(object.name).substr(0, object.name.find('-'));
     if (last && second != last_second) break;
-    auto read = read_verification(repository, fmt::format("{}/{}", kReportsFolder, object.name), stop);
-    // Another user's cannot be read.
-    if (!read && (read.error().code == ErrorCode::kIo || read.error().code == ErrorCode::kCorrupt)) continue;
+    const std::string key = fmt::format("{}/{}", kReportsFolder, object.name);
+    auto read = read_verification(repository, key, stop);
+    // Another user's cannot be read. If it failed, its findings say so.
+    if (!read && read.error().code == ErrorCode::kIo) continue;
+    if (!read && read.error().code == ErrorCode::kCorrupt) {
+      // It is no proof that all is well, and nor is an older one. Its time is only known to the second.
+      const auto time = time_in_name(second);
+      if (!time) continue;
+      read = Verification{key, *time + 999'999us, false, read.error().message + '\n'};
+    }
     Verification report = TRY(std::move(read));
     if (!last || report.time > last->time) last = std::move(report);
     last_second = second;

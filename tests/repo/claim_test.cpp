@@ -127,6 +127,24 @@ TEST_F(CopiedShard, GainsNothingByAForcedFailover) {
   expect_nothing_mixed_or_lost();
 }
 
+TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
+  shard.commit_many(5);
+  shard.archive_all();
+  original.reset();
+  for (const std::string& key : keys_in(shard.root(), "pulses/")) turn_a_bit(shard.root() / key);
+  shard.second.lead();
+  ASSERT_TRUE(shard.second.log->saved().wait(shard.second.log->end()));
+  std::atomic<bool> looked = false;
+  Presence::Primary primary = primary_on(shard.second);
+  primary.lossy_timeline = 2;
+  primary.interval = 1h;
+  primary.confirm_role = [&](const std::stop_token&) -> Result<> { return looked = true, Result<>(); };
+  const Presence presence(shard.repository, primary);
+  ASSERT_TRUE(eventually([&] { return looked.load(); }));
+  sleep_for(500ms);
+  EXPECT_THAT(keys_in(shard.root(), "log/claim-"), testing::IsEmpty());
+}
+
 TEST_F(CopiedShard, IsNotWhatAForcedFailoverIsTakenForOnceTheOldPrimaryIsSilent) {
   const Lsn fork = shard.first.log->end();
   shard.commit_many(5);

@@ -198,6 +198,29 @@ TEST(Proof, AVerificationBesideAnExpiryPasses) {
   EXPECT_THAT(verify_all(shard).problems, IsEmpty());
 }
 
+TEST(Proof, ARestoreFailsIfItsBackupGoesMeanwhile) {
+  Shard shard;
+  take(shard, "old");
+  const RestorePlan plan = must(shard.plan({.lsn = shard.listed("old").end}));
+  take(shard, "new");
+  const ArmedFault meanwhile("restore.begun", [&]() -> Result<> {
+    for (const std::string& key : keys_in(shard.root(), "old/pages")) TRY(remove_file(shard.root() / key));
+    return {};
+  });
+  EXPECT_FALSE(shard.restore_into(shard.dir.path() / "copy", plan));
+  EXPECT_TRUE(is_unfinished_restore(must(Control::peek(shard.dir.path() / "copy"))));
+}
+
+TEST(Proof, AFailureStandsThoughItsReportIsDamaged) {
+  Shard shard;
+  take(shard, "only");
+  ASSERT_THAT(verify_all(shard).problems, IsEmpty());
+  turn_a_bit(shard.root() / keys_in(shard.root(), "only/pages").at(0));
+  turn_a_bit(shard.root() / verify_all(shard).stored_as);
+  EXPECT_FALSE(must(read_findings(*shard.repository, {})).empty());
+  EXPECT_FALSE(must(last_verification(*shard.repository, {})).value_or(Verification{.passed = true}).passed);
+}
+
 TEST(FailedBackup, GivesItsRoomBackEvenInAFullRepository) {
   Shard shard;
   shard.commit_many(50);

@@ -19,7 +19,7 @@ enum class Request : MessageType {
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.
-  kTally = 30,          // Gives repo::Tally::known(), then a byte: it leads, and may make a repository.
+  kTally = 30,          // Gives repo::Tally::known(), whether it may make a repository, and Home::is_new().
   kSettings = 31,       // See SettingsKeeper::answer().
 };
 

@@ -80,7 +80,10 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
                           links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
       Bytes reply;
-      Encoder(reply).put(links.tally_keeper->tally()->known()).put(static_cast<std::uint8_t>(is_new));
+      Encoder(reply)
+          .put(links.tally_keeper->tally()->known())
+          .put(static_cast<std::uint8_t>(is_new))
+          .put(static_cast<std::uint8_t>(links.tally_keeper->home().is_new()));
       return reply;
     }
     case Request::kWhoAnswers:

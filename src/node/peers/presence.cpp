@@ -22,7 +22,9 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
             return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
           },
       .archived = [&archiver] { return archiver.status().archived; },
-      .log_end = [&log] { return log.end(); }};
+      .log_end = [&log] { return log.end(); },
+      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, links.tally_keeper.get()),
+      .settle = [&links] { links.tally_keeper->home().settle(); }};
   return std::make_unique<repo::Presence>(links.repository, std::move(primary));
 }
 

@@ -35,6 +35,7 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   Decoder in(reply);
   tally_->learn(in.get<std::uint64_t>());
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
+  if (!in.finished() && in.get<std::uint8_t>() == 0) home_.settle();
   return {};
 }
 
@@ -57,6 +58,15 @@ void TallyKeeper::ask_shard(const std::stop_token& stop) {
   }
   // A node that leads straight after its start may have an old folder, and so asks all the others.
   if ((has_followed_ || has_canvassed_) && tally_->known() != 0) return;
+  canvass(record, stop);
+}
+
+bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
+  if (home_.is_new()) canvass(*records_.known(), stop);
+  return home_.is_new();
+}
+
+void TallyKeeper::canvass(const ShardRecord& record, const std::stop_token& stop) {
   const std::vector<Member>& members = record.members;
   (void)parallel_for("tally-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
     if (members[index].name == config_.name) return {};

@@ -2,6 +2,7 @@
 
 #include "node/peers/peers.h"
 #include "node/peers/record_cache.h"
+#include "node/watches/home.h"
 #include "repo/tally.h"
 
 namespace tideline {
@@ -20,9 +21,14 @@ class TallyKeeper {
   [[nodiscard]] bool began_without_archive() const { return began_without_archive_; }
   void note_no_archive() { began_without_archive_ = true; }
 
+  [[nodiscard]] Home& home() { return home_; }
+  // Whether this node, and every member that answers, is in a new home.
+  [[nodiscard]] bool all_have_moved(const std::stop_token& stop);
+
  private:
   void run(const std::stop_token& stop);
   void ask_shard(const std::stop_token& stop);
+  void canvass(const ShardRecord& record, const std::stop_token& stop);
   // kUnsupported from a node of 0.3.0.
   Result<> ask(const Member& member, const std::stop_token& stop);
 
@@ -30,6 +36,7 @@ class TallyKeeper {
   RecordCache& records_;
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
+  Home home_{config_.data_dir};
   std::atomic<bool> began_without_archive_ = false;
   std::atomic<bool> has_followed_ = false;
   std::atomic<bool> has_canvassed_ = false;
