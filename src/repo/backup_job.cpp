@@ -1,6 +1,7 @@
 #include "repo/backup_job.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/logging.h"
 #include "repo/archive_index.h"
@@ -66,7 +67,10 @@ void BackupJob::enter(Phase phase, std::string failure, std::string entry) {
 void BackupJob::run(const std::stop_token& shutdown) {
   const OnStop on_shutdown(shutdown, [this] { ending_.request_stop(); });
   report_info("backup.started", "backup {} runs on this node", request_.id);
-  if (const auto refusal = refusal_of_a_copy()) return enter(Phase::kFailed, *refusal);
+  const std::vector<Pulse> pulses = read_pulses(*repository_, stop_).value_or(std::vector<Pulse>());
+  if (!pulses.empty() && pulses.back().time - wall_now() > options_.lease / kRenewalsPerLease)
+    behind_primary_ = pulses.back().time - wall_now();
+  if (const auto refusal = refusal_of_a_copy(pulses)) return enter(Phase::kFailed, *refusal);
   Result<Outcome> outcome = attempt();
 
   const BackupFolder folder(*repository_, request_.id, shutdown);
@@ -96,15 +100,13 @@ void BackupJob::run(const std::stop_token& shutdown) {
 }
 
 // A copy of the shard writes nothing, not even a failure: its scheduled backups have the original's ids.
-std::optional<std::string> BackupJob::refusal_of_a_copy() const {
-  const auto pulses = read_pulses(*repository_, stop_);
-  if (!pulses) return std::nullopt;
+std::optional<std::string> BackupJob::refusal_of_a_copy(const std::vector<Pulse>& pulses) const {
   const auto is_refused = [&](const Pulse& pulse) {
     if (pulse.admitted) return false;
     const auto own = source_.pages->begin(request_.at_least);
     return own && own->history == pulse.history;
   };
-  return std::ranges::any_of(*pulses, is_refused) ? conflict_among(*pulses) : std::nullopt;
+  return std::ranges::any_of(pulses, is_refused) ? conflict_among(pulses) : std::nullopt;
 }
 
 Result<Outcome> BackupJob::attempt() {
@@ -255,11 +257,17 @@ Result<> BackupJob::await_archive(const History& history, Lsn from, Lsn to) {
 }
 
 Result<> BackupJob::renew_lease(const std::stop_token& stop) {
-  const LeaseName lease{wall_now() + std::chrono::ceil<WallTime::duration>(options_.lease), began_};
-  TRY(repository_->put(folder_.key(lease.to_string()), bytes_of(counters_.stored.load()), stop));
-  leases_.push_back(folder_.key(lease.to_string()));
-  // Two stay, so that a listing which overlaps a renewal sees one.
-  for (; leases_.size() > 2; leases_.erase(leases_.begin())) TRY(repository_->remove(leases_.front(), stop));
+  // Where this node's clock and the primary's differ, a reader may agree with either.
+  const std::set<WallTime::duration> offsets = {0s, behind_primary_};
+  for (const WallTime::duration offset : offsets) {
+    const LeaseName lease{wall_now() + offset + std::chrono::ceil<WallTime::duration>(options_.lease),
+                          began_};
+    TRY(repository_->put(folder_.key(lease.to_string()), bytes_of(counters_.stored.load()), stop));
+    leases_.push_back(folder_.key(lease.to_string()));
+  }
+  // Two of each stay, so that a listing which overlaps a renewal sees one.
+  for (; leases_.size() > 2 * offsets.size(); leases_.erase(leases_.begin()))
+    TRY(repository_->remove(leases_.front(), stop));
   return {};
 }
 

@@ -5,6 +5,7 @@
 
 #include "repo/backup.h"
 #include "repo/page_copy.h"
+#include "repo/pulse.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -28,7 +29,7 @@ class BackupJob {
   using Phase = BackupProgress::Phase;
 
   void run(const std::stop_token& shutdown);
-  [[nodiscard]] std::optional<std::string> refusal_of_a_copy() const;
+  [[nodiscard]] std::optional<std::string> refusal_of_a_copy(const std::vector<Pulse>& pulses) const;
   Result<Outcome> attempt();
   Result<BackupPlan> begin();
   Result<BackupPlan> make_plan();
@@ -44,7 +45,8 @@ class BackupJob {
   const BackupOptions options_;
   const BackupRequest request_;
   const WallTime began_ = wall_now();
-  std::stop_source ending_;  // On a shutdown, a cancel, or an outcome that someone else wrote.
+  WallTime::duration behind_primary_{};  // Zero unless it matters.
+  std::stop_source ending_;              // On a shutdown, a cancel, or an outcome that someone else wrote.
   const std::stop_token stop_ = ending_.get_token();
   const BackupFolder folder_;
   std::vector<std::string> leases_;  // The keys of this run's; only the renewing thread uses it.

@@ -182,6 +182,18 @@ TEST(Proof, ALeaseFromThePastCountsWhileItIsRenewed) {
   EXPECT_THAT(must(expire(*shard.repository, 1, false, {})).removed, IsEmpty());
 }
 
+TEST(Proof, ANodeThatIsBehindThePrimaryLeasesByThatClockToo) {
+  Shard shard;
+  const WallTime primarys = wall_now() + 1h;
+  must(store_pulse(*shard.repository,
+                   {.history = shard.first.log->history(), .time = primarys, .admitted = true}, {}));
+  const ArmedFault cut = failing("backup.after_plan");
+  shard.run_backup({.id = "behind"});
+  const auto leases = keys_in(shard.root(), "lease-");
+  EXPECT_LT(LeaseName::parse(Path(leases.front()).filename().string()).value_or(LeaseName()).until, primarys);
+  EXPECT_GT(LeaseName::parse(Path(leases.back()).filename().string()).value_or(LeaseName()).until, primarys);
+}
+
 TEST(Proof, AVerificationBesideAnExpiryPasses) {
   Shard shard;
   take(shard, "old");

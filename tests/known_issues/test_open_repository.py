@@ -1,0 +1,62 @@
+"""Open bugs of backups and the archive."""
+
+import re
+
+from harness import eventually, position
+from imagined_archive import CHUNKS, ImaginedArchive
+from known_issues import known_issue, shows_the_bug
+from s3_stand_in import StandIn
+
+
+class ArchiveWithAHole(ImaginedArchive):
+    LOST = CHUNKS // 2 + 1
+
+    def names_in(self, folder):
+        return [name for name in super().names_in(folder) if name != self.name(self.LOST)]
+
+
+@known_issue("in a large archive, status calls a range restorable until the patrol has reached its lost object")
+def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
+    key = folder / "key"
+    key.touch(0o600)
+    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
+    with StandIn() as bucket:
+        settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
+        shard = new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
+        shard.run("backup", "create")
+        shard.run("cluster", "stop", "n1")
+        shard_id = re.search(b"[0-9a-f]{16}", bucket.objects["ledger/repository"])[0].decode()
+        bucket.imagined = week = ArchiveWithAHole(bucket.objects, "ledger/", shard_id)
+        restorable = eventually("status has read the repository", lambda: shard.status()["restorable"])
+        with shows_the_bug():
+            assert position(restorable["to_lsn"]) <= week.position(week.LOST)
+
+
+def pages_of_a_new_backup(shard):
+    folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+    return b"".join(piece.read_bytes() for piece in folder.glob("pages/*"))
+
+
+@known_issue("a dropped column stays in new backups until its row is next written")
+def test_a_dropped_column_leaves_new_backups(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+    shard.sql("CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, 'CARD-4111')")
+    assert b"CARD-4111" in pages_of_a_new_backup(shard)
+    shard.sql("ALTER TABLE cards DROP COLUMN number")
+    with shows_the_bug():
+        eventually("it is gone", lambda: b"CARD-4111" not in pages_of_a_new_backup(shard), patience_s=8)
+
+
+@known_issue("a deleted key stays in new backups as a boundary between pages")
+def test_a_deleted_key_leaves_new_backups(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+    shard.sql("CREATE TABLE cards (number text PRIMARY KEY, note text)")
+    # Each deleted key differs from the one before it only at its end, so no boundary can be shorter.
+    shard.sql(
+        "INSERT INTO cards SELECT md5(n::text) || '-CARD-' || kind, repeat(md5(kind), 10) "
+        "FROM generate_series(1, 500) n, (VALUES ('a'), ('z')) kinds (kind)"
+    )
+    assert b"-CARD-z" in pages_of_a_new_backup(shard)
+    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
+    with shows_the_bug():
+        eventually("it is gone", lambda: b"-CARD-z" not in pages_of_a_new_backup(shard), patience_s=15)
