@@ -164,6 +164,8 @@ Result<Outcome> BackupFolder::give_up(const std::string& why) const {
     return !stored && stored.error().code == ErrorCode::kDiskFull;
   };
   Result<Outcome> standing = propose_failure(why);
+  // A full disk refuses a put before it can say that the name is taken.
+  if (const auto decided = lacks_room(standing) ? TRY(outcome()) : std::nullopt) standing = *decided;
   if (!lacks_room(standing)) {
     if (!TRY(standing).complete()) TRY(remove_pieces());
     return standing;

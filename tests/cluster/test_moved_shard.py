@@ -61,7 +61,9 @@ def test_nodes_that_move_one_by_one_need_no_claim(new_shard):
         shard.down()
         move(shard.dir / name)
         shard.run("cluster", "up")
-        eventually("it has settled", lambda name=name, home=home: (shard.dir / name / "home").read_bytes() != home)
+        eventually(
+            "it has settled", lambda name=name, home=home: (shard.dir / name / "home").read_bytes() != home
+        )
     await_pulse(shard)
     shard.run("backup", "expire", "--keep", 1)
     assert "archive.conflict" not in "".join((shard.dir / f"{name}.log").read_text() for name in ("n1", "n2"))

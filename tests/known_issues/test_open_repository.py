@@ -15,7 +15,9 @@ class ArchiveWithAHole(ImaginedArchive):
         return [name for name in super().names_in(folder) if name != self.name(self.LOST)]
 
 
-@known_issue("in a large archive, status calls a range restorable until the patrol has reached its lost object")
+@known_issue(
+    "in a large archive, status calls a range restorable until the patrol has reached its lost object"
+)
 def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
     key = folder / "key"
     key.touch(0o600)
@@ -40,7 +42,9 @@ def pages_of_a_new_backup(shard):
 @known_issue("a dropped column stays in new backups until its row is next written")
 def test_a_dropped_column_leaves_new_backups(new_shard):
     shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
-    shard.sql("CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, 'CARD-4111')")
+    shard.sql(
+        "CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, 'CARD-4111')"
+    )
     assert b"CARD-4111" in pages_of_a_new_backup(shard)
     shard.sql("ALTER TABLE cards DROP COLUMN number")
     with shows_the_bug():

@@ -251,6 +251,17 @@ TEST(FailedBackup, GivesItsRoomBackEvenInAFullRepository) {
   EXPECT_THAT(shard.listed("big").failure, HasSubstr("full"));
 }
 
+TEST(FailedBackup, IsNotWhatACompleteOneBecomesInAFullRepository) {
+  Shard shard;
+  take(shard, "done");
+  const Lsn end = shard.archive_all();
+  {
+    const ArmedFault full = failing("repo.store.before_rename", ErrorCode::kDiskFull);
+    EXPECT_TRUE(must(BackupFolder(*shard.repository, "done", {}).give_up("late")).complete());
+  }
+  EXPECT_TRUE(shard.restores({.backup = "done"}, end));
+}
+
 TEST(FailedBackup, LendsNoPieceToANewPlan) {
   Shard shard;
   shard.commit_many(50);

@@ -160,7 +160,9 @@ def main(version: str) -> None:
         with tarfile.open(Path(__file__).with_name(f"version-{version}.tar.xz"), "w:xz", preset=9) as archive:
             for name in (*NODES, "repo", "expected.json"):
                 # With it, the unpacked nodes would take themselves for a copy of the shard.
-                archive.add(shard.dir / name, name, filter=lambda each: None if each.name.endswith("/home") else each)
+                archive.add(
+                    shard.dir / name, name, filter=lambda each: None if each.name.endswith("/home") else each
+                )
 
 
 if __name__ == "__main__":
