@@ -106,12 +106,14 @@ Result<> roll_back(const RollbackFlags& flags) {
   for (const std::string& name : flags.losses.members) {
     if (record.member(name) != nullptr) TRY(record.remove_member(name));
   }
-  record.awaits_archive = false;
+  record.awaits_archive = record.growing = false;
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;
-  TRY(link.store().swap(record));
+  record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   TRY(repo::claim(*repository, history, {}));
+  // Should etcd be lost before the node starts, no other copy shows the rollback.
+  TRY(replace_file(RecordCache::copy_in(config.data_dir), record.encode()));
   TRY(control->update([&](ControlState& state) { state.shard_id = record.id; }));
   fmt::print(
       "Shard {} is rolled back to {}. Start its nodes: {} leads, and takes writes once another has caught "

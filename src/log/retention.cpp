@@ -52,6 +52,11 @@ void Retention::set_archived(Lsn archived) {
   archived_ = std::max(archived_, archived);
 }
 
+void Retention::cut_archived(Lsn fork) {
+  const std::lock_guard lock(mutex_);
+  archived_ = std::min(archived_, fork);
+}
+
 std::vector<Retention::Need> Retention::needs() const {
   const std::lock_guard lock(mutex_);
   std::vector<Need> needs(holds_.begin(), holds_.end());

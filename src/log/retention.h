@@ -52,6 +52,8 @@ class Retention {
   [[nodiscard]] Hold hold_all(std::string owner);
   // Only rises. Pass Lsn::max() on a shard without an archive.
   void set_archived(Lsn archived);
+  // What was archived past `fork` belongs to a history that has been given up.
+  void cut_archived(Lsn fork);
 
   // Everyone who needs log, the one who needs the oldest first.
   [[nodiscard]] std::vector<Need> needs() const;

@@ -30,6 +30,7 @@ class Links {
   RecordCache records;
   Strays strays;
   std::atomic<bool> address_confirmed = false;  // See identity.h.
+  std::atomic<bool> address_was_taken = false;  // Another process has answered at it.
 
   // Archived log that the record could not account for. The repository may not show it a second time.
   Mutex unexplained_mutex;

@@ -122,6 +122,8 @@ NodeReport Standing::report() {
       .behind = steering_.behind,
       .vitals = vitals_,
       .record_generation = record_generation_};
+  report.preparing = preparing_ && in_turn;
+  report.withdrawn = withdrawn_;
   describe_log_(report);
   if (closed_) report.sound = false;  // Nobody should wait for it to lead.
   return report;
@@ -133,6 +135,7 @@ void Standing::set_activity_locked(Activity activity) {
   view_.activity = activity;
   starved_ = false;
   steering_ = {};
+  withdrawn_.clear();
   progress_due_ = kNever;
   changed_.notify_all();
 }
@@ -157,6 +160,12 @@ Vitals Standing::set_vitals(const Vitals& vitals) {
 Vitals Standing::vitals() const {
   const std::scoped_lock lock(mutex_);
   return vitals_;
+}
+
+void Standing::set_withdrawn(const std::string& successor, bool withdrawn) {
+  const std::scoped_lock lock(mutex_);
+  std::erase(withdrawn_, successor);
+  if (withdrawn) withdrawn_.push_back(successor);
 }
 
 void Standing::set_steering(Steering steering) {

@@ -115,6 +115,9 @@ class Standing {
   [[nodiscard]] bool campaign_overdue() const;
   void became_primary();
   void set_starved(bool starved) { starved_ = starved; }
+  // For these two, see NodeReport.
+  void set_preparing(bool preparing) { preparing_ = preparing; }
+  void set_withdrawn(const std::string& successor, bool withdrawn);
   // It lapses with the activity.
   void set_steering(Steering steering);
   [[nodiscard]] Steering steering() const;
@@ -141,6 +144,7 @@ class Standing {
 
   std::stop_source stopping_;
   std::atomic<bool> starved_ = false;
+  std::atomic<bool> preparing_ = false;
   std::atomic<Instant> progress_due_ = kNever;
   std::atomic<Instant> hears_until_ = kNever;
 
@@ -154,6 +158,7 @@ class Standing {
   bool closed_ = false;
   Vitals vitals_;
   Steering steering_;
+  Names withdrawn_;
   std::string giving_way_;
   View view_;
 };

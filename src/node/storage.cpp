@@ -15,6 +15,12 @@ Storage::Storage(const Config& config, std::unique_ptr<Control> control)
     : config_(config), control_(std::move(control)) {
   const Bytes stored = read_file(control_->data_dir() / kNeedFile).value_or(Bytes());
   needed_by_members_ = stored_need_ = Decoder(kNeedFormat.open(stored).value_or(ByteView())).get<Lsn>();
+  archive_marked_ = knows_of_archive();
+}
+
+void Storage::set_needs(LogNeeds needs) {
+  const std::scoped_lock lock(mutex_);
+  needs_ = std::move(needs);
 }
 
 void Storage::keep_for_shard(Lsn needed, Lsn held) {
@@ -73,8 +79,17 @@ void Storage::set_archived(Lsn archived) {
     if (!marked && marked.error().code != ErrorCode::kDiskFull) panic(marked.error().message);
     archive_marked_ = marked.has_value();
   }
-  archived_.raise(archived);
+  archived_ = std::max(archived_.load(), archived);
   log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : archived);
+}
+
+void Storage::enter_timeline() {
+  History history = log_->history();
+  const Lsn fork = archived_under_.fork_from(history);
+  archived_under_ = std::move(history);
+  if (archived() <= fork) return;
+  archived_ = fork;
+  log_->retention().cut_archived(fork);
 }
 
 bool Storage::knows_of_archive() const {
@@ -88,6 +103,8 @@ void Storage::describe(NodeReport& report) {
 
 void Storage::describe_locked(NodeReport& report) {
   report.archived = archived();
+  report.knows_archive = archive_marked_;
+  report.needs = needs_;
   if (frozen_) {
     report.history = frozen_->history;
     report.end = frozen_->end;

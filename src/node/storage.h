@@ -43,7 +43,10 @@ class Storage final : public DataFolder {
   void keep_for_shard(Lsn needed, Lsn held);
   // Whether a member that needs log from there is so far behind that the archive alone keeps it.
   [[nodiscard]] bool leaves_to_archive(Lsn needed) const;
+  // It is of the history that the log had at the last enter_timeline().
   void set_archived(Lsn archived);
+  // Once the log has a new history. After an accepted loss, that may part from the old before what is archived.
+  void enter_timeline();
   // Whether this node has ever heard that log was archived, also before a restart.
   [[nodiscard]] bool knows_of_archive() const;
 
@@ -51,11 +54,13 @@ class Storage final : public DataFolder {
   void describe(NodeReport& report);
   // The oldest log that any member lacks, whether or not this node has it. Zero if that is unknown.
   [[nodiscard]] Lsn needed_by_members() const { return needed_by_members_; }
+  // The same for each member, as the last primary told it. A restart forgets it.
+  void set_needs(LogNeeds needs);
   // So that a restart does not make it unknown. One caller at a time.
   void store_members_need();
   // The primary said that so much is saved; see NodeReport::owed.
   void heard_saved(Lsn saved) { heard_saved_ = saved; }
-  [[nodiscard]] Lsn archived() const { return archived_.get(); }
+  [[nodiscard]] Lsn archived() const { return archived_; }
   [[nodiscard]] Lender<Log>::Loan borrow_log() { return log_lender_.borrow(); }
 
  private:
@@ -66,7 +71,8 @@ class Storage final : public DataFolder {
   std::unique_ptr<Log> log_;
   Retention::Hold shard_hold_;
   Lender<Log> log_lender_;
-  Watermark archived_;
+  std::atomic<Lsn> archived_{};
+  History archived_under_;
   std::atomic<Lsn> needed_by_members_{};
   Lsn stored_need_;
   std::atomic<Lsn> heard_saved_{};
@@ -74,6 +80,7 @@ class Storage final : public DataFolder {
 
   Mutex mutex_;
   std::optional<NodeReport> frozen_;  // Guarded by mutex_.
+  LogNeeds needs_;                    // Likewise.
 };
 
 }  // namespace tideline

@@ -50,13 +50,21 @@ Result<> claim(Repository& repository, const History& history, const std::stop_t
   return {};
 }
 
-Result<ArchiveIndex> own_archive(Repository& repository, Timeline recorded, const History& known,
-                                 const std::stop_token& stop) {
+Result<ArchiveIndex> own_archive(Repository& repository, const Lineage& shard, const std::stop_token& stop) {
   TRY(repository.connect(stop));
   const std::vector<Pulse> pulses = TRY(read_pulses(repository, stop));
-  if (!conflict_among(pulses)) return ArchiveIndex::open_timeline(repository, 0, stop);
-  const auto own = std::ranges::find(pulses, recorded, &Pulse::timeline);
-  return ArchiveIndex::open(repository, own != pulses.end() ? own->history : known, stop);
+  const std::optional<std::string> conflict = conflict_among(pulses);
+  if (!conflict) return ArchiveIndex::open_timeline(repository, 0, stop);
+  if (const auto own = std::ranges::find(pulses, shard.recorded, &Pulse::timeline); own != pulses.end())
+    return ArchiveIndex::open(repository, own->history, stop);
+  if (descends(shard.known, shard.recorded)) return ArchiveIndex::open(repository, shard.known, stop);
+  // A forced failover abandoned the timelines before it, and the shard had none after the recorded one.
+  const auto possible = [&](const Pulse& pulse) {
+    return pulse.timeline().number >= shard.lossy_timeline && pulse.timeline().number < shard.recorded.number;
+  };
+  if (std::ranges::count_if(pulses, possible) == 1)
+    return ArchiveIndex::open(repository, std::ranges::find_if(pulses, possible)->history, stop);
+  return fail(ErrorCode::kConflict, "nothing shows which is the shard's: {}", *conflict);
 }
 
 Result<std::optional<Pulse>> sole_pulse(Repository& repository, const std::stop_token& stop) {

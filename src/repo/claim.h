@@ -18,10 +18,16 @@ namespace tideline::repo {
 // timelines until they expire. A rival that still runs raises the conflict anew.
 [[nodiscard]] Result<> claim(Repository& repository, const History& history, const std::stop_token& stop);
 
-// The shard's archive, even while a copy uses the repository too. `recorded` is the shard's last timeline,
-// and `known` a history of it, which may be older.
-[[nodiscard]] Result<ArchiveIndex> own_archive(Repository& repository, Timeline recorded,
-                                               const History& known, const std::stop_token& stop);
+// What a shard's record and its nodes know of its history.
+struct Lineage {
+  Timeline recorded;                 // The last.
+  History known;                     // It may be older.
+  std::uint64_t lossy_timeline = 0;  // See ShardRecord.
+};
+
+// The shard's archive, even while a copy uses the repository too. kConflict if it could be either.
+[[nodiscard]] Result<ArchiveIndex> own_archive(Repository& repository, const Lineage& shard,
+                                               const std::stop_token& stop);
 
 // Waits to see that every primary but the newest has stopped, and gives that one's pulse, if it left any.
 // kConflict if two shards use the repository.

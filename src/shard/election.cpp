@@ -15,11 +15,13 @@ constexpr std::uint64_t kFetchStepBytes = 4 * kMiB;
 
 // The start record of the recorded timeline is saved, and every recorded holder has flushed it. One
 // that lacks it has therefore lost its log. So has one that is being rebuilt, unless another log has what it
-// owes.
+// owes, and so has every node if no log reaches to where the primary stopped.
 bool kept_its_log(const ShardRecord& record, const NodeReport& report, Reports reports) {
   if (record.timeline == Timeline{}) return true;  // Nothing is saved yet.
+  const bool loss_accepted = record.lossy_timeline > record.timeline.number;
+  const Lsn owed = std::max(loss_accepted ? Lsn() : report.owed, record.stopped_at.value_or(Lsn()));
   return tip_of(record, report).timeline >= record.timeline &&
-         report.owed <= tip_of(record, best_log(record, reports, {})).end;
+         owed <= tip_of(record, best_log(record, reports, {})).end;
 }
 
 // Fencing any other incarnation does not stop the one that the primary counts.
@@ -38,7 +40,9 @@ bool needs_archive(const NodeReport& node, const NodeReport& best) {
 bool could_lead(const ShardRecord& record, const NodeReport& node, Reports reports) {
   const NodeReport& best = best_log(record, reports, node.name);
   if (record.is_barred(node.name) || !can_adopt(node, best.history)) return false;
-  if (needs_archive(node, best) && best.archived < best.start) return false;
+  if (predates_rollback(record, node)) return false;
+  const bool archived = best.archived >= best.start || (best.archived == Lsn() && best.knows_archive);
+  if (needs_archive(node, best) && !archived) return false;
   if (record.sync_set.empty() && node.name == record.primary) return true;
   return std::ranges::any_of(
       reports, [&](const NodeReport& other) { return may_be_sync(record, node.name, other.name); });
@@ -121,6 +125,10 @@ bool can_adopt(const NodeReport& node, const History& history) {
   return node.sound && node.ceiling <= node.history.fork_from(history);
 }
 
+bool predates_rollback(const ShardRecord& record, const NodeReport& node) {
+  return node.history.newest().number < record.restored_timeline;
+}
+
 bool outdates(const NodeReport& report, const ShardRecord& record) {
   // Before the first election, a restored folder's timelines are not this shard's.
   const bool unclaimed_log =
@@ -166,6 +174,14 @@ bool starts_alone(const ShardRecord& record, const std::string& self, Reports re
   const History& history = best_log(record, reports, self).history;
   return std::ranges::none_of(reports, [&](const NodeReport& other) {
     return may_be_sync(record, self, other.name) && (other.copying || can_adopt(other, history));
+  });
+}
+
+bool stands_in_the_way(const ShardRecord& record, const std::string& self, Reports reports) {
+  return !record.paused && std::ranges::any_of(reports, [&](const NodeReport& other) {
+    return other.name != self && other.reaches_etcd && other.record_generation >= record.generation &&
+           consider_claim(record, other.name, reports, Mandate::kTakeOver).verdict ==
+               Candidacy::Verdict::kClaim;
   });
 }
 
@@ -232,7 +248,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   if (record.is_barred(self) && mandate != Mandate::kAcceptDataLoss)
     return wait_because(
         fmt::format("it is barred from leading; to lift that, run `tideline node unbar {}`", self));
-  if (!can_adopt(*own, best_log(record, reports, self).history)) {
+  if (!can_adopt(*own, best_log(record, reports, self).history) ||
+      (predates_rollback(record, *own) && mandate != Mandate::kAcceptDataLoss)) {
     return wait_because("this node must be rewound or resynced before it can lead");
   }
   if (mandate != Mandate::kAcceptDataLoss && !could_lead(record, *own, reports)) {

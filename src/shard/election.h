@@ -1,6 +1,7 @@
 // The decisions of a failover (I10), as pure functions. README.md argues why they are safe.
 #pragma once
 
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -9,6 +10,9 @@
 #include "shard/record.h"
 
 namespace tideline {
+
+// By member: it has all saved log before there.
+using LogNeeds = std::map<std::string, Lsn>;
 
 // A node's answer to a probe or a fence.
 struct NodeReport {
@@ -29,6 +33,10 @@ struct NodeReport {
   bool serving = false;
   bool copying = false;  // A resync or clone has begun, which takes log before it has the pages.
   bool reaches_etcd = false;
+  bool preparing = false;           // It gets its log ready to follow the promised timeline.
+  bool knows_archive = false;       // Log was archived, though after a restart it does not know how much.
+  Names withdrawn;                  // It leads, and no longer hands over to these.
+  LogNeeds needs;                   // As far as it has heard.
   bool starved = false;             // It leads, and no standby saves its writes.
   Lsn start;                        // Of its log.
   Lsn replayed;                     // Its redo pointer, while its cache is closed.
@@ -68,6 +76,9 @@ struct LogTip {
 // Whether a node can take on `history` by cutting its log alone.
 [[nodiscard]] bool can_adopt(const NodeReport& node, const History& history);
 
+// Whether it has yet to resync after a rollback, whose restore left free pages blank (I1).
+[[nodiscard]] bool predates_rollback(const ShardRecord& record, const NodeReport& node);
+
 // Whether the node shows that there was a newer record. A standby follows a timeline before it reads of it in
 // etcd.
 [[nodiscard]] bool outdates(const NodeReport& report, const ShardRecord& record);
@@ -97,6 +108,7 @@ struct Candidacy {
 enum class Mandate : std::uint8_t {
   kNone,
   kTakeOver,        // A live primary, a pause, and the order of the candidates.
+  kHandOver,        // The same, for as long as the primary wishes it.
   kAcceptDataLoss,  // Step 3 as well.
 };
 
@@ -104,6 +116,9 @@ enum class Mandate : std::uint8_t {
 // before they can flush anything. It lets no client in until one of them has joined the set.
 [[nodiscard]] bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports,
                                 Mandate mandate);
+
+// Whether a leader that cannot reach etcd, and cannot save writes without it, keeps another from leading.
+[[nodiscard]] bool stands_in_the_way(const ShardRecord& record, const std::string& self, Reports reports);
 
 // Who should take over from a primary with `symptom`, or why nobody. `reports` are the other members', and
 // `behind` is from its own.

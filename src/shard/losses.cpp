@@ -36,6 +36,24 @@ Result<> require_second_copy(const Losses& losses, bool accept_data_loss) {
               fmt::join(losses.members, ", "));
 }
 
+Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const History& archived) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(ErrorCode::kConflict, "{}. Nothing was changed; bring back {}, or add --accept-data-loss",
+                why, fmt::join(unheard_members(known, reports), " and "));
+  };
+  const auto reaches = [&](std::uint64_t timeline) {
+    return std::ranges::any_of(
+        reports, [&](const NodeReport& node) { return node.history.newest().number >= timeline; });
+  };
+  if (!reaches(std::max(archived.newest().number, known.timeline.number)))
+    return refuse(
+        "none of these nodes has the shard's last timeline, so a failover or a rollback would be undone");
+  if (known.sync_set.empty() && report_of(reports, known.primary) == nullptr)
+    return refuse(
+        fmt::format("{} had no synchronous standby, so the last writes may be there alone", known.primary));
+  return {};
+}
+
 bool ArchivedLog::is_ahead_of(const ShardRecord& record, Reports reports) const {
   const LogTip tip{history.timeline_until(end), end};
   return std::ranges::all_of(reports, [&](const NodeReport& report) {

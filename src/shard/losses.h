@@ -21,6 +21,11 @@ struct Losses {
 // Every saved byte is on two nodes, so one may be missing. kConflict for more, unless the loss is accepted.
 [[nodiscard]] Result<> require_second_copy(const Losses& losses, bool accept_data_loss);
 
+// For a record that is rebuilt from `reports`, which leave out some member of `known`: kConflict if that one
+// alone may have held saved writes, or if a rollback began there.
+[[nodiscard]] Result<> require_no_sole_holder(const ShardRecord& known, Reports reports,
+                                              const History& archived);
+
 // How far the archive reaches. All of it was saved.
 struct ArchivedLog {
   History history;

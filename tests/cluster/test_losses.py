@@ -3,7 +3,8 @@
 import shutil
 import signal
 
-from harness import Payments, eventually
+import harness
+from harness import Payments, eventually, position
 
 PAID = "SELECT * FROM payments"
 
@@ -97,3 +98,83 @@ def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
         shard.run("cluster", "start", name)
     assert shard.primary() == "n3"
     assert shard.standbys() == ["n1"]
+
+
+def test_a_forced_failover_does_not_take_a_lost_history_for_the_archives_end(shard):
+    shard.sql(Payments.TABLE)
+    shard.await_replay()
+    shard.run("cluster", "stop", "n3")
+    shard.run("switchover", "--to", "n2")
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.run("backup", "create")
+    shard.kill("n1", "n2")
+    histories = list((shard.dir / "repo/log").glob(f"{2:016x}-*/history"))
+    assert histories
+    for history in histories:
+        history.rename(shard.dir / history.parent.name)
+    start(shard, "n3")
+    assert "--without-repository" in shard.refusal("failover", "--accept-data-loss")
+    for history in histories:
+        (shard.dir / history.parent.name).rename(history)
+    shard.run("failover", "--accept-data-loss")
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name)
+    assert shard.primary() == "n3"
+    assert shard.sql(PAID) == [(1, 5)]
+
+
+def test_what_an_abandoned_history_archived_does_not_count_for_the_new_one(shard):
+    shard.sql("CREATE TABLE ballast (body bytea)")
+    shard.await_replay()
+    shard.run("cluster", "stop", "n3")
+    shard.sql("INSERT INTO ballast SELECT gen_random_bytes(1000) FROM generate_series(1, 5000)")
+    saved = position(shard.status()["saved_lsn"])
+
+    def archived_by_n2():
+        holds = shard.node("n2").get("log", {}).get("held_by", [])
+        return [position(hold["from_lsn"]) for hold in holds if hold["holder"] == "archive"]
+
+    eventually("n2 hears that it is archived", lambda: archived_by_n2() >= [saved])
+    shard.signal("n2", signal.SIGSTOP)
+    shard.kill("n1")
+    shutil.rmtree(shard.dir / "repo")
+    start(shard, "n3")
+    shard.run("failover", "--accept-data-loss", "--without-repository")
+    shard.signal("n2", signal.SIGCONT)
+    assert shard.primary() == "n3"
+    eventually("n2 follows", lambda: shard.node("n2")["following"] == "n3")
+    assert position(shard.status()["archived_lsn"]) <= position(shard.status()["saved_lsn"])
+    assert position(shard.node("n2")["archived_lsn"]) <= position(shard.status()["saved_lsn"])
+
+
+def test_recovering_etcd_does_not_leave_out_a_node_that_saved_alone(lone_node, spawn):
+    stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}
+    adding = spawn("add", harness.PROGRAM, "node", "add", "n2", *lone_node.flags, env=stuck)
+    eventually("n2 knows its shard", (lone_node.dir / "n2/shard.json").exists)
+    adding.kill()
+    (lone_node.dir / "repo").rename(lone_node.dir / "disk")
+    lone_node.sql(Payments.TABLE)
+    lone_node.kill("n1", "n2")
+    empty_etcd(lone_node)
+    start(lone_node, "n2")
+    words = ["recover-etcd", "--without", "n1", "--without-repository"]
+    eventually("a refusal", lambda: "--accept-data-loss" in lone_node.refusal(*words))
+
+
+def test_recovering_etcd_keeps_a_rollback_that_no_node_has_started_on(shard):
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.await_archive()
+    for name in ("n3", "n2", "n1"):
+        shard.run("cluster", "stop", name)
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    empty_etcd(shard)
+    start(shard, "n2", "n3")
+    eventually("a refusal", lambda: "rollback" in shard.refusal("recover-etcd", "--without", "n1"))
+    start(shard, "n1")
+    eventually("n1 is heard", lambda: shard.run("recover-etcd", check=False).returncode == 0)
+    assert shard.primary() == "n1"
+    assert shard.sql(PAID) == []

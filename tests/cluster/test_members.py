@@ -117,8 +117,7 @@ def test_a_new_member_that_leads_keeps_the_log_of_an_absent_one_held(new_shard):
     write_log(shard, 9)
     shard.await_archive()
     # Clean-up writes log of its own, so only now is it known how far n3 got.
-    holds = {hold["holder"]: hold["from_lsn"] for hold in shard.node("n1")["log"]["held_by"]}
-    needed = position(holds["standby n3"])
+    needed = holds_on(shard, "n1")["standby n3"]
     assert needed <= beyond_n3 - 2**20
     shard.run("node", "add", "n4")
     assert shard.json("switchover", "--to", "n4")["primary"] == "n4"
@@ -132,6 +131,52 @@ def test_a_new_member_that_leads_keeps_the_log_of_an_absent_one_held(new_shard):
     shard.run("cluster", "start", "n4")
     shard.await_state("n4", "standby")
     assert 0 < position(shard.node("n4")["log"]["members_need_lsn"]) <= needed
+
+
+def holds_on(shard, name):
+    return {hold["holder"]: position(hold["from_lsn"]) for hold in shard.node(name)["log"]["held_by"]}
+
+
+def test_a_dead_nodes_hold_on_the_log_passes_to_nobody(new_shard, spawn):
+    shard = new_shard().up(standbys=3)
+    shard.sql(PAD)
+    shard.kill("n4")
+    shard.await_state("n4", "down")
+    write_log(shard, 2)
+    beyond_n4 = position(shard.status()["saved_lsn"])
+    shard.await_archive()
+    for name in ("n2", "n3"):  # A standby that connects hears at once what each member needs.
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "standby")
+    shard.await_sync_set("n2", "n3")
+    shard.run("cluster", "stop", "n1")
+    successor = shard.primary(other_than="n1")
+    stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}
+    spawn("add", harness.PROGRAM, "node", "add", "n5", *shard.flags, env=stuck)
+    eventually("n5 runs", lambda: "catching_up" in [node["state"] for node in shard.status()["nodes"]])
+    eventually("n5 holds log", lambda: "standby n5" in holds_on(shard, successor))
+    holds = holds_on(shard, successor)
+    shard.kill("n5")
+    assert holds["standby n4"] < beyond_n4 <= min(holds["standby n1"], holds["standby n5"])
+
+
+def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, spawn):
+    port = free_ports()
+    lone_node.signal("n1", signal.SIGSTOP)
+    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "copy")
+    lone_node.signal("n1", signal.SIGCONT)
+    (lone_node.dir / "repo").rename(lone_node.dir / "disk")
+    lone_node.sql(Payments.TABLE)
+    listen = [f"{kind}_listen=127.0.0.1:{port + i}" for i, kind in enumerate(["client", "peer", "admin"])]
+    flags = harness.set_flags([f"data_dir={lone_node.dir / 'copy'}", *listen])
+    spawn("copy", harness.PROGRAM, "serve", "--config", lone_node.dir / "n1.toml", *flags)
+    eventually("status names the stray", lambda: names_a_stray(lone_node, "n1"))
+    lone_node.kill("n1")
+    time.sleep(2)  # Time enough to claim, were it allowed to.
+    lone_node.run("cluster", "start", "n1")
+    lone_node.await_state("n1", "primary")
+    assert lone_node.sql("SELECT count(*) FROM payments") == [(0,)]
 
 
 def commit_in_background(pool, shard):

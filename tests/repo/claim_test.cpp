@@ -46,7 +46,7 @@ class CopiedShard : public testing::Test {
     EXPECT_TRUE(shard.restores({.timeline = {1}}, shard.archive_all()));
     shard.back_up();
     const History history = shard.first.log->history();
-    EXPECT_EQ(must(own_archive(*shard.repository, history.newest(), {}, {})).history(), history);
+    EXPECT_EQ(must(own_archive(*shard.repository, {history.newest()}, {})).history(), history);
 
     stop_copy();
     must(claim(*shard.repository, shard.first.log->history(), {}));
@@ -65,6 +65,18 @@ class CopiedShard : public testing::Test {
   std::optional<Presence> copy;
   std::unique_ptr<Archiver> copys_archiver;
 };
+
+TEST_F(CopiedShard, ATimelineWithoutAPulseFollowsTheHistoryThatAForcedFailoverChose) {
+  const History abandoned = shard.first.log->history();
+  shard.commit_many(5);
+  shard.archive_all();
+  start_copy();
+  ASSERT_TRUE(eventually([&] { return in_conflict() && pulses().size() == 2; }));
+  const History forced = shard.second.log->history();
+  const Timeline later{forced.newest().number + 1, 1};
+  EXPECT_EQ(must(own_archive(*shard.repository, {later, abandoned, forced.newest().number}, {})).history(), forced);
+  EXPECT_TRUE(fails_with(own_archive(*shard.repository, {later, abandoned}, {}), ErrorCode::kConflict));
+}
 
 TEST_F(CopiedShard, WritesNothingOnceTheOriginalHasGoneOn) {
   shard.commit_many(5);

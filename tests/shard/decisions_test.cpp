@@ -165,6 +165,35 @@ TEST(Candidacy, ANodeThatNeedsTheArchiveLeavesAmpleTimeToOneThatDoesNot) {
   EXPECT_EQ(candidacy("n1", reports, record).rank, 0);
 }
 
+TEST(Candidacy, ARestartedNodeStillKnowsThatItsOlderLogIsArchived) {
+  ShardRecord record = five_nodes();
+  record.sync_set = {"n2"};
+  std::vector reports = {restarted("n1", 0, {}), restarted("n2", 90), restarted("n3", 20)};
+  reports[1].start = Lsn(50);
+  EXPECT_EQ(candidacy("n3", reports, record).verdict, Verdict::kWait);
+  reports[1].knows_archive = true;
+  EXPECT_EQ(candidacy("n3", reports, record).verdict, Verdict::kClaim);
+}
+
+TEST(Candidacy, ANodeFromBeforeARollbackResyncsBeforeItLeads) {
+  ShardRecord record = five_nodes();
+  record.claimed = record.timeline = kSecond;
+  record.restored_timeline = kSecond.number;
+  record.sync_set = {"n2"};
+  std::vector reports = {standby("n2", 200), restarted("n3", 50)};
+  reports[0].history = first_history().branch(kSecond, Lsn(100));
+  EXPECT_THAT(candidacy("n3", reports, record, Mandate::kTakeOver).reason, HasSubstr("resynced"));
+  EXPECT_EQ(candidacy("n2", reports, record).verdict, Verdict::kClaim);
+}
+
+TEST(Election, ALogThatEndsBeforeThePrimarysCleanStopIsAnOlderCopy) {
+  ShardRecord single = five_nodes();
+  single.sync_set.clear();
+  single.stopped_at = Lsn(90);
+  EXPECT_THAT(still_needed(single, std::vector{restarted("n1", 80)}), ElementsAre("n1"));
+  EXPECT_THAT(still_needed(single, std::vector{restarted("n1", 90)}), IsEmpty());
+}
+
 TEST(Candidacy, ANodeWithMuchToReplayGoesLater) {
   std::vector reports = {standby("n2", 3 * kGiB), standby("n3", 3 * kGiB - 1), standby("n4", kGiB)};
   reports[1].replayed = reports[1].end;

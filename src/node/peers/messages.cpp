@@ -7,11 +7,23 @@ namespace {
 
 constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
                                      &NodeReport::hears_primary, &NodeReport::serving};
-constexpr std::array kLaterFlags = {&NodeReport::vigilant, &NodeReport::copying, &NodeReport::reaches_etcd};
+constexpr std::array kLaterFlags = {&NodeReport::vigilant, &NodeReport::copying, &NodeReport::reaches_etcd,
+                                    &NodeReport::preparing, &NodeReport::knows_archive};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};
   return fail(ErrorCode::kCorrupt, "a peer sent a malformed message");
+}
+
+void put_names(Encoder& out, const Names& names) {
+  out.put(static_cast<std::uint8_t>(names.size()));
+  for (const std::string& name : names) out.put_sized(name);
+}
+
+Names get_names(Decoder& in) {
+  Names names;
+  for (auto left = in.get<std::uint8_t>(); left > 0 && in.ok(); --left) names.emplace_back(in.get_sized());
+  return names;
 }
 
 void put_vitals(Encoder& out, const Vitals& vitals) {
@@ -55,12 +67,14 @@ Bytes encode(const NodeReport& report) {
   Encoder out_later(later);
   out_later.put(report.incarnation).put(report.owed).put(static_cast<std::uint8_t>(report.starved));
   put_vitals(out_later, report.vitals);
-  out_later.put(static_cast<std::uint8_t>(report.behind.size()));
-  for (const std::string& name : report.behind) out_later.put_sized(name);
+  put_names(out_later, report.behind);
   out_later.put(report.strain_percent)
       .put(static_cast<std::uint8_t>(report.vitals.too_weak))
       .put(report.vitals.load);
   for (const auto flag : kLaterFlags) out_later.put(static_cast<std::uint8_t>(report.*flag));
+  put_names(out_later, report.withdrawn);
+  out_later.put(static_cast<std::uint8_t>(report.needs.size()));
+  for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
   out.put_sized(later);
   return bytes;
 }
@@ -83,12 +97,16 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.owed = later.get<Lsn>();
   report.starved = later.get<std::uint8_t>() != 0;
   report.vitals = get_vitals(later);
-  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
-    report.behind.emplace_back(later.get_sized());
+  report.behind = get_names(later);
   report.strain_percent = later.get<std::uint8_t>();
   report.vitals.too_weak = later.get<std::uint8_t>() != 0;
   report.vitals.load = later.get<Load>();
   for (const auto flag : kLaterFlags) report.*flag = later.get<std::uint8_t>() != 0;
+  report.withdrawn = get_names(later);
+  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left) {
+    const std::string name(later.get_sized());
+    report.needs[name] = later.get<Lsn>();
+  }
   TRY(finish(in));
   return report;
 }

@@ -59,7 +59,7 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       // A request that was held up must not depose whoever leads by now.
       if (!message.payload.empty() && Decoder(message.payload).get<Timeline>() < standing.report().promised)
         return fail(ErrorCode::kConflict, "another node has taken over meanwhile");
-      TRY(take_over(standing, links, Mandate::kTakeOver));
+      TRY(take_over(standing, links, Mandate::kHandOver));
       return Bytes();
     case Request::kStartBackup:
     case Request::kBackupProgress:

@@ -10,7 +10,7 @@ RecordCache::RecordCache(const Config& config, std::string shard_id,
                          std::function<void(const ShardRecord&)> on_read)
     : store_(etcd_options(config)),
       shard_(config.shard),
-      copy_path_(config.data_dir / "shard.json"),
+      copy_path_(copy_in(config.data_dir)),
       on_read_(std::move(on_read)),
       shard_id_(std::move(shard_id)) {
   const auto text = read_file(copy_path_);

@@ -23,6 +23,8 @@ class RecordCache {
   // etcd gave or took, before the call that got it returns.
   RecordCache(const Config& config, std::string shard_id, std::function<void(const ShardRecord&)> on_read);
 
+  [[nodiscard]] static Path copy_in(const Path& data_dir) { return data_dir / "shard.json"; }
+
   [[nodiscard]] Result<ShardRecord> refresh(const std::stop_token& stop);
   // See ShardStore.
   [[nodiscard]] Result<ShardRecord> swap(const ShardRecord& next, const std::stop_token& stop);

@@ -2,21 +2,36 @@
 
 #include "node/time_limit.h"
 #include "repo/claim.h"
+#include "repo/end_witnesses.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kLongestRead = 1min;
 
+// Listing the backups may take too long for a glance.
+enum class Witnesses : bool { kPulses, kAll };
+
+Result<ArchivedLog> read(repo::Repository& repository, const ShardRecord& record, const History& known,
+                         Witnesses wanted, const std::stop_token& stop) {
+  TRY(repository.connect(stop));
+  const repo::EndWitnesses witnesses =
+      wanted == Witnesses::kAll ? TRY(repo::EndWitnesses::read(repository, stop))
+                                : repo::EndWitnesses{.pulses = TRY(repo::read_pulses(repository, stop))};
+  repo::ArchiveIndex index =
+      TRY(repo::own_archive(repository, {record.timeline, known, record.lossy_timeline}, stop));
+  const Lsn end = TRY(index.end());
+  TRY(witnesses.confirm_newest(index, end));
+  return ArchivedLog{index.history(), end};
+}
+
 Result<ArchivedLog> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,
-                                const History& known, const std::stop_token& stop) {
+                                const History& known, Witnesses wanted, const std::stop_token& stop) {
   const TimeLimit over(limit, stop);
-  auto index = repo::own_archive(repository, record.timeline, known, over.token());
-  const Result<Lsn> end = index ? index->end() : fail(index.error());
-  if (end) return ArchivedLog{index->history(), *end};
-  if (over.token().stop_requested() && !stop.stop_requested())
+  Result<ArchivedLog> archive = read(repository, record, known, wanted, over.token());
+  if (!archive && over.token().stop_requested() && !stop.stop_requested())
     return fail(ErrorCode::kTimeout, "{} does not answer", repository.url());
-  return fail(end.error());
+  return archive;
 }
 
 }  // namespace
@@ -25,7 +40,7 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
                                         const History& known, Reports reports, const Losses& losses,
                                         const std::stop_token& stop) {
   if (repository == nullptr || losses.repository) return ArchivedLog();
-  Result<ArchivedLog> archive = read_within(kLongestRead, *repository, record, known, stop);
+  Result<ArchivedLog> archive = read_within(kLongestRead, *repository, record, known, Witnesses::kAll, stop);
   for (const NodeReport& report : reports) {
     if (!archive || report.archived <= archive->end) continue;
     archive = fail(ErrorCode::kCorrupt, "{} is an old copy: it ends at {}, but {} knows that {} was archived",
@@ -42,7 +57,8 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
 std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
                                              const std::stop_token& stop) {
   if (!links.repository) return std::nullopt;
-  auto archive = read_within(links.config.failover_timeout, *links.repository, record, known, stop);
+  auto archive =
+      read_within(links.config.failover_timeout, *links.repository, record, known, Witnesses::kPulses, stop);
   return archive ? std::optional(*std::move(archive)) : std::nullopt;
 }
 

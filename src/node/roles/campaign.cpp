@@ -49,6 +49,8 @@ class Fetcher {
       TRY(storage_.await_flush(links_.config.failover_timeout));
       reports.push_back(standing_.report());
       const bool damaged = fetched.error().code == ErrorCode::kCorrupt;
+      // It is fenced all the same, and is the one disk that may be lost.
+      if (damaged) reports.push_back({.name = best.name, .promised = best.promised});
       if (!still_needed(claim, reports).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
         return fail(fetched.error().context("fetching the log of " + best.name));
       }
@@ -57,13 +59,35 @@ class Fetcher {
     }
   }
 
+  // Log that only this node has was never read, so damage in it would show only as standbys that never flush.
+  Result<> check_own_tail(const ShardRecord& claim, std::vector<NodeReport> reports,
+                          const std::stop_token& stop) {
+    std::erase_if(reports, [&](const NodeReport& each) { return each.name == links_.config.name; });
+    if (reports.empty()) return {};
+    Log& log = storage_.log();
+    const NodeReport& rival = best_log(claim, reports, {});
+    const Lsn shared = std::min(rival.end, rival.history.fork_from(log.history()));
+    const Lsn end = log.flushed().get();
+    Lsn from = std::max({shared, log.start(), log.saved().get(), storage_.control().state().redo});
+    if (from >= end) return {};
+    for (const AlignedBuffer buffer(kFetchBytes); from < end && !stop.stop_requested();) {
+      standing_.expect_progress_by(now() + patience_for(claim, links_.config.failover_timeout));
+      const Result<std::size_t> size = log.read(from, end, buffer.span());
+      if (!size && size.error().code == ErrorCode::kCorrupt) service_.give_up_on(size.error());
+      if (TRY(size) == 0) break;
+      from = from + *size;
+    }
+    return {};
+  }
+
   // Whatever is archived must stay in the shard's history, or the archive and its backups would be
   // those of another database.
-  Result<> fetch_archived_log(const ShardRecord& claim, const Losses& losses, const std::stop_token& stop) {
+  Result<> fetch_archived_log(const ShardRecord& record, const ShardRecord& claim, const Losses& losses,
+                              const std::stop_token& stop) {
     TRY(storage_.await_flush(patience_for(claim, links_.config.failover_timeout)));
     const std::array own{standing_.report()};
     const ArchivedLog archive =
-        TRY(account_for_archive(links_.repository.get(), claim, own[0].history, own, losses, stop));
+        TRY(account_for_archive(links_.repository.get(), record, own[0].history, own, losses, stop));
     if (!archive.is_ahead_of(claim, own)) return {};
     if (archive.history.newest().number >= claim.claimed.number)
       return fail(ErrorCode::kConflict, "timeline {} was archived meanwhile",
@@ -141,6 +165,19 @@ Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, 
   return reports;
 }
 
+Result<> check_could_take(const ArchivedLog& archive, const ShardRecord& record, Reports probed,
+                          const std::string& self) {
+  const auto able = [&](const NodeReport& node) { return can_adopt(node, archive.history); };
+  if (!archive.is_ahead_of(record, probed) || able(*report_of(probed, self))) return {};
+  if (const auto other = std::ranges::find_if(probed, able); other != probed.end())
+    return fail(ErrorCode::kDenied, "{} has diverged from the archive; let {} lead", self, other->name);
+  return fail(
+      ErrorCode::kDenied,
+      "{0} has diverged from the archive, and no node is left to rewind it from. Stop it, restore the "
+      "archive's end in place of its folder, and run `tideline rollback {0} --accept-data-loss`",
+      self);
+}
+
 }  // namespace
 
 std::vector<NodeReport> probe_members(Standing& standing, Links& links, const ShardRecord& record,
@@ -165,9 +202,11 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   if (takes_archive) {
     TRY(check_against_members(record, probed));
     // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
-    known.push_back(TRY(account_for_archive(links.repository.get(), record, storage.log().history(), probed,
-                                            losses, standing.stopping()))
-                        .as_report());
+    const ArchivedLog archive =
+        TRY(account_for_archive(links.repository.get(), record, best_log(record, probed, {}).history, probed,
+                                losses, standing.stopping()));
+    TRY(check_could_take(archive, record, probed, links.config.name));
+    known.push_back(archive.as_report());
   } else {
     TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping()));
   }
@@ -183,11 +222,13 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
 
   std::vector<NodeReport> reports = TRY(fence_members(standing, links, claim, victory.turn, mandate, losses));
   TRY(fault_point("election.fenced"));
+  victory.predecessor = record.primary;
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);
   Fetcher fetcher(storage, standing, links, service);
+  TRY(fetcher.check_own_tail(claim, reports, stop));
   TRY(fetcher.fetch_best_log(claim, std::move(reports), mandate, stop));
   standing.expect_progress_by(kNever);
-  if (takes_archive) TRY(fetcher.fetch_archived_log(claim, losses, stop));
+  if (takes_archive) TRY(fetcher.fetch_archived_log(record, claim, losses, stop));
   standing.expect_progress_by(now() +
                               patience_for(claim, links.config.failover_timeout));  // To start the timeline.
   return victory;

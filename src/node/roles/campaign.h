@@ -19,6 +19,7 @@ namespace tideline {
 struct Victory {
   Turn turn;
   bool alone = false;  // See starts_alone().
+  std::string predecessor;
 };
 
 // Steps 1 to 3, and fetching the best log. `probed` is what `record` was judged by.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no further behind than this.
 constexpr Duration kLagSampleGap = 20ms;
+constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
 
@@ -59,12 +60,20 @@ class Follower {
     while (true) {
       TRY(connect());
       const RepairPlan plan = TRY(choose());
-      if (plan.pages == PagesToCopy::kNone) return cut();
+      if (plan.pages == PagesToCopy::kNone) return while_preparing([this] { return cut(); });
       disconnect();
       if (plan.waits_for_record)
         return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
       TRY(repair(plan));
     }
+  }
+
+  // A new primary that has no other standby waits for this, however long it takes.
+  Result<> while_preparing(const std::function<Result<>()>& work) {
+    standing_.set_preparing(true);
+    Result<> outcome = work();
+    standing_.set_preparing(false);
+    return outcome;
   }
 
   // What the copy itself takes is made up by log.
@@ -114,6 +123,7 @@ class Follower {
     }
     primary_ = primary_facts(config_, receiver_->greeting(), report);
     links_.address_confirmed = true;
+    if (!report.needs.empty()) storage_.set_needs(report.needs);
     storage_.heard_saved(receiver_->greeting().saved);
     return {};
   }
@@ -201,7 +211,8 @@ class Follower {
     CopyProgress& progress = repairs_.copy_progress;
     progress.bytes_total = progress.bytes_done = progress.bytes_copied = 0;
     Repair repair(storage_, primary_, plan, progress);
-    Result<> outcome = repair.prepare_log([this] { standing_.giving_up_log(); }, turn_.stop);
+    Result<> outcome = while_preparing(
+        [&] { return repair.prepare_log([this] { standing_.giving_up_log(); }, turn_.stop); });
     if (outcome) outcome = plan.log_first ? copy_while_streaming(repair) : copy_unless_needed(repair);
     if (outcome) outcome = repair.finish();
     repairs_.note_repair(method, progress.bytes_copied);
@@ -319,6 +330,7 @@ class Follower {
   }
 
   Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report) {
+    storage_.enter_timeline();
     standing_.hears_primary_until(now() + config_.failover_timeout);
     standing_.set_following(storage_.log().flushed(), primary_.log_end);
     return receiver_->start(
@@ -349,7 +361,10 @@ class Follower {
     Instance& instance = *service_.instance();
     const Watermark& replayed = instance.replayer().replayed();
     const PrimaryGreeting& primary = receiver_->greeting();
-    const Lsn least = std::max(primary.saved, primary.history.entries().back().start + 1);
+    // Until the primary has noticed this stream, it may clean up what a first query here would need.
+    sleep_for(kNoticeTime, stop);
+    const Lsn least =
+        std::max({primary.saved, receiver_->primary().saved, primary.history.entries().back().start + 1});
     PositionTrail saved(kCurrentWithin);
     while (!stop.stop_requested() && !instance.failure()) {
       saved.note(now(), receiver_->primary().saved);
@@ -372,6 +387,9 @@ class Follower {
     const Instance& instance = *service_.instance();
     while (!stop.stop_requested() && !instance.failure()) {
       (void)instance.replayer().replayed().wait(Lsn::max(), now() + kDamageCheckGap, stop);
+      if (stop.stop_requested() || instance.failure()) return;
+      const auto report = links_.peers->ask(leader_, {.patience = kDamageCheckGap}, stop);
+      if (report && report->leading) storage_.set_needs(report->needs);
     }
   }
 

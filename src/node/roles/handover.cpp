@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kDrainTime = 500ms;  // For open transactions to finish, before they are rolled back.
 constexpr Duration kCatchUpTime = 10s;
 constexpr Duration kTakeOverTime = 30s;
+constexpr int kTimeoutsToClaim = 4;  // Clients are shut out meanwhile.
 constexpr Duration kLastArchiveTime = 3s;
 constexpr Duration kLastRecordTime = 1s;
 constexpr Duration kLastCheckpointTime = 10s;
@@ -46,14 +47,55 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
     const StandbyProgress& best = *std::ranges::max_element(fit, {}, [&](const StandbyProgress& standby) {
       return std::tuple(standby.current(), !links.others->too_weak(standby.name), standby.replayed);
     });
-    const std::uint64_t lag = storage.log().saved().get().bytes_since(best.replayed);
+    const std::uint64_t lag = storage.log().written().get().bytes_since(best.replayed);
     // Writes pause while it replays what it lacks.
-    if (best.replay_lag != Lag::kFar) return *record.member(best.name);
+    if (best.replay_lag != Lag::kFar && best.flush_lag != Lag::kFar) return *record.member(best.name);
     if (now() > began + kCatchUpTime || !sleep_for(20ms, stop)) {
       return fail(ErrorCode::kTimeout, "{} is {} MiB behind; retry once it has caught up", best.name,
                   lag / kMiB);
     }
   }
+}
+
+// A session that outlasts the drain either waits for its commit to be saved, or does not read its answer.
+Result<> drain_for_handover(Storage& storage, Service& service, const std::string& reason,
+                            const std::stop_token& stop) {
+  if (service.clients->drain(reason, now() + kDrainTime)) return {};
+  Log& log = storage.log();
+  if (!log.saved().wait(log.end(), now() + kCatchUpTime, stop))
+    return fail(ErrorCode::kTimeout, "commits still wait for the standbys; retry once they have caught up");
+  service.clients->drain(reason, now());
+  return {};
+}
+
+// A claim that is under way fails on the changed record, and the successor asks again before its next.
+// False if it has claimed already.
+bool withdraw_offer(Standing& standing, Links& links, const Member& successor, Timeline timeline,
+                    const std::stop_token& stop) {
+  standing.set_withdrawn(successor.name, true);
+  while (const auto record = links.records.refresh(stop)) {
+    if (record->claimed != timeline) return false;
+    const auto touched = links.records.swap(*record, stop);
+    if (touched || touched.error().code != ErrorCode::kConflict) break;
+  }
+  return true;
+}
+
+Result<> offer_role(Standing& standing, Links& links, const Member& successor, Timeline timeline) {
+  standing.set_withdrawn(successor.name, false);
+  const Duration patience = std::max<Duration>(links.config.failover_timeout, 1s) * kTimeoutsToClaim;
+  const EitherStop given_up(standing.stopping());
+  const Task watch = start_task("handover-watch", [&](const std::stop_token& stop) {
+    if (sleep_for(patience, stop) && standing.report().promised == timeline &&
+        withdraw_offer(standing, links, successor, timeline, stop))
+      given_up.source().request_stop();
+  });
+  const auto answer = links.peers->call(successor, Request::kTakeOver, bytes_of(timeline),
+                                        now() + patience + kTakeOverTime, given_up.token());
+  if (answer) return {};
+  standing.set_withdrawn(successor.name, true);
+  if (!given_up.token().stop_requested()) return fail(answer.error());
+  return fail(ErrorCode::kTimeout, "it has not taken over, so {} stays the primary", links.config.name);
 }
 
 }  // namespace
@@ -69,19 +111,21 @@ Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links
                               const std::string& to) {
   Member successor;
   Timeline timeline;
+  Result<> drained;
   {
     const auto leader = service.leader.borrow();
     if (!leader || standing.view().state != NodeState::kPrimary) return fail(not_primary(links));
     timeline = leader->timeline();
     successor = TRY(choose_successor(storage, links, *leader, to, leader.recalled()));
     report_info("switchover.started", "handing over to {}", successor.name);
-    service.clients->drain(fmt::format("node {} is handing over to {}", links.config.name, successor.name),
-                           now() + kDrainTime);
+    drained = drain_for_handover(
+        storage, service, fmt::format("node {} is handing over to {}", links.config.name, successor.name),
+        leader.recalled());
   }
-  auto taken = [&]() -> Result<Bytes> {
+  const auto taken = [&]() -> Result<> {
+    TRY(drained);
     TRY(fault_point("switchover.drained"));
-    return links.peers->call(successor, Request::kTakeOver, bytes_of(timeline), now() + kTakeOverTime,
-                             standing.stopping());
+    return offer_role(standing, links, successor, timeline);
   }();
   if (taken) return successor.name;
 

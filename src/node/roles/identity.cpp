@@ -68,7 +68,8 @@ Result<> confirm_own_address(Links& links, const ShardRecord& record, const std:
     if (said) present = Decoder(*said).get<Incarnation>();
     if (!said && said.error().code == ErrorCode::kNotFound) return unreachable(*self, said.error());
   }
-  if (present && *present != links.peers->self().incarnation) return stray(*self);
+  if (present) links.address_was_taken = *present != links.peers->self().incarnation;
+  if (links.address_was_taken) return stray(*self);  // Even while that one restarts.
   // A frozen process may have the address.
   if (!present && present.error().code == ErrorCode::kTimeout) return unreachable(*self, present.error());
   links.address_confirmed = present.has_value();

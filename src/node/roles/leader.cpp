@@ -22,6 +22,8 @@ constexpr Duration kIdleTick = 100ms;
 constexpr Duration kReconnectGrace = 1s;
 constexpr Duration kFlowNewsGap = 10s;
 constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
+constexpr Duration kLongestStranding = 5s;  // By then, a standby knows whether it reaches etcd.
+constexpr int kTimeoutsToReconnect = 10;
 constexpr Duration kLongestIsolation = 2s;  // etcd is read once a second.
 
 Error deposed() { return {ErrorCode::kStopped, "a newer timeline was claimed"}; }
@@ -76,6 +78,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
 
   const Seats sync_set = TRY(record_timeline(started));
   standing_.became_primary();
+  storage_.enter_timeline();
+  inherited_needs_ = inherit_needs();
   repairs_.resync_wanted = ResyncCause::kNone;
   TRY(fault_point("promotion.recorded"));
   sync_keeper_ = std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, turn_.timeline, sync_set,
@@ -134,6 +138,7 @@ Result<Seats> Leader::record_timeline(Lsn started) {
       continue;
     }
     standing_.set_reason(stored.error().message);
+    TRY(give_way_if_stranded(true));
     if (!sleep_for(pause.next(), turn_.stop)) return fail(deposed());
   }
   return record.sync_seats();
@@ -142,8 +147,12 @@ Result<Seats> Leader::record_timeline(Lsn started) {
 Result<Seats> Leader::first_sync_set(const ShardRecord& record, Lsn started) {
   // A standby that is far behind may need long, so only a lack of progress ends the wait.
   Lsn furthest;
-  for (Instant progressed = now();
-       !turn_.stop.stop_requested() && now() < progressed + config_.failover_timeout * 3;) {
+  Duration patience = config_.failover_timeout * 3;
+  for (Instant progressed = now(); !turn_.stop.stop_requested();) {
+    if (now() > progressed + patience) {
+      if (!partner_prepares(record)) break;
+      progressed = now();
+    }
     std::vector<StandbyFitness> holders;
     Seats awaited;
     for (const StandbyProgress& standby : standbys_of(record, *sender_)) {
@@ -160,11 +169,35 @@ Result<Seats> Leader::first_sync_set(const ShardRecord& record, Lsn started) {
     if (awaited.empty()) {
       standbys_changed_.sleep(kIdleTick, turn_.stop);
     } else {
+      // Its disk or the archive is slow, and the next claim would begin that work again.
+      patience = patience_for(record, config_.failover_timeout) * 3;
       (void)sender_->wait_for_flush(stream_seats(record, awaited), started, now() + kBusyTick, turn_.stop);
     }
   }
   if (turn_.stop.stop_requested()) return fail(deposed());
   return fail(ErrorCode::kTimeout, "no standby flushed the start of timeline {}", turn_.timeline.number);
+}
+
+bool Leader::partner_prepares(const ShardRecord& record) {
+  const Canvass answers =
+      links_.peers->canvass(record.members, {.patience = config_.failover_timeout}, turn_.stop);
+  return std::ranges::any_of(answers.reports, [&](const NodeReport& other) {
+    const bool hung = other.vitals.symptom && other.vitals.symptom->hung;
+    return other.preparing && !hung && other.promised == turn_.timeline &&
+           may_be_sync(record, config_.name, other.name);
+  });
+}
+
+Result<> Leader::give_way_if_stranded(bool needs_etcd) {
+  if (!needs_etcd || links_.records.answers()) unstranded_at_ = now();
+  if (now() < unstranded_at_ + kLongestStranding) return {};
+  unstranded_at_ = now();
+  const ShardRecord record = *links_.records.known();
+  const std::vector<NodeReport> reports =
+      probe_members(standing_, links_, record, Mandate::kNone, config_.failover_timeout / 2, turn_.stop);
+  if (!stands_in_the_way(record, config_.name, reports)) return {};
+  standing_.end_turn();
+  return fail(ErrorCode::kUnavailable, "it can save no write without etcd, which only the others reach");
 }
 
 Result<> Leader::finish_replay(Lsn started) {
@@ -217,6 +250,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
     }
     if (order != nullptr) order->answer({});
     standing_.set_starved(starvation_.observe(sync_keeper_->starved()) > config_.failover_timeout / 4);
+    TRY(give_way_if_stranded(sync_keeper_->starved()));
     if (const std::optional<Error> failure = instance.failure()) {
       standing_.end_turn();
       // A read of the patch files that merely failed is tried again when the cache next opens.
@@ -275,43 +309,75 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
   return consumers;
 }
 
-// A report outlasts its connection for a moment, so that a standby's queries survive a failover or a
-// reconnection.
+// A report outlasts its connection for a moment, so that a standby's queries survive a reconnection. After a
+// failover, clean-up waits for the standbys that have yet to report.
 Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
   const Instant time = now();
   const Lsn saved = storage_.log().saved().get();
-  const std::uint64_t rate = storage_.log().statistics().bytes_per_second;
+  saved_trail_.note(time, saved);
   for (const StandbyProgress& standby : standbys) {
-    if (standby.connected && standby.serving)
-      snapshot_reports_[standby.name] = {held_back_to(standby, saved, rate), time};
+    if (standby.connected)
+      snapshot_reports_[standby.name] = {
+          held_back_to(standby, saved, saved_trail_.since(time - kLongestUsualLag)), time};
   }
-  Lsn horizon = time < elected_at_ + kReconnectGrace ? Lsn() : Lsn::max();
+  if (time < elected_at_ + std::max(config_.failover_timeout * kTimeoutsToReconnect, kReconnectGrace)) {
+    const ShardRecord record = *links_.records.known();
+    const bool awaited = std::ranges::any_of(record.members, [&](const Member& member) {
+      return member.name != config_.name && member.name != victory_.predecessor &&
+             !snapshot_reports_.contains(member.name);
+    });
+    if (awaited) return {};
+  }
+  Lsn horizon = Lsn::max();
   for (const auto& [name, report] : snapshot_reports_) {
     if (time < report.second + kReconnectGrace) horizon = std::min(horizon, report.first);
   }
   return horizon;
 }
 
-// A member that has not reported on this timeline needs what the last primary said that any did.
+// A member needs what the last primary said that it did, or else that any did.
+LogNeeds Leader::inherit_needs() {
+  const LogNeeds told = standing_.report().needs;
+  const Lsn oldest = storage_.needed_by_members();
+  const Lsn fork = storage_.log().history().entries().back().start;
+  LogNeeds needs;
+  const ShardRecord record = *links_.records.known();
+  for (const Member& member : record.members) {
+    const auto said = told.find(member.name);
+    needs[member.name] = said == told.end() ? oldest : std::max(oldest, std::min(said->second, fork));
+  }
+  return needs;
+}
+
 void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) {
   const ShardRecord record = *links_.records.known();
   std::erase_if(member_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
+  std::erase_if(inherited_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
   const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
-  Lsn floor = storage_.log().saved().get();
+  const Lsn saved = storage_.log().saved().get();
+  Lsn floor = saved;
+  LogNeeds by_member{{config_.name, saved}};
   std::map<std::string, Lsn> needs{{"", archiver_ ? archived : floor}};
   for (const Member& member : record.members) {
     if (member.name == config_.name) continue;
     MemberNeed& need = member_needs_[member.name];
-    if (!need.hold)
-      need = {storage_.needed_by_members(), storage_.log().retention().hold_all("standby " + member.name)};
+    if (!need.hold) {
+      // One that was added under this primary copies the present state.
+      const auto inherited = inherited_needs_.find(member.name);
+      need = {inherited != inherited_needs_.end() ? inherited->second
+                                                  : std::max(storage_.needed_by_members(), needs[""]),
+              storage_.log().retention().hold_all("standby " + member.name)};
+    }
     const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);
     if (standby != standbys.end()) need.from = standby->flushed;
     const Lsn held = storage_.leaves_to_archive(need.from) ? std::max(need.from, archived) : need.from;
     need.hold.move_to(held);
     floor = std::min(floor, need.from);
+    by_member[member.name] = std::min(saved, need.from);
     needs[stream_name(member.name, member.peer)] = held;
   }
   sender_->set_needs(std::move(needs));
+  storage_.set_needs(std::move(by_member));
   storage_.keep_for_shard(floor, Lsn::max());  // The holds above say who needs it.
   storage_.set_archived(archived);
   sender_->announce(storage_.archived(), floor);

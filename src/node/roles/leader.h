@@ -8,6 +8,7 @@
 #include "node/peers/presence.h"
 #include "node/repairs.h"
 #include "node/roles/campaign.h"
+#include "node/roles/standbys.h"
 #include "node/roles/sync_keeper.h"
 #include "node/service.h"
 #include "node/standing.h"
@@ -53,6 +54,9 @@ class Leader {
  private:
   [[nodiscard]] Result<Seats> record_timeline(Lsn started);
   [[nodiscard]] Result<Seats> first_sync_set(const ShardRecord& record, Lsn started);
+  [[nodiscard]] bool partner_prepares(const ShardRecord& record);
+  // Fails, and ends the turn, once this node has needed etcd in vain for a while, and another could lead.
+  [[nodiscard]] Result<> give_way_if_stranded(bool needs_etcd);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
@@ -61,6 +65,7 @@ class Leader {
   // Admits no more than all who work off the log can carry, and tells the others who is behind.
   void steer(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::vector<Consumer> consumers_of_log(const std::vector<StandbyProgress>& standbys) const;
+  [[nodiscard]] LogNeeds inherit_needs();
   void hold_log_for_members(const std::vector<StandbyProgress>& standbys);
 
   const Config& config_;
@@ -76,6 +81,7 @@ class Leader {
   Instant next_flow_news_;
   Spell isolation_;
   Spell starvation_;
+  Instant unstranded_at_ = now();
   std::string ended_because_ = "its promotion failed";
 
   Doorbell standbys_changed_;
@@ -91,6 +97,8 @@ class Leader {
     Retention::Hold hold;
   };
   std::map<std::string, MemberNeed> member_needs_;
+  LogNeeds inherited_needs_;
+  PositionTrail saved_trail_{kLongestUsualLag};
   const Instant elected_at_ = now();
   std::map<std::string, std::pair<Lsn, Instant>> snapshot_reports_;
 };

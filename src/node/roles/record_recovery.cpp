@@ -76,6 +76,9 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
         "--accept-data-loss",
         archive.end);
   }
+  const bool leaves_out = record.members.size() < known.members.size();
+  const Result<> whole = leaves_out ? require_no_sole_holder(known, probed, archive.history) : Result<>();
+  if (!accept_data_loss) TRY(whole);
   probed.push_back(archive.as_report());
   for (const NodeReport& report : probed) record.claimed = std::max(record.claimed, report.promised);
   record = with_claim(record, "", probed, random_id());
@@ -97,7 +100,8 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     if (report.name != best.name) record.sync_set.push_back(report.name);
   }
   std::ranges::sort(record.sync_set);
-  if (losses.members.size() > 1 || record.awaits_archive) record.lossy_timeline = record.claimed.number;
+  if (losses.members.size() > 1 || record.awaits_archive || !whole)
+    record.lossy_timeline = record.claimed.number;
   report_warning("etcd.recovered", "writing the shard record anew; {} has the best log, up to {}", best.name,
                  best.end);
   return links.records.swap(record, standing.stopping());

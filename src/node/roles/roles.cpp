@@ -85,7 +85,16 @@ class Driver {
 
   Result<role::Event> perform(const role::Stand& stand) {
     TRY(storage_.await_flush(stand.flushed_by - now()));
+    if (turn_.order && turn_.order->mandate() == Mandate::kHandOver) TRY(confirm_offer(stand.record));
     return fail(stand_for_election(stand).error());
+  }
+
+  // After the record was read, so a primary that changes its mind later can still spoil the claim.
+  Result<> confirm_offer(const ShardRecord& record) {
+    const auto report = links_.peers->ask(*record.member(record.primary),
+                                          {.patience = config_.failover_timeout / 2}, turn_.stop);
+    if (!report || std::ranges::count(report->withdrawn, config_.name) == 0) return {};
+    return fail(ErrorCode::kDenied, "{} no longer hands over to {}", record.primary, config_.name);
   }
 
   Result<role::Event> perform(const role::Rest& rest) {

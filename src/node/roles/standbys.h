@@ -38,22 +38,25 @@ namespace tideline {
 }
 
 // What a node reports as its oldest snapshot while it takes log, but replays none until its pages are copied.
-// It has no snapshots then, and a primary looks at those only for a standby that serves.
+// It has no snapshots then.
 inline constexpr Lsn kRebuilding{1};
 
 [[nodiscard]] inline bool rebuilding(const StandbyProgress& standby) {
   return !standby.serving && standby.oldest_snapshot == kRebuilding;
 }
 
+// Well above the lag that flow control allows a standby.
+inline constexpr Duration kLongestUsualLag = 10s;
+
 // How far back a standby holds clean-up. Without a query it reports where it has replayed to, for one that
 // may be about to begin. That is honoured only so far, or every node's pages would grow as fast as it falls
-// behind.
-[[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, Lsn saved,
-                                      std::uint64_t log_bytes_per_second) {
+// behind. `saved_before` is from kLongestUsualLag ago.
+[[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, Lsn saved, Lsn saved_before) {
   constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
-  if (standby.oldest_snapshot < standby.replayed) return standby.oldest_snapshot;
-  const Lsn usual(saved.bytes_since(Lsn(std::max(kUsualLagBytes, log_bytes_per_second))));
-  return std::max(standby.oldest_snapshot, usual);
+  if (rebuilding(standby)) return Lsn::max();
+  if (standby.serving && standby.oldest_snapshot < standby.replayed) return standby.oldest_snapshot;
+  const Lsn usual(saved.bytes_since(Lsn(kUsualLagBytes)));
+  return std::max(standby.oldest_snapshot, standby.serving ? std::min(usual, saved_before) : usual);
 }
 
 [[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {

@@ -118,6 +118,7 @@ Result<> HealthWatch::give_way(const Symptom& symptom, const std::stop_token& st
   ++times_given_way_;
   standing_.announce_giving_way(
       fmt::format("it gave way to {}, because {}", successor.name, symptom.describe()));
+  standing_.set_withdrawn(successor.name, false);
   // The successor holds an ordinary election. Sessions are not drained, as that would take this node long.
   const auto taken =
       peers_.call(successor, Request::kTakeOver, bytes_of(own.promised), now() + timeout, stop);
