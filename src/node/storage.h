@@ -45,7 +45,8 @@ class Storage final : public DataFolder {
   [[nodiscard]] bool leaves_to_archive(Lsn needed) const;
   // It is of the history that the log had at the last enter_timeline().
   void set_archived(Lsn archived);
-  // Once the log has a new history. After an accepted loss, that may part from the old before what is archived.
+  // Once the log has a new history. After an accepted loss, that may part from the old before what is
+  // archived.
   void enter_timeline();
   // Whether this node has ever heard that log was archived, also before a restart.
   [[nodiscard]] bool knows_of_archive() const;

@@ -1,4 +1,4 @@
-"""A shard that has what it needs gets a primary again, and a change of primary that fails leaves the old one."""
+"""A shard that has what it needs gets a primary again, and a switchover that fails leaves the old one."""
 
 import contextlib
 import os
@@ -149,3 +149,32 @@ def test_a_last_node_that_has_diverged_says_to_restore(new_shard):
     shard.run("cluster", "start", "n1")
     shard.await_state("n1", "catching_up")
     assert "restore" in shard.refusal("failover", "--accept-data-loss")
+
+
+def test_an_election_ends_although_every_disk_is_slow(shard):
+    shard.sql(Payments.TABLE)
+    for name in ("n2", "n3"):
+        restart(shard, name, faults="log.sync=sleep:1500")
+    eventually("both are trusted", lambda: all(shard.node(name)["trusted"] for name in ("n2", "n3")))
+    shard.await_sync_set("n2", "n3")
+    shard.sql(PAY)
+    shard.kill("n1")
+    assert shard.sql("SELECT * FROM payments", node=shard.primary(other_than="n1")) == [(1, 5)]
+
+
+def test_a_standbys_query_outlives_a_failover_that_it_is_slow_to_follow(new_shard):
+    shard = new_shard().up(standbys=3, settings=["failover_timeout=5s"])
+    shard.sql(f"{Payments.TABLE}; {PAY}")
+    shard.run("node", "bar", "n4")
+    restart(shard, "n4", faults="follow.before_stream=sleep:4000@2")
+    with harness.connect(shard.conninfo("n4"), autocommit=True) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM payments")
+        shard.run("switchover", "--to", "n2")
+
+        def churn():
+            shard.sql("UPDATE payments SET amount = amount + 1", node="n2")
+            return shard.node("n4")["following"] == "n2"
+
+        eventually("n4 follows", churn)
+        shard.await_replay()
+        assert reader.execute("SELECT * FROM payments").fetchall() == [(1, 5)]

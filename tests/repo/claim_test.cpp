@@ -74,7 +74,8 @@ TEST_F(CopiedShard, ATimelineWithoutAPulseFollowsTheHistoryThatAForcedFailoverCh
   ASSERT_TRUE(eventually([&] { return in_conflict() && pulses().size() == 2; }));
   const History forced = shard.second.log->history();
   const Timeline later{forced.newest().number + 1, 1};
-  EXPECT_EQ(must(own_archive(*shard.repository, {later, abandoned, forced.newest().number}, {})).history(), forced);
+  EXPECT_EQ(must(own_archive(*shard.repository, {later, abandoned, forced.newest().number}, {})).history(),
+            forced);
   EXPECT_TRUE(fails_with(own_archive(*shard.repository, {later, abandoned}, {}), ErrorCode::kConflict));
 }
 

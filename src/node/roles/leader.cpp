@@ -364,8 +364,9 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
     if (!need.hold) {
       // One that was added under this primary copies the present state.
       const auto inherited = inherited_needs_.find(member.name);
-      need = {inherited != inherited_needs_.end() ? inherited->second
-                                                  : std::max(storage_.needed_by_members(), needs[""]),
+      need = {inherited != inherited_needs_.end()
+                  ? inherited->second
+                  : std::max({storage_.needed_by_members(), storage_.archived(), needs[""]}),
               storage_.log().retention().hold_all("standby " + member.name)};
     }
     const auto standby = std::ranges::find(standbys, member.name, &StandbyProgress::name);

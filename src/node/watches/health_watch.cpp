@@ -34,8 +34,11 @@ void HealthWatch::watch(const std::stop_token& stop) {
   Gauges gauges(storage_, timeout / Chart::kSlicesInTimeout);
   Chart chart(timeout);
   bool on_probation = true;
+  Duration patience = timeout;  // Of the last claim.
   for (Spell well; !stop.stop_requested();) {
-    const std::vector<Member> members = records_.known()->members;
+    const ShardRecord record = *records_.known();
+    const std::vector<Member>& members = record.members;
+    if (record.electing()) patience = patience_for(record, timeout);
     others_.watch(members, gauges.busy());
     Slice slice = gauges.measure(stop);
     slice.of(Resource::kNetwork).delay = others_.take_network_delay();
@@ -57,8 +60,10 @@ void HealthWatch::watch(const std::stop_token& stop) {
     on_probation = !primary || (on_probation && !proved);
     inherited_ = on_probation && ((primary && inherited_) || std::ranges::any_of(peers, &Vitals::gave_way));
     if (symptom && primary) verdict_.ring();
-    // A claim must not be held by a node that cannot get on with it.
-    if ((symptom && symptom->hung && !primary) || standing_.campaign_overdue()) standing_.give_up_claim();
+    // A claim must not be held by a node that cannot get on with it. Beside peers that have nothing to write,
+    // a disk that is as slow as theirs seems to hang too.
+    const bool hung = symptom && symptom->hung && symptom->delay >= patience;
+    if ((hung && !primary) || standing_.campaign_overdue()) standing_.give_up_claim();
   }
 }
 
