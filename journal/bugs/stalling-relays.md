@@ -24,7 +24,7 @@ The ledger was made side by side in each row of a pair, at a load of 100 to 180:
 keeps more relay threads busy. That was not separated.
 
 **Fix.** The relays have a process and a session of their own. No timeout, seed, workload or rule changed, and any error in making the
-ledger still fails the test, now with its own message.
+ledger still fails the test, now with its own message. On 300d530 the test then passed 60 runs in a row, two at a time, at a load of 65 to 210.
 
 **Wrong guess.** That a primary took its shared disk for a slow one, and handed over. No failed run had a `health.gave_way` event.
 

@@ -181,11 +181,9 @@ class Membership {
 
   // Whether etcd's members changed.
   Result<bool> admit_to_etcd(const NodePlace& place, const Survey& before) {
-    const auto leaves = [&](const std::string& name) {
-      return name == flags_.old_name || !before.require_member(name);
-    };
+    const auto has_left = [&](const std::string& name) { return !before.require_member(name); };
     const Result<Settings> changes =
-        fill_place_in_etcd(link_.config(), place.name, place.etcd_peer(), leaves);
+        fill_place_in_etcd(link_.config(), place.name, place.etcd_peer(), flags_.old_name, has_left);
     if (!changes) {
       return fail(
           changes.error().code, "{} is registered, but has no place in etcd yet: {}; mend etcd, and {}",

@@ -23,14 +23,18 @@ Result<> try_to_move(Etcd& etcd, const Address& from, const Address& to) {
   return etcd.add_member(etcd_peer_url(to));
 }
 
+bool answers(const Config& config, const Address& member) {
+  EtcdOptions options = etcd_options(config);
+  options.endpoints = {etcd_endpoint(member)};
+  return Etcd::connect(options)->members().has_value();
+}
+
 // Gives the place of the member at `from` to one that will start, empty, at `to`. A member that still
 // answers at `to` stays. It can be repeated until the new member has started.
 Result<> move_etcd_member(const Config& config, const Address& from, const Address& to) {
-  EtcdOptions options = etcd_options(config);
-  EtcdOptions only_new = options;
-  only_new.endpoints = {etcd_endpoint(to)};
-  if (from == to && Etcd::connect(only_new)->members()) return {};
+  if (from == to && answers(config, to)) return {};
 
+  EtcdOptions options = etcd_options(config);
   std::erase(options.endpoints, etcd_endpoint(from));
   const auto etcd = Etcd::connect(options);
   ProgressLine progress;
@@ -107,12 +111,18 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
 }
 
 Result<std::vector<std::string>> fill_place_in_etcd(const Config& config, const std::string& name,
-                                                    const Address& peer,
-                                                    const std::function<bool(const std::string&)>& leaves) {
+                                                    const Address& peer, const std::string& replaces,
+                                                    const std::function<bool(const std::string&)>& has_left) {
   std::map<std::string, Address> peers = config.etcd_peers;
-  const auto vacant = [&](const auto& member) { return leaves(member.first); };
-  const auto own = peers.find(name);
-  const auto heir_of = own != peers.end() ? own : std::ranges::find_if(peers, vacant);
+  const auto vacant = [&](const auto& member) { return member.first == replaces || has_left(member.first); };
+  auto heir_of = peers.find(name);
+  if (heir_of == peers.end()) heir_of = peers.find(replaces);
+  // A node that has left may have left its etcd running, and etcd needs that while another member is dead.
+  if (heir_of == peers.end()) {
+    heir_of = std::ranges::find_if(
+        peers, [&](const auto& member) { return vacant(member) && !answers(config, member.second); });
+  }
+  if (heir_of == peers.end()) heir_of = std::ranges::find_if(peers, vacant);
   if (peers.size() < kEtcdMembers || heir_of == peers.end()) return Settings();
   if (!vacant(*heir_of) && heir_of->second == peer) return Settings();
 

@@ -23,10 +23,10 @@ inline constexpr std::size_t kEtcdMembers = 3;  // In a shard with that many nod
 // `etcd_peers` and `etcd_endpoints`, as KEY=VALUE.
 [[nodiscard]] std::vector<std::string> etcd_settings(const std::map<std::string, Address>& peers);
 
-// The new node `name` inherits the place of a member that `leaves`, or has left. Gives the settings that
-// change, as KEY=VALUE: none if no place is free.
+// The new node `name` inherits the place of the node that it `replaces`, or else of another that `has_left`.
+// Gives the settings that change, as KEY=VALUE: none if no place is free.
 [[nodiscard]] Result<std::vector<std::string>> fill_place_in_etcd(
-    const Config& config, const std::string& name, const Address& peer,
-    const std::function<bool(const std::string&)>& leaves);
+    const Config& config, const std::string& name, const Address& peer, const std::string& replaces,
+    const std::function<bool(const std::string&)>& has_left);
 
 }  // namespace tideline::cli

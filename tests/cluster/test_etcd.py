@@ -6,8 +6,10 @@ import re
 import shutil
 import subprocess
 import threading
+import tomllib
 
 import harness
+import pytest
 from harness import Payments, eventually, tideline
 from real_shard import Machines
 
@@ -43,6 +45,19 @@ def test_etcd_outlives_every_machine_that_it_began_on(machines):
     machines.processes["n3", "serve-etcd"].kill()
     eventually("etcd takes writes without n3", lambda: machines.run("pause", check=False).returncode == 0)
     payments.check(machines.conninfo())
+
+
+@pytest.mark.parametrize("removed_first", [False, True])
+def test_a_new_node_takes_the_dead_place_in_etcd_and_not_a_living_one(machines, removed_first):
+    machines.add("n4", "add")
+    machines.run("node", "remove", "n2")
+    machines.processes["n2", "serve"].kill()
+    machines.destroy("n3")
+    if removed_first:
+        machines.run("node", "remove", "n3")
+    machines.run("node", *(["add"] if removed_first else ["replace", "n3"]), machines.place("n5"))
+    peers = tomllib.loads((machines.kit / "shard.toml").read_text())["etcd_peers"]
+    assert [peer.split("=")[0] for peer in peers] == ["n1", "n2", "n5"]
 
 
 def test_a_working_node_hands_on_its_place_in_etcd_and_stays_until_its_successor_serves(spawn, machines):
