@@ -28,6 +28,12 @@ void Storage::keep_for_shard(Lsn needed, Lsn held) {
   shard_hold_.move_to(held);
 }
 
+void Storage::make_room(Lsn unneeded_before) {
+  if (!log_ || log_->admit()) return;
+  shard_hold_.move_to(std::max(shard_hold_.position(), unneeded_before));
+  log_->retention().set_archived(unneeded_before);
+}
+
 bool Storage::leaves_to_archive(Lsn needed) const {
   return config_.standby_log_limit != 0 && !config_.repo.empty() &&
          log_->end().bytes_since(needed) > config_.standby_log_limit;
@@ -119,6 +125,7 @@ void Storage::describe_locked(NodeReport& report) {
     report.ceiling = std::max({state.ceiling, state.redo, state.consistency_point});  // As in needs_rewind().
     report.owed = std::max(state.consistency_point, heard_saved_.load());
     report.start = log->start();
+    report.short_of_room = log->disk_room().for_writes <= report.end;
     report.replayed = state.redo;
     report.sound = state.condition == Condition::kSound;
     report.copying = state.condition == Condition::kResyncing;

@@ -41,6 +41,9 @@ class Storage final : public DataFolder {
   // Until a primary says how much that is, it keeps everything. One caller at a time.
   void keep_for_shard(Lsn needed) { keep_for_shard(needed, leaves_to_archive(needed) ? Lsn::max() : needed); }
   void keep_for_shard(Lsn needed, Lsn held);
+  // Frees log that the archive and all members have, if the disk is short. The stream would tell that too,
+  // but a cut or a repair comes first, and may need the room.
+  void make_room(Lsn unneeded_before);
   // Whether a member that needs log from there is so far behind that the archive alone keeps it.
   [[nodiscard]] bool leaves_to_archive(Lsn needed) const;
   // It is of the history that the log had at the last enter_timeline().

@@ -48,15 +48,15 @@ bool could_lead(const ShardRecord& record, const NodeReport& node, Reports repor
       reports, [&](const NodeReport& other) { return may_be_sync(record, node.name, other.name); });
 }
 
-// A node that depends on the repository comes last, after one that limps. Writes wait until the winner has
-// fetched and replayed the best log, so next is what it lacks, in coarse steps, then a warm cache, and a
-// machine that can carry the load. Among equals it is the member that clients try first: a little log is
-// fetched sooner than each of them logs in to one more node.
+// A node that depends on the repository comes last, after one with a full disk and one that limps. Writes
+// wait until the winner has fetched and replayed the best log, so next is what it lacks, in coarse steps,
+// then a warm cache, and a machine that can carry the load. Among equals it is the member that clients try
+// first: a little log is fetched sooner than each of them logs in to one more node.
 std::size_t rank_of(const ShardRecord& record, const NodeReport& self, Reports reports) {
   const LogTip goal = tip_of(record, best_log(record, reports, self.name));
   const auto handicap = [&](const NodeReport& node) {
     const LogTip tip = tip_of(record, node);
-    return std::tuple(needs_archive(node, best_log(record, reports, node.name)),
+    return std::tuple(needs_archive(node, best_log(record, reports, node.name)), node.short_of_room,
                       node.vitals.symptom.has_value(), goal.end.bytes_since(node.replayed) / kReplayStepBytes,
                       !node.serving, node.vitals.too_weak, node.vitals.convalescent,
                       goal.timeline.number - tip.timeline.number,
@@ -197,13 +197,15 @@ Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symp
       return well(other) && may_be_sync(record, member.name, other.name);
     });
     const bool current = std::ranges::count(behind, member.name) == 0;
-    if (has_partner && current && (symptom.hung || !node->vitals.convalescent)) able.push_back(node);
+    if (has_partner && current && (symptom.hung || !(node->vitals.convalescent || node->short_of_room)))
+      able.push_back(node);
   }
   if (able.empty())
     return fail(ErrorCode::kUnavailable, "no two standbys that are well and current could carry on");
   return (*std::ranges::min_element(able, {},
                                     [](const NodeReport* node) {
-                                      return std::pair(node->vitals.convalescent, node->vitals.too_weak);
+                                      return std::tuple(node->short_of_room, node->vitals.convalescent,
+                                                        node->vitals.too_weak);
                                     }))
       ->name;
 }

@@ -67,6 +67,18 @@ def test_the_room_of_a_barred_standby_admits_no_write(mount, folder, new_shard):
     eventually("writes resume", lambda: takes(shard, CHURN))
 
 
+def test_a_standby_with_a_full_disk_is_not_given_the_role(mount, folder, new_shard):
+    disk = mount(folder / "disk", *in_memory(256))
+    shard = new_shard().up(settings=[f"n2.data_dir={disk}/data"])
+    shard.sql(TABLE)
+    fill(disk, leaving_mib=26)
+    shard.run("node", "bar", "n3")  # So that it shows when the primary has heard of that.
+    eventually("the primary refuses writes", lambda: shard.node("n1")["refusing_writes"])
+    shard.run("node", "unbar", "n3")
+    shard.run("switchover")
+    assert shard.primary() == "n3"
+
+
 def test_temporary_files_leave_the_reserve(mount, folder, new_shard):
     disk = mount(folder / "disk", *in_memory(256))
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data", "query_memory=64MiB"])

@@ -134,6 +134,14 @@ TEST(Candidacy, AmongNearlyEqualLogsTheFirstMemberGoesFirst) {
   EXPECT_EQ(candidacy("n4", reports).rank, 2);
 }
 
+TEST(Candidacy, ANodeWithAFullDiskGoesAfterAColdOne) {
+  std::vector reports = {standby("n2", 90), standby("n3", 80)};
+  reports[0].short_of_room = true;
+  reports[1].serving = false;
+  EXPECT_EQ(candidacy("n3", reports).rank, 0);
+  EXPECT_EQ(candidacy("n2", reports).rank, 1);
+}
+
 TEST(Candidacy, AMachineThatCouldNotCarryTheLoadGoesLater) {
   std::vector reports = {standby("n2", 90), standby("n3", 80)};
   reports[0].vitals.too_weak = true;

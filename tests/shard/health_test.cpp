@@ -95,6 +95,11 @@ TEST_F(Relieving, PassesOverAStandbyThatIsBehind) {
   EXPECT_EQ(successor(), "n3");
 }
 
+TEST_F(Relieving, PassesOverAStandbyWithAFullDisk) {
+  reports_[0].short_of_room = true;
+  EXPECT_EQ(successor(), "n3");
+}
+
 TEST_F(Relieving, TakesTheFirstMemberThatIsWellAndHasAPartner) {
   EXPECT_EQ(successor(), "n2");
   reports_[0].vitals.delays.of(kLogDisk) = 100ms;

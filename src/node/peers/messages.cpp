@@ -7,8 +7,9 @@ namespace {
 
 constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
                                      &NodeReport::hears_primary, &NodeReport::serving};
-constexpr std::array kLaterFlags = {&NodeReport::vigilant, &NodeReport::copying, &NodeReport::reaches_etcd,
-                                    &NodeReport::preparing, &NodeReport::knows_archive};
+constexpr std::array kLaterFlags = {&NodeReport::vigilant,      &NodeReport::copying,
+                                    &NodeReport::reaches_etcd,  &NodeReport::preparing,
+                                    &NodeReport::knows_archive, &NodeReport::short_of_room};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};

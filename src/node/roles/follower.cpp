@@ -60,6 +60,8 @@ class Follower {
     while (true) {
       TRY(connect());
       const RepairPlan plan = TRY(choose());
+      storage_.make_room(
+          std::min({plan.fork, primary_.needed_by_others, primary_.archived.value_or(Lsn::max())}));
       if (plan.pages == PagesToCopy::kNone) return while_preparing([this] { return cut(); });
       disconnect();
       if (plan.waits_for_record)

@@ -44,8 +44,10 @@ Result<Member> choose_successor(Storage& storage, Links& links, const Leader& le
       return fail(ErrorCode::kUnavailable, "{} as a standby now; see `tideline status`",
                   wanted.empty() ? "no node serves" : wanted + " does not serve");
     }
+    const Lsn end = storage.log().end();
     const StandbyProgress& best = *std::ranges::max_element(fit, {}, [&](const StandbyProgress& standby) {
-      return std::tuple(standby.current(), !links.others->too_weak(standby.name), standby.replayed);
+      return std::tuple(standby.room.for_writes > end, standby.current(),
+                        !links.others->too_weak(standby.name), standby.replayed);
     });
     const std::uint64_t lag = storage.log().written().get().bytes_since(best.replayed);
     // Writes pause while it replays what it lacks.
