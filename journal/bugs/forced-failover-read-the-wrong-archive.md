@@ -6,6 +6,6 @@
 
 **Fix.** In a conflict it takes a history that contains the recorded timeline, or the only one since the last forced failover, and otherwise refuses. Pulses and backups must confirm the end (`EndWitnesses`).
 
-**Test.** `CopiedShard.ATimelineWithoutAPulseFollowsTheHistoryThatAForcedFailoverChose`, `test_a_forced_failover_does_not_take_a_lost_history_for_the_archives_end`.
+**Test.** `CopiedShard.ATimelineWithoutAPulseFollowsTheHistoryThatAForcedFailoverChose`, `test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end`.
 
 **Cost.** A forced failover lists the backups. In a conflict that nothing resolves, it is refused until the repository is declared lost.

@@ -108,7 +108,8 @@ std::optional<FlowLimit> Flow::judge(Instant at, Lsn saved, std::span<const Cons
     Account& account = accounts_[{consumer.kind, consumer.node}];
     account.track.note(at, consumer.position, memory);
     obey(consumer, judge_one(consumer, account));
-    if (consumer.kind == Consumer::Kind::kReplay && !account.excused) standbys.push_back(&consumer);
+    if (consumer.kind == Consumer::Kind::kReplay && consumer.may_lead && !account.excused)
+      standbys.push_back(&consumer);
   }
   std::ranges::stable_sort(standbys, std::greater(), &Consumer::position);
   const auto keep_close = [&](std::size_t rank, std::size_t of_at_least, Duration allowed,

@@ -22,6 +22,7 @@ struct Consumer {
   std::uint64_t usual_bytes =
       0;  // It may be this far behind at any rate, so holding writes back would not help.
   bool sound = true;
+  bool may_lead = true;  // Of a standby.
 };
 
 struct FlowLimit {

@@ -118,6 +118,11 @@ bool spared_by(const Symptom& symptom, const Vitals& vitals) {
   return !vitals.limping() && vitals.delays.of(symptom.resource) * kTimesPeers <= symptom.delay;
 }
 
+bool has_processor_to_spare(double trial_cores, double cores) {
+  constexpr double kUncontendedCores = 0.5;  // The trial has one thread.
+  return trial_cores >= std::min(kUncontendedCores, cores * kTimesPeers);
+}
+
 Work trial_for(const Symptom& symptom) {
   const double seconds = kTimesPeers * to_seconds(kTrialTime);
   return {symptom.work.operations * seconds, symptom.work.bytes * seconds};

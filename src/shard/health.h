@@ -104,6 +104,10 @@ class Chart {
 // Whether a node with these vitals is well clear of the symptom.
 [[nodiscard]] bool spared_by(const Symptom& symptom, const Vitals& vitals);
 
+// Whether a successor that got `trial_cores` in a trial would do much better than a primary that gets
+// `cores`.
+[[nodiscard]] bool has_processor_to_spare(double trial_cores, double cores);
+
 // What a successor's disk must get done in that time to be much better than one with the symptom. It is far
 // more than the burst that a capped disk allows.
 inline constexpr Duration kTrialTime = 500ms;

@@ -55,6 +55,18 @@ def test_a_starved_primary_gives_way_unless_failover_is_paused(shard, folder, sp
     assert "its processor delays work" in (shard.dir / "n1.log").read_text()
 
 
+def test_a_starved_primary_stays_if_its_successor_would_get_no_more(new_shard, monkeypatch):
+    monkeypatch.setenv("TIDELINE_FAULTS", "processor.trial=sleep:4000")
+    shard = new_shard().up()
+    shard.sql(Payments.TABLE)
+    log = shard.dir / "n1.log"
+    with Payments(shard.conninfo()), starved(shard, "n1"):
+        eventually(
+            "a verdict", lambda: "no better" in log.read_text() or "health.gave_way" in log.read_text()
+        )
+    assert "health.gave_way" not in log.read_text()
+
+
 def test_a_primary_with_a_slow_disk_gives_way_and_stays_out_of_the_sync_set(shard):
     shard.sql(Payments.TABLE)
     restart(shard, "n3", "log.sync=sleep:200")

@@ -100,7 +100,7 @@ def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
     assert shard.standbys() == ["n1"]
 
 
-def test_a_forced_failover_does_not_take_a_lost_history_for_the_archives_end(shard):
+def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(shard):
     shard.sql(Payments.TABLE)
     shard.await_replay()
     shard.run("cluster", "stop", "n3")
@@ -108,14 +108,14 @@ def test_a_forced_failover_does_not_take_a_lost_history_for_the_archives_end(sha
     shard.sql("INSERT INTO payments VALUES (1, 5)")
     shard.run("backup", "create")
     shard.kill("n1", "n2")
-    histories = list((shard.dir / "repo/log").glob(f"{2:016x}-*/history"))
-    assert histories
-    for history in histories:
-        history.rename(shard.dir / history.parent.name)
+    streams = list((shard.dir / "repo/log").glob(f"{2:016x}-*"))
+    assert streams
+    for stream in streams:
+        stream.rename(shard.dir / stream.name)
     start(shard, "n3")
     assert "--without-repository" in shard.refusal("failover", "--accept-data-loss")
-    for history in histories:
-        (shard.dir / history.parent.name).rename(history)
+    for stream in streams:
+        (shard.dir / stream.name).rename(stream)
     shard.run("failover", "--accept-data-loss")
     for name in ("n1", "n2"):
         shard.run("node", "remove", name)

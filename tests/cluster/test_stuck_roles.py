@@ -1,13 +1,11 @@
 """A shard that has what it needs gets a primary again, and a switchover that fails leaves the old one."""
 
-import contextlib
 import os
 import re
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import harness
-import psycopg
 from harness import Payments, eventually, position
 
 from tests.torture.links import Links
@@ -109,25 +107,21 @@ def test_a_switchover_to_a_node_that_stalls_ends_soon_and_for_good(shard):
     shard.run("switchover", "--to", "n2")
 
 
+def has_unsaved_log(status):
+    return position(status["nodes"][0]["flushed_lsn"]) > position(status["saved_lsn"])
+
+
 def test_a_switchover_waits_for_a_slow_commit(new_shard):
     shard = new_shard().up(standbys=1, settings=["failover_timeout=30s"])
     shard.sql(Payments.TABLE)
-    links = Links()
-    port = int(psycopg.conninfo.conninfo_to_dict(shard.conninfo("n1"))["port"]) + 30
-    restart(shard, "n2", f"peer_routes=n1={links.route('n2', 'n1', ('127.0.0.1', port))}")
+    restart(shard, "n2", faults="stream.before_ack=sleep:3000")
+    shard.sql("INSERT INTO payments VALUES (0, 5)")  # n2 is counted, and has just answered.
     with harness.connect(shard.conninfo("n1")) as connection, ThreadPoolExecutor() as pool:
         connection.execute(PAY)
-        written = position(shard.node("n1")["flushed_lsn"])
-        links.cut([("n2", "n1")])
         commit = pool.submit(connection.commit)
-        eventually("the commit is logged", lambda: position(shard.node("n1")["flushed_lsn"]) > written)
-        switchover = pool.submit(shard.run, "switchover", "--to", "n2")
-        eventually("the drain begins", lambda: "switchover.started" in log_of(shard, "n1"))
-        with contextlib.suppress(TimeoutError):
-            commit.exception(3)  # Longer than the drain.
-        links.heal(deliver_late=True)
+        eventually("the commit is logged", lambda: has_unsaved_log(shard.status()))
+        shard.run("switchover", "--to", "n2")
         commit.result()
-        switchover.result()
         connection.close()
 
 

@@ -75,6 +75,12 @@ TEST_F(Flowing, KeepsASuccessorCloseHoweverSlowAllStandbysAre) {
   expect_held_to(first_, 1);
 }
 
+TEST_F(Flowing, ABarredStandbyIsNoSuccessor) {
+  first_.speed = 20 * kMB;
+  second_.consumer.may_lead = false;
+  expect_held_to(first_, 1);
+}
+
 class FlowingToFour : public Flowing {
  protected:
   FlowingToFour() {

@@ -76,6 +76,12 @@ TEST_F(Judging, DelayAtFullOutputIsOverload) {
       after(6, kProcessor, {.delay = 230ms, .work = {0.4}}).value_or(Symptom{.overloaded = true}).overloaded);
 }
 
+TEST(ProcessorTrial, ASuccessorThatIsAsCrowdedWouldDoNoBetter) {
+  EXPECT_FALSE(has_processor_to_spare(0.12, 0.1));
+  EXPECT_TRUE(has_processor_to_spare(0.12, 0.02));
+  EXPECT_TRUE(has_processor_to_spare(0.9, 6));
+}
+
 class Relieving : public testing::Test {
  protected:
   Relieving() {

@@ -26,12 +26,17 @@ class Client final : public Etcd {
     return call<std::int64_t>(stop, [key, expected, value = Bytes(value)]() -> Result<std::int64_t> {
       const auto found = server->entries.find(key);
       const EtcdEntry present = found != server->entries.end() ? found->second : EtcdEntry();
+      const Error no_space{ErrorCode::kDiskFull, "database space exceeded"};
+      if (server->full) return fail(no_space);
       if (present.revision == expected) {
         const ShardRecord record = *ShardRecord::decode(value);
         server->newest_records[record.name] = record;
         tell("{} claims timeline {}, {} leads {}; sync set {}", record.claimant, record.claimed.number,
              record.primary, record.timeline.number, record.sync_set);
-        return (server->entries[key] = {key, value, ++server->revision}).revision;
+        server->entries[key] = {key, value, ++server->revision};
+        server->full = std::exchange(server->fills_up, false);
+        if (server->full) return fail(no_space);
+        return server->revision;
       }
       if (present.value == value) return present.revision;
       return fail(ErrorCode::kConflict, "{} has changed in etcd", key);

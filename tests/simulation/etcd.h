@@ -13,6 +13,8 @@ struct EtcdServer {
   Machine& machine;
   Process& process;
   Time away_until{};
+  bool full = false;      // It refuses every write.
+  bool fills_up = false;  // It stores the next write, and refuses that too.
   std::map<std::string, EtcdEntry> entries;
   std::int64_t revision = 0;
   std::map<std::string, ShardRecord> newest_records;  // By shard, even if it has lost them since.

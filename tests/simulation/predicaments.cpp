@@ -1,5 +1,7 @@
 #include "simulation/predicaments.h"
 
+#include "shard/sync_set.h"
+
 namespace tideline::simulation {
 
 void Predicaments::play_one() {
@@ -11,7 +13,8 @@ void Predicaments::play_one() {
                                  &P::impersonate_the_last_standby, &P::resync_the_last_standby,
                                  &P::leave_a_standby_behind, &P::lose_etcd, &P::leave_the_sync_set_in_doubt,
                                  &P::lose_etcd_and_hide_a_newcomer, &P::turn_etcd_back_behind_its_witnesses,
-                                 &P::lend_the_last_standbys_address, &P::outrun_replay}))();
+                                 &P::lend_the_last_standbys_address, &P::outrun_replay, &P::fill_etcd,
+                                 &P::strand_the_primary, &P::stall_a_successor}))();
   bring_all_back();
 }
 
@@ -137,6 +140,59 @@ void Predicaments::leave_the_sync_set_in_doubt() {
   primary.kill(dice().between(0s, 3s));
 }
 
+// The primary tries to replace a sync standby, which then returns and has to save the writes.
+void Predicaments::fill_etcd() {
+  const Duration timeout = shard_.settings.failover_timeout;
+  Host& primary = shard_.primary();
+  (dice().one_in(2) ? shard_.etcd.full : shard_.etcd.fills_up) = true;
+  tell("ETCD is full");
+  const ShardRecord before = shard_.record();
+  for (Host* host : standbys()) {
+    if (!before.is_sync(host->config.name) || dice().one_in(3)) continue;
+    faults_.cut(host->machine, primary.machine, dice().between(timeout, 2 * timeout));
+  }
+  pass(4 * timeout);
+  shard_.etcd.full = true;
+  std::vector<Host*> seated = standbys();
+  std::erase_if(seated, [&](const Host* host) { return !shard_.record().is_sync(host->config.name); });
+  if (seated.size() > 1) take_away(*dice().pick(seated));
+  if (!shard_.record().electing()) load_.await_writes("a change that a full etcd refused");
+  shard_.etcd.full = shard_.etcd.fills_up = false;
+}
+
+void Predicaments::strand_the_primary() {
+  constexpr Duration kCut = 25s;
+  if (standbys().size() < 3) return lose_one_node();
+  Host& primary = shard_.primary();
+  faults_.cut_from_etcd(primary, kCut);
+  pass(dice().between(100ms, 3s));
+  const ShardRecord record = shard_.record();
+  for (Host* host : standbys()) {
+    if (record.is_sync(host->config.name)) take_away(*host);
+  }
+  const auto could_partner = [&](const Host* host) {
+    return !record.is_sync(host->config.name) && may_be_sync(record, host->config.name, primary.config.name);
+  };
+  if (std::ranges::none_of(standbys(), could_partner)) return;
+  if (!eventually(kCut - 4s, [&] { return &shard_.primary() != &primary; }))
+    broken("stuck", "a primary without etcd does not give way: {}", shard_.describe());
+  load_.await_writes("the primary alone lost etcd");
+}
+
+void Predicaments::stall_a_successor() {
+  constexpr Duration kStall = 12s;
+  const Timeline before = shard_.record().claimed;
+  Host& successor = *dice().pick(standbys());
+  faults_.set_trap("election.before_claim", [=](Host&) { pass(kStall); });
+  const Time began = true_time();
+  const Result<std::string> outcome = commands_.switchover(successor.config.name);
+  load_.await_writes("a switchover to a node that stalls");
+  if (outcome || true_time() > began + kStall)
+    broken("stuck", "clients waited for a node that stalls: {}", shard_.describe());
+  pass(kStall);
+  if (shard_.record().claimed != before) broken("wrong primary", "a switchover took effect after it failed");
+}
+
 void Predicaments::lose_etcd() {
   const auto snapshot = shard_.etcd.entries;
   if (dice().one_in(2)) must("a switchover", commands_.switchover(""));
@@ -204,6 +260,7 @@ void Predicaments::turn_etcd_back_behind_its_witnesses() {
   }
   pass(100ms);
   shard_.etcd.entries = snapshot;
+  if (dice().one_in(2)) faults_.take_repository_away(kCut + 6s);
   pass(healed - true_time() + dice().between(1s, 6s));
   bring_all_back();
   recover_etcd({});

@@ -33,6 +33,9 @@ class Predicaments {
   void lose_etcd_and_hide_a_newcomer();
   void turn_etcd_back_behind_its_witnesses();
   void leave_the_sync_set_in_doubt();
+  void fill_etcd();
+  void strand_the_primary();
+  void stall_a_successor();
 
   void recover_etcd(const Losses& losses);
   void lead_with_a_newcomer();

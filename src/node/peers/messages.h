@@ -16,6 +16,7 @@ enum class Request : MessageType {
   kBackupProgress = 7,  // A backup's id; gives a repo::BackupProgress as JSON.
   kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
   kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
+  kTryProcessor = 10,   // Gives try_processor().
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.

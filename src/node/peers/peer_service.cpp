@@ -4,6 +4,7 @@
 #include "node/roles/identity.h"
 #include "node/waiting.h"
 #include "node/watches/disk_trial.h"
+#include "node/watches/processor_trial.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -74,6 +75,8 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       TRY(try_disk(folder, in.get<Work>(), kTrialTime));
       return Bytes();
     }
+    case Request::kTryProcessor:
+      return Bytes(bytes_of(try_processor()));
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {

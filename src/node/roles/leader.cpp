@@ -79,6 +79,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   const Seats sync_set = TRY(record_timeline(started));
   standing_.became_primary();
   storage_.enter_timeline();
+  storage_.heard_saved({});  // It has that log by now, or the loss was accepted.
   inherited_needs_ = inherit_needs();
   repairs_.resync_wanted = ResyncCause::kNone;
   TRY(fault_point("promotion.recorded"));
@@ -297,11 +298,13 @@ void Leader::steer(const std::vector<StandbyProgress>& standbys) {
 std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress>& standbys) const {
   using enum Consumer::Kind;
   const std::uint64_t usual_replay = std::min(kUsualReplayBytes, config_.redo_distance / 32);
+  const ShardRecord record = *links_.records.known();
   // A standby's own checkpoints hold its replay back, so they count through that.
   std::vector<Consumer> consumers{
       {kCheckpoints, config_.name, storage_.control().state().redo, config_.redo_distance / 4 * 5}};
   for (const StandbyProgress& standby : standbys)
-    consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound()});
+    consumers.push_back({kReplay, standby.name, standby.replayed, usual_replay, standby.sound(),
+                         !record.is_barred(standby.name)});
   if (const repo::ArchiveStatus archive = archiver_ ? archiver_->status() : repo::ArchiveStatus();
       archive.archived > Lsn()) {
     consumers.push_back({kArchive, "", archive.archived, kArchiveWindowBytes, !archive.failure});

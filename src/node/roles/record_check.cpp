@@ -43,6 +43,8 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
                                  Proof proof, const std::stop_token& stop) {
   TRY(check_against_members(record, probed));
   if (!still_needed(record, probed).empty()) return {};  // The record claims nothing of these logs.
+  // `recover-etcd` has heard everyone, and an operator has given up the rest.
+  if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
   std::unique_lock lock(links.unexplained_mutex);
   ArchivedLog archive = links.unexplained;
   lock.unlock();

@@ -14,6 +14,8 @@ constexpr int kGaveWayNews = 15;
 constexpr int kProbation = 5;
 constexpr int kLongestTrialGap = 30;
 
+constexpr Duration kLongestProcessorTrial = 3s;
+
 bool is_disk(Resource resource) { return resource == Resource::kLogDisk || resource == Resource::kPageDisk; }
 
 }  // namespace
@@ -115,6 +117,9 @@ Result<> HealthWatch::give_way(const Symptom& symptom, const std::stop_token& st
   const NodeReport own = standing_.report();
   if (!own.leading) return {};
   const Member successor = *record.member(TRY(choose_relief(record, symptom, own.behind, others_.reports())));
+  // Waiting for a processor makes every resource seem slow.
+  if (!symptom.hung && own.vitals.delays.of(Resource::kProcessor) > Duration())
+    TRY(try_processor_of(successor, own.vitals.load, stop));
   if (is_disk(symptom.resource)) TRY(try_disk_of(successor, symptom, stop));
   if (TRY(records_.refresh(stop)).paused) return fail(ErrorCode::kDenied, "automatic failover is paused");
   if (!standing_.report().leading) return {};
@@ -132,6 +137,19 @@ Result<> HealthWatch::give_way(const Symptom& symptom, const std::stop_token& st
   report_warning("health.gave_way", "{} {}, because {}", taken ? "handed over to" : "resigned in favour of",
                  successor.name, symptom.describe());
   return {};
+}
+
+Result<> HealthWatch::try_processor_of(const Member& successor, const Load& load,
+                                       const std::stop_token& stop) {
+  if (now() >= next_processor_trial_) {
+    const auto answer =
+        peers_.call(successor, Request::kTryProcessor, {}, now() + kLongestProcessorTrial, stop);
+    if (answer ? has_processor_to_spare(Decoder(*answer).get<double>(), load.cores)
+               : answer.error().code == ErrorCode::kUnsupported)
+      return {};
+    next_processor_trial_ = now() + config_.failover_timeout * 2;
+  }
+  return fail(ErrorCode::kDenied, "the processor of {} would do no better", successor.name);
 }
 
 Result<> HealthWatch::try_disk_of(const Member& successor, const Symptom& symptom,

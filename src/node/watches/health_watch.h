@@ -21,6 +21,8 @@ class HealthWatch {
   void relieve(const std::stop_token& stop);
   // Gives the reason why the role stays, if it does.
   [[nodiscard]] Result<> give_way(const Symptom& symptom, const std::stop_token& stop);
+  [[nodiscard]] Result<> try_processor_of(const Member& successor, const Load& load,
+                                          const std::stop_token& stop);
   [[nodiscard]] Result<> try_disk_of(const Member& successor, const Symptom& symptom,
                                      const std::stop_token& stop);
 
@@ -38,6 +40,7 @@ class HealthWatch {
   std::atomic<bool> inherited_ = false;  // It took over from a limping primary, and has not been well since.
   Instant well_enough_at_;               // The first task's.
   Instant next_trial_;                   // This and the next are the second's.
+  Instant next_processor_trial_;
   Duration trial_gap_{};
   LoadTrial load_trial_{config_};  // The first task's.
   Doorbell verdict_;
