@@ -2,7 +2,8 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
 
 from bench.tools import peak_memory
 
@@ -40,6 +41,26 @@ def primary_facts(trial: Trial) -> dict:
     return next(node for node in status["nodes"] if node["state"] == "primary")
 
 
+def page_file_bytes(node: dict) -> int:
+    """Their length. `data_bytes` is the space that they take, which falls when a table is dropped."""
+    return sum(file.stat().st_size for file in Path(node["data_dir"]).glob("pages/*.pages"))
+
+
+def extend_page_files(trial: Trial, node: dict, backup: Future) -> int:
+    """By how much they grew while the backup ran. They grow in steps, which the load alone may not reach."""
+    while not backup.done() and not trial.shard.require("backup", "list", "--json").json():
+        time.sleep(0.05)
+    before = length = page_file_bytes(node)
+    with contextlib.closing(connect(node["conninfo"])) as connection:
+        connection.execute("CREATE TABLE filler (padding text)")
+        while not backup.done():
+            if (length := page_file_bytes(node)) == before:
+                connection.execute("INSERT INTO filler SELECT repeat('x', 900) FROM generate_series(1, 2000)")
+            else:
+                time.sleep(0.05)
+    return length - before
+
+
 def slow_checkpoint(plan: Plan) -> Verdict:
     """One backup spans a slow checkpoint, and a second starts from the redo pointer that it leaves.
 
@@ -57,7 +78,9 @@ def slow_checkpoint(plan: Plan) -> Verdict:
         before, moves_before, began = primary_facts(trial), value(*moves), time.monotonic()
         rate = max(int(before["data_bytes"] / plan.seconds), MIB)
         spread = ["--checkpoint-spread", f"{plan.seconds:.0f}s", "--max-rate", f"{rate}B/s"]
-        trial.shard.require("backup", "create", *spread)
+        backup = driver.pool.submit(trial.shard.require, "backup", "create", *spread)
+        grown = extend_page_files(trial, before, backup)
+        backup.result()
         seconds, after, transactions = (
             time.monotonic() - began,
             primary_facts(trial),
@@ -65,12 +88,12 @@ def slow_checkpoint(plan: Plan) -> Verdict:
         )
         trial.shard.require("backup", "create")
         expect(trial, position(after["redo_lsn"]) >= position(before["saved_lsn"]), "the checkpoint finishes")
-        expect(trial, after["data_bytes"] > before["data_bytes"], "the page files grow during the backup")
+        expect(trial, grown > 0, "the page files grow during the backup")
         clients.stop()
         figures = {"backup: seconds": seconds, "backup: transactions": transactions}
         figures["backup: transactions a second"] = transactions / seconds
         figures["backup: MiB of log"] = (position(after["saved_lsn"]) - position(before["saved_lsn"])) / MIB
-        figures["backup: MiB of new pages"] = (after["data_bytes"] - before["data_bytes"]) / MIB
+        figures["backup: MiB of new pages"] = grown / MIB
         report(trial, figures)
         trial.await_replay()
         Backups(trial.restorer, clients, plan.seed).restore_what_is_new()
