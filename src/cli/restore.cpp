@@ -124,6 +124,10 @@ Result<> restore(const RestoreFlags& flags) {
   options.reuse = flags.reuse;
   options.accept_data_loss = flags.accept_data_loss;
   if (!flags.into.empty()) TRY(repo::check_restore_folder(flags.into, options));
+  if (flags.dry_run && flags.reuse && !flags.accept_data_loss)
+    note(
+        "A dry run does not open the folder. The restore refuses it if it holds commits that the archive "
+        "lacks.");
   if (!flags.dry_run) {
     TRY(keep_owners(config, flags.into));
     TRY(carry_out(repository, plan, options, flags.into));

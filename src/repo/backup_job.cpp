@@ -167,6 +167,11 @@ Result<BackupPlan> BackupJob::make_plan() {
       .page_count = start.page_count,
       .slice_pages = std::clamp<std::uint64_t>(options_.piece_bytes / kPageBytes, 1, kMaxSlicePages)};
   if (!request_.incremental || newest == nullptr || !newest->restorable_on(start.history)) return plan;
+  // A rollback may have restored that one, and so have blanked pages that are alive in any older backup.
+  const auto is_newer_and_damaged = [&](const BackupInfo& backup) {
+    return backup.damaged && backup.start > newest->start;
+  };
+  if (std::ranges::any_of(backups, is_newer_and_damaged)) return plan;
   auto chain = whole_chain(*patient_, newest->id, stop_);
   if (const Result<> sound = chain ? TRY(KnownDamage::read(*patient_, stop_)).spares(*chain) : Result<>();
       !sound)
@@ -210,7 +215,8 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   }
 
   enter(Phase::kAwaitingArchive);
-  const bool exact = !plan.parent.empty() && TRY(folder_.contents()).begun_exact;
+  const BackupFolder::Contents stored = TRY(folder_.contents());
+  const bool exact = !plan.parent.empty() && stored.begun_exact && !stored.run_by_two_releases;
   Outcome manifest{.plan = plan, .pieces_nonce = Outcome::new_nonce(exact), .bytes_read = counters_.read};
   for (const Piece& piece : pieces) {
     end = std::max(end, piece.mark);
@@ -262,7 +268,8 @@ Result<> BackupJob::renew_lease(const std::stop_token& stop) {
   for (const WallTime::duration offset : offsets) {
     const LeaseName lease{wall_now() + offset + std::chrono::ceil<WallTime::duration>(options_.lease),
                           began_};
-    TRY(repository_->put(folder_.key(lease.to_string()), bytes_of(counters_.stored.load()), stop));
+    TRY(repository_->put(folder_.key(lease.to_string()), Bytes(bytes_of(counters_.stored.load())) + '\0',
+                         stop));
     leases_.push_back(folder_.key(lease.to_string()));
   }
   // Two of each stay, so that a listing which overlaps a renewal sees one.

@@ -137,9 +137,12 @@ std::string BackupFolder::pieces_key(std::uint64_t nonce) const {
 
 Result<BackupFolder::Contents> BackupFolder::contents() const {
   Contents contents;
+  std::optional<std::uint64_t> lease_bytes;
   for (const auto& object : TRY(repository_.list(path_, stop_)).objects) {
     const auto lease = LeaseName::parse(object.name);
     if (lease && (lease->holds() || !contents.lease || !contents.lease->holds())) contents.lease = lease;
+    if (lease && std::exchange(lease_bytes, object.bytes).value_or(object.bytes) != object.bytes)
+      contents.run_by_two_releases = true;
     contents.begun_exact |= object.name == kExact;
     contents.has_plan |= object.name == kPlan;
     contents.has_piece_list |= object.name.starts_with(kPieceListPrefix);

@@ -1,6 +1,7 @@
 // A backup's objects, under backups/<id>/:
 //
-//   lease-<until>-<began>   While it runs; renewed under a new name. Holds the bytes stored so far.
+//   lease-<until>-<began>   While it runs; renewed under a new name. Holds the bytes stored so far, and
+//                           one byte more than a lease of 0.3.0.
 //   exact                   While an incremental runs that will be Outcome::exact().
 //   plan                    Written once, before any page.
 //   pages/<slice>-<mark>-<timeline id>   A piece: the pages of one slice of the address space.
@@ -111,6 +112,7 @@ class BackupFolder {
   struct Contents {
     std::optional<LeaseName> lease;  // The latest.
     bool begun_exact = false;
+    bool run_by_two_releases = false;  // Each run leaves its last leases, whose sizes then differ.
     bool has_plan = false;
     bool has_piece_list = false;
     bool has_outcome = false;

@@ -74,6 +74,13 @@ Result<> ReaderLease::renew(const std::stop_token& stop) {
   return {};
 }
 
+Result<bool> is_being_read(Repository& repository, const std::stop_token& stop) {
+  const Duration lately = 5 * TRY(renewal_in(repository, stop));
+  return std::ranges::any_of(TRY(list_leases(repository, stop)), [&](const Lease& lease) {
+    return std::chrono::abs(lease.until - kLease - wall_now()) < lately;
+  });
+}
+
 Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, const std::stop_token& stop) {
   std::vector<Lease> leases = TRY(list_leases(repository, stop));
   std::vector<Lease> lapsed;

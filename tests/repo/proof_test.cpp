@@ -4,6 +4,8 @@
 #include "repo/expire.h"
 #include "repo/fixture.h"
 #include "repo/manifest.h"
+#include "repo/names.h"
+#include "repo/reader_lease.h"
 #include "repo/verify.h"
 
 namespace tideline::repo {
@@ -130,6 +132,39 @@ TEST(Proof, NothingBuildsOnABackupThatIsKnownToBeDamaged) {
   take(shard, "next", true);
   EXPECT_EQ(shard.listed("next").parent, "");
   EXPECT_THAT(must(expire(*shard.repository, 2, false, {})).removed, IsEmpty());
+}
+
+TEST(Proof, NoIncrementalReachesPastADamagedManifest) {
+  Shard shard;
+  take(shard, "older");
+  take(shard, "damaged");
+  turn_a_bit(shard.root() / "backups/damaged/outcome");
+  take(shard, "next", true);
+  EXPECT_EQ(shard.listed("next").parent, "");
+}
+
+TEST(Proof, AnIncrementalThatAnOlderReleaseCarriedOnIsNotExact) {
+  Shard shard;
+  take(shard, "full");
+  for (const std::string id : {"resumed", "mixed"}) {
+    shard.commit_many(20);
+    {
+      const ArmedFault cut = failing("backup.after_pieces");
+      shard.run_backup({.id = id, .incremental = true});
+    }
+    const std::string lease = "backups/mixed/" + LeaseName{wall_now(), wall_now()}.to_string();
+    if (id == "mixed") must(shard.repository->put(lease, bytes_of(std::uint64_t{0}), {}));
+    EXPECT_EQ(shard.back_up({.id = id}).exact, id == "resumed");
+  }
+}
+
+TEST(Proof, AReaderThatWasKilledHoldsExpiryButNoVerification) {
+  Shard shard;
+  must(shard.repository->put("readers/" + numbered_name<3>({0, 1, micros_of(wall_now() + 10min)}), {}, {}));
+  EXPECT_TRUE(must(held_by_readers(*shard.repository, false, {})));
+  EXPECT_FALSE(must(is_being_read(*shard.repository, {})));
+  const auto lease = must(ReaderLease::take(shard.repository, Lsn(), {}));
+  EXPECT_TRUE(eventually([&] { return must(is_being_read(*shard.repository, {})); }));
 }
 
 TEST(Proof, ExpiryTakesNoLogWhileThePulseIsMissing) {

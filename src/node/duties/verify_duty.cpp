@@ -42,7 +42,7 @@ Result<bool> is_due(Links& links, const std::stop_token& stop) {
     return backup.state == repo::BackupState::kComplete;
   };
   return std::ranges::any_of(TRY(repo::list_backups(*links.repository, stop)), complete) &&
-         !TRY(repo::held_by_readers(*links.repository, false, stop));
+         !TRY(repo::is_being_read(*links.repository, stop));
 }
 
 Result<> verify_now(Links& links, const std::stop_token& stop) {
