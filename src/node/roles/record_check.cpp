@@ -28,6 +28,11 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
       doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "");
 }
 
+// An operator has accepted a loss since that log was written, and may have declared the repository lost.
+bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
+  return record.lossy_timeline > std::max(record.timeline.number, archive.history.newest().number);
+}
+
 }  // namespace
 
 Result<> check_against_members(const ShardRecord& record, Reports probed) {
@@ -57,7 +62,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
                                       : Result<>();
     };
     archive = seen.value_or(ArchivedLog());
-    if (!archive.is_ahead_of(record, probed)) return witness(probed);
+    if (!archive.is_ahead_of(record, probed) || was_given_up(archive, record)) return witness(probed);
     // A primary that still runs may have saved that since the probe.
     const std::vector<NodeReport> later =
         probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
