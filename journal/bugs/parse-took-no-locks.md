@@ -9,7 +9,7 @@ times were stored five hours off, and `16777217.25` as `16777200`. A one-shot `S
 catalog had narrowed that to the statement that waited, and to any that a driver had prepared meanwhile.
 
 **Fix.** Parse and `PREPARE` lock the statement's tables, and describe it again if the catalog has changed by then (`Prepared::lock_as_described`). So does a Parse that finds its text shared.
-Under an old `REPEATABLE READ` snapshot, preparing a write to a table that has changed gives `40001`, since the types would outlive the transaction. Time spent waiting
+Under an old `REPEATABLE READ` snapshot, preparing a write to a table that has changed gives `40001`; for reads, see [the remainder](old-snapshot-prepared-old-types.md). Time spent waiting
 in Parse and Bind counts towards `statement_timeout`, and the statement shows in `pg_stat_activity`.
 
 A standby's replay heeds no lock. There, Bind parses the statement again if the catalog has changed since its Parse and the client was told nothing of it.

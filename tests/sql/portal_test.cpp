@@ -103,6 +103,25 @@ TEST_F(PortalTest, AnOldSnapshotPreparesNoWriteWithOldTypes) {
   EXPECT_EQ(sql.answer(session.parse("kept", "UPDATE t SET n = $1", {})), "40001");
 }
 
+TEST_F(PortalTest, TypesThatWereInferredUnderAnOldSnapshotEndWithIt) {
+  given("CREATE TABLE e (at timestamp); INSERT INTO e VALUES ('2027-01-01 02:00'), ('2027-01-01 12:00')");
+  const std::string count = "SELECT count(*) FROM e WHERE at >= $1";
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  EXPECT_EQ(TestSession(node)("ALTER TABLE e ALTER at TYPE timestamptz; CREATE TABLE u ()"), "CREATE TABLE");
+  ASSERT_TRUE(session.parse("untold", count, {}) && session.parse("told", count, {}) &&
+              session.describe_statement("told"));
+  ASSERT_TRUE(session.parse("unchanged", "SELECT n FROM t WHERE id = $1", {}) &&
+              session.describe_statement("unchanged"));
+  given("PREPARE written AS " + count);
+  EXPECT_EQ(sql.execute("told", {"2027-01-01 00:00-05"}), "2");
+  given("COMMIT");
+  EXPECT_EQ(sql.execute("untold", {"2027-01-01 00:00-05"}), "1");
+  EXPECT_EQ(sql.execute("unchanged", {"1"}), "0");
+  EXPECT_EQ(sql("EXECUTE written ('2027-01-01 00:00-05')"), "1");
+  EXPECT_EQ(sql.execute("told", {"2027-01-01 00:00-05"}), "0A000");
+  EXPECT_EQ(sql.error.routine, "RevalidateCachedQuery");
+}
+
 TEST_F(PortalTest, ParseAndBindHoldTheirLocksAndHeedTimeouts) {
   TestSession other(node);
   other("SET lock_timeout = 1");

@@ -426,6 +426,11 @@ TEST_F(Leadership, IsConfirmedForEachSessionThatBorrowsAPlan) {
   }
 }
 
+TEST_F(Leadership, IsConfirmedBeforeAnAdvisoryLockIsSaidToHaveLasted) {
+  confirmations("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_advisory_lock(1)");
+  EXPECT_EQ(confirmations("SELECT pg_advisory_unlock(1)"), 1);
+}
+
 TEST_F(Leadership, IsConfirmedForWhatParseLearnsOfTheCatalog) {
   confirmations("");
   for (const std::string_view text : {"SELECT * FROM t", "SELECT * FROM t", "SELECT * FROM absent"}) {

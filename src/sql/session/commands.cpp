@@ -103,7 +103,7 @@ void Commands::close_statement(std::string_view name) {
 
 std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks) {
   for (const ParameterTypes given = prepared.parameters;; prepared.parameters = given) {
-    prepared.parameters.literals.emplace();
+    if (!prepared.parameters.literals) prepared.parameters.literals.emplace();
     (void)runtime_.take_snapshot();
     std::unique_ptr<Plan> plan = prepared.plan(runtime_);
     prepared.note_description(*plan);
@@ -118,6 +118,7 @@ void Commands::check_description(Prepared& prepared) {
 
 void Commands::describe(Prepared& prepared, Locks locks) {
   const Node* node = prepared.node;
+  ParameterTypes given = prepared.parameters;
   prepared.parameters.may_grow = true;
   std::unique_ptr<Plan> plan;
   if (prepared.plannable) {
@@ -141,6 +142,23 @@ void Commands::describe(Prepared& prepared, Locks locks) {
   if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
   if (prepared.plannable) prepared.keep_plan(std::move(plan));
   prepared.described = true;
+  if (types != given.types && runtime_.newer_rights() && locks == Locks::kTaken) {
+    given.literals = prepared.parameters.literals;
+    prepared.provisional = std::make_unique<Prepared::Provisional>(std::move(given));
+  }
+}
+
+void Commands::renew(std::shared_ptr<Prepared>& prepared) {
+  (void)runtime_.take_snapshot();
+  if (prepared->was_described_as_for(runtime_)) return;
+  auto fresh = std::make_shared<Prepared>(prepared->script, prepared->node);
+  fresh->parameters = prepared->provisional->given;
+  describe(*fresh);
+  prepared->require_same_result(*fresh);
+  const bool were_told = prepared->provisional->were_told;
+  if (were_told && fresh->parameters.types != prepared->parameters.types) throw ResultChanged();
+  if (fresh->provisional) fresh->provisional->were_told = were_told;
+  prepared = std::move(fresh);
 }
 
 void Commands::describe_again(Portal& portal) {
@@ -302,7 +320,9 @@ void Commands::prepare(const Portal& portal, const PgQuery__PrepareStmt& stateme
 
 // Turns the portal of an EXECUTE into one of the statement that it names.
 void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statement) {
-  std::shared_ptr<Prepared> target = find_statement(statement.name);
+  std::shared_ptr<Prepared>& named = find_statement(statement.name);
+  if (named->provisional) renew(named);
+  std::shared_ptr<Prepared> target = named;
   if (!target->plannable) throw unsupported("EXECUTE of this kind of statement");
   const std::vector<TypeId>& types = target->parameters.types;
   if (types.size() != statement.n_params) {

@@ -18,6 +18,9 @@ class Commands {
   void describe(Prepared& prepared, Locks locks = Locks::kTaken);
   // Throws ResultChanged if the columns are no longer those that it was prepared with.
   void check_description(Prepared& prepared);
+  // Replaces a provisional statement by one that is described under the present snapshot. Throws
+  // ResultChanged if that differs in what the client may know.
+  void renew(std::shared_ptr<Prepared>& prepared);
   // The columns of FETCH and EXECUTE are those of whatever has the name when the portal is bound.
   void describe_again(Portal& portal);
   // Starts a statement that has a plan, and gives nothing; or runs one that has none, and gives its tag.

@@ -332,13 +332,24 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
   });
 }
 
+std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name) {
+  std::shared_ptr<Prepared>& prepared = commands_.find_statement(name);
+  if (prepared->provisional) [[unlikely]] {
+    begin_preparing(*prepared);
+    commands_.renew(prepared);
+    end_preparing();
+  }
+  return prepared;
+}
+
 std::optional<Connection::Untold> Connection::take_untold(std::string_view statement) {
   return untold_ && untold_->statement == statement ? std::exchange(untold_, std::nullopt) : std::nullopt;
 }
 
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
   return guarded([&] {
-    Prepared& prepared = *commands_.find_statement(statement);
+    Prepared& prepared = *use_statement(statement);
+    if (prepared.provisional) prepared.provisional->were_told = true;
     const bool is_new = take_untold(statement).has_value();
     if (prepared.plannable && prepared.columns && !is_new) {
       begin_preparing(prepared);
@@ -402,7 +413,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
                            std::span<const BoundParameter> parameters,
                            std::span<const WireFormat> result_formats) {
   return guarded([&] {
-    std::shared_ptr<Prepared>& prepared = commands_.find_statement(statement);
+    std::shared_ptr<Prepared>& prepared = use_statement(statement);
     const std::optional<Untold> untold = take_untold(statement);
     if (!untold || !prepared->plannable) {
       shared_.bring_home(prepared);
@@ -412,8 +423,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
       try {
         bind_portal(name, statement, prepared, parameters, result_formats);
         if (prepared->was_described_as_for(runtime_)) return;
-      } catch (
-          const ResultChanged&) {  // NOLINT(bugprone-empty-catch): the client has not seen the old result.
+      } catch (const ResultChanged&) {  // NOLINT(bugprone-empty-catch): nobody saw the old one.
       }
       portals_.close(name);
       prepared = prepare(prepared->script->text(), untold->parameter_types, !statement.empty());

@@ -79,6 +79,8 @@ class Connection final : public Session {
   std::shared_ptr<Script> parse_text(std::string_view text);
   std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,
                                     bool named);
+  // The statement of that name, made fit for the present transaction.
+  std::shared_ptr<Prepared>& use_statement(std::string_view name);
   std::optional<Untold> take_untold(std::string_view statement);
   void bind_portal(std::string_view name, std::string_view statement,
                    const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,

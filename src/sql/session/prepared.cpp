@@ -31,6 +31,12 @@ std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>&
   return known;
 }
 
+bool are_same_result(std::span<const OutputColumn> told, std::span<const OutputColumn> planned) {
+  return std::ranges::equal(told, planned, [](const OutputColumn& left, const OutputColumn& right) {
+    return left.name == right.name && left.type == right.type;
+  });
+}
+
 bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
   return !known.owner_before(present) && !present.owner_before(known);
 }
@@ -151,21 +157,21 @@ bool Prepared::lock_as_described(Runtime& runtime) const {
   take_locks(described_locks_, runtime);
   (void)runtime.take_snapshot();
   if (!was_described_as_for(runtime)) return false;
-  // An old snapshot would give the parameters old types, which outlive the transaction.
   require_writable_as_seen(described_locks_, runtime.catalog(), runtime);
   return true;
 }
 
 void Prepared::require_same_result(const Plan& plan) const {
-  const auto is_same_column = [](const OutputColumn& told, const OutputColumn& planned) {
-    return told.name == planned.name && told.type == planned.type;
-  };
   if (!described || (!columns && !plan.statement.returns_rows)) return;
-  if (!columns || !std::ranges::equal(*columns, plan.statement.query->columns, is_same_column))
-    throw ResultChanged();
+  if (!columns || !are_same_result(*columns, plan.statement.query->columns)) throw ResultChanged();
+}
+
+void Prepared::require_same_result(const Prepared& other) const {
+  if (columns && !(other.columns && are_same_result(*columns, *other.columns))) throw ResultChanged();
 }
 
 bool Prepared::share(ByteView key, SharedMemory& memory) {
+  if (provisional) return false;
   for (const std::unique_ptr<Plan>& plan : idle_) {
     if (plan->execution.memory()->held() > kLargestNewlyShared) return false;
     plan->execution.memory()->leave_with(memory.account);

@@ -105,8 +105,9 @@ class Prepared {
   [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
   // Throws ResultChanged unless the plan gives the columns that the client was told of.
   void require_same_result(const Plan& plan) const;
+  void require_same_result(const Prepared& other) const;
 
-  // False, and it stays its session's, if its plan is too large.
+  // False, and it stays its session's, if it is provisional or its plan is too large.
   [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
   [[nodiscard]] ByteView key() const { return key_; }
 
@@ -118,6 +119,13 @@ class Prepared {
   const void* shelf = nullptr;     // Where it is shared.
   ParameterTypes parameters;
   std::optional<std::vector<OutputColumn>> columns;
+  // Set if the types of its parameters were inferred under a snapshot that was already out of date. They are
+  // right only for that transaction, so it is never shared.
+  struct Provisional {
+    ParameterTypes given;
+    bool were_told = false;
+  };
+  std::unique_ptr<Provisional> provisional;
 
  private:
   SharedMemory* shared_ = nullptr;

@@ -32,7 +32,10 @@ Value lock(const Call& call) {
 
 Value unlock(const Call& call) {
   Runtime& runtime = call.environment().session();
-  if (runtime.transaction.unlock_advisory({key_of(call), is_shared(call), true})) return Value::boolean(true);
+  if (runtime.transaction.unlock_advisory({key_of(call), is_shared(call), true})) {
+    runtime.claims_leadership = true;  // It says that the lock was held until now.
+    return Value::boolean(true);
+  }
   runtime.warn("01000",
                fmt::format("you don't own a lock of type {}Lock", is_shared(call) ? "Share" : "Exclusive"));
   return Value::boolean(false);
