@@ -21,6 +21,7 @@ bool conflict(TableLock one, TableLock other) {
   if (one.table != other.table) return false;
   const auto [weaker, stronger] = std::minmax(one.mode, other.mode);
   return stronger == LockMode::kExclusive ||
+         (stronger == LockMode::kBlockRowLocks && weaker != LockMode::kRead) ||
          (stronger == LockMode::kBlockWrites && weaker == LockMode::kWrite);
 }
 

@@ -299,7 +299,9 @@ Result<bool> Transaction::try_lock_table(std::uint64_t table, LockMode mode, Dur
   const Duration usual = timeout;
   const bool shortened = usual == Duration() || usual > patience;
   if (shortened) timeout = patience;
+  state_->waiter.gives_way = true;
   const Result<> locked = lock_table(table, mode, patience);
+  state_->waiter.gives_way = false;
   timeout = usual;
   if (locked) return true;
   const ErrorCode code = locked.error().code;

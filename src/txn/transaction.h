@@ -42,8 +42,9 @@ enum class Insertion : std::uint8_t {
   kHeld,   // Another open transaction has written the key, so its outcome decides.
 };
 
-// PostgreSQL's ACCESS SHARE, ROW EXCLUSIVE, SHARE and ACCESS EXCLUSIVE. The first two are cheap.
-enum class LockMode : std::uint8_t { kRead, kWrite, kBlockWrites, kExclusive };
+// PostgreSQL's ACCESS SHARE, ROW SHARE, ROW EXCLUSIVE, SHARE, EXCLUSIVE and ACCESS EXCLUSIVE. The first three
+// are cheap.
+enum class LockMode : std::uint8_t { kRead, kLockRows, kWrite, kBlockWrites, kBlockRowLocks, kExclusive };
 
 // PostgreSQL's four. An erasure takes the last, and so should an update that changes a unique column.
 enum class RowLock : std::uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
@@ -266,7 +267,7 @@ class Transaction {
   // Held to the end of the transaction. `table` is any number that the caller chooses.
   // A strong request first holds newcomers back for `patience`, by default that of DatabaseOptions.
   [[nodiscard]] Result<> lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
-  // The same, but false once its patience is over, or if the wait would never end.
+  // The same, but false once its patience is over, or in a deadlock, of which it is always the victim.
   [[nodiscard]] Result<bool> try_lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
   // False if it would have to wait, and may not. kTooLarge past kMaxAdvisoryLocks.
   [[nodiscard]] Result<bool> lock_advisory(const AdvisoryLock& lock, bool waits);

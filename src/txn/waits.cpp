@@ -81,6 +81,7 @@ bool Waits::waits_for_itself(const Waiter& waiter, Courtesy courtesy) const {
     open.pop_back();
     for (const Waiter* blocker : blockers(*next, courtesy)) {
       if (blocker == &waiter) return true;
+      if (blocker->wanted && blocker->gives_way) continue;  // It will end any cycle that it is in.
       if (reached.insert(blocker).second) open.push_back(blocker);
     }
   }

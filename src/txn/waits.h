@@ -83,6 +83,8 @@ struct Waiter {
   std::optional<TableLock> wanted;
   std::list<Waiter*>::iterator place;  // In that table's queue.
   bool holds_wanted_table = false;     // In another mode.
+  bool gives_way =
+      false;  // It soon stops waiting for `wanted`, and frees its statement's locks. Set before that.
   std::optional<AdvisoryLock> wanted_advisory;
   CondVar wake;
 

@@ -79,14 +79,18 @@ CASES = {
 }
 
 
+def await_wait(waiter, watcher):
+    waits = f"SELECT cardinality(pg_blocking_pids({waiter.connection.backend_pid})) > 0"
+    eventually("a wait for a lock", lambda: watcher.run(waits).rows == [[b"t"]])
+
+
 def behind(conninfo, first, second):
     """The answer to `second`, which waits until `first` commits, and the tables afterwards."""
     holder, waiter, watcher = Peer(conninfo), Peer(conninfo), Peer(conninfo)
     assert holder.run(TABLES).state == holder.run(f"BEGIN; {first}").state == "00000"
     statement = Statement(second, ordered=False)
     waiter.send(statement)
-    waits = f"SELECT cardinality(pg_blocking_pids({waiter.connection.backend_pid})) > 0"
-    eventually(f"a wait of {second}", lambda: watcher.run(waits).rows == [[b"t"]])
+    await_wait(waiter, watcher)
     holder.run("COMMIT")
     return waiter.receive(statement), watcher.run(CONTENTS).rows
 
@@ -151,3 +155,15 @@ def test_a_view_is_locked_as_a_table_is(lone_node, postgres):
         for change in (view.format(7), "DROP VIEW waited_outer", "ALTER VIEW waited_fees RENAME TO other"):
             assert other.run(change).state == "55P03", change
         reader.run("ROLLBACK")
+
+
+def test_a_writer_of_a_parent_adds_a_child_ahead_of_a_waiting_exclusive_lock(lone_node, postgres):
+    for conninfo in (postgres, lone_node.conninfo()):
+        payer, job, watcher = Peer(conninfo), Peer(conninfo), Peer(conninfo)
+        payer.run(TABLES)
+        payer.run("BEGIN; INSERT INTO waited_invoices VALUES (2)")
+        lock = Statement("BEGIN; LOCK waited_invoices IN EXCLUSIVE MODE; COMMIT")
+        job.send(lock)
+        await_wait(job, watcher)
+        assert payer.run("INSERT INTO waited_lines VALUES (2, 1); COMMIT").state == "00000"
+        assert job.receive(lock).state == "00000"

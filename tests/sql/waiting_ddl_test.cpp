@@ -16,6 +16,8 @@ TEST_F(WaitingDdlTest, LetsPaymentsPassWhileItWaitsForAFurtherLock) {
   for (const auto& [held, change] : std::vector<std::pair<std::string, std::string>>{
            {writer, "ALTER TABLE entries ADD FOREIGN KEY (payee) REFERENCES accounts NOT VALID"},
            {writer, "ALTER TABLE entries DROP CONSTRAINT old_key"},
+           {writer, "BEGIN; LOCK entries, accounts; COMMIT"},
+           {writer, "BEGIN; LOCK accounts IN EXCLUSIVE MODE; COMMIT"},
            {"GRANT SELECT ON entries TO PUBLIC", "CREATE INDEX CONCURRENTLY ON entries (account)"},
            {"SELECT nextval('entries_id_seq')", "ALTER TABLE entries DROP COLUMN note"},
            {"INSERT INTO fees VALUES (1)", "ALTER DOMAIN cents ADD CHECK (VALUE > 0)"}}) {
@@ -87,11 +89,14 @@ TEST_F(WaitingDdlTest, ARoleThatChangesItselfHoldsUpNoOtherRolesChange) {
 }
 
 TEST_F(WaitingDdlTest, AChangeThatDoesNotFitAnOldSnapshotIsAConflict) {
-  given("CREATE DOMAIN code AS int; CREATE TABLE codes (code code); CREATE SEQUENCE s");
+  given(
+      "CREATE DOMAIN code AS int; CREATE TABLE codes (code code); CREATE SEQUENCE s; CREATE VIEW v AS SELECT "
+      "1 AS n");
   for (const auto& [other, own] : std::vector<std::pair<std::string, std::string>>{
            {"CREATE DOMAIN cents AS bigint; CREATE DOMAIN price AS cents",
             "ALTER DOMAIN price ADD CHECK (VALUE > 0)"},
-           {"DROP TABLE codes", "DROP DOMAIN code"}}) {
+           {"DROP TABLE codes", "DROP DOMAIN code"},
+           {"CREATE OR REPLACE VIEW v AS SELECT 2 AS n", "COMMENT ON VIEW v IS 'newer'"}}) {
     migration("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
     given(other);
     EXPECT_EQ(migration(own), "40001") << own;

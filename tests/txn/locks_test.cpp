@@ -18,9 +18,10 @@ bool lost(Client& client, const Result<T>& result) {
 }
 
 TEST_F(LocksTest, TableLocksConflictAsInPostgres) {
-  constexpr std::array<std::string_view, 4> kConflicts = {"...X", "..XX", ".X.X", "XXXX"};
-  for (std::uint8_t held = 0; held < 4; ++held) {
-    for (std::uint8_t wanted = 0; wanted < 4; ++wanted) {
+  constexpr std::array<std::string_view, 6> kConflicts = {".....X", "....XX", "...XXX",
+                                                          "..X.XX", ".XXXXX", "XXXXXX"};
+  for (std::uint8_t held = 0; held < 6; ++held) {
+    for (std::uint8_t wanted = 0; wanted < 6; ++wanted) {
       Client holder(node);
       Client other(node);
       other.txn.set_limits({.lock_timeout = 1ms});
@@ -124,6 +125,28 @@ TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime)
   payer.commit();
   second_audit.commit();
   must(dropping.get());
+}
+
+TEST_F(LocksTest, ARequestThatCanGiveWayIsTheVictim) {
+  Client migration(node);
+  Client payer(node);
+  must(lock(payer, 7, LockMode::kWrite));
+  must(lock(migration, 8, LockMode::kBlockWrites));
+  // It is kept from its own search until the payer has made several.
+  std::atomic<int> searches = 0;
+  migration.txn.on_delay([&] {
+    while (searches < 3) sleep_for(1ms);
+  });
+  payer.txn.on_delay([&] { ++searches; });
+  auto trying = blocked([&] {
+    const bool got = must(migration.txn.try_lock_table(7, LockMode::kBlockWrites, 1h));
+    migration.txn.rollback();
+    return got;
+  });
+  EXPECT_TRUE(lock(payer, 8, LockMode::kWrite));
+  searches = 3;
+  payer.commit();
+  EXPECT_FALSE(trying.get());
 }
 
 TEST_F(LocksTest, ACycleThroughARowAndATableCostsOneVictim) {

@@ -116,6 +116,8 @@ class ShortPatienceTest : public TransactionTest {
 
 TEST_F(ShortPatienceTest, TableLocksOfAllModesExcludeAsTheyShould) {
   constexpr std::array<std::string_view, 4> kConflicts = {"...X", "..XX", ".X.X", "XXXX"};
+  static constexpr std::array kModes{LockMode::kRead, LockMode::kWrite, LockMode::kBlockWrites,
+                                     LockMode::kExclusive};
   std::array<std::array<std::atomic<int>, 4>, 2> held{};
   on_light_tasks(24, [&](std::size_t index) {
     std::minstd_rand random(index + 1);
@@ -125,7 +127,7 @@ TEST_F(ShortPatienceTest, TableLocksOfAllModesExcludeAsTheyShould) {
         must(client.open().lock_table(100 + other, LockMode::kRead));
       const std::size_t which = random() % 2;
       const auto mode = static_cast<std::uint8_t>(random() % 3 == 0 ? random() % 4 : random() % 2);
-      must(client.open().lock_table(7 + 1024 * which, LockMode{mode}));
+      must(client.open().lock_table(7 + 1024 * which, kModes[mode]));
       ++held[which][mode];
       for (std::size_t other = 0; other < 4; ++other)
         EXPECT_TRUE(kConflicts[mode][other] != 'X' || held[which][other] == (other == mode ? 1 : 0));

@@ -10,7 +10,5 @@ inline constexpr std::uint64_t kDefinitionLock = std::uint64_t{1} << 32;
 // Alone, for whatever changes which roles there are, or which of them are superusers that can log in.
 inline constexpr std::uint64_t kRolesLock = std::uint64_t{2} << 32;
 inline constexpr std::uint64_t kLongWorkLock = std::uint64_t{3} << 32;
-// Held weakly by whoever locks rows without being a writer of the table. EXCLUSIVE mode keeps those out.
-inline constexpr std::uint64_t kRowShareLock = std::uint64_t{4} << 32;
 
 }  // namespace tideline::sql

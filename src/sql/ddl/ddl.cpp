@@ -7,6 +7,10 @@
 namespace tideline::sql {
 namespace {
 
+// The parser's numbers for two modes of LOCK.
+constexpr int kAccessShare = 1;
+constexpr int kRowExclusive = 3;
+
 void create_extension(SchemaChange& /*change*/, const PgQuery__CreateExtensionStmt& statement) {
   // Dumps ask for it, to get gen_random_bytes(), which is built in.
   if (std::string_view(statement.extname) != "pgcrypto")
@@ -26,6 +30,21 @@ std::string run(Runtime& runtime, std::string tag, void (*action)(SchemaChange&,
     action(change, *statement);
   });
   return tag;
+}
+
+void lock_named(SchemaChange& change, const PgQuery__RangeVar& name, int mode) {
+  Runtime& runtime = change.runtime;
+  for (Oid locked = 0;; change.lock_in_mode(locked, mode)) {
+    const Catalog& catalog = *runtime.latest_catalog();
+    const RelationName* found = runtime.resolve(catalog, name.schemaname, name.relname);
+    if (found != nullptr && found->kind == RelationKind::kView) throw unsupported("LOCK of a view");
+    const Table& table = find_table(runtime, catalog, name);
+    runtime.require(catalog, table,
+                    privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
+                        (mode == kAccessShare ? privilege::kSelect : 0) |
+                        (mode <= kRowExclusive ? privilege::kInsert : 0));
+    if (std::exchange(locked, table.oid) == table.oid) return;
+  }
 }
 
 std::string object_name(PgQuery__ObjectType type) {
@@ -114,24 +133,10 @@ std::string run_concurrent_ddl(Runtime& runtime, const Node& node, const Transac
 
 void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
   refuse_other_fields(statement.base, {"relations", "mode"});
-  constexpr int kRowExclusive = 3;
-  const bool reading = statement.mode == 1;  // ACCESS SHARE
-  if (!reading && runtime.in_recovery()) runtime.require_writable("LOCK TABLE");
-  for (const Node* name : NODES(statement, relations)) {
-    for (Oid locked = 0;;) {
-      const Catalog& catalog = *runtime.latest_catalog();
-      const RelationName* found =
-          runtime.resolve(catalog, name->range_var->schemaname, name->range_var->relname);
-      if (found != nullptr && found->kind == RelationKind::kView) throw unsupported("LOCK of a view");
-      const Table& table = find_table(runtime, catalog, *name->range_var);
-      runtime.require(catalog, table,
-                      privilege::kUpdate | privilege::kDelete | privilege::kTruncate |
-                          (reading ? privilege::kSelect : 0) |
-                          (statement.mode <= kRowExclusive ? privilege::kInsert : 0));
-      if (std::exchange(locked, table.oid) == table.oid) break;
-      SchemaChange(runtime).lock_in_mode(locked, statement.mode);
-    }
-  }
+  if (statement.mode != kAccessShare && runtime.in_recovery()) runtime.require_writable("LOCK TABLE");
+  SchemaChange::run_giving_way(runtime, [&](SchemaChange& change) {
+    for (const Node* name : NODES(statement, relations)) lock_named(change, *name->range_var, statement.mode);
+  });
 }
 
 void check_vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement) {

@@ -12,7 +12,7 @@
 namespace tideline::sql {
 namespace {
 
-// Not an error: the attempt ends, and SchemaChange::run() makes another once this lock is free.
+// Not an error: the attempt ends, and run_giving_way() makes another once this lock is free.
 struct LockIsBusy : std::exception {
   LockIsBusy(std::uint64_t its_number, txn::LockMode its_mode) : number(its_number), mode(its_mode) {}
 
@@ -27,43 +27,62 @@ Duration next_patience(Duration patience, int failures) {
   return failures < kUsualTries ? Duration() : txn::kMostPatience;
 }
 
+SqlError definition_conflict() {
+  return {sqlstate::kSerializationFailure,
+          "could not serialize access due to a concurrent change of a definition"};
+}
+
+void undo_since(const txn::Savepoint& start, Runtime& runtime) {
+  must(runtime.transaction.rollback_to(start));
+  runtime.catalog_changed();
+}
+
 bool bars_statements(std::uint64_t number, txn::LockMode mode) {
   return mode >= txn::LockMode::kBlockWrites && number < kDefinitionLock;
 }
 
 }  // namespace
 
-void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {
+void SchemaChange::run_giving_way(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {
+  // Payments that take two tables in both orders could defeat it for ever, and each try holds them up.
+  constexpr int kMostFailures = 20;
   txn::Transaction& transaction = runtime.transaction;
   const txn::Savepoint start = transaction.savepoint();
-  const auto undo = [&] {
-    must(transaction.rollback_to(start));
-    runtime.catalog_changed();
-  };
   bool holds_up_others = false;
-  int failures = 0;
-  for (Duration patience{};;) {
-    const std::uint64_t seen_version = runtime.take_snapshot().catalog_version();
+  Duration patience{};
+  for (int failures = 1;; ++failures) {
     SchemaChange change(runtime);
-    change.holds_up_others_ = std::exchange(holds_up_others, false);
+    change.holds_up_others_ = holds_up_others;
     change.patience_ = patience;
-    const std::uint64_t first_version = change.catalog().version;
-    const StoredRole first_user = change.user();
     try {
+      return action(change);
+    } catch (const LockIsBusy& busy) {
+      undo_since(start, runtime);
+      if (failures == kMostFailures)
+        throw SqlError(sqlstate::kLockNotAvailable, "could not obtain all of the statement's locks at once");
+      must(transaction.lock_table(busy.number, busy.mode, change.patience_));
+      // It would be hard to get again on a busy table. The others would only be taken out of order.
+      holds_up_others = bars_statements(busy.number, busy.mode);
+      if (!holds_up_others) undo_since(start, runtime);
+      patience = next_patience(change.patience_, failures);
+    }
+  }
+}
+
+void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)>& action) {
+  const txn::Savepoint start = runtime.transaction.savepoint();
+  for (bool kept_rights = false;; undo_since(start, runtime)) {
+    run_giving_way(runtime, [&](SchemaChange& change) {
+      const std::uint64_t seen_version = runtime.take_snapshot().catalog_version();
+      const std::uint64_t first_version = change.catalog().version;
+      const StoredRole first_user = change.user();
       action(change);
       // A definition that cannot be loaded must fail now, and not for every later session.
       const std::uint64_t last_version = change.catalog().version;
       if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
-      if (last_version == first_version || change.keeps_rights_of(first_user)) return;
-      undo();
-    } catch (const LockIsBusy& busy) {
-      undo();
-      must(transaction.lock_table(busy.number, busy.mode, change.patience_));
-      // It would be hard to get again on a busy table. The others would only be taken out of order.
-      holds_up_others = bars_statements(busy.number, busy.mode);
-      if (!holds_up_others) undo();
-      patience = next_patience(change.patience_, ++failures);
-    }
+      kept_rights = last_version == first_version || change.keeps_rights_of(first_user);
+    });
+    if (kept_rights) return;
   }
 }
 
@@ -80,10 +99,7 @@ bool SchemaChange::keeps_rights_of(const StoredRole& before) {
 // snapshot.
 void SchemaChange::require_whole_snapshot() {
   (void)runtime.take_snapshot();
-  if (!is_whole(runtime.catalog())) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to a concurrent change of a definition");
-  }
+  if (!is_whole(runtime.catalog())) throw definition_conflict();
 }
 
 void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
@@ -217,26 +233,24 @@ bool SchemaChange::may_create_in(Oid schema, const std::string& name, bool if_no
 
 void SchemaChange::lock_gently() { patience_ = std::max<Duration>(patience_, 2ms); }
 
-// A table has four modes. The conflicts of the other four need two more locks.
+// A table has six modes. The conflicts of the other two need a second lock.
 void SchemaChange::lock_in_mode(Oid table, int mode) {
   using enum txn::LockMode;
   struct Locks {
     txn::LockMode table;
     std::optional<txn::LockMode> long_work;
-    std::optional<txn::LockMode> row_share;
   };
-  constexpr std::array<Locks, 8> kModes{{{kRead},                                 // ACCESS SHARE
-                                         {kRead, {}, kRead},                      // ROW SHARE
-                                         {kWrite},                                // ROW EXCLUSIVE
-                                         {kRead, kExclusive},                     // SHARE UPDATE EXCLUSIVE
-                                         {kBlockWrites, kRead},                   // SHARE
-                                         {kBlockWrites, kExclusive},              // SHARE ROW EXCLUSIVE
-                                         {kBlockWrites, kExclusive, kExclusive},  // EXCLUSIVE
-                                         {kExclusive}}};                          // ACCESS EXCLUSIVE
+  constexpr std::array<Locks, 8> kModes{{{kRead},                       // ACCESS SHARE
+                                         {kLockRows},                   // ROW SHARE
+                                         {kWrite},                      // ROW EXCLUSIVE
+                                         {kRead, kExclusive},           // SHARE UPDATE EXCLUSIVE
+                                         {kBlockWrites, kRead},         // SHARE
+                                         {kBlockWrites, kExclusive},    // SHARE ROW EXCLUSIVE
+                                         {kBlockRowLocks, kExclusive},  // EXCLUSIVE
+                                         {kExclusive}}};                // ACCESS EXCLUSIVE
   const Locks& locks = kModes.at(mode - 1);
-  if (locks.long_work) must(runtime.transaction.lock_table(kLongWorkLock | table, *locks.long_work));
-  if (locks.row_share) must(runtime.transaction.lock_table(kRowShareLock | table, *locks.row_share));
-  must(runtime.transaction.lock_table(table, locks.table));
+  if (locks.long_work) acquire(kLongWorkLock | table, *locks.long_work);
+  acquire(table, locks.table);
 }
 
 void SchemaChange::lock_for_long(Oid relation) {
@@ -251,8 +265,13 @@ void SchemaChange::lock(Oid relation, txn::LockMode mode) {
   const Table* table = catalog().find_table(relation);
   // Later, the change may be this statement's own.
   const bool first = locked_.insert(relation).second;
-  if (table != nullptr && first && runtime.mode.repeatable())
-    runtime.require_unchanged(runtime.catalog(), *table);
+  if (!first || !runtime.mode.repeatable()) return;
+  if (table != nullptr) runtime.require_unchanged(runtime.catalog(), *table);
+  // Saving a view would bring its newer query into the snapshot.
+  const View* view = find_view(catalog(), relation);
+  const View* seen = find_view(runtime.catalog(), relation);
+  if (view != nullptr && (seen == nullptr || encode_record(*seen) != encode_record(*view)))
+    throw definition_conflict();
 }
 
 std::optional<RelationName> SchemaChange::lock(const QualifiedName& name, txn::LockMode mode) {

@@ -31,7 +31,9 @@ class SchemaChange {
   explicit SchemaChange(Runtime& session) : runtime(session), writer_(session.transaction) {}
 
   // Runs a statement. It is undone and made again if it would hold others up while it waits for a further
-  // lock, or if its role has lost a right meanwhile (S12).
+  // lock.
+  static void run_giving_way(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
+  // The same under a snapshot, for DDL. It is also made again if its role has lost a right meanwhile (S12).
   static void run(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
 
   // One round of a loop that changes many objects. The catalogs that were first seen in it end with it.
@@ -65,7 +67,7 @@ class SchemaChange {
   // What a column or a domain is being given.
   [[nodiscard]] NamedType use_type(const PgQuery__TypeName& name);
 
-  // Takes one lock: see catalog/lock_numbers.h. After a strong one, only within run().
+  // Takes one lock: see catalog/lock_numbers.h. After a strong one, only within run_giving_way().
   void acquire(std::uint64_t number, txn::LockMode mode);
   // Locks the relation, or an index's table, against other DDL and as `mode` says. Nothing if it does
   // not exist once the locks are held.

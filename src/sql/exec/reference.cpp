@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/catalog/lock_numbers.h"
 #include "sql/exec/scan.h"
 #include "sql/types/text.h"
 
@@ -138,9 +137,8 @@ bool Reference::child_matches(const txn::Row& row) {
 
 void Reference::lock_other_table(KeyEvent::Kind kind, KeyAction action) {
   const bool writes = action != KeyAction::kNone && action != KeyAction::kRestrict;
-  const Oid other = kind == KeyEvent::kChildWritten ? parent_.oid : child_.oid;
-  if (!writes) must(transaction_.lock_table(kRowShareLock | other, txn::LockMode::kRead));
-  must(transaction_.lock_table(other, writes ? txn::LockMode::kWrite : txn::LockMode::kRead));
+  must(transaction_.lock_table(kind == KeyEvent::kChildWritten ? parent_.oid : child_.oid,
+                               writes ? txn::LockMode::kWrite : txn::LockMode::kLockRows));
 }
 
 void Reference::handle(const KeyEvent& event, KeyAction action, const txn::Snapshot& snapshot) {
