@@ -1,6 +1,7 @@
 """Takes, restores and expires backups while the faults go on."""
 
 import json
+import math
 import random
 import shutil
 import time
@@ -32,6 +33,7 @@ class Archivist:
         self.draw_cache = random.Random(f"{self.record.seed}/caches")
         self.repo = self.shard.status()["repo"]
         self.complete: list[dict] = []
+        self.calm_since = math.inf  # When the last fault's effects ended, if no other has begun.
         self.ledger_made = 0  # A position. A scheduled backup may end before it, and hold no ledger.
 
     def work(self, stop: Event) -> None:
@@ -49,7 +51,7 @@ class Archivist:
         flags += self.draw.choice([[], ["--max-rate", self.slow_rate], ["--checkpoint-spread", "2s"]])
         if self.draw.random() < 0.5 and (standbys := self.shard.standbys()):
             flags += ["--from", self.draw.choice(standbys)]
-        began = time.time()
+        timeline, began = self.shard.status()["timeline"], time.time()
         done = self.shard.run("backup", "create", "--json", *flags, check=False)
         if done.returncode == 0:
             # If the repository has just gone away, the command knows nothing but the id.
@@ -58,6 +60,8 @@ class Archivist:
         else:
             print("backup failed:", done.stderr.strip()[-300:], flush=True)
             self.record.counts["backups that failed"] += 1
+            if self.shard.status()["timeline"] == timeline and self.calm_since < began:
+                self.record.complain("backup failed", done.stderr)
 
     def review(self) -> dict[str, dict]:
         """Gives the backups listed as complete. One that no command vouched for must restore all the same."""

@@ -1,5 +1,6 @@
 """One audit: clients, backups and faults side by side, then a last look at every node."""
 
+import math
 import random
 import secrets
 import time
@@ -133,10 +134,12 @@ class Audit:
             name = pending.pop() if pending else draw.choice(names)
             print(time.strftime("%T"), name, flush=True)
             self.steps.begin(name)
+            self.archivist.calm_since = math.inf
             hand.inflict(name)
             self.record.counts["faults"] += 1
             self.survey()
             self.await_payments()
+            self.archivist.calm_since = time.time()
             hand.linger(1.5)
 
     def conclude(self) -> None:

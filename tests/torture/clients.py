@@ -149,14 +149,11 @@ class Writer:
         try:
             with self.watchdog.limit(connection, seconds):
                 connection.execute("BEGIN")
-                counted = 0
                 if self.rng.random() < 0.5:
                     connection.execute(ledger.stray_insert(entry, self.client))
-                else:
-                    counted = connection.execute(ledger.TOUCH_ENTRY, [entry]).rowcount
-                connection.execute("ROLLBACK")
-                if counted:
+                elif connection.execute(ledger.TOUCH_ENTRY, [entry]).rowcount:
                     self.recorder.add("duplicate", id=entry)
+                connection.execute("ROLLBACK")
         except psycopg.Error as error:
             if error.sqlstate == UNIQUE_VIOLATION:
                 self.recorder.add("duplicate", id=entry)
