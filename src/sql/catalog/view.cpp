@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/types/array.h"
+
 namespace tideline::sql {
 
 std::set<Oid> View::needs() const {
@@ -37,16 +39,22 @@ const Object* find_object_with_oid(const Catalog& catalog, Oid oid) {
 
 std::set<Oid> types_used_by(const View& view) {
   std::set<Oid> types;
+  // A regtype may hold any number.
   const auto add = [&](TypeId type) {
-    const auto oid = static_cast<Oid>(is_array(type) ? info_of(type).element : type);
-    if (oid >= kFirstUserOid) types.insert(oid);
+    if (is_user_type(type)) types.insert(static_cast<Oid>(is_enum(type) ? type : info_of(type).element));
+  };
+  const auto add_named = [&](Value regtype) {
+    if (!regtype.is_null()) add(TypeId{static_cast<Oid>(regtype.as_integer())});
   };
   for (const ViewColumn& column : view.columns) add(column.type.id);
   for (const Mention& mention : view.mentions) {
-    if (mention.kind == Mention::Kind::kLiteral && TypeId{mention.oid} == TypeId::kRegtype)
-      add(TypeId{static_cast<Oid>(mention.value.get().as_integer())});
     if (mention.kind == Mention::Kind::kType) types.insert(mention.oid);
-    if (mention.kind == Mention::Kind::kLiteral) add(TypeId{mention.oid});
+    if (mention.kind != Mention::Kind::kLiteral) continue;
+    const TypeId type{mention.oid};
+    add(type);
+    if (type == TypeId::kRegtype) add_named(mention.value.get());
+    if (info_of(type).element == TypeId::kRegtype)
+      std::ranges::for_each(array_elements(mention.value.get()), add_named);
   }
   return types;
 }

@@ -181,6 +181,8 @@ void ViewNotes::spell_out(int location, const Star& star) {
 void ViewNotes::fix_value(int location, const Literal& literal) {
   const auto may_change = [](TypeId type) { return names_an_object(type) || depends_on_settings(type); };
   if (std::ranges::none_of(std::views::keys(literal.values), may_change)) return;
+  // A number means the same for ever, and need not be any type's.
+  if (literal.values.contains(TypeId::kRegtype) && std::ranges::all_of(literal.written, is_digit)) return;
   Edit& edit = replace(location, 1);
   if (literal.values.size() == 1) {
     const auto& [type, value] = *literal.values.begin();

@@ -86,3 +86,7 @@ ALTER SCHEMA vbooks RENAME TO vledger; ALTER TYPE vstate RENAME TO vold; CREATE 
 SELECT * FROM v_named ORDER BY 1
 DROP DOMAIN vcode
 DROP VIEW v_named; DROP SCHEMA vledger CASCADE; DROP TYPE vstate, vold, vcode
+CREATE TYPE vlisted AS ENUM ('open')
+CREATE VIEW v_numbered AS SELECT '-'::regtype::oid AS none, '0'::regtype::oid AS zero, '869'::regtype::oid AS other, '99999999'::regtype::oid AS absent, '{-,869,NULL,vlisted}'::regtype[] IS NULL AS listed, '-'::regnamespace::oid AS nowhere
+SELECT * FROM v_numbered
+DROP VIEW v_numbered; DROP TYPE vlisted
