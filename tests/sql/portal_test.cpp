@@ -151,6 +151,24 @@ TEST_F(PortalTest, AChangedResultIsAnErrorThatDriversKnow) {
   }
 }
 
+TEST_F(PortalTest, DescribingAStatementIsNoQuery) {
+  ASSERT_TRUE(session.parse("q", "SELECT n FROM t WHERE id = 1", {}));
+  given("CREATE TABLE unrelated (); COMMIT; BEGIN");
+  ASSERT_TRUE(session.describe_statement("q"));
+  EXPECT_EQ(sql("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"), "SET");
+  ASSERT_TRUE(session.describe_statement("q"));
+  EXPECT_EQ(TestSession(node)("UPDATE t SET n = 5"), "UPDATE 3");
+  EXPECT_EQ(sql.execute("q"), "5");
+}
+
+TEST_F(PortalTest, AStatementWaitsForNoTableThatItOnlyUsedToName) {
+  given("SET lock_timeout = 1; PREPARE pay AS INSERT INTO t VALUES (9, 9)");
+  TestSession job(node);
+  job("ALTER TABLE t RENAME TO archived; CREATE TABLE t (id int, n int)");
+  EXPECT_EQ(job("BEGIN; LOCK archived"), "LOCK TABLE");
+  EXPECT_EQ(sql("EXECUTE pay"), "INSERT 0 1");
+}
+
 TEST_F(PortalTest, AQueryHasItsSnapshotFromBindAndAWriteFromExecute) {
   given("BEGIN");
   open("query", "SELECT id, n FROM t");

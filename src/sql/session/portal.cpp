@@ -23,6 +23,8 @@ void Portal::find_plan() {
 }
 
 void Portal::lock_and_take_snapshot() {
+  // An older plan may lock what the statement no longer names.
+  if (plan_ && plan_->catalog_version != must(runtime_.transaction.catalog_version())) plan_.reset();
   // The snapshot follows the locks, so it sees whatever a DDL statement that held them did.
   for (bool fresh = false;; plan_ = prepared->plan(runtime_, parameters.data()), fresh = true) {
     if (plan_) {
