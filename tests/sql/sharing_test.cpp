@@ -44,6 +44,13 @@ TEST_F(SharingTest, LongCallsOnLargeValuesRunAside) {
     EXPECT_EQ(shared(fmt::format("SELECT length({}) > 0", call)), "t") << call;
 }
 
+TEST_F(SharingTest, ALongPaddingRunsAsideThoughItsArgumentsAreSmall) {
+  std::string text = "SELECT n FROM generate_series(16000000, 16000000) n WHERE true";
+  for (const char fill : std::string_view("abcdefgh"))
+    text += fmt::format(" AND rpad('', n, '{}') IS NOT NULL", fill);
+  EXPECT_EQ(shared(text), "16000000");
+}
+
 TEST_F(SharingTest, ARegularExpressionCanBeStopped) {
   std::minstd_rand random(1);
   std::string text;

@@ -3,6 +3,7 @@
 #include <array>
 #include <memory_resource>
 
+#include "runtime/task.h"
 #include "sql/expr/function.h"
 #include "sql/types/text.h"
 
@@ -116,6 +117,8 @@ Value trim(const Call& call) {
 
 template <bool Left>
 Value pad(const Call& call) {
+  constexpr std::int64_t kLongPadding = 256'000;
+  if (call.integer(1) >= kLongPadding) step_aside();  // Its arguments may all be small.
   const std::string_view text = prefix_of(call, call.text(0), call.integer(1));
   const std::string_view fill = call.args.size() == 3 ? call.text(2) : " ";
   const std::int64_t fill_length = length_of(call, fill);
