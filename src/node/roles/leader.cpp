@@ -316,12 +316,10 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
 // failover, clean-up waits for the standbys that have yet to report.
 Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
   const Instant time = now();
-  const Lsn saved = storage_.log().saved().get();
-  saved_trail_.note(time, saved);
+  saved_trail_.note(time, storage_.log().saved().get());
   for (const StandbyProgress& standby : standbys) {
     if (standby.connected)
-      snapshot_reports_[standby.name] = {
-          held_back_to(standby, saved, saved_trail_.since(time - kLongestUsualLag)), time};
+      snapshot_reports_[standby.name] = {held_back_to(standby, saved_trail_, time), time};
   }
   if (time < elected_at_ + std::max(config_.failover_timeout * kTimeoutsToReconnect, kReconnectGrace)) {
     const ShardRecord record = *links_.records.known();

@@ -50,13 +50,16 @@ inline constexpr Duration kLongestUsualLag = 10s;
 
 // How far back a standby holds clean-up. Without a query it reports where it has replayed to, for one that
 // may be about to begin. That is honoured only so far, or every node's pages would grow as fast as it falls
-// behind. `saved_before` is from kLongestUsualLag ago.
-[[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, Lsn saved, Lsn saved_before) {
+// behind: for kLongestUsualLag while it is sound, and otherwise for a second.
+[[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, const PositionTrail& saved,
+                                      Instant at) {
   constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
   if (rebuilding(standby)) return Lsn::max();
   if (standby.serving && standby.oldest_snapshot < standby.replayed) return standby.oldest_snapshot;
-  const Lsn usual(saved.bytes_since(Lsn(kUsualLagBytes)));
-  return std::max(standby.oldest_snapshot, standby.serving ? std::min(usual, saved_before) : usual);
+  if (standby.sound() && standby.replayed >= saved.since(at - kLongestUsualLag))
+    return standby.oldest_snapshot;
+  const Lsn usual(saved.since(at).bytes_since(Lsn(kUsualLagBytes)));
+  return std::max(standby.oldest_snapshot, std::min(usual, saved.since(at - 1s)));
 }
 
 [[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {
