@@ -10,7 +10,9 @@ for pages, patches, the control files, the two files of notes and segment header
 
 **Rejected.** Taking every EIO for damage: a disk that is away for a moment would leave a lone node `unusable` for good.
 
-**Not covered.** The seals, the journal of notes, and files of one block. The node then names the error and does not serve; deleting that file cures it.
+A block of seals that fails twice is erased, and a file of the journal is made again from its twin.
+
+**Not covered.** A patch file, or a file of notes, that is just one block long: nothing shows that the disk is there. The node names the error, and does not serve.
 
 **Cost.** None while reads succeed.
 

@@ -45,6 +45,15 @@ Result<> write_within(const File& file, std::uint64_t offset, ByteView bytes) {
   return offset < size ? file.write_at(offset, bytes.substr(0, size - offset)) : Result<>();
 }
 
+// For part of one block of seals, whose loss only makes notes inexact. A bad sector must be written whole, or
+// storing a part would read it again.
+Result<> read_or_erase(const File& file, std::uint64_t offset, ByteSpan into) {
+  if (file.read_at(offset, into) || file.read_at(offset, into)) return {};
+  TRY(write_within(file, offset / kDirectAlignment * kDirectAlignment, Bytes(kDirectAlignment, '\0')));
+  TRY(file.read_at(offset, into));
+  return {};
+}
+
 Result<> extend_to(const File& file, std::uint64_t wanted) {
   const std::uint64_t size = TRY(file.size());
   return size < wanted ? file.allocate(size, wanted - size) : Result<>();
@@ -99,7 +108,7 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
   const auto twins = std::make_unique<std::array<Lsn, kChunkNotes>>();
   TRY(read_past_bad_blocks(positions_, index * sizeof(chunk->positions), room_of(chunk->positions), 0));
   TRY(read_past_bad_blocks(twins_, index * sizeof(*twins), room_of(*twins), 0));
-  TRY(seals_.read_at(index * sizeof(seals), room_of(seals)));
+  TRY(read_or_erase(seals_, index * sizeof(seals), room_of(seals)));
   for (std::size_t i = 0; i < seals.size(); ++i) {
     const auto sector = std::span(chunk->positions).subspan(i * kSectorNotes, kSectorNotes);
     const auto twin = std::span(*twins).subspan(i * kSectorNotes, kSectorNotes);

@@ -28,7 +28,8 @@ struct Copy {
 Result<Copy> read_copy(const File& file) {
   static const std::size_t overhead = kFormat.seal({}).size();
   TRY(sync_and_forget(file));  // A process that crashed may have left it unsynced.
-  Copy copy{.bytes = TRY(read_file(file.path()))};
+  Copy copy{.bytes = Bytes(TRY(file.size()), '\0')};
+  copy.bytes.resize(TRY(file.read_at(0, copy.bytes)));
   std::uint64_t end = 0;
   while (end < copy.bytes.size()) {
     const Result<ByteView> batch = kFormat.open(ByteView(copy.bytes).substr(end));
@@ -48,7 +49,14 @@ Result<Copy> read_copy(const File& file) {
 
 // Brings the copy that is behind up to the other, which it gives.
 Result<Copy> read_generation(const std::array<File, 2>& files) {
-  std::array copies{TRY(read_copy(files[0])), TRY(read_copy(files[1]))};
+  std::array read{read_copy(files[0]), read_copy(files[1])};
+  for (const std::size_t one : {0, 1}) {
+    if (read[one] || read[one].error().code != ErrorCode::kIo || !read[1 - one]) continue;
+    // Its twin can be read, so the disk is there, and this one has a bad sector if it fails again.
+    if (!read_copy(files[one])) TRY(files[one].truncate(0));
+    read[one] = read_copy(files[one]);
+  }
+  std::array copies{TRY(std::move(read[0])), TRY(std::move(read[1]))};
   const std::size_t best = copies[1].progress() > copies[0].progress() ? 1 : 0;
   if (copies[0].progress() != copies[1].progress()) {
     // The first sector goes first, or a crash might leave just the start of an earlier generation.

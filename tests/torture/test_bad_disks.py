@@ -17,9 +17,11 @@ TOTAL = "SELECT sum(amount) FROM payments"
 def disk(shard):
     """That of n3, which is down, and has written all pages of a table."""
     shard.sql(Payments.TABLE)
-    shard.sql(ROWS)
-    shard.await_replay()
-    write_pages(shard)
+    # The notes of a few pages go into the journal.
+    for statement in (ROWS, "UPDATE payments SET id = -id WHERE id IN (1, 200000)"):
+        shard.sql(statement)
+        shard.await_replay()
+        write_pages(shard)
     shard.run("cluster", "stop", "n3")
     disk = Disk(shard.dir / "n3", str(shard.dir / "repo"), SHIM)
     yield disk
@@ -44,8 +46,11 @@ def test_an_unreadable_page_that_compare_meets_is_fetched(shard, disk):
     eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0)
 
 
-@pytest.mark.parametrize("name", ["control", "control.twin", "positions.1"])
-def test_an_unreadable_sector_of_a_file_that_is_kept_twice(shard, disk, name):
+@pytest.mark.parametrize(
+    "name", ["control", "control.twin", "positions.1", "position-seals.1", "position-changes.even"]
+)
+def test_an_unreadable_sector_that_other_files_make_up_for(shard, disk, name):
+    assert (disk.data / name).stat().st_size > 0
     disk.spoil(disk.data / name, 0)
     start(shard, disk)
     assert shard.sql(TOTAL, node="n3") == [(200000,)]
