@@ -124,7 +124,8 @@ def test_a_reload_keeps_the_certificate_that_peers_accept(machines, folder):
     machines.processes["n1", "serve"].send_signal(signal.SIGHUP)
     eventually("a refusal", lambda: "would refuse this" in (folder / "ledger-n1-serve.log").read_text())
     machines.sql(Payments.TABLE)
-    assert 'setting="authority in the running etcd"' in machines.get("n1", "/metrics")
+    label = 'setting="authority in the running etcd"'
+    eventually("n1 has looked at its etcd", lambda: label in machines.get("n1", "/metrics"))
 
 
 def test_every_panel_of_the_dashboard_has_data(shard, watch):
