@@ -13,5 +13,6 @@ answers it. A primary that has still moved raises the conflict against its prede
 
 **Cost.** A shard whose nodes all move at once needs one `backup claim`. So does a shard of one node that moves. One small file for each node, and one byte in a pulse and in a reply.
 
-**Still open.** A copy of whole disks that keeps `/etc/machine-id` has nothing by which a process could tell, and neither has a copy of memory. A copy to which a new, empty node is
-added passes too. Addresses of network cards were rejected as a sign, since containers get new ones at each start. Stopping the archive of such a shard was rejected too: a false alarm would then stop payments.
+**Still open.** A copy of whole disks that keeps `/etc/machine-id` has nothing by which a process could tell, and neither has a copy of memory. Nor has a copy of folders in which only 0.3.0 has run. Addresses of network cards were rejected as a sign, since containers get new ones at each start. Stopping the archive of such a shard was rejected too: a false alarm would then stop payments.
+
+In the first form a node in an empty folder counted as not moved, and so vouched for the copy that it joined. The attack on the fix found that. Such a node now takes its state from the members.

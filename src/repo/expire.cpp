@@ -272,8 +272,9 @@ class Expirer {
       }
     }
     const auto first_kept = TRY(archive.covering(cut == Lsn() ? cut : Lsn(cut.offset() - 1)));
-    return dry_run_ ? Result<>()
-                    : Landmarks::remove_before(repository_, first_kept ? first_kept->start : cut, stop_);
+    if (dry_run_ || cut == Lsn()) return {};
+    return Landmarks::remove_before(repository_, first_kept ? first_kept->start : cut,
+                                    first_kept ? first_kept->latest : WallTime(), stop_);
   }
 
   // Whether none is left.

@@ -49,11 +49,15 @@ void Landmarks::add(std::string_view key, const History& history) {
   }
 }
 
-Result<> Landmarks::remove_before(Repository& repository, Lsn position, const std::stop_token& stop) {
+Result<> Landmarks::remove_before(Repository& repository, Lsn position, WallTime time,
+                                  const std::stop_token& stop) {
   std::vector<std::string> keys;
   for (const auto& object : TRY(repository.list(kLandmarksFolder, stop)).objects) {
     const auto numbers = numbers_in<5>(object.name);
-    if (numbers && Lsn(numbers->front()) < position) keys.push_back(key_of(object.name));
+    if (!numbers) continue;
+    const auto [offset, timeline_id, kind, first, second] = *numbers;
+    if (Lsn(offset) < position && (kind != kClockStep || time_of(first) + kClockTolerance < time))
+      keys.push_back(key_of(object.name));
   }
   TRY(repository.remove_all(keys, stop));
   return {};

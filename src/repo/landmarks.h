@@ -35,7 +35,10 @@ struct Landmarks {
   static Result<Landmarks> read(Repository& repository, const History& history, const std::stop_token& stop);
   // Ignores one that is off that history.
   void add(std::string_view key, const History& history);
-  static Result<> remove_before(Repository& repository, Lsn position, const std::stop_token& stop);
+  // `time` is the log's at that position, or zero. A step stays until the log has passed the time that it
+  // left.
+  static Result<> remove_before(Repository& repository, Lsn position, WallTime time,
+                                const std::stop_token& stop);
 };
 
 // Is shown consecutive chunks.

@@ -11,6 +11,7 @@ namespace {
 
 // A few listings' worth.
 constexpr int kChunksNearby = 3000;
+constexpr auto kGrossError = 7 * 24h;
 
 std::unexpected<Error> clock_went_back(WallTime target, Lsn place, WallTime from, WallTime to) {
   return fail(ErrorCode::kInvalid,
@@ -218,10 +219,11 @@ Result<std::optional<Lsn>> LogSearch::first_later_in(const Chunk& chunk, Walk& w
       continue;
     }
     if (!walk.certain) {
-      return fail(ErrorCode::kInvalid,
-                  "the archive lacks the log just before {}; it goes on at {}. Choose a later target, or a "
-                  "position with --to-lsn",
-                  format_time(walk.time), format_time(*logged));
+      return fail(
+          ErrorCode::kInvalid,
+          "the archive lacks the log just before {}; it goes on at {}. Choose a later target, or take all "
+          "before that with --to-lsn {}",
+          format_time(walk.time), format_time(*logged), record->start);
     }
     const Lsn later = record->start;
     TRY(require_no_step_after(walk.time, later, *logged));
@@ -260,10 +262,11 @@ Result<> LogSearch::require_no_step_after(WallTime time, Lsn later, WallTime log
   return pulse_ && pulse_->saved > later ? check(pulse_->time) : Result<>();
 }
 
-// Whether the step is known to have put the clock right: the time that it left has not come yet.
+// Whether the step has put the clock right: it was no plain drift or slip of the zone, and the time that it
+// left has not come yet. This machine's clock alone proves nothing, since it may be the one that fell behind.
 Result<bool> LogSearch::was_ahead(const Landmarks::ClockStep& step) {
   const WallTime latest = pulse_ ? pulse_->time : TRY(archive_.time_before(end_));
-  return step.from > std::max(wall_now(), latest) + kClockTolerance;
+  return step.from - step.to > kGrossError && step.from > std::max(wall_now(), latest) + kClockTolerance;
 }
 
 // Nor does the last commit's time count if the clock had been much later before it.
@@ -328,7 +331,15 @@ Result<std::map<Lsn, std::string>> LogSearch::restore_points(const std::optional
   }
   for (const auto& [start, name_checksum] : TRY(landmarks())->restore_points) {
     if ((name && name_checksum != crc32c(*name)) || start >= end_) continue;
-    if (const auto chunk = TRY(archive_.covering(start))) TRY(look_into(*chunk));
+    if (const auto chunk = TRY(archive_.covering(start))) {
+      TRY(look_into(*chunk));
+    } else if (name && start >= TRY(archive_.expired_before())) {
+      return fail(
+          ErrorCode::kCorrupt,
+          "a restore point named \"{}\" lies at {}, in log that is lost or damaged. Put that back, or choose "
+          "a position with --to-lsn",
+          *name, start);
+    }
   }
   return found;
 }

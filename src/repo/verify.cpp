@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::size_t kMaxThreads = 16;
 constexpr std::size_t kMaxProblems = 1000;
+constexpr std::size_t kChunksAtOnce = 1000;
 
 class Verifier {
  public:
@@ -43,6 +44,7 @@ class Verifier {
     const auto restored = restore_and_check(lease);
     TRY(remove_tree(request_.work_dir));
     TRY(note(restored));
+    if (!restored && request_.scheduled && attempted_) TRY(find_what_spoiled(*attempted_));
     store_report();
     if (check_failure_) report_.problems.push_back(*check_failure_);
     return std::move(report_);
@@ -51,6 +53,13 @@ class Verifier {
  private:
   // What is noted from now on counts against this check.
   void begin(Check check) { record_.checks.push_back(std::move(check)); }
+
+  // The same, for a check that may have been begun before.
+  void resume(Check check) {
+    const auto earlier = std::ranges::find(record_.checks, check.kind, &Check::kind);
+    if (earlier == record_.checks.end()) return begin(std::move(check));
+    std::rotate(earlier, earlier + 1, record_.checks.end());
+  }
 
   // Damage goes into the report, and any other error to the caller.
   template <class T>
@@ -89,23 +98,45 @@ class Verifier {
       for (const std::string& name : listing.folders) folders.push_back(folders[i] + '/' + name);
     }
     for (const std::string& folder : folders) {
-      const Listing listing = TRY(list_own(folder));
-      const std::size_t threads = std::min({listing.objects.size(), cpu_count(), kMaxThreads});
-      std::atomic<std::size_t> next = 0;
-      TRY(parallel_for("verify", threads, threads, [&](std::size_t) -> Result<> {
-        Blob contents;
-        Blob scratch;
-        for (std::size_t i = next++; i < listing.objects.size(); i = next++) {
-          const std::string key = folder + '/' + listing.objects[i].name;
-          TRY(note(read_object(key, contents, scratch), key));
-          progress_.done += listing.objects[i].bytes;
-        }
-        return {};
-      }));
-      report_.objects_checked += listing.objects.size();
+      Listing listing = TRY(list_own(folder));
+      for (Listing::Object& object : listing.objects) object.name = folder + '/' + object.name;
+      TRY(read_objects(listing.objects));
     }
     report_.bytes_checked = progress_.done;
     return {};
+  }
+
+  // Each name is a whole key.
+  Result<> read_objects(const std::vector<Listing::Object>& objects) {
+    const std::size_t threads = std::min({objects.size(), cpu_count(), kMaxThreads});
+    std::atomic<std::size_t> next = 0;
+    report_.objects_checked += objects.size();
+    return parallel_for("verify", threads, threads, [&](std::size_t) -> Result<> {
+      Blob contents;
+      Blob scratch;
+      for (std::size_t i = next++; i < objects.size(); i = next++) {
+        TRY(note(read_object(objects[i].name, contents, scratch), objects[i].name));
+        progress_.done += objects[i].bytes;
+      }
+      return {};
+    });
+  }
+
+  // Restores, expiry and `status` go by the objects that a finding names.
+  Result<> find_what_spoiled(const RestorePlan& plan) {
+    resume({.kind = Check::Kind::kObjects, .whole = false});
+    for (const BackupInfo& backup : plan.backups)
+      TRY(read_objects(TRY(BackupFolder(*repository_, backup.id, stop_).own_objects())));
+    ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan.archive_history, stop_));
+    std::vector<Listing::Object> chunks;
+    for (Lsn position = plan.replay_start; position < plan.target;) {
+      const auto chunk = TRY(archive.at_or_after(position));
+      if (!chunk) break;
+      position = chunk->usable_end;
+      chunks.push_back({chunk->key, chunk->stored_bytes});
+      if (chunks.size() == kChunksAtOnce) TRY(read_objects(std::exchange(chunks, {})));
+    }
+    return read_objects(chunks);
   }
 
   Result<> read_objects_found_damaged() {
@@ -206,13 +237,18 @@ class Verifier {
   }
 
   Result<> restore_and_check(std::unique_ptr<ReaderLease>& lease) {
-    RestorePlan plan = TRY(plan_restore(*repository_, request_.target, stop_));
+    auto planned = plan_restore(*repository_, request_.target, stop_);
+    const bool is_named = request_.target.name || !request_.target.backup.empty();
+    if (!planned && planned.error().code == ErrorCode::kNotFound && is_named && report_.problems.empty())
+      planned.error().code = ErrorCode::kInvalid;  // Nothing is missing, so the name is wrong.
+    if (!planned) resume({.kind = Check::Kind::kStructure});
+    const RestorePlan& plan = attempted_.emplace(TRY(std::move(planned)));
     // A restore takes hours, in which expiry may have what it does not need.
     lease = TRY(ReaderLease::take(repository_, plan.needs_from(), stop_));
     if (request_.scheduled) TRY(require_room(plan));
     begin({Check::Kind::kRestore, plan.backups.empty() ? "" : plan.backups.back().id, plan.target});
     TRY(restore(repository_, plan, request_.work_dir, request_.restore, progress_, stop_));
-    report_.restored = std::move(plan);
+    report_.restored = plan;
     if (!request_.check) return {};
     const auto checked = request_.check(request_.work_dir);
     if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
@@ -251,6 +287,7 @@ class Verifier {
   Mutex mutex_;  // Guards report_.problems and the last check.
   VerificationRecord record_;
   VerifyReport report_;
+  std::optional<RestorePlan> attempted_;
   std::optional<std::string> check_failure_;
 };
 

@@ -52,12 +52,12 @@ def test_the_first_restorable_time_restores_as_it_is_printed(lone_node):
     lone_node.run("backup", "expire", "--keep", 1)
 
     def first_time():
-        line = next(line for line in lone_node.run("status").stdout.splitlines() if "Restorable" in line)
-        return line.split()[2]
+        lines = lone_node.run("status").stdout.splitlines()
+        return next((line.split()[2] for line in lines if line.startswith("Restorable")), None)
 
     pay(lone_node, -1)
     lone_node.await_archive()
-    lone_node.run("restore", "--dry-run", "--to-time", first_time())
+    lone_node.run("restore", "--dry-run", "--to-time", eventually("status gives it", first_time))
 
 
 def test_the_log_of_an_abandoned_history_does_not_borrow_todays_names(lone_node):

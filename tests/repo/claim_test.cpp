@@ -144,7 +144,7 @@ TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
   shard.commit_many(5);
   shard.archive_all();
   original.reset();
-  for (const std::string& key : keys_in(shard.root(), "pulses/")) turn_a_bit(shard.root() / key);
+  must(remove_pulses(*shard.repository, shard.first.log->history().newest(), {}));
   shard.second.lead();
   ASSERT_TRUE(shard.second.log->saved().wait(shard.second.log->end()));
   std::atomic<bool> looked = false;

@@ -134,6 +134,34 @@ TEST(Proof, NothingBuildsOnABackupThatIsKnownToBeDamaged) {
   EXPECT_THAT(must(expire(*shard.repository, 2, false, {})).removed, IsEmpty());
 }
 
+TEST(Proof, AScheduledVerificationNamesTheObjectThatSpoiledItsRestore) {
+  Shard shard;
+  take(shard, "sound");
+  take(shard, "damaged");
+  shard.commit_many(1, 2);
+  shard.back_up({.id = "child", .incremental = true});
+  const std::string piece = keys_in(shard.root(), "damaged/pages").back();
+  turn_a_bit(shard.root() / piece);
+  Progress progress;
+  const VerifyRequest request{.work_dir = shard.dir.path() / "copy", .scheduled = true};
+  const auto report = verify(shard.repository, request, progress, {});
+  if (fails_with(report, ErrorCode::kDiskFull)) GTEST_SKIP() << "under a tenth of the disk is free";
+  ASSERT_FALSE(must(report).problems.empty());
+  EXPECT_THAT(damaged_objects(must(read_findings(*shard.repository, {}))), ElementsAre(piece));
+  EXPECT_THAT(must(expire(*shard.repository, 1, false, {})).removed, IsEmpty());
+}
+
+TEST(Proof, AMistypedTargetCondemnsNothing) {
+  Shard shard;
+  take(shard, "full");
+  Progress progress;
+  for (const RestoreTarget& target : {RestoreTarget{.name = "clsoe"}, RestoreTarget{.backup = "flul"}}) {
+    const VerifyRequest request{.target = target, .work_dir = shard.dir.path() / "copy"};
+    EXPECT_TRUE(fails_with(verify(shard.repository, request, progress, {}), ErrorCode::kInvalid));
+  }
+  EXPECT_THAT(must(read_findings(*shard.repository, {})), IsEmpty());
+}
+
 TEST(Proof, NoIncrementalReachesPastADamagedManifest) {
   Shard shard;
   take(shard, "older");

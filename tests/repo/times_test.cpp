@@ -60,6 +60,17 @@ TEST(Times, ABackupHidesNoStepOfTheClock) {
   EXPECT_THAT(refusal_of(shard, {.time = target}), HasSubstr("clock was stepped"));
 }
 
+TEST(Times, NeitherExpiryNorThisMachinesClockExcusesAStep) {
+  Shard shard;
+  const WallTime behind = wall_now();  // By ten minutes, as the primary is after the step.
+  commit_at(shard, {behind + 10min, behind, behind + 1s, behind + 2s, behind + 3s}, false);
+  shard.back_up();
+  commit_at(shard, {behind + 4s, behind + 1min}, false);
+  EXPECT_THAT(refusal_of(shard, {.time = behind + 50s}), HasSubstr("clock was stepped"));
+  ASSERT_GT(must(expire(*shard.repository, 1, false, {})).log_objects_removed, 2);
+  EXPECT_THAT(refusal_of(shard, {.time = behind + 50s}), HasSubstr("clock was stepped"));
+}
+
 bool has_landmark(const Shard& shard) {
   return !must(shard.repository->list("landmarks", {})).objects.empty();
 }
@@ -78,8 +89,9 @@ TEST(Times, APrimarySeesAStepThatNoCommitsSurround) {
   ahead = false;
   ASSERT_TRUE(eventually([&] { return has_landmark(shard); }));
   presence.reset();
-  must(remove_tree(shard.root() / "pulses"));
   commit_at(shard, {began + 2h}, false);
+  must(store_pulse(*shard.repository,
+                   {.history = primary.history, .count = 1'000'000, .time = began + 2h, .admitted = true}, {}));
   EXPECT_THAT(refusal_of(shard, {.time = began + 30min}), HasSubstr("clock was stepped"));
 }
 
@@ -95,6 +107,21 @@ TEST(Times, APrimarySeesThatItsPredecessorWasAhead) {
   shard.lead(shard.second);
   const Presence presence(shard.repository, primary_on(shard.second));
   EXPECT_TRUE(eventually([&] { return has_landmark(shard); }));
+}
+
+TEST(Names, OneInLostLogStillCounts) {
+  Shard shard;
+  for (int day = 0; day < 2; ++day) {
+    shard.commit_many(5);
+    shard.archive_all();
+    shard.first.log->append(RecordKind::kRestorePoint, "close");
+    shard.archive_all();
+  }
+  const std::string second = chunks_in(shard.root()).back();
+  shard.commit_many(5);
+  shard.archive_all();
+  must(remove_file(shard.root() / second));
+  EXPECT_THAT(refusal_of(shard, {.name = "close"}), HasSubstr("lost or damaged"));
 }
 
 TEST(Names, AreFoundWithoutTheirLandmarks) {

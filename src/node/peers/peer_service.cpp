@@ -86,7 +86,7 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       Encoder(reply)
           .put(links.tally_keeper->tally()->known())
           .put(static_cast<std::uint8_t>(is_new))
-          .put(static_cast<std::uint8_t>(links.tally_keeper->home().is_new()));
+          .put(links.tally_keeper->home().state());
       return reply;
     }
     case Request::kWhoAnswers:

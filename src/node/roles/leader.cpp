@@ -58,6 +58,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
   if (links_.records.known()->timeline == Timeline() || log.start() == Lsn())
     links_.tally_keeper->note_no_archive();
+  if (links_.records.known()->timeline == Timeline()) links_.tally_keeper->home().settle();
   SenderOptions options{
       .heartbeat = std::min<Duration>(100ms, config_.failover_timeout / 10),
       .silence_limit = config_.failover_timeout * 3,

@@ -4,23 +4,29 @@
 #include <atomic>
 
 #include "runtime/folder_identity.h"
+#include "runtime/sync.h"
 
 namespace tideline {
 
 // Remembers which folder on which machine the node's data is in. Thread-safe.
 class Home {
  public:
+  // A node in a new folder knows nothing yet, and so vouches for nobody.
+  enum class State : std::uint8_t { kSettled, kMoved, kUnknown };
+
   explicit Home(const Path& data_dir);
 
-  // Whether the data has been copied or moved to here.
-  [[nodiscard]] bool is_new() const { return is_new_; }
-  // Once a member that has not moved, or an operator, has shown that this is the shard itself.
+  [[nodiscard]] State state() const { return state_; }
+  // Takes another member's.
+  void hear(State theirs);
+  // Once it has been shown that this is the shard itself.
   void settle();
 
  private:
   const Path file_;
   const std::optional<FolderIdentity> present_;
-  std::atomic<bool> is_new_ = false;
+  Mutex writing_;
+  std::atomic<State> state_ = State::kSettled;
 };
 
 }  // namespace tideline

@@ -35,7 +35,7 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   Decoder in(reply);
   tally_->learn(in.get<std::uint64_t>());
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
-  if (!in.finished() && in.get<std::uint8_t>() == 0) home_.settle();
+  if (!in.finished()) home_.hear(in.get<Home::State>());
   return {};
 }
 
@@ -62,8 +62,10 @@ void TallyKeeper::ask_shard(const std::stop_token& stop) {
 }
 
 bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
-  if (home_.is_new()) canvass(*records_.known(), stop);
-  return home_.is_new();
+  if (home_.state() != Home::State::kSettled) canvass(*records_.known(), stop);
+  // No member knows of an earlier home, as after an upgrade.
+  if (home_.state() == Home::State::kUnknown && !stop.stop_requested()) home_.settle();
+  return home_.state() == Home::State::kMoved;
 }
 
 void TallyKeeper::canvass(const ShardRecord& record, const std::stop_token& stop) {
