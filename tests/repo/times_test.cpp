@@ -91,7 +91,8 @@ TEST(Times, APrimarySeesAStepThatNoCommitsSurround) {
   presence.reset();
   commit_at(shard, {began + 2h}, false);
   must(store_pulse(*shard.repository,
-                   {.history = primary.history, .count = 1'000'000, .time = began + 2h, .admitted = true}, {}));
+                   {.history = primary.history, .count = 1'000'000, .time = began + 2h, .admitted = true},
+                   {}));
   EXPECT_THAT(refusal_of(shard, {.time = began + 30min}), HasSubstr("clock was stepped"));
 }
 
