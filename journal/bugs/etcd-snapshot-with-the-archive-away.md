@@ -4,14 +4,16 @@
 
 **Cause.** `glance_at_archive` gave an empty archive for an unreadable one. A primary that had been cut off changed its sync set with no check at all.
 
-**Fix.** Without the archive, some node must have read the record at least every five seconds since it last heard its partner (`Vigil`). Nodes that missed a change were cut off or frozen, and know that.
+**Fix.** Unless the primary and a synchronous standby are both heard, and the archive agrees, some node must have read the record at least every five seconds since it last heard its partner (`Vigil`). Nodes that missed a change were cut off or frozen, and know that.
 A primary that was cut off makes the same check before it replaces its sync set. A single node looks at the archive at each start, so an older copy of its folder does not lead.
 
-**Test.** `test_a_snapshot_passes_over_no_write_while_the_archive_is_away`, `test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive`.
+**Test.** `test_a_snapshot_passes_over_no_write_that_the_archive_missed`, `test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive`.
 
-**Cost.** With two members of different zones down, the repository away, and all others restarted or cut off from etcd, an election waits. A single node's start takes up to one `failover_timeout` longer if the repository hangs.
+**Cost.** With the primary and a member of another zone down, and etcd out of reach for over five seconds meanwhile, an election waits until one is back or removed. So it does with two other members down, all the rest restarted, and the repository away.
+A single node's start takes up to one `failover_timeout` longer if the repository hangs.
 
-**What remains.** If the repository missed every later write and answers again, the stale nodes see exactly what they would see had the others simply died. Only waiting for all members but one in every such case would close that,
-or writing each change of the sync set to the repository first, which would make commits depend on it.
+**What remains.** The vigil is a matter of time: a change of the record, a write and a restore of etcd, all within five seconds, go unnoticed.
+
+**Failed attempt.** At first an archive that answered was witness enough. It is none if it missed the later writes.
 
 **Wrong guess.** etcd's raft term seemed to show a restart. A copy of its folder comes back with a term that the nodes may already have seen.

@@ -89,14 +89,18 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
       std::ranges::any_of(reports,
                           [&](const NodeReport& node) { return !node.trusted && hosts_etcd(node.name); });
-  if (etcd_may_be_older) {
-    const bool all_restarted = std::ranges::none_of(reports, &NodeReport::trusted);
-    return all_restarted && !record.sync_set.empty() ? Doubt::kUntilHeard : Doubt::kUnlessWitnessed;
-  }
-  for (const std::string& one : unheard) {
-    const auto partner = [&](const std::string& other) { return may_be_sync(record, one, other); };
-    if (std::ranges::any_of(unheard, partner)) return Doubt::kUnlessWitnessed;
-  }
+  if (etcd_may_be_older && !record.sync_set.empty() && std::ranges::none_of(reports, &NodeReport::trusted))
+    return Doubt::kUntilHeard;
+  const bool unheard_pair = std::ranges::any_of(unheard, [&](const std::string& one) {
+    return std::ranges::any_of(unheard,
+                               [&](const std::string& other) { return may_be_sync(record, one, other); });
+  });
+  // Only the primary changes the sync set, and an election without it fences the whole set.
+  const auto heard = [&](const std::string& name) { return report_of(reports, name) != nullptr; };
+  const bool would_know =
+      heard(record.primary) && (record.sync_set.empty() || std::ranges::any_of(record.sync_set, heard));
+  if (unheard_pair && !would_know) return Doubt::kUnlessWatched;
+  if (unheard_pair || etcd_may_be_older) return Doubt::kUnlessWitnessed;
   return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
 }
 

@@ -49,6 +49,7 @@ enum class Doubt : std::uint8_t {
   kNone,             // Any two nodes that could have saved a write include one that is heard.
   kSlight,           // A glance at the archive, which need not answer.
   kUnlessWitnessed,  // The archive must agree, or a node must have kept its Vigil.
+  kUnlessWatched,    // Only the Vigil will do: nobody who is heard would have taken part in a later change.
   kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
 };
 // `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.

@@ -89,7 +89,8 @@ def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(
     assert machines.sql(PAID) == [(1, 5)]
 
 
-def test_a_snapshot_passes_over_no_write_while_the_archive_is_away(new_shard):
+@pytest.mark.parametrize("repository", ["away", "back"])
+def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repository):
     shard = new_shard().up(standbys=4)
     shard.sql(Payments.TABLE)
     for name in ("n4", "n5"):
@@ -113,10 +114,12 @@ def test_a_snapshot_passes_over_no_write_while_the_archive_is_away(new_shard):
     shard.run("cluster", "stop", "etcd")
     shutil.rmtree(shard.dir / "etcd")
     (shard.dir / "snapshot").rename(shard.dir / "etcd")
+    if repository == "back":
+        (shard.dir / "unmounted").rename(shard.dir / "repo")
     shard.run("cluster", "start", "etcd")
     for name in ("n2", "n3"):
         shard.signal(name, signal.SIGCONT)
-    assert not leader_or_reason(shard, "n2", "or for the repository")
+    assert not leader_or_reason(shard, "n2", "waiting for n1 and n4 and n5")
     for name in ("n1", "n4", "n5"):
         shard.run("cluster", "start", name)
     recover_if_need_be(shard)
@@ -131,6 +134,8 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     lone_node.signal("n1", signal.SIGCONT)
     lone_node.sql("INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
+    lone_node.kill("n1")  # A clean stop would leave its position in etcd.
+    lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
     shutil.rmtree(lone_node.dir / "n1")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")

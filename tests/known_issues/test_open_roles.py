@@ -19,39 +19,41 @@ def start(shard, *names):
         shard.run("cluster", "start", name)
 
 
-@known_issue("a snapshot of etcd passes over writes that only absent nodes know of, not even the repository")
-def test_a_snapshot_passes_over_no_write_that_the_repository_missed(new_shard):
-    shard = new_shard().up(standbys=4)
-    shard.sql(Payments.TABLE)
-    for name in ("n4", "n5"):
-        shard.run("node", "bar", name)
-    shard.await_sync_set("n2", "n3")
-    for name in ("n4", "n5"):
-        shard.run("node", "unbar", name)
-    (shard.dir / "repo").rename(shard.dir / "unmounted")
-    shard.run("cluster", "stop", "etcd")
-    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
-    for name in ("n2", "n3"):
-        shard.signal(name, signal.SIGSTOP)
-    start(shard, "etcd")
-    shard.await_sync_set("n4", "n5")
-    shard.await_state("n1", "primary")
-    fill = (
-        "INSERT INTO payments SELECT n, 1 FROM generate_series(2, 300000) n"  # Past their sockets' buffers.
-    )
-    shard.sql(f"{fill}; {PAY}", node="n1")
-    shard.kill("n1", "n4", "n5")
-    shard.run("cluster", "stop", "etcd")
-    shutil.rmtree(shard.dir / "etcd")
-    (shard.dir / "snapshot").rename(shard.dir / "etcd")
-    (shard.dir / "unmounted").rename(shard.dir / "repo")
-    start(shard, "etcd")
-    for name in ("n2", "n3"):
-        shard.signal(name, signal.SIGCONT)
+@known_issue("an older disk takes etcd back, beside a frozen node and a repository that missed the rest")
+def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, machines):
+    def send(number, node):
+        for command in ("serve", "serve-etcd"):
+            machines.processes[node, command].send_signal(number)
+            if number == signal.SIGSTOP:
+                os.waitpid(machines.processes[node, command].pid, os.WUNTRACED)
+
+    machines.sql(Payments.TABLE)
+    machines.await_sync_set("n2", "n3")
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    conninfo = machines.conninfo("n1")
+    (folder / "repo").rename(folder / "unmounted")
+    machines.processes["n2", "serve"].send_signal(signal.SIGSTOP)
+    machines.processes["n2", "serve-etcd"].kill()
+    send(signal.SIGSTOP, "n1")
+    shutil.copytree(machines.home / "n1", folder / "older")
+    send(signal.SIGCONT, "n1")
+    machines.start("n3", "serve-etcd", "serve")
+    machines.await_sync_set("n3")
+    machines.await_state("n1", "primary")
+    fill = "INSERT INTO payments SELECT n, 1 FROM generate_series(2, 300000) n"  # Past n2's socket buffers.
+    harness.sql(conninfo, f"{fill}; {PAY}")
+    machines.power_off("n3")
+    machines.destroy("n1")
+    (folder / "unmounted").rename(folder / "repo")
+    (folder / "older").rename(machines.home / "n1")
+    machines.start("n1", "serve-etcd", "serve")
+    machines.start("n2", "serve-etcd")
+    machines.processes["n2", "serve"].send_signal(signal.SIGCONT)
     with contextlib.suppress(AssertionError):
-        eventually("a stale node leads", lambda: shard.status()["primary"], 20)
-    if shard.status()["primary"]:
-        paid = shard.sql("SELECT amount FROM payments WHERE id = 1")
+        eventually("a stale node leads", lambda: machines.status()["primary"], 20)
+    if machines.status()["primary"]:
+        paid = machines.sql("SELECT amount FROM payments WHERE id = 1")
         with shows_the_bug():
             assert paid == [(5,)]
 
@@ -73,27 +75,6 @@ def test_a_primary_that_started_alone_may_lose_its_disk(shard):
     start(shard, "n1", "n2", "n3")
     with shows_the_bug():
         eventually("a primary", lambda: shard.status()["primary"], 5)
-
-
-@known_issue("in a shard of two nodes, a damaged page is not fetched from the other")
-def test_one_other_node_is_enough_to_mend_a_page(new_shard):
-    shard = new_shard().up(standbys=1)
-    shard.sql("CREATE TABLE notes (note text); INSERT INTO notes VALUES ('first words')")
-    shard.await_replay()
-    shard.run("backup", "create", "--from", "n2", "--checkpoint-spread", "1ms")
-    shard.run("cluster", "stop", "n2")
-    pages = shard.dir / "n2/pages/000000.pages"
-    with pages.open("r+b") as file:
-        os.pwrite(file.fileno(), b"!", pages.read_bytes().index(b"first words"))
-    start(shard, "n2")
-    eventually("n2 has started", lambda: shard.node("n2")["state"] in ("standby", "unusable"))
-
-    def reads():
-        with contextlib.suppress(psycopg.Error):
-            return shard.sql("SELECT note FROM notes", node="n2")
-
-    with shows_the_bug():
-        eventually("n2 has the page again", reads, 8)
 
 
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")

@@ -54,8 +54,11 @@ TEST(Losses, TheLossOfOneNodeNeverNeedsTheArchive) {
   const Names hosts{"n1", "n2", "n3"};
   EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3"), running("n4")}, hosts),
             Doubt::kNone);
-  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3")}, hosts),
-            Doubt::kUnlessWitnessed);
+  EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3")}, hosts), Doubt::kUnlessWatched);
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), running("n2")}, hosts), Doubt::kUnlessWitnessed);
+  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), running("n3")}, hosts), Doubt::kUnlessWatched);
 }
 
 TEST(Losses, TheNodesOfOneZoneSaveNothingBetweenThem) {

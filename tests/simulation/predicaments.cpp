@@ -158,6 +158,7 @@ void Predicaments::fill_etcd() {
   if (seated.size() > 1) take_away(*dice().pick(seated));
   if (!shard_.record().electing()) load_.await_writes("a change that a full etcd refused");
   shard_.etcd.full = shard_.etcd.fills_up = false;
+  pass(1s);  // Until the primary tries etcd again.
 }
 
 void Predicaments::strand_the_primary() {

@@ -18,8 +18,8 @@ Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const 
 }
 
 Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt, bool archive_agrees) {
-  const bool witnessed = archive_agrees || std::ranges::any_of(probed, &NodeReport::vigilant);
-  if (doubt <= Doubt::kSlight || (doubt == Doubt::kUnlessWitnessed && witnessed)) return {};
+  if (doubt <= Doubt::kSlight || (doubt == Doubt::kUnlessWitnessed && archive_agrees)) return {};
+  if (doubt != Doubt::kUntilHeard && std::ranges::any_of(probed, &NodeReport::vigilant)) return {};
   return fail(
       ErrorCode::kUnavailable,
       "waiting for {}{}, since nothing else shows that etcd has not gone back in time; remove what is "
