@@ -16,3 +16,5 @@ answers it. A primary that has still moved raises the conflict against its prede
 **Still open.** A copy of whole disks that keeps `/etc/machine-id` has nothing by which a process could tell, and neither has a copy of memory. Nor has a copy of folders in which only 0.3.0 has run. Addresses of network cards were rejected as a sign, since containers get new ones at each start. Stopping the archive of such a shard was rejected too: a false alarm would then stop payments.
 
 In the first form a node in an empty folder counted as not moved, and so vouched for the copy that it joined. The attack on the fix found that. Such a node now takes its state from the members.
+It also found that a copy which a forced failover brought up claimed the repository by itself, and took that for an operator's word. A shard that has moved now makes no such claim, and so
+archives nothing until `backup claim` if it lacks archived log. Test: `CopiedShard.WhoseNodesHaveAllMovedClaimsNothingByAForcedFailover`.

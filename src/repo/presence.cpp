@@ -41,9 +41,8 @@ Result<> Presence::beat(const std::stop_token& stop) {
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
-  // The original may be down, and so unable to speak for itself.
-  const Timeline original =
-      pulse_.admitted && pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
+  // The original may be down, and so unable to speak for itself. Nor may a forced failover claim then.
+  const Timeline original = pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
   pulse_.moved = original != Timeline();
   if (pulse_.moved) pulse_.rival = original;
   // What it has seen is no successor if its own shard still follows it afterwards.
@@ -86,11 +85,11 @@ void Presence::keep_tally(const std::stop_token& stop) {
 Result<Timeline> Presence::possible_original(const std::stop_token& stop) {
   if (!primary_.all_have_moved || !primary_.all_have_moved(stop)) return Timeline();
   const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop));
-  const auto earlier = std::ranges::find_if(archive.streams(), [&](const ArchiveIndex::Stream& stream) {
-    return stream.name.timeline < pulse_.timeline();
+  const auto other = std::ranges::find_if(archive.streams(), [&](const ArchiveIndex::Stream& stream) {
+    return stream.name.timeline != pulse_.timeline();
   });
-  if (earlier != archive.streams().end() && archive.claim().history != primary_.history)
-    return earlier->name.timeline;
+  if (other != archive.streams().end() && archive.claim().history != primary_.history)
+    return other->name.timeline;
   primary_.settle();
   return Timeline();
 }

@@ -155,7 +155,28 @@ TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
   const Presence presence(shard.repository, primary);
   ASSERT_TRUE(eventually([&] { return looked.load(); }));
   sleep_for(500ms);
-  EXPECT_THAT(keys_in(shard.root(), "log/claim-"), testing::IsEmpty());
+  EXPECT_TRUE(must(shard.repository->list(kLogFolder, {})).objects.empty());
+}
+
+TEST_F(CopiedShard, WhoseNodesHaveAllMovedClaimsNothingByAForcedFailover) {
+  shard.commit_many(5);
+  shard.archive_all();
+  original.reset();
+  shard.second.lead();
+  ASSERT_TRUE(shard.second.log->saved().wait(shard.second.log->end()));
+  Presence::Primary primary = primary_on(shard.second);
+  primary.lossy_timeline = 2;
+  primary.all_have_moved = [](const std::stop_token&) { return true; };
+  primary.settle = [] {};
+  copy.emplace(shard.repository, primary);
+  ASSERT_TRUE(eventually([&] {
+    const std::vector<Pulse> seen = pulses();
+    return !seen.empty() && seen.back().timeline().number == 2 && seen.back().count > 10;
+  }));
+  EXPECT_TRUE(in_conflict());
+  EXPECT_TRUE(must(shard.repository->list(kLogFolder, {})).objects.empty());
+  must(claim(*shard.repository, primary.history, {}));
+  EXPECT_TRUE(eventually([&] { return !in_conflict(); }));
 }
 
 TEST_F(CopiedShard, IsNotWhatAForcedFailoverIsTakenForOnceTheOldPrimaryIsSilent) {
