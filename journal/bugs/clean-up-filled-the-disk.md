@@ -10,7 +10,10 @@ latch, reads hung behind it, and no election could end.
 ahead of the oldest log that is needed: a plain threshold would stop for good on a disk that an aborted INSERT has filled with pages.
 Writers and clean-up wait for room in the ring before they latch, and fail with `53100` once the flush is stuck.
 
-**Cost.** Short of room, `ROLLBACK TO` over more than 256 rows fails, and the transaction must be rolled back whole. Writers may be a quarter
+**Cost.** Short of room, `ROLLBACK TO` over more than 256 rows fails, and must be repeated later. Writers may be a quarter
 of `log_buffer` ahead of the flush, where it was half. Pages of deleted rows come back only once the log is freed.
 
 **Tests.** `test_undoing_a_refused_statement_waits_for_room`, `test_a_large_rollback_to_a_savepoint_is_refused_without_room`.
+
+**A bug of this fix.** A failed statement is undone to the last savepoint at once. When that found no room, the whole transaction went, and `ROLLBACK TO`
+got `3B001`. The outside check of the fix found it. The savepoints now stay, as after a cancel: `test_savepoints_outlast_a_refused_write`.

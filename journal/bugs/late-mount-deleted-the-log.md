@@ -16,3 +16,6 @@ the hidden mount point, and the torture run's disk follows names. A `Result<bool
 **Cost.** One or two `stat` calls for each call by name. A node whose folder is moved while it runs ends.
 
 **Tests.** `Ownership.*`, `Rewind.ResyncDropsNoLogThatItMerelyFailedToRead`, `test_a_node_whose_folder_is_replaced_ends_and_leaves_the_other_alone`.
+
+**A gap.** The outside check of this fix mounted only `log/` or `pages/` late. Each node stored that it was `unusable`, and so the shard was lost with
+all its files whole. A folder with none of its files now makes the node wait, and stores nothing: `test_a_node_waits_for_a_volume_that_is_not_mounted_yet`.

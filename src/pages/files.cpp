@@ -27,9 +27,11 @@ struct Skipped {
   AlignedBuffer buffer{kBytes, AlignedBuffer::Pages::kSmall};
 };
 
-// Growth is by an eighth, so that small nodes stay small and large ones allocate rarely.
-std::uint64_t with_slack(std::uint64_t page_count) {
-  const std::uint64_t slack = std::clamp<std::uint64_t>(page_count / 8, 128, 8192);
+// Growth is by an eighth, so that small nodes stay small and large ones allocate rarely. One step takes
+// at most a sixteenth of a small disk's reserve, since the rest of that is for deleting data.
+std::uint64_t with_slack(std::uint64_t page_count, std::uint64_t disk_bytes) {
+  const std::uint64_t slack =
+      std::clamp<std::uint64_t>(std::min(page_count / 8, disk_bytes / 128 / kPageBytes), 128, 8192);
   return std::min(kMaxPageCount, (page_count + slack) / 128 * 128);
 }
 
@@ -232,7 +234,8 @@ Result<> PageFiles::grow(std::uint64_t page_count) {
   const std::lock_guard lock(grow_mutex_);
   while (page_count_ < page_count) {
     const std::uint64_t index = page_count_ / kSegmentPages;
-    const std::uint64_t goal = std::min(with_slack(page_count), (index + 1) * kSegmentPages);
+    const std::uint64_t goal =
+        std::min(with_slack(page_count, TRY(disk_space(folder_)).total_bytes), (index + 1) * kSegmentPages);
     TRY(fault_point("pages.grow"));
     TRY(positions_->grow(goal));
     if (!segments_[index]) {

@@ -49,7 +49,7 @@ Result<> write_within(const File& file, std::uint64_t offset, ByteView bytes) {
 // storing a part would read it again.
 Result<> read_or_erase(const File& file, std::uint64_t offset, ByteSpan into) {
   if (file.read_at(offset, into) || file.read_at(offset, into)) return {};
-  TRY(write_within(file, offset / kDirectAlignment * kDirectAlignment, Bytes(kDirectAlignment, '\0')));
+  TRY(file.write_at(offset / kDirectAlignment * kDirectAlignment, Bytes(kDirectAlignment, '\0')));
   TRY(file.read_at(offset, into));
   return {};
 }

@@ -29,7 +29,7 @@ class BatchWriter {
 
   Result<std::size_t> run() {
     while (done_ < writes_.size()) {
-      TRY(state_.prepare_write(tree_.id(), false));
+      TRY(state_.prepare_write(tree_.id(), writes_[done_].action == BatchWrite::kErase));
       const std::size_t first = done_;
       const Obstacle obstacle = TRY(write_leaf());
       if (obstacle == Obstacle::kOtherLeaf && done_ - first < kWritesOfScatteredLeaf) read_leaves_ahead();

@@ -35,7 +35,7 @@ struct DatabaseOptions {
   // How long a request for a strong table lock first holds others back. See Waits::stand_aside().
   Duration table_lock_patience = 250ms;
   // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits
-  // never ask, and clean-up asks the log. `frees_space` marks dropping a tree or erasing a catalog row.
+  // never ask, and clean-up asks the log. `frees_space` marks dropping a tree or erasing a row.
   std::function<Result<>(bool frees_space)> admit_write;
   // Off, only clean_up() does the work.
   bool background_clean_up = true;

@@ -58,6 +58,8 @@ class TransactionState {
   SummaryBuilder summary;
   std::uint64_t spoiled_since = kUnspoiled;
   std::uint64_t writes_since_turn = 0;
+  bool has_dropped =
+      false;  // Then its changes of the catalog count as freeing space, as those of TRUNCATE do.
   unsigned lost_races = 0;  // Outcome::kChanged in a row.
 
   // Kept only so that they are not allocated again.

@@ -114,7 +114,7 @@ Result<Primary*> TransactionState::primary() {
 Result<> TransactionState::prepare_write(TreeId tree, bool frees_space) {
   CHECK(open);
   Primary& writable = *TRY(primary());
-  TRY(database.admit(frees_space));
+  TRY(database.admit(frees_space || (has_dropped && (tree == TreeId{} || is_catalog_tree(tree)))));
   if (is_catalog_tree(tree) && !meta_page) meta_page = TRY(database.cache.pin(kMetaPage));
   if (++writes_since_turn == Turnstile::kMostWritesInTurn || !lane.started()) wait_for_turn(writable);
   if (lane.started()) return {};
@@ -202,6 +202,7 @@ void TransactionState::end(Lsn commit_or_aborted) {
   meta_page = {};
   summary.truncate({});
   spoiled_since = kUnspoiled;
+  has_dropped = false;
   open = false;
 }
 
@@ -283,6 +284,7 @@ Result<TreeId> Transaction::create_tree() {
 Result<> Transaction::drop_tree(TreeId tree, std::string_view name) {
   CHECK(!is_catalog_tree(tree));
   TRY(state_->prepare_write(tree, true));
+  state_->has_dropped = true;
   TRY(state_->append(SpaceRecord::of(RecordType::kFreeIfCommitted, tree, 0)));
   state_->summary.add(tree, Operation::kDropTree, name);
   return {};

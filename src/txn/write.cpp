@@ -51,8 +51,7 @@ class RowWriter {
   Result<T> run(NewVersion& version, T done, Body body) {
     if (view_.may_be_overtaken)
       return fail(ErrorCode::kReadOnly, "cannot write in a transaction on a standby");
-    TRY(state_.prepare_write(tree_.id(),
-                             is_catalog_tree(tree_.id()) && version.operation == Operation::kErase));
+    TRY(state_.prepare_write(tree_.id(), version.operation == Operation::kErase));
     primary_ = state_.database.primary.load();
     auto result = [&]() -> Result<T> {
       TRY(store_if_large(version));

@@ -1,5 +1,7 @@
 """Short of room, a shard refuses writes, goes on answering, and resumes by itself."""
 
+import shutil
+
 import psycopg
 import pytest
 from harness import connect, eventually, position
@@ -56,6 +58,54 @@ def test_a_large_rollback_to_a_savepoint_is_refused_without_room(new_shard):
         assert session.execute("COMMIT").statusmessage == "ROLLBACK"
     assert logged_mib(shard) <= LIMIT_MIB + 16
     assert shard.sql("SELECT count(*) FROM entry") == [(0,)]
+
+
+def test_savepoints_outlast_a_refused_write(new_shard):
+    shard = shard_with_a_log_limit(new_shard)
+    shard.kill("n3")
+    with connect(shard.conninfo(), autocommit=True) as session:
+        session.execute(f"BEGIN; {ROWS % 1}; SAVEPOINT early")
+        with pytest.raises(psycopg.errors.DiskFull):
+            session.execute(ROWS % 1_000_000)
+        shard.run("cluster", "start", "n3")
+
+        def is_undone():
+            try:
+                return session.execute("ROLLBACK TO early")
+            except psycopg.errors.DiskFull:
+                return False
+
+        eventually("there is room to undo it", is_undone)
+        session.execute("COMMIT")
+    assert shard.sql("SELECT count(*) FROM entry") == [(1,)]
+
+
+@pytest.mark.parametrize("part", ["log", "pages"])
+def test_a_node_waits_for_a_volume_that_is_not_mounted_yet(lone_node, part):
+    shard, point = lone_node, lone_node.dir / "n1" / part
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    shard.run("backup", "create", "--checkpoint-spread", "1ms")
+    shard.sql(ROWS % 100)
+    shard.run("cluster", "stop", "n1")
+    point.rename(shard.dir / "volume")
+    point.mkdir()
+    shard.run("cluster", "start", "n1", check=False)
+    shard.await_state("n1", "unusable")
+    (shard.dir / "volume").rename(point)
+    shard.await_state("n1", "primary")
+    assert shard.sql("SELECT count(*) FROM entry") == [(100,)]
+
+
+@pytest.mark.parametrize("part", ["log", "pages"])
+def test_a_node_that_has_lost_a_volume_can_be_resynced(shard, part):
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    shard.run("backup", "create", "--from", "n3", "--checkpoint-spread", "1ms")
+    shard.run("cluster", "stop", "n3")
+    shutil.rmtree(shard.dir / "n3" / part)
+    shard.run("cluster", "start", "n3", check=False)
+    shard.await_state("n3", "unusable")
+    shard.run("resync", "n3")
+    shard.run("compare")
 
 
 def test_a_node_whose_folder_is_replaced_ends_and_leaves_the_other_alone(shard):

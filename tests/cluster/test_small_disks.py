@@ -79,6 +79,16 @@ def test_a_standby_with_a_full_disk_is_not_given_the_role(mount, folder, new_sha
     assert shard.primary() == "n3"
 
 
+def test_deletions_are_admitted_a_little_longer(mount, folder, new_shard):
+    disk = mount(folder / "disk", *in_memory(512))
+    shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data"])
+    shard.sql(TABLE)
+    fill(disk, leaving_mib=58)
+    eventually("writes are refused", lambda: shard.node("n1")["refusing_writes"])
+    for statement in ("DELETE FROM hot WHERE id = 1", "DELETE FROM hot WHERE id < 500", "TRUNCATE hot"):
+        shard.sql(statement)
+
+
 def test_temporary_files_leave_the_reserve(mount, folder, new_shard):
     disk = mount(folder / "disk", *in_memory(256))
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data", "query_memory=64MiB"])

@@ -467,7 +467,12 @@ int posix_fadvise(int descriptor, off_t offset, off_t length, int advice) {
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t length, off_t offset) {
-  return change_file(descriptor, offset, length, offset + static_cast<off_t>(length),
+  // The kernel reads a block to write a part of it.
+  const off_t end = offset + static_cast<off_t>(length);
+  if ((offset % kBlockBytes != 0 && meets_bad_block(descriptor, offset, 1)) ||
+      (end % kBlockBytes != 0 && meets_bad_block(descriptor, end - 1, 1)))
+    return failure(EIO);
+  return change_file(descriptor, offset, length, end,
                      [&] { return REAL(pwrite)(descriptor, bytes, length, offset); });
 }
 

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/mending.h"
+#include "node/missing_volume.h"
 #include "node/peers/peer_service.h"
 #include "node/roles/follower.h"
 #include "node/roles/identity.h"
@@ -187,6 +188,21 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
   return {};
 }
 
+// Nothing is stored, so the node goes on by itself once they are there.
+Result<> check_volumes(Storage& storage, Standing& standing, const Config& config, const Repairs& repairs) {
+  if (repairs.resync_wanted != ResyncCause::kNone) return {};
+  Result<> found = require_volumes(storage.control());
+  const bool missing = !found && found.error().code == ErrorCode::kNotFound;
+  if (missing) {
+    standing.set_state(NodeState::kUnusable, fmt::format("{}. Otherwise repair it with `tideline resync {}`",
+                                                         found.error().message, config.name));
+  } else if (standing.view().state == NodeState::kUnusable) {
+    standing.set_state(NodeState::kCatchingUp, "its files are there");
+  }
+  if (!found && !missing) standing.set_reason(found.error().message);
+  return found;
+}
+
 // Anywhere but at the head of a new shard, a restored folder would be rolled forward, or overwritten.
 bool is_restored_elsewhere(const ControlState& state, const ShardRecord& record, const Config& config) {
   const bool restored =
@@ -241,8 +257,11 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
   const HealthWatch health(links.config, storage, standing, links.records, *links.peers, *links.others);
 
   Mending mending(storage, links, repairs);
+  bool has_volumes = false;
   while (const std::optional<Turn> turn = standing.begin_turn()) {
-    const Result<> ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);
+    Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links.config, repairs);
+    has_volumes = ready.has_value();
+    if (ready) ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);
     if (ready) {
       Driver(storage, standing, links, service, repairs, *turn).run();
     } else if (turn->order) {

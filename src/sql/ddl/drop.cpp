@@ -238,7 +238,8 @@ void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statemen
     const SchemaChange::Round round(change);
     Table table = *locked.find_table(oid);
     change.runtime.require_unused(table, "TRUNCATE");
-    change.drop_tree(std::exchange(table.tree, change.create_tree()), table.name);
+    change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
+    table.tree = change.create_tree();
     for (Index& index : table.indexes) {
       if (!index.primary) change.drop_tree(index.tree);
       index.tree = index.primary ? table.tree : change.create_tree();

@@ -58,7 +58,8 @@ void TransactionBlock::fail() noexcept {
       roll_back_to(savepoints_.back());
     }
   } catch (const SqlError& error) {
-    if (error.state != sqlstate::kQueryCanceled) roll_back();
+    // ROLLBACK TO carries on with what is left to undo.
+    if (error.state != sqlstate::kQueryCanceled && error.state != sqlstate::kDiskFull) roll_back();
   } catch (const std::exception&) {
     roll_back();
   }
