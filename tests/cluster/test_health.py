@@ -87,11 +87,12 @@ def test_a_copy_of_the_shard_uses_its_repository(lone_node, new_shard, watch):
     copy = new_shard("copy")
     lone_node.down()
     shutil.copytree(lone_node.dir, copy.dir, ignore=shutil.ignore_patterns("repo"))
+    (copy.dir / "repo").symlink_to(copy.dir / "mount/repo")
     lone_node.run("cluster", "up")
     lone_node.sql(Payments.TABLE)
     lone_node.down()
     copy.run("cluster", "up")  # With the archive in sight, it would not lead.
-    (copy.dir / "repo").symlink_to(lone_node.dir / "repo")
+    (copy.dir / "mount").symlink_to(lone_node.dir)
     copy.sql(Payments.TABLE)
     eventually("the copy reports it", lambda: "two histories" in copy.run("status").stdout)
     copy.down()

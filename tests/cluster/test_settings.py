@@ -21,6 +21,7 @@ def restart(shard, node, *settings):
 
 def test_one_old_file_expires_nothing(new_shard):
     shard = new_shard().up(settings=[*SCHEDULE, "backup_keep=100"])
+    eventually("the files have agreed", lambda: setting(shard, "backup_keep")["shard"] == "100")
     restart(shard, "n2", "backup_keep=1")
     eventually("there are backups", lambda: len(complete(shard)) >= 3)
     before = complete(shard)
@@ -28,7 +29,7 @@ def test_one_old_file_expires_nothing(new_shard):
     log = shard.dir / "n2.log"
     eventually("n2 has expired", lambda: "backup.expired" in log.read_text())
     assert complete(shard) >= before
-    assert any("The file of n2" in problem for problem in shard.status()["problems"])
+    eventually("status names the file", lambda: "The file of n2" in " ".join(shard.status()["problems"]))
 
 
 def test_a_schedule_needs_no_restart_and_outlives_the_shard(shard, new_shard):

@@ -114,7 +114,7 @@ def has_unsaved_log(status):
 def test_a_switchover_waits_for_a_slow_commit(new_shard):
     shard = new_shard().up(standbys=1, settings=["failover_timeout=30s"])
     shard.sql(Payments.TABLE)
-    restart(shard, "n2", faults="stream.before_ack=sleep:3000")
+    restart(shard, "n2", faults="log.sync=sleep:3000")
     shard.sql("INSERT INTO payments VALUES (0, 5)")  # n2 is counted, and has just answered.
     with harness.connect(shard.conninfo("n1")) as connection, ThreadPoolExecutor() as pool:
         connection.execute(PAY)
