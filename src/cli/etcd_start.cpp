@@ -64,7 +64,6 @@ EtcdStart judge_empty_member(const Config& config, std::span<const std::vector<E
                                   ran_before ? "lost its data" : "been removed", config.name)};
   }
   if (runs) return {EtcdStart::Way::kJoin};
-  if (config.name == config.etcd_newcomer) return {.reason = "waiting for a running member of etcd to join"};
   if ((answers.size() + 1) * 2 > config.etcd_peers.size()) return {EtcdStart::Way::kFound};
   return {.reason = "this member of etcd has no data, and waits to hear from another"};
 }
@@ -72,19 +71,15 @@ EtcdStart judge_empty_member(const Config& config, std::span<const std::vector<E
 Result<bool> await_etcd_start(const Config& config, const Path& data_dir) {
   if (config.etcd_peers.size() == 1 || TRY(has_data(data_dir))) return false;
   const admin::Credentials credentials{kWaitsToken, TRY(TlsContext::load(config.etcd_tls))};
-  // A newcomer has no data in any case, so it is no sign that etcd is to be founded.
-  std::unique_ptr<admin::Server> sign;
-  if (config.name != config.etcd_newcomer) {
-    admin::Routes routes;
-    routes.operations[kWaitsOperation].run = [](const admin::Json&, const std::stop_token&) {
-      return Result<admin::Json>(admin::Json::object());
-    };
-    sign =
-        TRY(admin::Server::start({.listen = listen_address(client_address(config.etcd_peers.at(config.name))),
-                                  .tls = credentials.tls,
-                                  .admin_token = kWaitsToken},
-                                 std::move(routes)));
-  }
+  admin::Routes routes;
+  routes.operations[kWaitsOperation].run = [](const admin::Json&, const std::stop_token&) {
+    return Result<admin::Json>(admin::Json::object());
+  };
+  const auto sign =
+      TRY(admin::Server::start({.listen = listen_address(client_address(config.etcd_peers.at(config.name))),
+                                .tls = credentials.tls,
+                                .admin_token = kWaitsToken},
+                               std::move(routes)));
   EtcdStart last;
   for (Instant since = now(); !TRY(has_data(data_dir)); sleep_for(100ms)) {
     const EtcdStart start = judge_empty_member(config, ask_others(config, credentials));

@@ -76,10 +76,9 @@ Result<> serve(const ShardChoice& choice) {
 }
 
 Result<> serve_etcd(Config config, bool joining) {
-  if (joining) config.etcd_newcomer = config.name;
   const Path data_dir = config.data_dir.string() + ".etcd";
-  if (config.etcd_peers.contains(config.name) && TRY(await_etcd_start(config, data_dir)))
-    config.etcd_newcomer = config.name;
+  if (config.etcd_peers.contains(config.name))
+    config.etcd_newcomer = TRY(await_etcd_start(config, data_dir)) || joining ? config.name : "";
   std::vector<std::string> command = TRY(etcd_command(config, config.name, data_dir));
   TRY(make_directories(config.data_dir.parent_path()));
   TRY(replace_file(etcd_authority_copy(config), TRY(read_file(config.etcd_tls.authority))));

@@ -34,7 +34,10 @@ class RunningNode final : public Node {
         standing_(config_.name,
                   [this](NodeReport& report) {
                     storage_.describe(report);
-                    report.vigilant = links_.records.vigil().unbroken(now());
+                    const Vigil& vigil = links_.records.vigil();
+                    report.vigilant = vigil.unbroken(now());
+                    report.vigil_broken = vigil.broken(now());
+                    report.awaits_vigil = !vigil.has_begun();
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();

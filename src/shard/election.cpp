@@ -19,7 +19,7 @@ constexpr std::uint64_t kFetchStepBytes = 4 * kMiB;
 bool kept_its_log(const ShardRecord& record, const NodeReport& report, Reports reports) {
   if (record.timeline == Timeline{}) return true;  // Nothing is saved yet.
   const bool loss_accepted = record.lossy_timeline > record.timeline.number;
-  const Lsn owed = std::max(loss_accepted ? Lsn() : report.owed, record.stopped_at.value_or(Lsn()));
+  const Lsn owed = loss_accepted ? Lsn() : std::max(report.owed, record.stopped_at.value_or(Lsn()));
   return tip_of(record, report).timeline >= record.timeline &&
          owed <= tip_of(record, best_log(record, reports, {})).end;
 }

@@ -85,11 +85,13 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   if (record.members.size() == 1) return Doubt::kSlight;  // It may be an older copy of itself.
   const Names unheard = unheard_members(record, reports);
   const auto hosts_etcd = [&](const std::string& name) { return std::ranges::count(etcd_hosts, name) > 0; };
+  // Following a primary that was itself cut off makes a node trusted, but shows nothing of the record.
+  const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_vigil; };
   const bool etcd_may_be_older =
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
       std::ranges::any_of(reports,
-                          [&](const NodeReport& node) { return !node.trusted && hosts_etcd(node.name); });
-  if (etcd_may_be_older && !record.sync_set.empty() && std::ranges::none_of(reports, &NodeReport::trusted))
+                          [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
+  if (etcd_may_be_older && !record.sync_set.empty() && std::ranges::all_of(reports, restarted))
     return Doubt::kUntilHeard;
   const bool unheard_pair = std::ranges::any_of(unheard, [&](const std::string& one) {
     return std::ranges::any_of(unheard,

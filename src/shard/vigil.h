@@ -20,9 +20,13 @@ class Vigil {
     touch(at);
     heard_ = at;
   }
+  // Since this process started. Until then, it may run on an older disk.
+  [[nodiscard]] bool has_begun() const { return heard_.load() != Instant(); }
   [[nodiscard]] bool unbroken(Instant at) const {
     return at <= touched_.load() + kLongestGap && heard_.load() > doubtful_until_.load();
   }
+  // A primary in that state may have been deposed, so hearing it shows nothing.
+  [[nodiscard]] bool broken(Instant at) const { return has_begun() && !unbroken(at); }
 
  private:
   void touch(Instant at) {

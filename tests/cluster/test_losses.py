@@ -178,3 +178,20 @@ def test_recovering_etcd_keeps_a_rollback_that_no_node_has_started_on(shard):
     eventually("n1 is heard", lambda: shard.run("recover-etcd", check=False).returncode == 0)
     assert shard.primary() == "n1"
     assert shard.sql(PAID) == []
+
+
+def test_a_rollback_that_gives_up_unarchived_commits_leads(shard):
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    (shard.dir / "repo").rename(shard.dir / "disk")
+    shard.sql("INSERT INTO payments SELECT generate_series(1, 1000), 5")
+    for name in ("n3", "n2", "n1"):
+        shard.run("cluster", "stop", name)
+    (shard.dir / "disk").rename(shard.dir / "repo")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for name in ("n1", "n2"):
+        shard.run("cluster", "start", name)
+    assert shard.primary() == "n1"
+    assert shard.sql(PAID) == []

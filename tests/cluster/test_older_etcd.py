@@ -1,6 +1,7 @@
 """etcd goes back in time, by a lost disk or a snapshot, while all who know better are down."""
 
 import os
+import re
 import shutil
 import signal
 import time
@@ -72,6 +73,43 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
         recover_if_need_be(machines)
     machines.primary()
     assert machines.sql(PAID) == [(1, 5)]
+
+
+def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines):
+    machines.sql(Payments.TABLE)
+    machines.await_sync_set("n2", "n3")
+    machines.await_replay()
+    on_n2 = [machines.processes["n2", command] for command in ("serve", "serve-etcd")]
+    copy_frozen(on_n2, machines.home / "n2", folder / "older")
+    machines.await_sync_set("n2", "n3")
+    machines.processes["n1", "serve"].send_signal(signal.SIGSTOP)
+    frozen_at = time.monotonic()
+    machines.processes["n1", "serve-etcd"].kill()
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary(other_than="n1"))
+    machines.await_archive()
+    eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 6)
+    machines.power_off("n3")
+    machines.destroy("n2")
+    (folder / "older").rename(machines.home / "n2")
+    machines.start("n1", "serve-etcd")
+    machines.start("n2", "serve-etcd", "serve")
+    machines.processes["n1", "serve"].send_signal(signal.SIGCONT)
+    eventually(
+        "status says why commits wait",
+        lambda: re.search("gone back|went back", machines.run("status").stdout),
+    )
+    machines.refusal("failover", "--to", "n2")
+    machines.refusal("switchover", "--to", "n2")
+
+
+def test_an_empty_etcd_starts_without_one_machine_although_another_was_a_newcomer(machines):
+    machines.power_off("n1", "n2", "n3")
+    for node in ("n2", "n3"):
+        settings = machines.home / node / "etc/shard.toml"
+        settings.write_text('etcd_newcomer = "n2"\n' + settings.read_text())
+        shutil.rmtree(f"{machines.data(node)}.etcd")
+        machines.start(node, "serve-etcd", "serve")
+    eventually("an empty etcd", lambda: "no record" in machines.run("status").stdout)
 
 
 def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(machines):

@@ -79,6 +79,12 @@ TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
 }
 
+TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {
+  std::vector reports{running("n2"), running("n3"), running("n4")};
+  reports[0].awaits_vigil = true;
+  EXPECT_EQ(doubt_about(on(kFirst), reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+}
+
 TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   const Instant start = Instant() + 1h;
   Vigil vigil;

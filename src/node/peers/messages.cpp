@@ -9,7 +9,8 @@ constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &
                                      &NodeReport::hears_primary, &NodeReport::serving};
 constexpr std::array kLaterFlags = {&NodeReport::vigilant,      &NodeReport::copying,
                                     &NodeReport::reaches_etcd,  &NodeReport::preparing,
-                                    &NodeReport::knows_archive, &NodeReport::short_of_room};
+                                    &NodeReport::knows_archive, &NodeReport::short_of_room,
+                                    &NodeReport::vigil_broken,  &NodeReport::awaits_vigil};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};

@@ -125,9 +125,14 @@ class Follower {
     }
     primary_ = primary_facts(config_, receiver_->greeting(), report);
     links_.address_confirmed = true;
-    if (!report.needs.empty()) storage_.set_needs(report.needs);
+    hear(report);
     storage_.heard_saved(receiver_->greeting().saved);
     return {};
+  }
+
+  void hear(const NodeReport& leader) {
+    if (!leader.needs.empty()) storage_.set_needs(leader.needs);
+    primary_in_doubt_ = leader.vigil_broken;
   }
 
   RepairFacts facts() const {
@@ -340,7 +345,8 @@ class Follower {
                          .on_progress =
                              [this](const PrimaryProgress& primary) {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
-                               links_.records.vigil().heard_partner(primary.last_heard);
+                               if (!primary_in_doubt_)
+                                 links_.records.vigil().heard_partner(primary.last_heard);
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived);
                              },
@@ -391,7 +397,7 @@ class Follower {
       (void)instance.replayer().replayed().wait(Lsn::max(), now() + kDamageCheckGap, stop);
       if (stop.stop_requested() || instance.failure()) return;
       const auto report = links_.peers->ask(leader_, {.patience = kDamageCheckGap}, stop);
-      if (report && report->leading) storage_.set_needs(report->needs);
+      if (report && report->leading) hear(*report);
     }
   }
 
@@ -405,6 +411,7 @@ class Follower {
   Member leader_;
   PrimaryFacts primary_;  // As of the connection.
   std::atomic<bool> serving_ = false;
+  std::atomic<bool> primary_in_doubt_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.
   std::optional<RepairPlan> by_pages_;

@@ -404,6 +404,8 @@ Result<Lsn> Leader::confirmed_saved(Instant deadline, const std::stop_token& sto
 
 void Leader::describe(NodeStatus& status) const {
   status.standbys = standbys();
+  if (const std::string doubt = sync_keeper_->doubt(); !doubt.empty())
+    status.etcd_troubles.push_back("commits wait: " + doubt);
   status.flow_limit = standing_.steering().limit;
   std::erase_if(status.log_needs, [](const Retention::Need& need) { return need.from == Lsn::max(); });
   if (!archiver_) return;

@@ -102,6 +102,8 @@ bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& st
   const Proof proof = leaving().empty() ? Proof::kWitness : Proof::kNoneAgainst;
   const Result<> current = check_record_is_current(standing_, links_, record, reports, proof, stop);
   if (!current) hold_off(current.error());
+  const std::scoped_lock lock(mutex_);
+  doubt_ = current ? "" : current.error().message;
   return current.has_value();
 }
 
@@ -182,6 +184,11 @@ bool SyncKeeper::filled() {
   const std::scoped_lock lock(mutex_);
   const ShardRecord record = *links_.records.known();
   return !recorded_.empty() || record.members.size() == 1 || record.growing;
+}
+
+std::string SyncKeeper::doubt() {
+  const std::scoped_lock lock(mutex_);
+  return starved_ ? doubt_ : "";
 }
 
 bool SyncKeeper::could_save(const StandbyProgress& standby) {

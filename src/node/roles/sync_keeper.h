@@ -24,6 +24,8 @@ class SyncKeeper {
   [[nodiscard]] bool filled();
   // Whether commits wait for a standby, and none that counts is heard.
   [[nodiscard]] bool starved() const { return starved_; }
+  // Why it takes etcd's record for old, while commits wait for that. Else empty.
+  [[nodiscard]] std::string doubt();
   // Whether it is in the set. While that is empty, every standby is.
   [[nodiscard]] bool could_save(const StandbyProgress& standby);
   // Takes `name` out of the set, and keeps it out while `then` runs.
@@ -58,10 +60,11 @@ class SyncKeeper {
 
   std::atomic<bool> starved_ = false;
 
-  Mutex mutex_;  // Guards the next three.
+  Mutex mutex_;  // Guards the next four.
   CondVar changed_;
   Names recorded_;
   Names leaving_;
+  std::string doubt_;
 
   Task thread_;
 };
