@@ -70,6 +70,23 @@ def folder():
 
 
 @pytest.fixture
+def mount(folder):
+    """Mounts file systems, which takes root. Ask for it before the shard, which is then torn down first."""
+    points = []
+
+    def make(point, *words):
+        point.mkdir(parents=True)
+        if subprocess.run(["mount", *words, point], capture_output=True).returncode != 0:
+            pytest.skip("this user cannot mount such a file system")
+        points.append(point)
+        return point
+
+    yield make
+    for point in points:
+        subprocess.run(["umount", "--lazy", point], check=True)
+
+
+@pytest.fixture
 def new_shard(folder):
     """Makes local shards that are not yet up, and stops them all afterwards."""
     shards = []

@@ -6,3 +6,11 @@ reads behind them.
 **Cause.** The primary went by the best room of all connected standbys. **Fix.** It leaves out those that may not join the sync set. **Cost:** none.
 
 **Tests.** `StandbysRoom.ThatOfOneWhichMayNotSaveWritesIsNotEnough`, `test_the_room_of_a_barred_standby_admits_no_write`.
+
+**Two siblings,** from the outside check of these fixes:
+
+- While no standby was connected, their limit was lifted. A large unsaved INSERT then made a best log that no standby had room for, and no election
+  ended. Their last word now holds: `StandbysRoom.ItsLackOutlastsTheConnection`. If another program fills the standbys' disks instead, that state can still come about.
+- **Open, and not attempted.** A standby reports its room as a position in the log. Values of mostly zeros make far more pages than log, so during a pause the
+  primary can take more room than a smaller standby has, and replay cannot get past that peak. The primary would have to count the growth of its pages since
+  each standby's replay. `test_writes_resume_after_pages_outgrew_a_paused_standbys_disk` shows it.

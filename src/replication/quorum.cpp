@@ -22,6 +22,7 @@ void Quorum::count(std::vector<std::string> members, bool only_self) {
   const std::lock_guard lock(mutex_);
   counted_ = std::move(members);
   only_self_ = only_self;
+  limit_log();
   raise_saved();
   if (only_self && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
 }
@@ -78,7 +79,9 @@ void Quorum::limit_log() {
     best = {std::max(room.for_writes, best.value_or(room).for_writes),
             std::max(room.for_deletions, best.value_or(room).for_deletions)};
   }
-  log_.limit_to(only_self_ || confirmed_.closed() ? LogRoom{} : best.value_or(LogRoom{}));
+  // While none is connected, their last word holds: they must take all that is written meanwhile to elect.
+  if (only_self_ || confirmed_.closed()) best = LogRoom{};
+  if (best) log_.limit_to(*best);
 }
 
 void Quorum::leave(const std::string& name, std::uint64_t stream_id) {

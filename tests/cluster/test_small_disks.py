@@ -12,23 +12,6 @@ TABLE = "CREATE TABLE hot (id int PRIMARY KEY, note text); INSERT INTO hot SELEC
 CHURN = "UPDATE hot SET note = repeat(md5(random()::text), 30)"
 
 
-@pytest.fixture
-def mount(folder):
-    """Set up before the shard, so that it is torn down after that."""
-    points = []
-
-    def make(point, *words):
-        point.mkdir(parents=True)
-        if subprocess.run(["mount", *words, point], capture_output=True).returncode != 0:
-            pytest.skip("this user cannot mount such a file system")
-        points.append(point)
-        return point
-
-    yield make
-    for point in points:
-        subprocess.run(["umount", "--lazy", point], check=True)
-
-
 def in_memory(mib):
     return "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs"
 

@@ -43,6 +43,16 @@ TEST_F(StandbysRoom, OneWithRoomIsEnough) {
   EXPECT_FALSE(refuses());
 }
 
+TEST_F(StandbysRoom, ItsLackOutlastsTheConnection) {
+  full_.log->limit_to({Lsn(), Lsn()});
+  ASSERT_TRUE(eventually([&] { return refuses(); }));
+  full_.receiver.reset();
+  ASSERT_TRUE(eventually([&] { return !primary_.sender->standbys().front().connected; }));
+  EXPECT_TRUE(refuses());
+  primary_.sender->count_only_self();
+  EXPECT_FALSE(refuses());
+}
+
 TEST_F(StandbysRoom, ThatOfOneWhichMayNotSaveWritesIsNotEnough) {
   full_.log->limit_to({Lsn(), Lsn()});
   ASSERT_TRUE(eventually([&] { return refuses(); }));
