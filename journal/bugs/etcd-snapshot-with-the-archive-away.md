@@ -10,10 +10,13 @@ A primary that was cut off makes the same check before it replaces its sync set.
 **Test.** `test_a_snapshot_passes_over_no_write_that_the_archive_missed`, `test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive`.
 
 **Cost.** With the primary and a member of another zone down, and etcd out of reach for over five seconds meanwhile, an election waits until one is back or removed. So it does with two other members down, all the rest restarted, and the repository away.
-A single node's start takes up to one `failover_timeout` longer if the repository hangs.
+A primary whose only standby reboots beside a dead machine of etcd likewise needs the repository before it counts that standby again.
+A single node's start takes up to 16 s longer if the repository hangs.
 
 **What remains.** The vigil is a matter of time: a change of the record, a write and a restore of etcd, all within five seconds, go unnoticed.
+A single node on an older folder still leads if the repository is not there at its start, since it must not depend on that.
 
 **Failed attempt.** At first an archive that answered was witness enough. It is none if it missed the later writes.
+And it got one timeout, so the tester of these fixes found that a slow one never answered.
 
 **Wrong guess.** etcd's raft term seemed to show a restart. A copy of its folder comes back with a term that the nodes may already have seen.

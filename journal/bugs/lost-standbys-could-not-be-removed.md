@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Failed attempt.** At first any lost member could get such a seat. The simulation then removed the only working standby during a freeze of 0.3 s.
+And the tester of this fix found that such a seat still vouched beside a primary on an empty disk. It now needs the primary's log.

@@ -9,3 +9,5 @@
 **Test.** `tests/cluster/test_sync_set.py`, `SyncSet.ASlowStandbyIsBetterThanALostOneOrNone` and its neighbours. `SyncSet.ReplacesOnlyWhoIsLost` had asserted that two lost members stay rather than a slow standby join.
 
 **Cost.** Commits take as long as that standby does.
+
+**Sibling,** found by the tester of this fix: a growing shard ignored a standby of its own zone once a node of another was registered. `SyncSet.AGrowingShardTakesItsOwnZoneUntilAnotherIsThere`.

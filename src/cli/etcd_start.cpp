@@ -59,9 +59,11 @@ EtcdStart judge_empty_member(const Config& config, std::span<const std::vector<E
     ran_before = ran_before || (own != members.end() && own->started);
   }
   if (ran_before || (runs && !has_place)) {
-    return {.reason = fmt::format("this member of etcd has {}; give it a new place with `tideline node "
-                                  "replace {}`",
-                                  ran_before ? "lost its data" : "been removed", config.name)};
+    return {.reason =
+                fmt::format("this member of etcd has {0}; give it a new place with `tideline node replace "
+                            "{1} {1}={2}`, and the shard.toml that `init` left with you",
+                            ran_before ? "lost its data" : "been removed", config.name,
+                            config.client_address.to_string())};
   }
   if (runs) return {EtcdStart::Way::kJoin};
   if ((answers.size() + 1) * 2 > config.etcd_peers.size()) return {EtcdStart::Way::kFound};

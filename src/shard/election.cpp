@@ -105,6 +105,8 @@ Names still_needed(const ShardRecord& record, Reports reports) {
       needed.push_back(name);
     } else if (primary == nullptr) {
       needed.push_back(record.primary);
+    } else if (!primary_kept && record.seat(name).incarnation == kAbsent) {
+      needed.push_back(record.primary);
     } else if (!primary_kept && !kept_its_log(record, *standby, reports)) {
       needed.insert(needed.end(), {name, record.primary});
     }

@@ -20,13 +20,17 @@ Seats choose_sync_set(const ShardRecord& record, const std::string& primary, con
                       std::span<const StandbyFitness> standbys) {
   if (record.members.size() == 1) return {};
   std::vector<StandbyFitness> left;
-  Fitness best = Fitness::kLost;
-  for (const StandbyFitness& standby : standbys) {
-    if (standby.fitness == Fitness::kLost || !may_be_sync(record, primary, standby.name)) continue;
-    left.push_back(standby);
-    best = std::max(best, standby.fitness);
-  }
+  const auto take = [&](const auto& allowed) {
+    std::ranges::copy_if(standbys, std::back_inserter(left), [&](const StandbyFitness& standby) {
+      return standby.fitness != Fitness::kLost && allowed(standby.name);
+    });
+  };
+  take([&](const std::string& name) { return may_be_sync(record, primary, name); });
+  // Until the other zone is there, the primary's own is better than its disk alone.
+  if (left.empty() && current.empty() && record.growing)
+    take([&](const std::string& name) { return record.member(name) != nullptr && !record.is_barred(name); });
   if (left.empty()) return current;
+  const Fitness best = std::ranges::max(left, {}, &StandbyFitness::fitness).fitness;
 
   const auto is_seated = [&](const StandbyFitness& standby) {
     return std::ranges::count(current, standby.name, &Seat::name) > 0;

@@ -36,7 +36,7 @@ struct StandbyFitness {
                                     const Seats& current, std::span<const StandbyFitness> standbys);
 
 // No process has this incarnation, so such a seat saves nothing, and in an election it needs the primary.
-inline constexpr Incarnation kAbsent{2};
+inline constexpr Incarnation kAbsent{~std::uint64_t{1}};
 
 // The set that lets a lost standby be removed while its partner in the set is lost too. `record` is
 // without that standby. Nobody in it need hold all that is saved.

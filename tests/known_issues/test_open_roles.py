@@ -58,6 +58,28 @@ def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, m
             assert paid == [(5,)]
 
 
+@known_issue("a single node leads from an older copy of its folder if the repository is away at its start")
+def test_a_single_node_on_an_older_disk_waits_for_the_repository(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.signal("n1", signal.SIGSTOP)
+    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
+    lone_node.signal("n1", signal.SIGCONT)
+    lone_node.sql(PAY)
+    lone_node.await_archive()
+    lone_node.kill("n1")
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
+    start(lone_node, "n1")
+    with contextlib.suppress(AssertionError):
+        eventually("it leads", lambda: lone_node.status()["primary"], 10)
+    if lone_node.status()["primary"]:
+        paid = lone_node.sql("SELECT * FROM payments")
+        with shows_the_bug():
+            assert paid == [(1, 5)]
+
+
 @known_issue("an election waits for an operator after a primary that let no client in has lost its disk")
 def test_a_primary_that_started_alone_may_lose_its_disk(shard):
     shard.sql(f"{Payments.TABLE}; {PAY}")

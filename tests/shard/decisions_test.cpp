@@ -317,6 +317,18 @@ TEST(SyncSet, ASeatThatStandsInForARemovedNodeVouchesForNothing) {
   must(record_leadership(record, kFirst, {"n1"}, absent_sync_set(record, "n1", record.sync_seats())));
   EXPECT_THAT(record.sync_set, ElementsAre("n3"));
   EXPECT_THAT(still_needed(record, std::vector{standby("n3", 80)}), ElementsAre("n1"));
+  EXPECT_THAT(still_needed(record, std::vector{restarted("n1", 0, {}), standby("n3", 80)}),
+              ElementsAre("n1"));
+  EXPECT_THAT(still_needed(record, std::vector{restarted("n1", 90), standby("n3", 80)}), IsEmpty());
+}
+
+TEST(SyncSet, AGrowingShardTakesItsOwnZoneUntilAnotherIsThere) {
+  ShardRecord record = five_nodes();
+  record.members = {{"n1", "a"}, {"n2", "a"}, {"n3", "b"}};
+  record.sync_set.clear();
+  EXPECT_THAT(choose(record, {{"n2", Fitness::kFitToJoin}}), IsEmpty());
+  record.growing = true;
+  EXPECT_THAT(choose(record, {{"n2", Fitness::kFitToJoin}}), ElementsAre("n2"));
 }
 
 TEST(SyncSet, StaysOutOfThePrimarysZoneAndSpreadsOverOthers) {

@@ -55,10 +55,9 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
 }
 
 std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
-                                             const std::stop_token& stop) {
+                                             Duration patience, const std::stop_token& stop) {
   if (!links.repository) return std::nullopt;
-  auto archive =
-      read_within(links.config.failover_timeout, *links.repository, record, known, Witnesses::kPulses, stop);
+  auto archive = read_within(patience, *links.repository, record, known, Witnesses::kPulses, stop);
   return archive ? std::optional(*std::move(archive)) : std::nullopt;
 }
 

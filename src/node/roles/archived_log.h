@@ -14,8 +14,9 @@ namespace tideline {
                                                       const Losses& losses, const std::stop_token& stop);
 
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the
-// repository. Nothing unless it answers within `failover_timeout`.
+// repository. Nothing unless it answers within `patience`.
 [[nodiscard]] std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record,
-                                                           const History& known, const std::stop_token& stop);
+                                                           const History& known, Duration patience,
+                                                           const std::stop_token& stop);
 
 }  // namespace tideline

@@ -8,6 +8,8 @@
 namespace tideline {
 namespace {
 
+constexpr Duration kWaitForSoleWitness = 15s;
+
 Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
   Names hosts;
   for (const auto& [name, address] : links.config.etcd_peers) hosts.push_back(name);
@@ -56,7 +58,13 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   if (!archive.is_ahead_of(record, probed)) {
     const Doubt doubt = doubt_here(links, record, probed, stop);
     if (doubt == Doubt::kNone) return {};
-    const std::optional<ArchivedLog> seen = glance_at_archive(links, record, standing.report().history, stop);
+    const bool sole_witness =
+        record.members.size() == 1 ||
+        (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::vigilant));
+    const Duration patience =
+        links.config.failover_timeout + (sole_witness ? kWaitForSoleWitness : Duration());
+    const std::optional<ArchivedLog> seen =
+        glance_at_archive(links, record, standing.report().history, patience, stop);
     const auto witness = [&](Reports reports) {
       return proof == Proof::kWitness ? require_witness(record, reports, doubt, seen.has_value())
                                       : Result<>();
