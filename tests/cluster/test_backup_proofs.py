@@ -95,6 +95,7 @@ def test_a_new_primary_puts_its_predecessors_history_back(new_shard, harm):
     shard = new_shard().up(standbys=0)
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
+    eventually("the node has noted its archive", (shard.dir / "n1/archive-begun").exists)
     shard.run("cluster", "stop", "n1")
     for history in shard.dir.glob("repo/log/*/history"):
         history.unlink() if harm == "lost" else history.write_text("damaged")
