@@ -80,6 +80,18 @@ def test_a_single_node_on_an_older_disk_waits_for_the_repository(lone_node):
             assert paid == [(1, 5)]
 
 
+@known_issue("after all nodes restart, an election waits for an absent machine of the shard's own etcd")
+def test_a_shard_restarts_by_itself_without_one_machine(machines):
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    machines.power_off("n1", "n2")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve-etcd", "serve")
+    eventually("a decision", lambda: machines.status()["primary"] or "n3" in machines.reason("n2"))
+    with shows_the_bug():
+        eventually("a primary", lambda: machines.status()["primary"], 3)
+
+
 @known_issue("an election waits for an operator after a primary that let no client in has lost its disk")
 def test_a_primary_that_started_alone_may_lose_its_disk(shard):
     shard.sql(f"{Payments.TABLE}; {PAY}")

@@ -60,7 +60,18 @@ std::unique_ptr<Listener> any_port() { return must(Listener::listen({"127.0.0.1"
 
 class InEtcd : public testing::Test {
  protected:
+  // A port that was free a moment ago may have been taken, and etcd then ends.
   void SetUp() override {
+    for (const Instant deadline = now() + 60s; now() < deadline; sleep_for(20ms)) {
+      if (process_ == 0) {
+        ASSERT_NO_FATAL_FAILURE(start_etcd());
+      }
+      if (ShardStore(EtcdOptions{.endpoints = options_.endpoints}).list()) return;
+      if (waitpid(process_, nullptr, WNOHANG) == process_) process_ = 0;
+    }
+    FAIL() << "etcd does not start";
+  }
+  void start_etcd() {
     const std::string peers = url_of(*any_port());
     options_.endpoints = {url_of(*any_port())};
     std::vector<std::string> words = {"etcd",
@@ -83,8 +94,6 @@ class InEtcd : public testing::Test {
     posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
     ASSERT_EQ(posix_spawnp(&process_, "etcd", &actions, nullptr, arguments.data(), environ), 0);
     posix_spawn_file_actions_destroy(&actions);
-    for (const Instant deadline = now() + 60s; !ShardStore(options_).list(); sleep_for(20ms))
-      ASSERT_LT(now(), deadline);
   }
   void TearDown() override {
     if (process_ == 0) return;
