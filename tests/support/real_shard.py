@@ -1,5 +1,8 @@
 """A shard from `tideline init`, with each machine played by a folder and five ports."""
 
+import contextlib
+import http.client
+import json
 import shutil
 import ssl
 import urllib.request
@@ -41,6 +44,19 @@ class Machines(Shard):
             self.start(node, "serve-etcd", "serve")
         tideline("init", "--out", self.kit, "--register")
         self.run("status", "--wait", "90s")
+        for node in ("n1", "n2", "n3"):  # Two are enough for the above.
+            harness.eventually("etcd is whole", lambda node=node: self.started_in_etcd(node) == 3)
+
+    def started_in_etcd(self, node):
+        """How many members of etcd have started, as far as this node's knows."""
+        secrets, host = self.kit / "secrets", self.place(node).split("=")[1].split(":")[0]
+        trust = ssl.create_default_context(cafile=secrets / "ca.crt")
+        trust.load_cert_chain(secrets / "tls.crt", secrets / "tls.key")
+        etcd = http.client.HTTPSConnection(host, self.port(node) + 4, timeout=5, context=trust)
+        with contextlib.closing(etcd), contextlib.suppress(OSError):
+            etcd.request("GET", "/members")
+            return sum("clientURLs" in member for member in json.load(etcd.getresponse()))
+        return 0
 
     def add(self, node, *command):
         said = self.run(
