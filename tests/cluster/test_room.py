@@ -114,6 +114,7 @@ def test_a_node_whose_folder_is_replaced_ends_and_leaves_the_other_alone(shard):
     (shard.dir / "n3").mkdir()
     shard.await_state("n3", "down")
     assert not list((shard.dir / "n3").iterdir())
+    shard.run("cluster", "stop", "n3", check=False)  # It may still be ending.
     (shard.dir / "hidden").rename(shard.dir / "n3")
     shard.run("cluster", "start", "n3")
     shard.await_state("n3", "standby")

@@ -95,6 +95,7 @@ def test_a_node_stays_up_on_a_full_btrfs_disk(mount, folder, new_shard):
     disk = mount(folder / "disk", "-o", "loop", image)
     shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data"])
     shard.sql(TABLE)
+    shard.await_archive()
     shard.kill("n1")
     for turn in range(5):  # It finds more room after each commit of its own.
         for size in ("1M", "4k"):
