@@ -103,6 +103,7 @@ def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
 def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(shard):
     shard.sql(Payments.TABLE)
     shard.await_replay()
+    shard.await_archive()
     shard.run("cluster", "stop", "n3")
     shard.run("switchover", "--to", "n2")
     shard.sql("INSERT INTO payments VALUES (1, 5)")
@@ -148,6 +149,7 @@ def test_what_an_abandoned_history_archived_does_not_count_for_the_new_one(shard
 
 
 def test_recovering_etcd_does_not_leave_out_a_node_that_saved_alone(lone_node, spawn):
+    lone_node.await_archive()
     stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}
     adding = spawn("add", harness.PROGRAM, "node", "add", "n2", *lone_node.flags, env=stuck)
     eventually("n2 knows its shard", (lone_node.dir / "n2/shard.json").exists)

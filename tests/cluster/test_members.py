@@ -163,6 +163,7 @@ def test_a_dead_nodes_hold_on_the_log_passes_to_nobody(new_shard, spawn):
 
 def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, spawn):
     port = free_ports()
+    lone_node.await_archive()
     lone_node.signal("n1", signal.SIGSTOP)
     shutil.copytree(lone_node.dir / "n1", lone_node.dir / "copy")
     lone_node.signal("n1", signal.SIGCONT)

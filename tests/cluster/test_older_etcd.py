@@ -40,6 +40,7 @@ def copy_frozen(processes, source, target):
 @pytest.mark.parametrize("disk", ["empty", "older"])
 def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, disk):
     machines.sql(Payments.TABLE)
+    machines.await_archive()
     machines.await_sync_set("n2", "n3")
     machines.power_off("n3")
     machines.await_sync_set("n2")
@@ -77,6 +78,7 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
 
 def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines):
     machines.sql(Payments.TABLE)
+    machines.await_archive()
     machines.await_sync_set("n2", "n3")
     machines.await_replay()
     on_n2 = [machines.processes["n2", command] for command in ("serve", "serve-etcd")]
@@ -114,6 +116,7 @@ def test_an_empty_etcd_starts_without_one_machine_although_another_was_a_newcome
 
 def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(machines):
     machines.sql(Payments.TABLE)
+    machines.await_archive()
     machines.power_off("n3")
     machines.await_sync_set("n2")
     machines.sql("INSERT INTO payments VALUES (1, 5)")
@@ -131,6 +134,7 @@ def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(
 def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repository):
     shard = new_shard().up(standbys=4)
     shard.sql(Payments.TABLE)
+    shard.await_archive()
     for name in ("n4", "n5"):
         shard.run("node", "bar", name)
     shard.await_sync_set("n2", "n3")
@@ -167,6 +171,7 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
 
 def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node):
     lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
     lone_node.signal("n1", signal.SIGSTOP)
     shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
     lone_node.signal("n1", signal.SIGCONT)

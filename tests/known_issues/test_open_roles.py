@@ -28,6 +28,7 @@ def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, m
                 os.waitpid(machines.processes[node, command].pid, os.WUNTRACED)
 
     machines.sql(Payments.TABLE)
+    machines.await_archive()
     machines.await_sync_set("n2", "n3")
     machines.power_off("n3")
     machines.await_sync_set("n2")
@@ -61,6 +62,7 @@ def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, m
 @known_issue("a single node leads from an older copy of its folder if the repository is away at its start")
 def test_a_single_node_on_an_older_disk_waits_for_the_repository(lone_node):
     lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
     lone_node.signal("n1", signal.SIGSTOP)
     shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
     lone_node.signal("n1", signal.SIGCONT)
@@ -114,6 +116,7 @@ def test_a_primary_that_started_alone_may_lose_its_disk(shard):
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")
 def test_nodes_rewind_after_a_rollback(shard):
     shard.sql(Payments.TABLE)
+    shard.await_archive()
     shard.run("restore-point", "good")
     shard.sql(PAY)
     shard.await_archive()
