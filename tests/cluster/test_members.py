@@ -131,6 +131,10 @@ def test_a_new_member_that_leads_keeps_the_log_of_an_absent_one_held(new_shard):
     shard.run("cluster", "start", "n4")
     shard.await_state("n4", "standby")
     assert 0 < position(shard.node("n4")["log"]["members_need_lsn"]) <= needed
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"})
+    own_end = eventually("n3 has opened its log", lambda: position(shard.node("n3")["flushed_lsn"] or "0/0"))
+    shard.kill("n3")
+    assert needed <= own_end
 
 
 def holds_on(shard, name):
@@ -164,9 +168,7 @@ def test_a_dead_nodes_hold_on_the_log_passes_to_nobody(new_shard, spawn):
 def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, spawn):
     port = free_ports()
     lone_node.await_archive()
-    lone_node.signal("n1", signal.SIGSTOP)
-    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "copy")
-    lone_node.signal("n1", signal.SIGCONT)
+    lone_node.snapshot("n1", "copy")
     (lone_node.dir / "repo").rename(lone_node.dir / "disk")
     lone_node.sql(Payments.TABLE)
     listen = [f"{kind}_listen=127.0.0.1:{port + i}" for i, kind in enumerate(["client", "peer", "admin"])]

@@ -172,9 +172,7 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
 def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
-    lone_node.signal("n1", signal.SIGSTOP)
-    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
-    lone_node.signal("n1", signal.SIGCONT)
+    lone_node.snapshot("n1", "older")
     lone_node.sql("INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
     lone_node.kill("n1")  # A clean stop would leave its position in etcd.

@@ -58,4 +58,4 @@ def test_a_burst_of_log_is_not_sent_again_and_again(new_shard):
         before, link.carried = position(shard.status()["saved_lsn"]), 0
         shard.sql("INSERT INTO bulk (padding) SELECT repeat('x', 1000) FROM generate_series(1, 2500)")
         copies = link.carried / (position(shard.status()["saved_lsn"]) - before)
-    assert copies < 2 * len(standbys)
+    assert 1 <= copies < 2 * len(standbys)

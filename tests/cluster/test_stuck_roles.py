@@ -73,9 +73,9 @@ def write_unsaved_log(shard, pool, rows):
     shard.run("cluster", "stop", "etcd")
     for name in ("n2", "n3"):
         shard.run("cluster", "stop", name)
-    shard.run("cluster", "start", "etcd")
     fill = f"INSERT INTO notes SELECT repeat('never', 100) FROM generate_series(1, {rows})"
     pool.submit(connection.execute, fill)
+    shard.run("cluster", "start", "etcd")
     return goal
 
 

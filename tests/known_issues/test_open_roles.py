@@ -63,9 +63,7 @@ def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, m
 def test_a_single_node_on_an_older_disk_waits_for_the_repository(lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
-    lone_node.signal("n1", signal.SIGSTOP)
-    shutil.copytree(lone_node.dir / "n1", lone_node.dir / "older")
-    lone_node.signal("n1", signal.SIGCONT)
+    lone_node.snapshot("n1", "older")
     lone_node.sql(PAY)
     lone_node.await_archive()
     lone_node.kill("n1")

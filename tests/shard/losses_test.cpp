@@ -50,7 +50,7 @@ TEST(Losses, AnAbandonedArchiveDoesNotDisplaceTheTimelineThatAbandonedIt) {
 
 NodeReport running(std::string name) { return {.name = std::move(name), .trusted = true}; }
 
-TEST(Losses, TheLossOfOneNodeNeverNeedsTheArchive) {
+TEST(Losses, TheLossOfOneNodeNeedsNoArchiveWhileTheOthersKeptRunning) {
   const Names hosts{"n1", "n2", "n3"};
   EXPECT_EQ(doubt_about(on(kFirst), std::vector{running("n2"), running("n3"), running("n4")}, hosts),
             Doubt::kNone);

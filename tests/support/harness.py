@@ -1,5 +1,6 @@
 """Drives the `tideline` program as an operator would. The fixtures are in tests/conftest.py."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -153,8 +154,26 @@ class LocalShard(Shard):
         self.run("cluster", "up", "--standbys", standbys, "--port", free_ports(), *flags, *words)
         return self
 
+    def pid(self, name):
+        return int((self.dir / f"{name}.pid").read_text().split()[0])
+
     def signal(self, name, number):
-        os.kill(int((self.dir / f"{name}.pid").read_text().split()[0]), number)
+        os.kill(self.pid(name), number)
+
+    def snapshot(self, name, copy):
+        """Copies a running node's folder as a disk's snapshot would."""
+        self.signal(name, signal.SIGSTOP)
+        threads = f"{self.pid(name)}/task/*/stat"
+
+        def frozen():
+            with contextlib.suppress(OSError):
+                return all(") T " in file.read_text() for file in Path("/proc").glob(threads))
+
+        try:
+            eventually(f"{name} is frozen", frozen)
+            shutil.copytree(self.dir / name, self.dir / copy)
+        finally:
+            self.signal(name, signal.SIGCONT)
 
     def kill(self, *names):
         for name in names:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 KNOBS = """disk_full failing_sync delay_microseconds bytes_per_second clock_seconds repository_errno
            repository_hangs repository_elsewhere log_stalls disk_stalls bad_inode bad_offset
-           journaling generation""".split()
+           evicts_at_once journaling generation""".split()
 WRITE, CREATE, RENAME, REMOVE = range(4)
 ENTRY = struct.Struct("4q")
 SECTOR = 512

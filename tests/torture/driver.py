@@ -143,7 +143,9 @@ class Driver:
         self.machines.note("failed sync", name)
         if self.machines.lives(name):
             self.machines.process(name).may_stop = True
-        self.machines.disks[name]["failing_sync"] = self.rng.choice([1, 2, 3, 5, 8, 50])
+        disk, syncs = self.machines.disks[name], self.rng.choice([1, 2, 3, 5, 8, 50])
+        disk["evicts_at_once"] = syncs % 2
+        disk["failing_sync"] = syncs
 
     def slow_disk(self, name: str) -> None:
         self.machines.note("slow disk", name)

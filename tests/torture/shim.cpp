@@ -68,6 +68,7 @@ struct Control {
   std::atomic<std::int64_t> disk_stalls;
   std::atomic<std::int64_t> bad_inode;  // With the next: a block that cannot be read until it is written.
   std::atomic<std::int64_t> bad_offset;
+  std::atomic<std::int64_t> evicts_at_once;  // What a failed sync leaves in the cache.
   std::atomic<std::int64_t> journaling;
   std::atomic<std::int64_t> generation;
 };
@@ -311,7 +312,7 @@ void for_each_unsynced(const std::vector<std::string>& files, Undo undo) {
 // As Linux does after a failed write-back: the disk lacks the data, the cache keeps it as clean, and the next
 // sync succeeds.
 void drop_unsynced(int descriptor, Journal& journal, const std::vector<std::string>& files) {
-  if (journal.direct) {
+  if (journal.direct || state->control->evicts_at_once != 0) {
     return for_each_unsynced(files, [&](off_t offset, std::string_view old) {
       REAL(pwrite)(descriptor, old.data(), old.size(), offset);
     });
