@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "runtime/clock.h"
@@ -19,6 +20,11 @@ class Vigil {
   void heard_partner(Instant at) {
     touch(at);
     heard_ = at;
+  }
+  // A new primary's streams all begin after this, so nothing on them has waited in a buffer.
+  void streams_begin(Instant at) {
+    touch(at);
+    doubtful_until_ = std::min(doubtful_until_.load(), at);
   }
   // Since this process started. Until then, it may run on an older disk.
   [[nodiscard]] bool has_begun() const { return heard_.load() != Instant(); }

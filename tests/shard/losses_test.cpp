@@ -101,6 +101,19 @@ TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   EXPECT_TRUE(vigil.unbroken(start + 34s));
 }
 
+TEST(Vigil, ANewPrimaryBelievesItsNewStreamsAtOnceButNotAfterALaterGap) {
+  const Instant start = Instant() + 1h;
+  Vigil vigil;
+  vigil.heard_partner(start);
+  vigil.read_record(start + 10s);
+  vigil.streams_begin(start + 10100ms);
+  EXPECT_FALSE(vigil.unbroken(start + 10100ms));
+  vigil.heard_partner(start + 10200ms);
+  EXPECT_TRUE(vigil.unbroken(start + 10300ms));
+  vigil.heard_partner(start + 20s);
+  EXPECT_FALSE(vigil.unbroken(start + 20s));
+}
+
 TEST(Losses, OnlyTheLastPrimarysStopShowsThatAllIsArchived) {
   ShardRecord record = on(kFirst);
   EXPECT_FALSE(require_all_archived(record, {first(), Lsn(100)}));

@@ -73,6 +73,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
       return repo::read_archive(repository, history, stop);
     };
   }
+  links_.records.vigil().streams_begin(elected_at_);
   sender_ = LogSender::start(*links_.peer_server, log, std::move(options));
   close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
   standing_.set_activity(Standing::Activity::kLeading);
