@@ -109,7 +109,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 
 ## Bugs
 
-[`bugs/`](bugs) has a file for each kind of fault, or each check that found some: the cause, the fix and its test. Those that 0.3.0 shipped:
+[`bugs/`](bugs/README.md) has a file for each bug or kind of bug, and an index. These tell of whole kinds that 0.3.0 shipped:
 
 | Entry | Fault |
 |---|---|

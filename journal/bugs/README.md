@@ -1,0 +1,169 @@
+# Bugs
+
+Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../README.md#known-issues) are those still open.
+
+- [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
+- [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
+- [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
+- [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
+- [Any answer with status 200 counted as a stored object](a-strangers-200.md)
+- [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
+- [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
+- [Answers that left without their proof](answers-without-proof.md)
+- [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
+- [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
+- [Found by the audit](audit.md)
+- [`backup create --json` could print only two fields](backup-entry-was-short.md)
+- [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
+- [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)
+- [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
+- [Incrementals built on a backup whose damage was known](building-on-a-damaged-backup.md)
+- [A slow link carried the same log again and again](burst-on-a-slow-link.md)
+- [One CREATE TABLE stalled every node](catalog-evaluated-expressions.md)
+- [Clean-up filled every disk](clean-up-filled-the-disk.md)
+- [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
+- [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
+- [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
+- [A copy that ran while the original was down took over the repository](copy-passed-for-a-stopped-original.md)
+- [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
+- [Damage that `compare` found stayed, and damaged patches were not found](damage-that-compare-found.md)
+- [A damaged report let an older "passed" stand](damaged-report-was-skipped.md)
+- [A database name that was not UTF-8 got into tables](database-name-was-not-text.md)
+- [COPY did not warn of ambiguous dates once a SET DateStyle was undone](date-order-stayed-chosen.md)
+- [Waiting DDL held payments up for longer and longer](ddl-patience-had-no-cap.md)
+- [DDL that waited for its second lock stopped payments](ddl-waited-with-a-lock.md)
+- [A dead node's hold on the log passed to another](dead-nodes-hold-passed-on.md)
+- [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
+- [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
+- [Following a deposed primary cleared a machine on an older disk](deposed-primary-cleared-an-older-disk.md)
+- [Describe took the transaction's snapshot](describe-took-the-snapshot.md)
+- [A crash in detaching a thread](detached-threads.md)
+- [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
+- [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
+- [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
+- [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
+- [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
+- [Two empty members of etcd waited for each other](empty-etcd-waited-for-its-newcomer.md)
+- [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
+- [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
+- [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
+- [EXCLUSIVE mode did not keep a key's check out](exclusive-mode-let-key-checks-pass.md)
+- [Expiry deleted a backup after one bad answer](expiry-on-one-bad-answer.md)
+- [Expiry deleted whatever lay under `backups/`](expiry-took-others-files.md)
+- [Expiry took a missing pulse for no replica](expiry-without-a-pulse.md)
+- [Failed backups kept a repository full](failed-backups-filled-the-repository.md)
+- [Making folders turned an I/O error into "no such file"](failed-stat-in-making-folders.md)
+- [A failover or a restart waited for a whole copy](failover-waited-for-a-copy.md)
+- [`compare` named sound pages after a write that a full disk cut short](false-damage-on-a-full-disk.md)
+- [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
+- [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
+- [A former owner kept its rights](former-owner-kept-rights.md)
+- [A free page came back alive](free-pages.md)
+- [An enum with 100,000 labels could not rename one](full-enum-could-not-rename.md)
+- [A node with a full disk could not elect or rejoin, and was made primary](full-nodes-and-the-role.md)
+- [A shard that was full of data refused what would make room](full-of-data.md)
+- [A test left the growth of the page files to chance](growth-left-to-chance.md)
+- [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
+- [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
+- [The history outgrew the control file](history-outgrew-the-control-file.md)
+- [Idle plans each kept a whole catalog](idle-plans-kept-catalogs.md)
+- [The idle timeout ended a session that had only prepared a statement](idle-timeout-after-prepare.md)
+- [Two more ways in which an incremental could lack pages](incrementals-that-passed-for-exact.md)
+- [An index's keys depended on the session that wrote them](index-followed-the-session.md)
+- [What a restore kept, and should not have](kept-pages.md)
+- [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
+- [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
+- [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
+- [A locking read that had waited mixed old and new versions](locking-read-mixed-versions.md)
+- [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
+- [FOR UPDATE of very many updated rows holds up children of other rows](locks-after-updates-share-the-table.md)
+- [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
+- [A login that could not allocate the catalog ended the node](login-without-memory.md)
+- [A long lpad held its worker](long-padding-held-its-worker.md)
+- [One lost or older disk took the shard's own etcd back](lost-disk-took-etcd-back.md)
+- [A lost `history` object and a new primary stopped archiving for good](lost-history-stopped-archiving.md)
+- [A lost landmark made a name mean another point](lost-landmarks.md)
+- [A stale page passed for current](lost-notes-and-stale-pages.md)
+- [Two lost synchronous standbys could not be removed](lost-standbys-could-not-be-removed.md)
+- [Losses and stops that 0.2.1 shipped with](members.md)
+- [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
+- [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
+- [A new primary doubted its own streams](new-primary-doubted-its-streams.md)
+- [A node without a zone passed for another zone](no-zone-passed-for-another.md)
+- [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
+- [Bugs in roles and elections](node.md)
+- [A named NOT NULL could not be dropped](not-null-names.md)
+- [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
+- [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
+- [At REPEATABLE READ, a query was prepared with the types of its snapshot for good](old-snapshot-prepared-old-types.md)
+- [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
+- [One missed pulse let a copy claim the repository](one-missed-pulse.md)
+- [One slow probe began a scan of the whole table](one-slow-probe-began-a-scan.md)
+- [An S3 credentials file could be open to all](open-credentials-file.md)
+- [Bugs found through the commands](operations.md)
+- [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
+- [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
+- [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
+- [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
+- [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
+- [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
+- [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
+- [Wrong answers and runaway statements in 0.2.1](queries.md)
+- [Four tests raced with their own set-up](races-in-four-tests.md)
+- [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
+- [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
+- [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
+- [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
+- [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
+- [Renaming a type changed what a view read](renamed-type-changed-view.md)
+- [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
+- [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
+- [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
+- [Bugs in the repository](repository.md)
+- [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
+- [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
+- [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
+- [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
+- [Bugs found by a review](review.md)
+- [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
+- [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
+- [Room that was not measured, or not kept](room-on-other-disks.md)
+- [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
+- [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
+- [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
+- [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
+- [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
+- [A remount made a listing short](short-listings.md)
+- [Silence taken for absence](silence-taken-for-absence.md)
+- [One file was believed on its own word](single-files.md)
+- [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
+- [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [A verifier that was stopped held the next one back for 15 minutes](stale-lease-held-verification-back.md)
+- [The torture run's relays cut every link by themselves](stalling-relays.md)
+- [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
+- [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
+- [Clients that never log in, or vanish](strangers.md)
+- [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
+- [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
+- [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
+- [A test's etcd could lose its port](test-etcd-lost-its-port.md)
+- [A test read a standby's position before that had stopped moving](test-read-a-need-too-early.md)
+- [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
+- [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
+- [Bugs found by the torture run](torture.md)
+- [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
+- [Bugs in trees and transactions](txn.md)
+- [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
+- [A sector that gave EIO was never mended](unreadable-sectors.md)
+- [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
+- [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
+- [A verification beside an expiry failed falsely](verification-beside-expiry.md)
+- [An unreadable object left the last verification passed](verification-that-could-not-read.md)
+- [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
+- [A statement took no lock on a view](view-was-never-locked.md)
+- [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
+- [A statement that had waited skipped rows, or wrote another row](waiting-writer-lost-its-row.md)
+- [A row was built outside `query_memory`](wide-row-was-not-counted.md)
+- [What the last check of 0.3.0 found](witness.md)
+- [Work that neither yielded nor stopped, in 0.3.0](work-that-held-workers.md)
+- [The cap on writing transactions looked like a final refusal](writers-cap-looked-final.md)
