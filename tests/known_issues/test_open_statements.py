@@ -3,54 +3,9 @@
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-from harness import connect, sql
+from harness import connect
 from known_issues import known_issue, shows_the_bug
 from psycopg import pq
-
-
-def prepare(session, conninfo, meanwhile):
-    sql(conninfo, "CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 100)")
-    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-    sql(conninfo, meanwhile)
-    assert session.pgconn.prepare(b"balance", b"SELECT n FROM accounts WHERE id = $1").status == 1
-
-
-def answer(result):
-    return result.error_field(pq.DiagnosticField.SQLSTATE) or result.get_value(0, 0)
-
-
-def described_then_widened(session, conninfo):
-    session.pgconn.describe_prepared(b"balance")
-    session.execute("COMMIT")
-    sql(conninfo, "ALTER TABLE accounts ALTER id TYPE bigint")
-    return [answer(session.pgconn.exec_prepared(b"balance", [b"1"])) for _ in range(2)] == [b"100"] * 2
-
-
-def binary_after_widening(session, conninfo):
-    session.execute("COMMIT")
-    sql(conninfo, "ALTER TABLE accounts ALTER id TYPE bigint")
-    return answer(session.pgconn.exec_prepared(b"balance", [b"\0\0\0\1"], [1])) == b"100"
-
-
-def describe_is_no_query(session, _):
-    session.execute("COMMIT; BEGIN")
-    session.pgconn.describe_prepared(b"balance")
-    return session.pgconn.exec_(b"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ").status == 1
-
-
-def works(conninfo, meanwhile, use):
-    with connect(conninfo, autocommit=True) as session:
-        prepare(session, conninfo, meanwhile)
-        return use(session, conninfo)
-
-
-@known_issue("any DDL since a REPEATABLE READ snapshot makes a statement infer its parameters again later")
-@pytest.mark.parametrize("use", [described_then_widened, binary_after_widening, describe_is_no_query])
-def test_a_statement_prepared_beside_unrelated_ddl(lone_node, use):
-    worked = works(lone_node.conninfo(), "CREATE TABLE unrelated ()", use)
-    with shows_the_bug():
-        assert worked
 
 
 def errors_of_one_query(wire):

@@ -146,7 +146,9 @@ void Commands::describe(Prepared& prepared, Locks locks) {
   if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
   if (prepared.plannable) prepared.keep_plan(std::move(plan));
   prepared.described = true;
-  if (types != given.types && runtime_.newer_rights() && locks == Locks::kTaken) {
+  const CatalogPtr& newer = runtime_.newer_rights();
+  if (types != given.types && newer && locks == Locks::kTaken &&
+      prepared.may_differ(runtime_.catalog(), *newer)) {
     given.literals = prepared.parameters.literals;
     prepared.provisional = std::make_unique<Prepared::Provisional>(std::move(given));
   }

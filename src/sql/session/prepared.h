@@ -100,6 +100,8 @@ class Prepared {
   void note_description(const Plan& plan);
   // Whether that of this session would give the same ones, and the same rights.
   [[nodiscard]] bool was_described_as_for(const Runtime& runtime) const;
+  // Whether `newer` may give it other types than `seen`, under which it was described.
+  [[nodiscard]] bool may_differ(const Catalog& seen, const Catalog& newer) const;
   // Locks its tables, so that its description holds until the transaction ends. False if that is out of date,
   // perhaps by the DDL that it waited for.
   [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
@@ -119,8 +121,8 @@ class Prepared {
   const void* shelf = nullptr;     // Where it is shared.
   ParameterTypes parameters;
   std::optional<std::vector<OutputColumn>> columns;
-  // Set if the types of its parameters were inferred under a snapshot that was already out of date. They are
-  // right only for that transaction, so it is never shared.
+  // Set if the types of its parameters were inferred from definitions that were already out of date. They
+  // are right only for that transaction, so it is never shared.
   struct Provisional {
     ParameterTypes given;
     bool were_told = false;
