@@ -7,6 +7,7 @@
 
 #include "sql/parser/tokens.h"
 #include "sql/plan/view_text.h"
+#include "sql/types/array.h"
 #include "sql/types/datetime.h"
 #include "sql/types/text.h"
 
@@ -59,6 +60,24 @@ bool always_reads_as(const std::string& text, const std::map<TypeId, OwnedValue>
   });
 } catch (const SqlError&) {
   return false;
+}
+
+// Whether a regtype[] holds a number that is no type's. The view must not come to depend on that, so such a
+// literal stays as it is written, and cannot follow a type that is renamed.
+bool has_stray_number(const Catalog& catalog, Value regtypes, int location) {
+  bool stray = false;
+  bool known = false;
+  for (const Value element : array_elements(regtypes)) {
+    if (element.is_null()) continue;
+    const TypeId type{static_cast<Oid>(element.as_integer())};
+    if (!is_user_type(type)) continue;
+    const auto oid = static_cast<Oid>(is_enum(type) ? type : info_of(type).element);
+    (find_user_type(catalog, oid) != nullptr ? known : stray) = true;
+  }
+  if (stray && known)
+    throw unsupported("in a view, a regtype[] of both a user's type and a number that is no type's",
+                      location);
+  return stray;
 }
 
 }  // namespace
@@ -183,6 +202,11 @@ void ViewNotes::fix_value(int location, const Literal& literal) {
   if (std::ranges::none_of(std::views::keys(literal.values), may_change)) return;
   // A number means the same for ever, and need not be any type's.
   if (literal.values.contains(TypeId::kRegtype) && std::ranges::all_of(literal.written, is_digit)) return;
+  for (const auto& [type, value] : literal.values) {
+    if (info_of(type).element == TypeId::kRegtype &&
+        has_stray_number(*runtime_.shared_catalog(), value.get(), location))
+      return;
+  }
   Edit& edit = replace(location, 1);
   if (literal.values.size() == 1) {
     const auto& [type, value] = *literal.values.begin();
