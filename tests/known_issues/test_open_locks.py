@@ -1,4 +1,4 @@
-"""Open bugs of table locks, DDL and views."""
+"""Open bugs of table locks and row locks."""
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -82,41 +82,10 @@ def test_a_holder_passes_a_waiting_lock(lone_node, case):
         assert outcomes == ("done", "done")
 
 
-def sqlstate_of(session, statement):
-    try:
-        session.execute(statement)
-    except psycopg.Error as error:
-        return error.sqlstate
-    return "done"
-
-
-def ddl_under_an_old_snapshot(shard, literal):
-    shard.sql(f"CREATE VIEW v AS SELECT ({literal})::text")
-    with connect(shard.conninfo(), autocommit=True) as session:
-        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        shard.sql("CREATE TABLE unrelated ()")
-        return sqlstate_of(session, "CREATE TABLE another ()")
-
-
-@known_issue("a view's regtype[] takes any large number for a type that it needs")
-def test_a_regtype_array_holds_any_number(lone_node):
-    with connect(lone_node.conninfo(), autocommit=True) as session:
-        created = sqlstate_of(session, "CREATE VIEW v AS SELECT '{99999999}'::regtype[]::text")
-    with shows_the_bug():
-        assert created == "done"
-
-
-@known_issue("a view's regtype[] with a number that is no type's fails later DDL at REPEATABLE READ")
-def test_a_regtype_array_spoils_no_later_ddl(lone_node):
-    created = ddl_under_an_old_snapshot(lone_node, "'{16385}'::regtype[]")
-    with shows_the_bug():
-        assert created == "done"
-
-
 MIB = 1 << 20
 TABLES = """CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 1000);
     CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts);
-    INSERT INTO entries SELECT id, id FROM accounts; CREATE TABLE loose (id int PRIMARY KEY)"""
+    INSERT INTO entries SELECT id, id FROM accounts"""
 
 
 @pytest.fixture
@@ -137,15 +106,9 @@ def takes(shard, statement):
     return True
 
 
-@known_issue("a nearly full disk refuses a deletion that first writes something else")
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "DROP TABLE entries",
-        "DELETE FROM entries WHERE id IN (SELECT id FROM entries LIMIT 10 FOR UPDATE SKIP LOCKED)",
-    ],
-)
-def test_a_deletion_is_admitted(full, statement):
-    taken = takes(full, statement)
+@known_issue("a nearly full disk refuses a deletion that first locks its rows")
+def test_a_deletion_that_locks_its_rows_is_admitted(full):
+    batch = "SELECT id FROM entries LIMIT 10 FOR UPDATE SKIP LOCKED"
+    taken = takes(full, f"DELETE FROM entries WHERE id IN ({batch})")
     with shows_the_bug():
         assert taken

@@ -44,10 +44,10 @@ void release_dependents(SchemaChange& change, Oid relation, const std::string& n
   }
 }
 
-void remove_object(SchemaChange& change, const auto& object) {
-  change.drop_tree(object.tree, object.name);
-  change.release(object.schema, object.name);
-  change.erase(object);
+void remove_sequence(SchemaChange& change, const Sequence& sequence) {
+  change.drop_tree(sequence.tree, sequence.name);
+  change.release(sequence.schema, sequence.name);
+  change.erase(sequence);
 }
 
 void add_children(SchemaChange& change, const Table& table, bool cascade, std::vector<Oid>& emptied) {
@@ -82,6 +82,7 @@ class Dropper {
     const Table& table = *change_.catalog().find_table(found.table);
     change_.require_owner(table, "table");
     if (found.kind == RelationKind::kIndex) return drop_index(table, name);
+    change_.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
     drop_foreign_keys_of(change_, table.oid, going_, cascade_);
     tables_.insert(table.oid);
   }
@@ -89,7 +90,7 @@ class Dropper {
   void drop_all() {
     std::ranges::move(change_.lock_owned_sequences(tables_), std::back_inserter(sequences_));
     const Catalog& before = change_.catalog();
-    for (const Sequence& sequence : sequences_) remove(sequence);
+    for (const Sequence& sequence : sequences_) drop_sequence(sequence);
     for (const Oid oid : tables_) drop_table(*before.find_table(oid));
     check_dependents();
   }
@@ -110,10 +111,10 @@ class Dropper {
     }
   }
 
-  void remove(const auto& object) {
+  void drop_sequence(const Sequence& sequence) {
     change_.runtime.check_interrupts();
-    remove_object(change_, object);
-    dropped_.emplace_back(object.oid, object.name);
+    remove_sequence(change_, sequence);
+    dropped_.emplace_back(sequence.oid, sequence.name);
   }
 
   void drop_table(const Table& table) {
@@ -121,7 +122,10 @@ class Dropper {
       if (!index.primary) change_.drop_tree(index.tree);
       change_.release(table.schema, index.name);
     }
-    remove(table);
+    change_.runtime.check_interrupts();
+    change_.release(table.schema, table.name);
+    change_.erase(table);
+    dropped_.emplace_back(table.oid, table.name);
   }
 
   void add_sequence(const Sequence& sequence) {
@@ -179,7 +183,7 @@ void forget_relation(Table& table, Oid relation) {
 
 void drop_owned_sequence(SchemaChange& change, const Sequence& sequence, Oid owning_table, bool cascade) {
   release_dependents(change, sequence.oid, "sequence " + sequence.name, owning_table, cascade);
-  remove_object(change, sequence);
+  remove_sequence(change, sequence);
 }
 
 void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
