@@ -74,3 +74,35 @@ def test_nodes_that_move_one_by_one_need_no_claim(new_shard):
     await_pulse(shard)
     shard.run("backup", "expire", "--keep", 1)
     assert "archive.conflict" not in "".join((shard.dir / f"{name}.log").read_text() for name in ("n1", "n2"))
+
+
+def test_a_rollback_does_not_make_a_copy_the_original(new_shard, folder):
+    original, copy = new_shard("original").up("--repo", folder / "repo"), new_shard("copy")
+    original.sql(Payments.TABLE)
+    original.run("restore-point", "empty")
+    original.sql("INSERT INTO payments SELECT n, 1 FROM generate_series(1, 1000) n")
+    taken = original.json("backup", "create")["id"]
+    original.await_archive()
+    original.down()
+    shutil.copytree(original.dir, copy.dir, symlinks=True)
+    for file in copy.dir.glob("*.toml"):
+        file.write_text(file.read_text().replace(str(original.dir), str(copy.dir)))
+    copy.run("cluster", "up")
+    eventually("the conflict", lambda: doubted(copy))
+    primary, timeline = copy.primary(), copy.status()["timeline"]
+    copy.await_archive()
+    for name in (*copy.standbys(), primary):
+        copy.run("cluster", "stop", name)
+    shutil.rmtree(copy.dir / "n1")
+    copy.run("restore", "--to-name", "empty", "--timeline", timeline, "--into", copy.dir / "n1")
+    copy.run("rollback", "n1", "--yes")
+    earlier = set(folder.glob("repo/pulses/*"))
+    copy.run("cluster", "start", "n1")
+    eventually("n1 pulses alone", lambda: set(folder.glob("repo/pulses/*")) - earlier)
+    for name in ("n2", "n3"):
+        copy.run("cluster", "start", name)
+    for name in ("n2", "n3"):
+        copy.await_state(name, "standby")
+    eventually("the conflict stands", lambda: doubted(copy))
+    assert "two histories" in copy.refusal("backup", "expire", "--keep", 1)
+    assert taken in copy.run("backup", "list").stdout

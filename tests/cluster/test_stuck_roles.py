@@ -3,12 +3,13 @@
 import os
 import re
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import harness
 from harness import Payments, eventually, position
 
-from tests.torture.links import Links
+from tests.torture.links import Links, relayed_links
 
 PAY = "INSERT INTO payments VALUES (1, 5)"
 
@@ -172,3 +173,22 @@ def test_a_standbys_query_outlives_a_failover_that_it_is_slow_to_follow(new_shar
         eventually("n4 follows", churn)
         shard.await_replay()
         assert reader.execute("SELECT * FROM payments").fetchall() == [(1, 5)]
+
+
+def test_an_election_in_doubt_waits_for_far_members(new_shard):
+    shard = new_shard().up(standbys=4)
+    shard.sql(Payments.TABLE)
+    regions = {"n2": 0, "n3": 0, "n4": 0.04, "n5": -0.04}  # The delay between two is the difference.
+    ports = {name: int(shard.node(name)["peer_address"].split(":")[1]) for name in regions}
+    with relayed_links() as links:
+        for name in regions:
+            routes = []
+            for other in regions.keys() - {name}:
+                routes.append(f"{other}={links.route(name, other, ('127.0.0.1', ports[other]))}")
+                links.delay((name, other), abs(regions[name] - regions[other]) / 2)
+            restart(shard, name, f"peer_routes={','.join(routes)}")
+        shard.run("cluster", "stop", "etcd")
+        shard.kill("n1")
+        time.sleep(6)  # The fault: longer than Vigil::kLongestGap.
+        shard.run("cluster", "start", "etcd")
+        shard.sql(PAY, node=shard.primary(other_than="n1"))

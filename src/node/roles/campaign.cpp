@@ -188,7 +188,7 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
   const NodeReport own = standing.report();
   const auto enough = [&](const Canvass& answers) {
     const std::vector<NodeReport> reports = with(answers.reports, own);
-    return still_needed(record, reports).empty() &&
+    return still_needed(record, reports).empty() && !silence_matters(links.config, record, reports, own) &&
            consider_claim(record, own.name, reports, mandate).verdict == Candidacy::Verdict::kClaim;
   };
   Canvass answers = links.peers->canvass(asked, {.patience = patience, .enough = enough}, stop);

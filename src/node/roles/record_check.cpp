@@ -10,9 +10,14 @@ namespace {
 
 constexpr Duration kWaitForSoleWitness = 15s;
 
-Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
+Names etcd_hosts(const Config& config) {
   Names hosts;
-  for (const auto& [name, address] : links.config.etcd_peers) hosts.push_back(name);
+  for (const auto& [name, address] : config.etcd_peers) hosts.push_back(name);
+  return hosts;
+}
+
+Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
+  const Names hosts = etcd_hosts(links.config);
   const Doubt doubt = doubt_about(record, probed, hosts);
   // A node that is down may have left its member of etcd running.
   const bool outvoted = doubt == Doubt::kUntilHeard && hosts.size() > 1;
@@ -36,6 +41,11 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
 }
 
 }  // namespace
+
+bool silence_matters(const Config& config, const ShardRecord& record, Reports probed, const NodeReport& own) {
+  const Doubt doubt = doubt_about(record, probed, etcd_hosts(config));
+  return doubt == Doubt::kUntilHeard || (doubt > Doubt::kSlight && !own.vigilant);
+}
 
 Result<> check_against_members(const ShardRecord& record, Reports probed) {
   const auto later =

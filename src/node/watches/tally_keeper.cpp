@@ -63,8 +63,9 @@ void TallyKeeper::ask_shard(const std::stop_token& stop) {
 
 bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
   if (home_.state() != Home::State::kSettled) canvass(*records_.known(), stop);
-  // No member knows of an earlier home, as after an upgrade.
-  if (home_.state() == Home::State::kUnknown && !stop.stop_requested()) home_.settle();
+  // No member knows of an earlier home, as after an upgrade. Silence does not show that.
+  const bool heard = has_canvassed_ || records_.known()->members.size() == 1;
+  if (home_.state() == Home::State::kUnknown && heard && !stop.stop_requested()) home_.settle();
   return home_.state() == Home::State::kMoved;
 }
 
