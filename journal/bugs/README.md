@@ -55,10 +55,12 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Making folders turned an I/O error into "no such file"](failed-stat-in-making-folders.md)
 - [A failover or a restart waited for a whole copy](failover-waited-for-a-copy.md)
 - [`compare` named sound pages after a write that a full disk cut short](false-damage-on-a-full-disk.md)
+- [An election took far members for silent ones](far-members-passed-for-silent.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
 - [A free page came back alive](free-pages.md)
+- [A nearly full disk refused to drop a table with a foreign key](full-disk-refused-drop-of-child.md)
 - [An enum with 100,000 labels could not rename one](full-enum-could-not-rename.md)
 - [A node with a full disk could not elect or rejoin, and was made primary](full-nodes-and-the-role.md)
 - [A shard that was full of data refused what would make room](full-of-data.md)
@@ -74,6 +76,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
+- [A lock request that lets others pass can deadlock with them (open)](lock-that-lets-pass-deadlocks.md)
 - [A locking read that had waited mixed old and new versions](locking-read-mixed-versions.md)
 - [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
 - [FOR UPDATE of very many updated rows holds up children of other rows](locks-after-updates-share-the-table.md)
@@ -126,6 +129,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [Bugs found by a review](review.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
+- [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
 - [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
 - [Room that was not measured, or not kept](room-on-other-disks.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
@@ -155,10 +159,12 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Bugs in trees and transactions](txn.md)
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
 - [A sector that gave EIO was never mended](unreadable-sectors.md)
+- [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)
 - [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
 - [An unreadable object left the last verification passed](verification-that-could-not-read.md)
+- [A view's `regtype[]` needed a type that never was](view-needed-a-type-that-never-was.md)
 - [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
 - [A statement took no lock on a view](view-was-never-locked.md)
 - [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
