@@ -112,7 +112,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
 - [Wrong answers and runaway statements in 0.2.1](queries.md)
-- [Four tests raced with their own set-up](races-in-four-tests.md)
+- [Five tests raced with their own set-up](races-in-set-up.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)

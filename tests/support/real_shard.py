@@ -6,9 +6,10 @@ import json
 import shutil
 import ssl
 import urllib.request
+from pathlib import Path
 
 import harness
-from harness import SMALL, Shard, set_flags, tideline
+from harness import SMALL, Shard, eventually, set_flags, tideline
 
 from bench.tools import free_ports
 
@@ -39,10 +40,17 @@ class Machines(Shard):
             name, config = f"{self.home.name}-{node}-{command}", self.home / node / "etc/node.toml"
             self.processes[node, command] = self.spawn(name, harness.PROGRAM, command, "--config", config)
 
+    def await_etcd(self, node):
+        """An empty member asks the others first, so it may start well after its node serves."""
+        wal = Path(f"{self.data(node)}.etcd/member/wal")
+        eventually(f"the etcd of {node} has started", lambda: list(wal.glob("*.wal")))
+
     def start_all(self):
         for node in ("n1", "n2", "n3"):
             self.start(node, "serve-etcd", "serve")
         tideline("init", "--out", self.kit, "--register")
+        for node in ("n1", "n2", "n3"):
+            self.await_etcd(node)
         self.run("status", "--wait", "90s")
         for node in ("n1", "n2", "n3"):  # Two are enough for the above.
             harness.eventually("etcd is whole", lambda node=node: self.started_in_etcd(node) == 3)
@@ -64,6 +72,8 @@ class Machines(Shard):
         ).stdout
         self.install(node)
         self.start(node, *(["serve-etcd"] if "tideline-etcd" in said else []), "serve")
+        if "tideline-etcd" in said:
+            self.await_etcd(node)
         self.run("status", "--wait", "90s")
 
     def restart_with_new_settings(self, node):
