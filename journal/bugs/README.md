@@ -13,6 +13,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
 - [Found by the audit](audit.md)
+- [A backup failed on a history that the nodes were about to put back](backup-did-not-wait-for-a-history.md)
 - [`backup create --json` could print only two fields](backup-entry-was-short.md)
 - [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
 - [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)

@@ -24,6 +24,17 @@ std::unexpected<Error> abandoned() {
   return fail(ErrorCode::kConflict, "a forced failover discarded log that it needs; take a new backup");
 }
 
+// The nodes put a missing history back, such as that of log which went into a repository just begun anew.
+Result<History> archived_history(Repository& repository, Duration patience, const std::stop_token& stop) {
+  const Instant deadline = now() + patience;
+  for (Backoff pause(2ms, 200ms);;) {
+    const auto archive = ArchiveIndex::open_timeline(repository, 0, stop);
+    if (archive) return archive->history();
+    if (archive.error().code != ErrorCode::kNotFound || now() > deadline) return fail(archive.error());
+    if (!sleep_for(pause.next(), stop)) return fail(ErrorCode::kStopped, "stopped");
+  }
+}
+
 }  // namespace
 
 BackupJob::BackupJob(std::shared_ptr<Repository> repository, BackupSource source,
@@ -147,7 +158,7 @@ Result<BackupPlan> BackupJob::make_plan() {
   Lsn at_least = request_.at_least;
   if (source_.confirmed_saved) at_least = std::max(at_least, TRY(source_.confirmed_saved(stop_)));
   const std::vector<BackupInfo> backups = TRY(list_backups(*patient_, stop_));
-  History archived = TRY(ArchiveIndex::open_timeline(*patient_, 0, stop_)).history();
+  History archived = TRY(archived_history(*patient_, options_.archive_patience, stop_));
   // The archive's history may be newer than a lagging standby's, or else be a copy's.
   if (const CopyStart own = TRY(source_.pages->begin(request_.at_least));
       archived.fork_from(own.history) < own.replay_start) {
