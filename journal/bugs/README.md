@@ -138,6 +138,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
+- [Shelving read the header of a page that was being loaded](shelving-read-a-loading-page.md)
 - [A remount made a listing short](short-listings.md)
 - [Silence taken for absence](silence-taken-for-absence.md)
 - [One file was believed on its own word](single-files.md)
