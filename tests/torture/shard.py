@@ -141,6 +141,11 @@ def is_whole(sample: Event) -> bool:
 
 
 @functools.cache
+def known_settings(program: Path) -> set[str]:
+    listing = subprocess.run([program, "settings"], capture_output=True, text=True, check=True).stdout
+    return set(re.findall(r"^\| `(\w+)` \|", listing, re.MULTILINE))
+
+
 def fault_points(prefix: str = "") -> list[str]:
     sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
     return sorted(set(re.findall(rf'fault_point\("({prefix}[a-z_.]+)"\)', sources)))

@@ -21,7 +21,7 @@ from .driver import Driver
 from .episodes import Episode
 from .machines import Machines
 from .record import Event, Recorder, load, position
-from .shard import Observer, Shard, Stuck, is_whole
+from .shard import Observer, Shard, Stuck, is_whole, known_settings
 from .verdict import Verdict, judge
 
 WEIGHTS = disasters.WEIGHTS | episodes.WEIGHTS | mounts.WEIGHTS | predicaments.WEIGHTS
@@ -43,7 +43,8 @@ class Plan:
     deck: Sequence[Episode] = ()  # What to draw from; by default, all.
 
 
-def seeded_settings(rng: random.Random) -> list[str]:
+def seeded_settings(rng: random.Random, known: set[str]) -> list[str]:
+    """All are drawn, so that a seed means the same to a release that lacks some."""
     choices = {
         "cache_size": ["16MiB"],
         "log_buffer": ["16MiB", "32MiB"],
@@ -55,7 +56,8 @@ def seeded_settings(rng: random.Random) -> list[str]:
         "archive_interval": ["100ms", "1s"],
         "failover_timeout": ["400ms", "1s"],
     }
-    return [f"{key}={rng.choice(values)}" for key, values in choices.items()]
+    drawn = {key: rng.choice(values) for key, values in choices.items()}
+    return [f"{key}={value}" for key, value in drawn.items() if key in known]
 
 
 class Trial:
@@ -152,7 +154,7 @@ def local_trial(plan: Plan) -> Iterator[tuple[Trial, Driver]]:
     shard = Shard(["--dir", str(plan.folder / "shard")], recorder, plan.patience)
     machines = Machines(shard, plan.folder / "shard")
     machines.unshimmed = set(plan.unshimmed)
-    settings = [*seeded_settings(rng), *plan.settings]
+    settings = [*seeded_settings(rng, known_settings(shard.program)), *plan.settings]
     recorder.add("plan", settings=settings, unshimmed=list(machines.unshimmed), wall_clock=time.time())
     with contextlib.ExitStack() as cleanups:
         cleanups.callback(machines.tear_down)
