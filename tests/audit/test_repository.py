@@ -15,6 +15,10 @@ def restored(new_shard, shard, *target, name="copy"):
     return new_shard(name).up("--from-repo", shard.dir / "repo", *target, standbys=0)
 
 
+def completed_on(shard, node):
+    return (shard.dir / f"{node}.log").read_text().count("event=backup.complete")
+
+
 def test_a_backup_whose_parent_lost_an_object_is_a_full_one_and_outlives_expiry(new_shard, lone_node):
     ledger(lone_node).sql(FILL)
     parent = lone_node.json("backup", "create")["id"]
@@ -46,8 +50,13 @@ def test_a_page_that_the_disk_forgot_gets_into_no_complete_backup(new_shard):
         pages.write(old[pages.tell() :])
     shard.run("cluster", "start", "n2")
     eventually("n2 has started", lambda: shard.node("n2")["state"] in ("standby", "unusable"))
-    assert shard.run("backup", "create", "--from", "n2", check=False).returncode == 1
+    completions = completed_on(shard, "n2")
+    taken = shard.run("backup", "create", "--from", "n2", check=False)
     shard.await_state("n2", "unusable")
+    assert completed_on(shard, "n2") == completions
+    if taken.returncode != 1:  # n2 stopped serving before it had reported the failure.
+        assert taken.returncode == 0
+        eventually("another node carried on", lambda: completed_on(shard, "n1") + completed_on(shard, "n3"))
     shard.await_archive()
     assert restored(new_shard, shard).sql(DIGEST) == shard.sql(DIGEST)
     shard.run("resync", "n2")
