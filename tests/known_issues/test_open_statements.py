@@ -1,54 +1,40 @@
-"""Open bugs of prepared statements."""
+"""Open bugs of prepared statements and dumps."""
 
-import threading
-from concurrent.futures import ThreadPoolExecutor
+import subprocess
 
+import pytest
 from harness import connect
 from known_issues import known_issue, shows_the_bug
+from postgres import postgres_program
 from psycopg import pq
 
 
-def errors_of_one_query(wire):
-    wire.send_prepare(b"", b"SELECT * FROM accounts WHERE id = $1")
-    wire.send_describe_prepared(b"")
-    wire.send_query_prepared(b"", [b"1"])
-    wire.pipeline_sync()
-    errors = []
-    while (result := wire.get_result()) is None or result.status != pq.ExecStatus.PIPELINE_SYNC:
-        if result is not None and result.status == pq.ExecStatus.FATAL_ERROR:
-            errors.append(result.error_field(pq.DiagnosticField.SQLSTATE))
-    return errors
-
-
-def errors_beside_migrations(shard):
-    shard.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
-    shard.await_replay()
-    standby, done, errors = shard.conninfo("n2"), threading.Event(), []
-
-    def read():
-        with connect(standby, autocommit=True) as session:
-            session.pgconn.enter_pipeline_mode()
-            while not done.is_set():
-                errors.extend(errors_of_one_query(session.pgconn))
-            session.pgconn.exit_pipeline_mode()
-
-    with ThreadPoolExecutor() as pool, connect(shard.conninfo(), autocommit=True) as migration:
-        readers = [pool.submit(read) for _ in range(2)]
-        try:
-            for _ in range(1000):
-                migration.execute("ALTER TABLE accounts ADD note text")
-                migration.execute("ALTER TABLE accounts DROP note")
-                if errors:
-                    break
-        finally:
-            done.set()
-        for reader in readers:
-            reader.result()
-    return errors
-
-
-@known_issue("on a standby, DDL between a statement's Describe and its Bind fails the query with 0A000")
-def test_a_described_query_on_a_standby_outlasts_ddl(new_shard):
-    errors = errors_beside_migrations(new_shard().up(standbys=1))
+@known_issue("a statement that is prepared under a snapshot from before a migration fails in later ones")
+def test_a_statement_prepared_under_an_old_snapshot_outlasts_it(lone_node):
+    lone_node.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
+    with connect(lone_node.conninfo(), autocommit=True) as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        lone_node.sql("ALTER TABLE accounts ADD note text")
+        assert session.pgconn.prepare(b"all", b"SELECT * FROM accounts").status == pq.ExecStatus.COMMAND_OK
+        session.execute("COMMIT")
+        state = session.pgconn.exec_prepared(b"all", []).error_field(pq.DiagnosticField.SQLSTATE)
+    assert state in (None, b"0A000")
     with shows_the_bug():
-        assert errors == []
+        assert state is None
+
+
+@known_issue("PostgreSQL cannot load a dump that compares a domain over an enum")
+@pytest.mark.parametrize(
+    "use",
+    ["CREATE TABLE entries (side side REFERENCES sides)", "CREATE VIEW v AS SELECT side = 'in' FROM sides"],
+    ids=["foreign key", "view"],
+)
+def test_a_dump_with_a_domain_over_an_enum_loads(lone_node, postgres, use):
+    lone_node.sql("CREATE TYPE way AS ENUM ('in', 'out'); CREATE DOMAIN side AS way")
+    lone_node.sql(f"CREATE TABLE sides (side side PRIMARY KEY); {use}")
+    dump = subprocess.check_output([postgres_program("pg_dump"), "--no-owner", lone_node.conninfo()])
+    load = [postgres_program("psql"), "-X", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=sqlstate", postgres]
+    done = subprocess.run(load, input=dump, capture_output=True)
+    assert done.returncode == 0 or done.stderr.split()[-1] in (b"42804", b"42883"), done.stderr
+    with shows_the_bug():
+        assert done.returncode == 0

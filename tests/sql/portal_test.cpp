@@ -122,6 +122,68 @@ TEST_F(PortalTest, TypesThatWereInferredUnderAnOldSnapshotEndWithIt) {
   EXPECT_EQ(sql.error.routine, "RevalidateCachedQuery");
 }
 
+TEST_F(PortalTest, AStatementUnderAnOldSnapshotGetsTheTypesThatWereNewestWhenItWasPrepared) {
+  const std::string text = "SELECT n FROM t WHERE id = $1";
+  const auto bind_binary = [&](std::string_view statement, ByteView value) {
+    const std::array parameters{BoundParameter{value, WireFormat::kBinary}};
+    const Outcome<> bound = session.bind("", statement, parameters, {});
+    return bound ? step("") : sql.answer(bound);
+  };
+  TestSession migrator(node);
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  migrator("ALTER TABLE t ADD note text");
+  ASSERT_TRUE(session.parse("told", text, {}) && session.describe_statement("told"));
+  ASSERT_TRUE(session.parse("cursor", "DECLARE c CURSOR FOR " + text, {}) &&
+              session.describe_statement("cursor"));
+  given("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  migrator("ALTER TABLE t ALTER id TYPE bigint");
+  ASSERT_TRUE(session.parse("untold", text, {}));
+  EXPECT_EQ(bind_binary("untold", bytes_of(std::byteswap(1))), "0");
+  given("COMMIT");
+
+  migrator("ALTER TABLE t ALTER id TYPE numeric");
+  given("BEGIN");
+  ASSERT_TRUE(session.describe_statement("untold"));
+  given("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  EXPECT_EQ(bind_binary("untold", bytes_of(std::byteswap(std::int64_t{1}))), "0");
+  EXPECT_EQ(bind_binary("told", bytes_of(std::byteswap(1))), "0");
+  EXPECT_EQ(sql.execute("cursor", {"1"}), "DECLARE CURSOR");
+}
+
+TEST_F(PortalTest, AnOldSnapshotPreparesWhatTheNewestTablesWouldRefuse) {
+  given("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  EXPECT_EQ(TestSession(node)("ALTER TABLE t RENAME n TO m"), "ALTER TABLE");
+  EXPECT_EQ(one_shot("SELECT count(n) FROM t WHERE n = $1", {"0"}), "3");
+  given("COMMIT");
+}
+
+TEST_F(PortalTest, OnAStandbyABindThatCameWithItsDescribeOutlastsAMigration) {
+  TestNode standby;
+  standby.storage.follow(node.storage);
+  standby.storage.catch_up_with(node.storage);
+  TestSession reader(standby);
+  const auto replay = [&](std::string_view migration) {
+    given(migration);
+    standby.storage.catch_up_with(node.storage);
+  };
+  reader.pipelines = true;
+  ASSERT_TRUE(reader.session->parse("", "SELECT * FROM t WHERE id = $1", {}));
+  replay("ALTER TABLE t ADD m int DEFAULT 7");
+  const auto description = reader.session->describe_statement("");
+  ASSERT_TRUE(description && description->columns);
+  EXPECT_EQ(description->columns->size(), 3);
+  replay("ALTER TABLE t DROP n; UPDATE t SET m = 8");
+  EXPECT_EQ(reader.execute("", {"1"}), "1|0|7");
+  EXPECT_EQ(reader.execute("", {"1"}), "0A000");
+
+  // One that comes later must see all that was replayed by then.
+  reader.pipelines = false;
+  ASSERT_TRUE(reader.session->parse("", "SELECT m FROM t WHERE id = 1", {}) &&
+              reader.session->describe_statement(""));
+  replay("UPDATE t SET m = 9");
+  EXPECT_EQ(reader.execute(""), "9");
+}
+
 TEST_F(PortalTest, ParseAndBindHoldTheirLocksAndHeedTimeouts) {
   TestSession other(node);
   other("SET lock_timeout = 1");

@@ -45,7 +45,8 @@ void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
 }
 
 txn::Snapshot Runtime::take_snapshot() {
-  txn::Snapshot snapshot = must(transaction.snapshot());
+  txn::Snapshot snapshot =
+      fixed_snapshot_ ? transaction.share(transaction, fixed_snapshot_) : must(transaction.snapshot());
   mode.has_queried = true;
   if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
     refresh(statement_view_, snapshot);

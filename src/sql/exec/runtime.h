@@ -48,6 +48,19 @@ class Runtime final : public Environment {
   // A statement's snapshot. catalog() is then the catalog that it sees, so that tables, indexes and
   // rows always agree, on a standby too.
   [[nodiscard]] txn::Snapshot take_snapshot();
+  // While it lives, take_snapshot() gives this one. The transaction must not write meanwhile.
+  class AsOf {
+   public:
+    AsOf(Runtime& runtime, txn::Snapshot snapshot) : runtime_(runtime) {
+      runtime.fixed_snapshot_ = std::move(snapshot);
+    }
+    AsOf(const AsOf&) = delete;
+    AsOf& operator=(const AsOf&) = delete;
+    ~AsOf() { runtime_.fixed_snapshot_ = {}; }
+
+   private:
+    Runtime& runtime_;
+  };
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return statement_view_.catalog; }
   const Catalog& catalog() override { return *statement_view_.catalog; }
   // As of now, at either isolation level. Valid until the next call.
@@ -152,6 +165,7 @@ class Runtime final : public Environment {
   MemoryCharge plan_memory_{&account};
   std::ptrdiff_t plan_growth_ = 0;  // Not yet charged.
   const void* const task_ = current_task();
+  txn::Snapshot fixed_snapshot_;
   CatalogView statement_view_;
   CatalogView latest_view_;
   CatalogPtr newer_rights_;

@@ -122,8 +122,8 @@ void Commands::check_description(Prepared& prepared) {
 
 void Commands::describe(Prepared& prepared, Locks locks) {
   const Node* node = prepared.node;
-  ParameterTypes given = prepared.parameters;
   prepared.parameters.may_grow = true;
+  ParameterTypes given = prepared.parameters;
   std::unique_ptr<Plan> plan;
   if (prepared.plannable) {
     plan = plan_to_describe(prepared, locks);
@@ -132,6 +132,7 @@ void Commands::describe(Prepared& prepared, Locks locks) {
     query.parameters = prepared.parameters;
     describe(query, locks);
     prepared.parameters = query.parameters;
+    prepared.provisional = std::move(query.provisional);
   } else if (node != nullptr && NODE_IS(*node, EXECUTE_STMT)) {
     prepared.columns = find_statement(node->execute_stmt->name)->columns;
   } else if (node != nullptr) {
@@ -146,24 +147,42 @@ void Commands::describe(Prepared& prepared, Locks locks) {
   if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
   if (prepared.plannable) prepared.keep_plan(std::move(plan));
   prepared.described = true;
-  const CatalogPtr& newer = runtime_.newer_rights();
-  if (types != given.types && newer && locks == Locks::kTaken &&
-      prepared.may_differ(runtime_.catalog(), *newer)) {
-    given.literals = prepared.parameters.literals;
-    prepared.provisional = std::make_unique<Prepared::Provisional>(std::move(given));
+  if (prepared.plannable && types != given.types && runtime_.newer_rights() && locks == Locks::kTaken)
+    compare_with_newest(prepared, std::move(given));
+}
+
+void Commands::compare_with_newest(Prepared& prepared, ParameterTypes given) {
+  Prepared newest(prepared.script, prepared.node);
+  newest.parameters = std::move(given);
+  newest.parameters.literals = prepared.parameters.literals;
+  try {
+    const Runtime::AsOf present(runtime_, must(runtime_.transaction.latest_snapshot()));
+    describe(newest, Locks::kLeftToPortal);
+    if (newest.parameters.types != prepared.parameters.types ||
+        newest.parameters.domains != prepared.parameters.domains) {
+      prepared.provisional =
+          std::make_unique<Prepared::Provisional>(std::move(newest.parameters), runtime_.catalog().version);
+    }
+  } catch (const SqlError& error) {
+    // A statement that no longer fits has no later types. A cancel or a failure of the node tells nothing.
+    if (error.state.starts_with('5') || error.state.starts_with('X')) throw;
+    (void)runtime_.take_plan_memory();
   }
+  (void)runtime_.take_snapshot();
 }
 
 void Commands::renew(std::shared_ptr<Prepared>& prepared) {
-  (void)runtime_.take_snapshot();
-  if (prepared->was_described_as_for(runtime_)) return;
+  const Prepared::Provisional& provisional = *prepared->provisional;
+  // A Describe must not settle the snapshot of a later transaction.
+  if (runtime_.mode.repeatable() && runtime_.mode.has_queried &&
+      runtime_.take_snapshot().catalog_version() < provisional.catalog_version) {
+    return;
+  }
+  if (provisional.were_told) throw ResultChanged();
   auto fresh = std::make_shared<Prepared>(prepared->script, prepared->node);
-  fresh->parameters = prepared->provisional->given;
-  describe(*fresh);
-  prepared->require_same_result(*fresh);
-  const bool were_told = prepared->provisional->were_told;
-  if (were_told && fresh->parameters.types != prepared->parameters.types) throw ResultChanged();
-  if (fresh->provisional) fresh->provisional->were_told = were_told;
+  fresh->parameters = provisional.later;
+  fresh->columns = prepared->columns;
+  fresh->described = true;
   prepared = std::move(fresh);
 }
 

@@ -18,8 +18,8 @@ class Commands {
   void describe(Prepared& prepared, Locks locks = Locks::kTaken);
   // Throws ResultChanged if the columns are no longer those that it was prepared with.
   void check_description(Prepared& prepared);
-  // Replaces a provisional statement by one that is described under the present snapshot. Throws
-  // ResultChanged if that differs in what the client may know.
+  // Gives a provisional statement its later types, once the transaction that prepared it has ended. Throws
+  // ResultChanged if the client knows the earlier ones.
   void renew(std::shared_ptr<Prepared>& prepared);
   // The columns of FETCH and EXECUTE are those of whatever has the name when the portal is bound.
   void describe_again(Portal& portal);
@@ -45,6 +45,7 @@ class Commands {
   };
 
   std::unique_ptr<Plan> plan_to_describe(Prepared& prepared, Locks locks);
+  void compare_with_newest(Prepared& prepared, ParameterTypes given);
   std::string run(Portal& portal, bool among_others);
   std::string set(const PgQuery__VariableSetStmt& statement, bool in_block);
   void prepare(const Portal& portal, const PgQuery__PrepareStmt& statement);

@@ -176,7 +176,7 @@ void Connection::begin_preparing(const Prepared& prepared) {
 void Connection::become_idle() {
   paused_ = true;
   has_executed_ = false;
-  untold_.reset();
+  forget_new_statement();
   spent_preparing_ = {};
   Settings& settings = runtime_.settings;
   if (runtime_.in_recovery() != was_in_recovery_) [[unlikely]] {
@@ -326,7 +326,7 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
   return guarded([&] {
     if (statement.empty()) commands_.close_statement("");
     commands_.add_statement(statement, prepare(text, parameter_types, !statement.empty()));
-    untold_.reset();
+    forget_new_statement();
     if (runtime_.in_recovery())
       untold_ = {std::string(statement), {parameter_types.begin(), parameter_types.end()}};
   });
@@ -346,12 +346,35 @@ std::optional<Connection::Untold> Connection::take_untold(std::string_view state
   return untold_ && untold_->statement == statement ? std::exchange(untold_, std::nullopt) : std::nullopt;
 }
 
+void Connection::parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold) {
+  prepared = prepare(prepared->script->text(), untold.parameter_types, !untold.statement.empty());
+  error_text_ = {};
+}
+
+void Connection::keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold) {
+  begin_preparing(*prepared);
+  txn::Snapshot snapshot = runtime_.take_snapshot();
+  while (!prepared->was_described_as_for(runtime_)) {
+    parse_again(prepared, untold);
+    snapshot = runtime_.take_snapshot();
+  }
+  told_ = {untold.statement, runtime_.client.arrivals(), std::move(snapshot)};
+  end_preparing();
+}
+
+void Connection::forget_new_statement() {
+  untold_.reset();
+  told_.reset();
+}
+
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
   return guarded([&] {
-    Prepared& prepared = *use_statement(statement);
+    std::shared_ptr<Prepared>& named = use_statement(statement);
+    const std::optional<Untold> untold = take_untold(statement);
+    if (untold && named->plannable && !runtime_.mode.repeatable()) keep_for_bind(named, *untold);
+    Prepared& prepared = *named;
     if (prepared.provisional) prepared.provisional->were_told = true;
-    const bool is_new = take_untold(statement).has_value();
-    if (prepared.plannable && prepared.columns && !is_new) {
+    if (prepared.plannable && prepared.columns && !untold) {
       begin_preparing(prepared);
       commands_.check_description(prepared);
       end_preparing();
@@ -415,6 +438,11 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
   return guarded([&] {
     std::shared_ptr<Prepared>& prepared = use_statement(statement);
     const std::optional<Untold> untold = take_untold(statement);
+    std::optional<Runtime::AsOf> as_described;
+    if (std::optional<Told> told = std::exchange(told_, std::nullopt);
+        told && told->statement == statement && told->arrival == runtime_.client.arrivals()) [[unlikely]] {
+      as_described.emplace(runtime_, std::move(told->snapshot));
+    }
     if (!untold || !prepared->plannable) {
       shared_.bring_home(prepared);
       return bind_portal(name, statement, prepared, parameters, result_formats);
@@ -426,8 +454,7 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
       } catch (const ResultChanged&) {  // NOLINT(bugprone-empty-catch): nobody saw the old one.
       }
       portals_.close(name);
-      prepared = prepare(prepared->script->text(), untold->parameter_types, !statement.empty());
-      error_text_ = {};
+      parse_again(prepared, *untold);
     }
   });
 }
@@ -500,7 +527,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
   shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
   running_ = has_executed_ = true;
-  untold_.reset();
+  forget_new_statement();
   portals_.enter(portal);
   if (portal.state() == Portal::State::kReady) {
     start(portal, row_limit, protocol);
@@ -578,6 +605,7 @@ void Connection::finish(Portal& portal, std::uint64_t rows) {
 }
 
 Outcome<> Connection::release_output() {
+  told_.reset();  // The client may now be silent for long, and a snapshot holds clean-up back.
   Outcome<> released = gate_.release();
   // The client is about to hear what is in doubt. A statement that is running must not add to that.
   if (!released) {

@@ -60,6 +60,12 @@ class Connection final : public Session {
     std::string statement;
     std::vector<std::uint32_t> parameter_types;
   };
+  // One that was then described. A Bind that came with those requests may have their snapshot.
+  struct Told {
+    std::string statement;
+    std::uint64_t arrival;
+    txn::Snapshot snapshot;
+  };
 
   template <class Body>
   auto guarded(Body body) -> Outcome<decltype(body())>;
@@ -82,6 +88,9 @@ class Connection final : public Session {
   // The statement of that name, made fit for the present transaction.
   std::shared_ptr<Prepared>& use_statement(std::string_view name);
   std::optional<Untold> take_untold(std::string_view statement);
+  void parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold);
+  void keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold);
+  void forget_new_statement();
   void bind_portal(std::string_view name, std::string_view statement,
                    const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,
                    std::span<const WireFormat> result_formats);
@@ -125,6 +134,7 @@ class Connection final : public Session {
   Arena anticipated_arena_{runtime_.memory};
   std::optional<std::shared_ptr<Prepared>> anticipated_unnamed_;  // Null if its text is new.
   std::optional<Untold> untold_;
+  std::optional<Told> told_;
   Literals literals_;
   Bytes key_;  // Of a shared statement, or of an anticipated row.
 

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "sql/catalog/records.h"
-#include "sql/catalog/view.h"
-
 namespace tideline::sql {
 namespace {
 
@@ -42,21 +39,6 @@ bool are_same_result(std::span<const OutputColumn> told, std::span<const OutputC
 
 bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
   return !known.owner_before(present) && !present.owner_before(known);
-}
-
-// Of a table or a view. Empty if it is absent.
-Bytes definition_of(const Catalog& catalog, Oid relation) {
-  if (const View* view = find_view(catalog, relation)) return encode_record(*view);
-  const auto found = catalog.table_records.find(relation);
-  return found != catalog.table_records.end() ? found->second : Bytes();
-}
-
-// A new relation of the same name, in another schema, may come first in the search path.
-bool has_new_namesake(const Catalog& seen, const Catalog& newer, Oid relation) {
-  const std::optional<std::string> name = seen.name_of(relation);
-  return std::ranges::any_of(newer.names, [&](const auto& entry) {
-    return entry.first.second == name && !seen.names.contains(entry.first);
-  });
 }
 
 }  // namespace
@@ -170,14 +152,6 @@ bool Prepared::was_described_as_for(const Runtime& runtime) const {
          is_same(described_rights_, runtime.newer_rights());
 }
 
-bool Prepared::may_differ(const Catalog& seen, const Catalog& newer) const {
-  if (!plannable || seen.schema_and_type_names != newer.schema_and_type_names) return true;
-  return std::ranges::any_of(described_locks_, [&](const RelationLock& lock) {
-    return definition_of(seen, lock.relation) != definition_of(newer, lock.relation) ||
-           has_new_namesake(seen, newer, lock.relation);
-  });
-}
-
 bool Prepared::lock_as_described(Runtime& runtime) const {
   if (!was_described_as_for(runtime)) return false;
   take_locks(described_locks_, runtime);
@@ -190,10 +164,6 @@ bool Prepared::lock_as_described(Runtime& runtime) const {
 void Prepared::require_same_result(const Plan& plan) const {
   if (!described || (!columns && !plan.statement.returns_rows)) return;
   if (!columns || !are_same_result(*columns, plan.statement.query->columns)) throw ResultChanged();
-}
-
-void Prepared::require_same_result(const Prepared& other) const {
-  if (columns && !(other.columns && are_same_result(*columns, *other.columns))) throw ResultChanged();
 }
 
 bool Prepared::share(ByteView key, SharedMemory& memory) {

@@ -100,14 +100,11 @@ class Prepared {
   void note_description(const Plan& plan);
   // Whether that of this session would give the same ones, and the same rights.
   [[nodiscard]] bool was_described_as_for(const Runtime& runtime) const;
-  // Whether `newer` may give it other types than `seen`, under which it was described.
-  [[nodiscard]] bool may_differ(const Catalog& seen, const Catalog& newer) const;
   // Locks its tables, so that its description holds until the transaction ends. False if that is out of date,
   // perhaps by the DDL that it waited for.
   [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
   // Throws ResultChanged unless the plan gives the columns that the client was told of.
   void require_same_result(const Plan& plan) const;
-  void require_same_result(const Prepared& other) const;
 
   // False, and it stays its session's, if it is provisional or its plan is too large.
   [[nodiscard]] bool share(ByteView key, SharedMemory& memory);
@@ -121,10 +118,11 @@ class Prepared {
   const void* shelf = nullptr;     // Where it is shared.
   ParameterTypes parameters;
   std::optional<std::vector<OutputColumn>> columns;
-  // Set if the types of its parameters were inferred from definitions that were already out of date. They
-  // are right only for that transaction, so it is never shared.
+  // Set if it was prepared under an old snapshot, and the newest definitions give its parameters other types.
+  // Its own are right only for that transaction, so it is never shared.
   struct Provisional {
-    ParameterTypes given;
+    ParameterTypes later;
+    std::uint64_t catalog_version;  // From which on `later` holds.
     bool were_told = false;
   };
   std::unique_ptr<Provisional> provisional;
