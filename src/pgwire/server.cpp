@@ -69,7 +69,8 @@ class ClientServer final : public Server {
     std::unique_lock lock = close_doors(std::move(reason));
     for (Link* link : engine_users_) link->close_when_at_rest();
     if (wait_for_no_users(lock, deadline)) return true;
-    for (const Instant give_up = now() + kAnswerGrace; now() < give_up;) {
+    // By rounds and not by the clock, so that a stall of this thread leaves no session untold.
+    for (auto rounds = kAnswerGrace / kInterruptInterval; rounds > 0; --rounds) {
       for (Link* link : engine_users_) link->close_after_answers();
       if (wait_for_no_users(lock, now() + kInterruptInterval)) return true;
     }
