@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "replication/handshake.h"
 #include "runtime/fault.h"
+#include "runtime/net_identity.h"
 #include "runtime/task.h"
 #include "runtime/watermark.h"
 
@@ -59,6 +60,8 @@ Result<std::unique_ptr<PeerConnection>> PeerConnection::connect(const PeerIdenti
                                                                 Purpose purpose, Instant deadline,
                                                                 const std::stop_token& stop) {
   auto connected = [&]() -> Result<std::unique_ptr<PeerConnection>> {
+    // Otherwise it could save writes, though no other node could ask it for them.
+    if (self.tls) TRY(require_own_certificate_lasts(*self.tls));
     auto connection = std::make_unique<PeerConnection>(TRY(dial(to, deadline, stop)));
     const OnStop on_stop(stop, [stream = connection->stream_.get()] { stream->shutdown(); });
     if (self.tls) TRY(connection->stream_->start_tls_client(*self.tls, to.host, deadline));

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/openssl.h"
+#include "runtime/net_identity.h"
 #include "runtime/net_socket.h"
 #include "runtime/sync.h"
 
@@ -39,6 +40,11 @@ class OpenSslContext final : public TlsContext {
   [[nodiscard]] SSL* new_connection() const {
     const std::lock_guard lock(mutex_);
     return SSL_new(settings_.get());
+  }
+  [[nodiscard]] bool has_ended() const {
+    const std::lock_guard lock(mutex_);
+    const X509* certificate = SSL_CTX_get0_certificate(settings_.get());
+    return certificate != nullptr && X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
   }
 
   const std::uint64_t records_per_key;
@@ -322,6 +328,11 @@ Result<std::shared_ptr<TlsContext>> TlsContext::load(const TlsFiles& files, std:
   auto context = std::make_shared<OpenSslContext>(records_per_key);
   TRY(context->reload(files));
   return context;
+}
+
+Result<> require_own_certificate_lasts(const TlsContext& tls) {
+  if (!dynamic_cast<const OpenSslContext&>(tls).has_ended()) return {};
+  return fail(ErrorCode::kDenied, "this node's certificate has ended; run `tideline certificates renew`");
 }
 
 Result<std::unique_ptr<net::TlsChannel>> net::TlsChannel::start(const Socket& socket, const TlsContext& tls,

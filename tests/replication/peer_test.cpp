@@ -1,7 +1,10 @@
+#include <openssl/pem.h>
+
 #include <algorithm>
 
 #include "base/certificates.h"
 #include "base/checksum.h"
+#include "base/openssl.h"
 #include "replication/fixture.h"
 
 namespace tideline {
@@ -156,6 +159,43 @@ TEST(PeersUnderTls, StreamTheLogAndRefusePlainConnections) {
   std::mt19937_64 random(2);
   ASSERT_TRUE(primary.log->saved().wait(primary.write_random(5 * kMiB, random), generously()));
   EXPECT_TRUE(standby.contents() == primary.contents());
+}
+
+void store_as_ended(const Identity& authority, const Identity& node, const Path& path) {
+  using Bio = openssl::Owned<BIO, BIO_free>;
+  const auto source = [](ByteView pem) { return Bio(BIO_new_mem_buf(pem.data(), openssl::size_of(pem))); };
+  const openssl::Owned<X509, X509_free> certificate(
+      PEM_read_bio_X509(source(node.certificate).get(), nullptr, nullptr, nullptr));
+  const openssl::Owned<EVP_PKEY, EVP_PKEY_free> key(
+      PEM_read_bio_PrivateKey(source(authority.key).get(), nullptr, nullptr, nullptr));
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), -60);
+  ASSERT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+  ASSERT_EQ(PEM_write_bio_X509(Bio(BIO_new_file(path.c_str(), "w")).get(), certificate.get()), 1);
+}
+
+TEST(PeersUnderTls, ANodeWhoseCertificateHasEndedCallsNobodyUntilItIsRenewed) {
+  const ScratchDir dir;
+  const Identity authority = must(make_authority("test authority"));
+  const Identity node = must(issue_certificate(authority, "n1", {"127.0.0.1"}));
+  const TlsFiles lasting{dir.path() / "authority", dir.path() / "lasting", dir.path() / "key"};
+  const TlsFiles ended{lasting.authority, dir.path() / "ended", lasting.key};
+  must(replace_file(lasting.authority, authority.certificate));
+  must(replace_file(lasting.certificate, node.certificate));
+  must(replace_file(lasting.key, node.key));
+  store_as_ended(authority, node, ended.certificate);
+  PeerIdentity primary = member("n1");
+  primary.tls = must(TlsContext::load(lasting));
+  const auto server = start_server(primary);
+  const auto service = server->serve(Purpose::kNode, echo);
+
+  PeerIdentity standby = member("n2");
+  standby.tls = must(TlsContext::load(ended));
+  const auto connect = [&] {
+    return PeerConnection::connect(standby, server->address(), Purpose::kNode, generously());
+  };
+  EXPECT_TRUE(fails_with(connect(), ErrorCode::kDenied));
+  must(standby.tls->reload(lasting));
+  EXPECT_TRUE(connect());
 }
 
 }  // namespace
