@@ -81,6 +81,8 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
   if (!written && written.error().code == ErrorCode::kDiskFull) {
     report_warning("rewind.discarded_not_kept", "{} discarded commits are not listed: {}",
                    discarded.commits.size(), written.error().message);
+    // An empty file needs no room, and keeps an older list from passing for this one.
+    (void)File::open(file_of(data_dir, discarded), {.create = true, .exclusive = true});
     return {};
   }
   return written;
@@ -126,6 +128,10 @@ Result<Discarded> read_discarded(const Path& data_dir) {
 
   const Path path = folder / names.back();
   const Bytes sealed = TRY(read_file(path));
+  if (sealed.empty()) {
+    return fail(ErrorCode::kDiskFull,
+                "the commits that this node last discarded are not listed: its disk was full");
+  }
   const auto partial = kPartialFormat.open(sealed);
   const auto payload = partial ? partial : kDiscardedFormat.open(sealed);
   if (!payload) return fail(payload.error().context(path.string()));

@@ -513,6 +513,23 @@ TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
   expect_it_rejoins(next_);
 }
 
+TEST(Discarded, AListThatFoundNoRoomIsNotStoodInForByAnOlderOne) {
+  const ScratchDir dir;
+  const Discarded older{Lsn(5), {1, 11}, 100, {{Lsn(50), {}, 1, "one"}}};
+  const Discarded newer{Lsn(200), {2, 22}, 100, {{Lsn(250), {}, 2, "two"}}};
+  must(write_discarded(dir.path(), older));
+  const auto write_on_full_disk = [&](const Discarded& discarded) {
+    const ArmedFault full("file.sync", []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); });
+    must(write_discarded(dir.path(), discarded));
+  };
+  write_on_full_disk(older);
+  EXPECT_EQ(must(read_discarded(dir.path())).commits.size(), 1);
+  write_on_full_disk(newer);
+  EXPECT_TRUE(fails_with(read_discarded(dir.path()), ErrorCode::kDiskFull));
+  must(write_discarded(dir.path(), newer));
+  EXPECT_EQ(must(read_discarded(dir.path())).fork, newer.fork);
+}
+
 TEST(Discarded, AnyContentsGiveAListOrAnError) {
   constexpr Format kFormat{"TLDISCRD", 1};
   const ScratchDir dir;
