@@ -6,7 +6,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from harness import LocalShard, eventually, require_tool, tideline
+from harness import STEADY, LocalShard, eventually, require_tool, tideline
 from postgres import running_postgres
 from real_shard import Machines
 
@@ -104,6 +104,12 @@ def new_shard(folder):
 def shard(new_shard):
     """A primary and two standbys."""
     return new_shard().up()
+
+
+@pytest.fixture
+def steady_shard(new_shard):
+    """The same, for a test in which no node is to be replaced for its silence."""
+    return new_shard().up(settings=[STEADY])
 
 
 @pytest.fixture

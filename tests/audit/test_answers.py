@@ -12,6 +12,11 @@ from harness import PATIENCE_S, PROGRAM, eventually, sql
 from .test_manual import ledger
 
 
+@pytest.fixture
+def shard(steady_shard):
+    return steady_shard
+
+
 def send(session, statement):
     """Unlike psycopg's own calls, libpq's keep the SQLSTATE of an error that ends the connection."""
     session.pgconn.send_query(statement.encode())
@@ -59,10 +64,11 @@ QUESTIONS = [
 
 
 def test_a_primary_without_standbys_answers_no_question_about_the_data(shard):
-    conninfo = ledger(shard).conninfo("n1") + " options='-c statement_timeout=500'"
+    conninfo = ledger(shard).conninfo("n1")
     askers = [psycopg.connect(conninfo, autocommit=True) for _ in QUESTIONS]
     for asker, (before, _) in zip(askers, QUESTIONS, strict=True):
         asker.execute(before)
+        asker.execute("SET statement_timeout = 500")
     shard.kill("n2", "n3")
     eventually("the standbys are gone", lambda: not shard.standbys())
     states = {}

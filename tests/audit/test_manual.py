@@ -9,8 +9,13 @@ import time
 
 import psycopg
 import pytest
-from harness import PATIENCE_S, PROGRAM, eventually, sql, tideline
+from harness import PATIENCE_S, PROGRAM, STEADY, eventually, sql, tideline
 from psycopg import errors
+
+
+@pytest.fixture
+def shard(steady_shard):
+    return steady_shard
 
 
 def ledger(shard):
@@ -21,6 +26,15 @@ def ledger(shard):
 
 def states(shard):
     return [backup["state"] for backup in shard.json("backup", "list")]
+
+
+def refusal_of_login(conninfo):
+    def decided():  # A primary gives no verdict while its standbys stall.
+        with pytest.raises(psycopg.OperationalError) as refusal:
+            sql(conninfo, "SELECT 1")
+        return "cannot check the login now" not in str(refusal.value) and str(refusal.value)
+
+    return eventually("a verdict", decided)
 
 
 def test_a_failover_skips_at_most_1023_values_of_a_sequence(shard):
@@ -78,8 +92,7 @@ def test_access_that_was_taken_away_stays_away_on_every_node_after_a_failover(sh
     shard.await_replay()
     for node in nodes:
         for role in "ab":
-            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
-                sql(f"{node} user={role} password=p", "SELECT 1")
+            assert "password authentication failed" in refusal_of_login(f"{node} user={role} password=p")
         with pytest.raises(errors.InsufficientPrivilege):
             sql(f"{node} user=c password=p", "SELECT id FROM t")
 
@@ -282,7 +295,7 @@ def test_an_old_primary_lists_the_commits_that_an_accepted_loss_abandoned(new_sh
     ("limit", "repeats"), [("standby_hold_time=500ms", 200), ("standby_hold_log=4MiB", 20000)]
 )
 def test_a_query_that_holds_clean_up_back_too_long_fails_and_is_never_wrong(new_shard, limit, repeats):
-    shard = ledger(new_shard().up(settings=[limit]))
+    shard = ledger(new_shard().up(settings=[STEADY, limit]))
     with psycopg.connect(shard.conninfo("n2"), autocommit=True) as session:
         session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
 

@@ -80,6 +80,11 @@ class Programs:
 
 
 @pytest.fixture
+def shard(steady_shard):
+    return steady_shard
+
+
+@pytest.fixture
 def programs(folder):
     return Programs(folder)
 

@@ -2,16 +2,18 @@ import signal
 
 import psycopg
 import pytest
-from harness import connect
+from harness import connect, eventually
 from postgres import postgres_program
 from test_postgres_tools import run
 
 LOCK = "SELECT pg_try_advisory_lock(42)"
 
 
-def test_only_the_true_primary_grants_a_lock(shard):
+def test_only_the_true_primary_grants_a_lock(new_shard):
+    shard = new_shard().up()
+    shard.run("pause")  # Only the freeze below is to move the role.
     old = shard.primary()
-    with connect(shard.conninfo(shard.standbys()[0]), autocommit=True) as reader:
+    with connect(shard.conninfo(eventually("a standby", shard.standbys)[0]), autocommit=True) as reader:
         with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
             reader.execute(LOCK)
         reader.execute("SELECT pg_advisory_unlock_all()")  # Pools send it.
@@ -21,6 +23,7 @@ def test_only_the_true_primary_grants_a_lock(shard):
         late.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         shard.signal(old, signal.SIGSTOP)
         try:
+            shard.run("resume")
             with connect(shard.conninfo(shard.primary(other_than=old)), autocommit=True) as holder:
                 assert holder.execute(LOCK).fetchone() == (True,)
                 late.pgconn.send_query(LOCK.encode())

@@ -1,9 +1,11 @@
 """Drivers that keep prepared statements go on rightly after a migration."""
 
 import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import skip_without
+from harness import STEADY, connect, skip_without
 from messages import FLUSH, SYNC, Wire, bind, describe, execute, parse
 from psycopg.conninfo import conninfo_to_dict
 
@@ -40,7 +42,7 @@ def test_asyncpg_prepares_again_when_a_result_has_changed(lone_node):
 def test_a_standby_that_replays_a_migration_between_parse_and_bind_uses_the_new_table(
     new_shard, columns, names
 ):
-    shard = new_shard().up(standbys=1)
+    shard = new_shard().up(standbys=1, settings=[STEADY])
     shard.sql("CREATE TABLE t (id int, due timestamp); INSERT INTO t VALUES (1, '2024-03-04 05:30')")
     shard.await_replay()
     with Wire(shard.conninfo("n2")) as reader:
@@ -52,3 +54,29 @@ def test_a_standby_that_replays_a_migration_between_parse_and_bind_uses_the_new_
         )
     assert replies.get("C") == "SELECT 1", replies
     assert [name for name, _ in replies["T"]] == names
+
+
+def test_a_described_query_on_a_standby_outlasts_migrations(new_shard):
+    shard = new_shard().up(standbys=1, settings=[STEADY])
+    shard.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    shard.await_replay()
+    standby, done = shard.conninfo("n2"), threading.Event()
+    request = parse("", "SELECT * FROM t WHERE id = $1") + describe("S", "") + bind("", "", "1") + execute("")
+
+    def read():
+        with Wire(standby) as reader:
+            while not done.is_set():
+                replies = dict(reader.ask(request + SYNC))
+                assert replies.get("C") == "SELECT 1", replies
+                assert int.from_bytes(replies["D"][:2], "big") == len(replies["T"])
+
+    with ThreadPoolExecutor() as pool, connect(shard.conninfo(), autocommit=True) as migration:
+        readers = [pool.submit(read) for _ in range(2)]
+        try:
+            for _ in range(300):
+                migration.execute("ALTER TABLE t ADD note text")
+                migration.execute("ALTER TABLE t DROP note")
+        finally:
+            done.set()
+        for reader in readers:
+            reader.result()

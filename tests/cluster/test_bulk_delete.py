@@ -1,12 +1,14 @@
 """A DELETE long enough for helper threads to read ahead, while others write the same rows."""
 
+import contextlib
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from harness import connect, eventually
+from harness import connect, eventually, sql
 
 ROWS = 60_000
 WRITERS = 4
@@ -156,23 +158,35 @@ def test_repeatable_read_sees_its_own_writes_and_none_that_came_later(conninfo, 
 def test_one_that_fails_midway_leaves_every_row(conninfo, condition):
     fates = first_fates()
     delete = f"DELETE FROM t WHERE {condition}"
-    failures = [
-        (f"{delete} AND 1 / (origin - 29001) < 5", psycopg.errors.DivisionByZero),
-        (f"SET LOCAL lock_timeout = 50; {delete} AND origin < {ROWS // 2}", psycopg.errors.LockNotAvailable),
-        *(
-            (f"SET LOCAL statement_timeout = {ms}; {delete}", psycopg.errors.QueryCanceled)
-            for ms in (20, 900)
-        ),
-    ]
+    running = "SELECT true FROM pg_stat_activity WHERE state = 'active' AND query = %s"
+
+    # Not by `statement_timeout`, which also ends a session whose error waits that long for the log.
+    def cancel_after(seconds):
+        with ThreadPoolExecutor() as pool:
+            deletion = pool.submit(connection.execute, delete)
+            eventually("it runs", lambda: deletion.done() or sql(conninfo, running, [delete]))
+            time.sleep(seconds)
+            connection.cancel()
+            deletion.result()
+
     with connect(conninfo) as connection, connect(conninfo) as holder:
+
+        @contextlib.contextmanager
+        def undone_after(error):
+            connection.execute("SAVEPOINT s")
+            with pytest.raises(error):
+                yield
+            connection.execute("ROLLBACK TO s")
+
         with Writers(conninfo, fates, CHANGES):
-            for number, (statement, error) in enumerate(failures):
-                if number == 1:
-                    holder.execute("SELECT FROM t WHERE id = 29001 FOR UPDATE")
-                connection.execute("SAVEPOINT s")
-                with pytest.raises(error):
-                    connection.execute(statement)
-                connection.execute("ROLLBACK TO s")
+            with undone_after(psycopg.errors.DivisionByZero):
+                connection.execute(f"{delete} AND 1 / (origin - 29001) < 5")
+            holder.execute("SELECT FROM t WHERE id = 29001 FOR UPDATE")
+            with undone_after(psycopg.errors.LockNotAvailable):
+                connection.execute(f"SET LOCAL lock_timeout = 50; {delete} AND origin < {ROWS // 2}")
+            for seconds in (0, 0.9):
+                with undone_after(psycopg.errors.QueryCanceled):
+                    cancel_after(seconds)
             connection.commit()
         check_rows(connection, having(fates, "safe", "doomed"))
 

@@ -6,8 +6,14 @@ import socket
 import ssl
 import subprocess
 
+import pytest
 from harness import eventually
 from postgres import postgres_program
+
+
+@pytest.fixture
+def shard(steady_shard):
+    return steady_shard
 
 
 def test_a_token_is_changed_without_a_restart_or_a_false_alarm(shard):
@@ -25,6 +31,7 @@ def test_a_token_is_changed_without_a_restart_or_a_false_alarm(shard):
     for node in ("n1", "n2"):
         shard.signal(node, signal.SIGHUP)
     assert shard.primary() == "n1"
+    shard.await_state("n2", "standby")
 
     good = token.read_text()
     token.write_text("")

@@ -37,10 +37,10 @@ def test_a_farewell_cannot_pass_for_the_refusal_of_a_saved_commit(
     assert farewell == [("E", state)]
 
 
-def test_a_row_count_inside_a_transaction_waits_for_its_proof(shard):
-    shard.sql(ACCOUNT)
-    with Wire(shard.conninfo(shard.primary())) as payer:
+def test_a_row_count_inside_a_transaction_waits_for_its_proof(steady_shard):
+    steady_shard.sql(ACCOUNT)
+    with Wire(steady_shard.conninfo(steady_shard.primary())) as payer:
         payer.ask(query("BEGIN; SET statement_timeout = '2s'"))
-        shard.kill(*shard.standbys())
-        eventually("the standbys are gone", lambda: not shard.standbys())
+        steady_shard.kill(*steady_shard.standbys())
+        eventually("the standbys are gone", lambda: not steady_shard.standbys())
         assert payer.ask(query(f"{PAY} WHERE id = 1 AND balance >= 30")) == [("E", "08006")]

@@ -21,6 +21,11 @@ SELECT (SELECT indisvalid FROM pg_index WHERE indexrelid = 'by_amount'::regclass
 """
 
 
+@pytest.fixture
+def shard(steady_shard):
+    return steady_shard
+
+
 class Corrections(threading.Thread):
     """Changes indexed values through the primary, whichever it is."""
 

@@ -1,6 +1,6 @@
 """A client that stops in the middle of a statement loses its locks to its timeouts."""
 
-from harness import connect
+from harness import PATIENCE_S, connect
 
 STALLS = ("SELECT repeat('x', 1000) FROM generate_series(1, 1000000)", "COPY t FROM STDIN")
 
@@ -11,13 +11,12 @@ def test_timeouts_reach_a_client_that_neither_reads_nor_writes(lone_node):
     for timeout in ("transaction_timeout", "statement_timeout"):
         for stall in STALLS:
             session = connect(lone_node.conninfo(), autocommit=True)
-            session.execute(f"SET {timeout} = '2s'")
             session.execute("BEGIN; LOCK t IN ROW EXCLUSIVE MODE")
-            session.pgconn.send_query(stall.encode())
+            session.pgconn.send_query(f"SET {timeout} = '2s'; {stall}".encode())
             session.pgconn.flush()
             stalled.append(session)
     with connect(lone_node.conninfo(), autocommit=True) as other:
-        other.execute("SET lock_timeout = '30s'")
+        other.execute(f"SET lock_timeout = '{PATIENCE_S}s'")
         assert other.execute("LOCK t; SELECT 1").statusmessage == "LOCK TABLE"
     for session in stalled:
         session.close()

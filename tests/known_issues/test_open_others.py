@@ -6,7 +6,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness import PROGRAM, Payments, eventually, position
+from harness import PROGRAM, STEADY, Payments, eventually, position
 from known_issues import known_issue, shows_the_bug
 
 from tests.torture.disk import Disk
@@ -122,7 +122,7 @@ def most_memory_mib(shard, name):
 
 @known_issue("under load, a standby takes far more memory than its settings add up to")
 def test_a_standby_stays_within_its_memory(new_shard):
-    shard = new_shard().up(standbys=1, settings=["cache_size=64MiB", "log_buffer=8MiB"])
+    shard = new_shard().up(standbys=1, settings=[STEADY, "cache_size=64MiB", "log_buffer=8MiB"])
     idle, out_of_order = most_memory_mib(shard, "n2"), 64
     fill = [PROGRAM.with_name("tideline-load"), "fill", "--accounts", "80000", shard.conninfo()]
     subprocess.run(fill, check=True, capture_output=True)
@@ -134,7 +134,7 @@ def test_a_standby_stays_within_its_memory(new_shard):
 
 @known_issue("a returning node takes in many times `redo_distance` of log, which a crash leaves to replay")
 def test_a_returning_node_stays_within_redo_distance(new_shard):
-    shard = new_shard().up(settings=["redo_distance=4MiB"])
+    shard = new_shard().up(settings=[STEADY, "redo_distance=4MiB"])
     rows = "INSERT INTO notes SELECT repeat(md5(n::text), 200) FROM generate_series(1, %s) n"
     shard.sql("CREATE TABLE notes (note text)")
     shard.sql(rows, [6000])  # More than it will miss, so that it replays and copies no pages.

@@ -18,6 +18,7 @@ from bench.tools import free_ports
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
 SMALL = ("cache_size=64MiB", "log_buffer=8MiB", "archive_interval=100ms")
+STEADY = "failover_timeout=30s"  # No stall of the machine then moves a role. A crash still does, at once.
 PATIENCE_S = 90  # Only a hang takes this long.
 
 
@@ -133,7 +134,11 @@ class Shard:
         return self.node(name).get("reason") or ""
 
     def await_replay(self):
-        goal = position(self.status()["saved_lsn"])
+        def saved():  # A stalled primary is left out of the status, and it alone may know.
+            status = self.status()
+            return all(node["replayed_lsn"] for node in status["nodes"]) and status["saved_lsn"]
+
+        goal = position(eventually("every node answers", saved))
         eventually(
             "every node has replayed",
             lambda: all(position(node["replayed_lsn"] or "0/0") >= goal for node in self.status()["nodes"]),

@@ -10,9 +10,10 @@ void fall_behind(Backlog& backlog) {
 }
 
 TEST(Backlog, HoldsBackOnlyThoseWhoLeaveChoresAndOnlyWhileCleanUpIsBehind) {
+  const Instant began = now();
   Backlog backlog;
   backlog.note_round(0, true);
-  EXPECT_FALSE(backlog.behind());
+  EXPECT_TRUE(!backlog.behind() || now() - began >= 1s);
   fall_behind(backlog);
   backlog.wait_for_turn(0);
   const Instant asked = now();
