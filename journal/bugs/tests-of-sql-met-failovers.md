@@ -15,4 +15,5 @@ The test passed 36 runs of its six cases, six copies at a time on one core. But 
 | `test_access_that_was_taken_away_stays_away...` | A standby confirming a refused login within 2 s | It asks again until there is a verdict |
 | `test_one_that_fails_midway_leaves_every_row` | The log being saved within `statement_timeout`, for which the error waits | It cancels the statement |
 | `test_a_token_is_changed_without_a_restart...` | n2 reading the token before the test emptied it | It waits for n2 |
+| Those that run `psql` or `pgbench` | A thousand commits in a row within 90 s, which failed once at a load of 500 | Five times as long counts as a hang |
 | `Backlog.HoldsBackOnlyThose...` | Two calls within a second | It measures that second |

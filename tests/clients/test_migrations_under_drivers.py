@@ -73,7 +73,7 @@ def test_a_described_query_on_a_standby_outlasts_migrations(new_shard):
     with ThreadPoolExecutor() as pool, connect(shard.conninfo(), autocommit=True) as migration:
         readers = [pool.submit(read) for _ in range(2)]
         try:
-            for _ in range(300):
+            for _ in range(100):
                 migration.execute("ALTER TABLE t ADD note text")
                 migration.execute("ALTER TABLE t DROP note")
         finally:

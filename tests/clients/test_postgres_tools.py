@@ -5,6 +5,7 @@ import pytest
 from harness import PATIENCE_S, sql
 from postgres import postgres_program
 
+LONG_RUN_S = 5 * PATIENCE_S  # Some runs commit a thousand times in a row.
 LEDGER = Path(__file__).with_name("ledger.sql")
 DESCRIPTIONS = [
     r"\d accounts",
@@ -27,7 +28,7 @@ CONTENTS = [
 
 
 def run(*command, succeeds=True):
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=PATIENCE_S)
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=LONG_RUN_S)
     assert (done.returncode == 0) == succeeds, done.stderr
     return done.stdout if succeeds else done.stderr
 
