@@ -13,7 +13,7 @@ Result<Aftermath> RowHistory::trace_back(Bytes stored, const RowHeader& seen) {
       after.changed = true;
       break;
     }
-    if (!header.has(RowHeader::kLockOnly)) {
+    if (header.is_change()) {
       after.changed = true;
       after.changed_by_us = after.changed_by_us || header.writer == reader_.own.id;
     }
@@ -49,7 +49,7 @@ Result<std::optional<RowHeader>> RowHistory::find_arrival(RowHeader newest, cons
 
 Result<bool> RowHistory::changed_beneath_holder(RowHeader held, const RowHeader& seen) {
   for (RowHeader header = held; header != seen && header.writer >= view_.decided;) {
-    if (header.writer != held.writer && !header.has(RowHeader::kLockOnly)) return true;
+    if (header.writer != held.writer && header.is_change()) return true;
     header = TRY(before(header)).value_or(RowHeader());
   }
   return false;
@@ -57,8 +57,7 @@ Result<bool> RowHistory::changed_beneath_holder(RowHeader held, const RowHeader&
 
 Result<bool> RowHistory::keys_changed(RowHeader newest, const RowHeader& seen) {
   for (RowHeader header = newest; header != seen && header.writer >= view_.decided;) {
-    if (header.has(RowHeader::kFirst) || (header.bars_key_sharers() && !header.has(RowHeader::kLockOnly)))
-      return true;
+    if (header.has(RowHeader::kFirst) || (header.bars_key_sharers() && header.is_change())) return true;
     header = TRY(before(header)).value_or(RowHeader());
   }
   return false;
@@ -66,7 +65,7 @@ Result<bool> RowHistory::keys_changed(RowHeader newest, const RowHeader& seen) {
 
 Result<RowHeader> RowHistory::last_change(RowHeader newest) {
   RowHeader header = newest;
-  while (header.writer >= view_.decided && header.has(RowHeader::kLockOnly))
+  while (header.writer >= view_.decided && !header.is_change())
     header = TRY(before(header)).value_or(RowHeader());
   return header;
 }
@@ -74,7 +73,7 @@ Result<RowHeader> RowHistory::last_change(RowHeader newest) {
 Result<bool> RowHistory::snapshot_still_sees_row(RowHeader newest) {
   RowHeader header = newest;
   while (header.writer >= view_.decided && header.writer != reader_.own.id &&
-         (header.has(RowHeader::kLockOnly) || TRY(reader_.commit_of(view_, header)) > view_.position)) {
+         (!header.is_change() || TRY(reader_.commit_of(view_, header)) > view_.position)) {
     const std::optional<RowHeader> previous = TRY(before(header));
     if (!previous) return false;
     header = *previous;

@@ -27,7 +27,7 @@ class RowHistory {
   // It reads nothing, so a latch may be held.
   [[nodiscard]] bool plainly_updated(const RowHeader& version, const RowHeader& seen) const {
     return version.writer != reader_.own.id && version.life == seen.life && seen.life != kCountlessLives &&
-           !version.has(RowHeader::kErased | RowHeader::kLockOnly);
+           !version.has(RowHeader::kErased) && version.is_change();
   }
   [[nodiscard]] Result<Aftermath> trace_back(Bytes stored, const RowHeader& seen);
   // The version with which a moved row began under its new key. Other rows may have had the key since.

@@ -27,6 +27,9 @@ struct RowHeader {
   static constexpr std::uint8_t kFirst = 16;    // There is none before. Older data may lack this flag.
   static constexpr std::uint8_t kKeysLocked =
       32;  // Its writer holds it as RowLock::kUpdate, as any eraser does.
+  // The same as the version before, which is a change by the same writer. It is not kLockOnly, since
+  // inserters must still wait for that change.
+  static constexpr std::uint8_t kLocksOwnChange = 64;
 
   TransactionId writer{};
   VersionRef undo;  // How to get the version before.
@@ -35,6 +38,7 @@ struct RowHeader {
 
   [[nodiscard]] bool has(std::uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool bars_key_sharers() const { return has(kErased | kKeysLocked); }
+  [[nodiscard]] bool is_change() const { return !has(kLockOnly | kLocksOwnChange); }
   bool operator==(const RowHeader&) const = default;
 };
 static_assert(sizeof(RowHeader) == 16);

@@ -9,9 +9,8 @@ namespace {
 std::uint64_t all_rows_of(TreeId tree) { return std::hash<ByteView>()(bytes_of(tree)); }
 std::uint64_t row_of(TreeId tree, ByteView key) { return 3 * std::hash<ByteView>()(key) + all_rows_of(tree); }
 
-// Between the two exclusive modes, and between those and kShare, the row's header decides.
+// `held` is one of the two shared modes. The row's header holds the others.
 bool conflict(RowLock held, RowLock wanted) {
-  if (held == RowLock::kUpdate) return wanted == RowLock::kKeyShare;
   return wanted == RowLock::kUpdate || (wanted == RowLock::kNoKeyUpdate && held == RowLock::kShare);
 }
 

@@ -15,8 +15,6 @@ constexpr std::size_t kFewLocks = 32;
 constexpr Duration kSearchInterval = 10ms;
 constexpr Duration kRest = 4 * kMostPatience;
 
-bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
-
 bool conflict(TableLock one, TableLock other) {
   if (one.table != other.table) return false;
   const auto [weaker, stronger] = std::minmax(one.mode, other.mode);

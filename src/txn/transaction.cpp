@@ -295,20 +295,24 @@ Result<> Transaction::lock_table(std::uint64_t table, LockMode mode, Duration pa
   return state_->database.waits.lock_table(state_->waiter, {table, mode}, patience);
 }
 
+Result<bool> Transaction::lock_table_or_give_way(std::uint64_t table, LockMode mode, Duration patience) {
+  state_->waiter.gives_way = true;
+  const Result<> locked = lock_table(table, mode, patience);
+  state_->waiter.gives_way = false;
+  if (!locked && locked.error().code != ErrorCode::kDeadlock) return fail(locked.error());
+  return locked.has_value();
+}
+
 Result<bool> Transaction::try_lock_table(std::uint64_t table, LockMode mode, Duration patience) {
   if (patience == Duration()) patience = state_->database.waits.first_patience();
   Duration& timeout = state_->waiter.limits.lock_timeout;
   const Duration usual = timeout;
   const bool shortened = usual == Duration() || usual > patience;
   if (shortened) timeout = patience;
-  state_->waiter.gives_way = true;
-  const Result<> locked = lock_table(table, mode, patience);
-  state_->waiter.gives_way = false;
+  Result<bool> locked = lock_table_or_give_way(table, mode, patience);
   timeout = usual;
-  if (locked) return true;
-  const ErrorCode code = locked.error().code;
-  if (code == ErrorCode::kDeadlock || (code == ErrorCode::kLockTimeout && shortened)) return false;
-  return fail(locked.error());
+  if (!locked && locked.error().code == ErrorCode::kLockTimeout && shortened) return false;
+  return locked;
 }
 
 Result<bool> Transaction::lock_advisory(const AdvisoryLock& lock, bool waits) {

@@ -45,6 +45,7 @@ enum class Insertion : std::uint8_t {
 // PostgreSQL's ACCESS SHARE, ROW SHARE, ROW EXCLUSIVE, SHARE, EXCLUSIVE and ACCESS EXCLUSIVE. The first three
 // are cheap.
 enum class LockMode : std::uint8_t { kRead, kLockRows, kWrite, kBlockWrites, kBlockRowLocks, kExclusive };
+constexpr bool is_strong(LockMode mode) { return mode >= LockMode::kBlockWrites; }
 
 // PostgreSQL's four. An erasure takes the last, and so should an update that changes a unique column.
 enum class RowLock : std::uint8_t { kKeyShare, kShare, kNoKeyUpdate, kUpdate };
@@ -267,7 +268,10 @@ class Transaction {
   // Held to the end of the transaction. `table` is any number that the caller chooses.
   // A strong request first holds newcomers back for `patience`, by default that of DatabaseOptions.
   [[nodiscard]] Result<> lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
-  // The same, but false once its patience is over, or in a deadlock, of which it is always the victim.
+  // The same, but false in a deadlock, which the caller must end by freeing locks.
+  [[nodiscard]] Result<bool> lock_table_or_give_way(std::uint64_t table, LockMode mode,
+                                                    Duration patience = {});
+  // Also false once its patience is over.
   [[nodiscard]] Result<bool> try_lock_table(std::uint64_t table, LockMode mode, Duration patience = {});
   // False if it would have to wait, and may not. kTooLarge past kMaxAdvisoryLocks.
   [[nodiscard]] Result<bool> lock_advisory(const AdvisoryLock& lock, bool waits);

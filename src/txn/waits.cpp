@@ -14,6 +14,14 @@ constexpr Duration kFirstDeadlockCheck = 20ms;
 constexpr Duration kLongestSleep = 1s;
 constexpr Duration kLongestRespite = 10s;
 
+// A cycle's victim is one of its members that rank highest. A request for a strong table lock comes before a
+// payment, which it may itself have let into the cycle by standing aside.
+int rank_as_victim(const Waiter& waiter) {
+  if (!waiter.wanted) return 0;
+  if (waiter.gives_way) return 2;
+  return is_strong(waiter.wanted->mode) ? 1 : 0;
+}
+
 }  // namespace
 
 void Waits::add(Waiter& waiter) {
@@ -38,7 +46,7 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
   for (bool overdue = false; !ready(overdue);) {
     TRY(check_interrupt(waiter));
     if (overdue && waits_for_itself(waiter, Courtesy::kNone)) {
-      ++deadlocks_;
+      if (!waiter.gives_way) ++deadlocks_;
       return fail(ErrorCode::kDeadlock, "deadlock detected");
     }
     // A search passes many waiters, under the lock. If each began another before all had done theirs, nobody
@@ -81,7 +89,8 @@ bool Waits::waits_for_itself(const Waiter& waiter, Courtesy courtesy) const {
     open.pop_back();
     for (const Waiter* blocker : blockers(*next, courtesy)) {
       if (blocker == &waiter) return true;
-      if (blocker->wanted && blocker->gives_way) continue;  // It will end any cycle that it is in.
+      // Its own search ends any such cycle, but does not see one that runs through the order of a queue.
+      if (courtesy == Courtesy::kNone && rank_as_victim(*blocker) > rank_as_victim(waiter)) continue;
       if (reached.insert(blocker).second) open.push_back(blocker);
     }
   }

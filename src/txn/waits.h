@@ -83,8 +83,7 @@ struct Waiter {
   std::optional<TableLock> wanted;
   std::list<Waiter*>::iterator place;  // In that table's queue.
   bool holds_wanted_table = false;     // In another mode.
-  bool gives_way =
-      false;  // It soon stops waiting for `wanted`, and frees its statement's locks. Set before that.
+  bool gives_way = false;  // A deadlock only makes its statement begin again. Set before `wanted`.
   std::optional<AdvisoryLock> wanted_advisory;
   CondVar wake;
 

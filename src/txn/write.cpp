@@ -85,6 +85,8 @@ class RowWriter {
   Result<> look_past_locks(RowHeader header, Row* existing);
   // Releases the latch. Empty if room had to be made first, so that the caller must look again.
   Result<std::optional<RowHeader>> put(Newest& newest, ByteView key, const NewVersion& version);
+  // The same for a lock of a row that the transaction holds already. It writes only if this one is stronger.
+  Result<std::optional<RowHeader>> lock_own(Newest& newest, ByteView key, NewVersion lock);
   Result<Outcome> catch_up(Row& row, Bytes stored, Aftermath after, Holder if_held);
   // Releases the latch.
   Result<> hand_back(Newest& newest, Row& row);
@@ -195,6 +197,14 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
   ++reader_.own.writes;
   if (version.operation) state_.summary.add(tree_.id(), *version.operation, key);
   return header_of(draft.stored);
+}
+
+Result<std::optional<RowHeader>> RowWriter::lock_own(Newest& newest, ByteView key, NewVersion lock) {
+  if ((lock.flags & RowHeader::kKeysLocked) == 0 ||
+      newest.header.has(RowHeader::kKeysLocked | RowHeader::kFirst))
+    return newest.header;
+  if (newest.header.is_change()) lock.flags = RowHeader::kLocksOwnChange | RowHeader::kKeysLocked;
+  return put(newest, key, lock);
 }
 
 Result<> RowWriter::hand_back(Newest& newest, Row& row) {
@@ -308,13 +318,11 @@ Result<Outcome> RowWriter::share_keys(Row& row, const NewVersion& version, Holde
   while (true) {
     Newest newest = TRY(latch_newest(row.key, row.leaf, Locks::kAwait, Holder::kReport));
     const RowHeader header = newest.header;
-    std::optional<RowHolder> holder = sharer_in_the_way(row.key, RowLock::kKeyShare);
-    if (newest.held && header.bars_key_sharers())
-      holder.emplace(primary_->lanes->of(header.writer), header.writer);
-    if (holder) {
+    if (newest.held && header.bars_key_sharers()) {
+      const RowHolder holder(primary_->lanes->of(header.writer), header.writer);
       newest.leaf.latch.release();
       if (if_held == Holder::kReport) return Outcome::kHeld;
-      TRY(wait_apart(row.key, *holder));
+      TRY(wait_apart(row.key, holder));
       continue;
     }
     // The lock comes before the look at the row's past, which a hot row would otherwise outrun.
@@ -359,11 +367,8 @@ Result<Outcome> RowWriter::replace(Row& row, const NewVersion& version, RowLock 
         return Outcome::kDone;
       }
       const bool locking = !version.operation;
-      // A version that only locks, above an open change, would hide that change from inserters.
-      if (locking && own && mode == RowLock::kUpdate &&
-          !newest.header.has(RowHeader::kKeysLocked | RowHeader::kFirst))
-        hold_shared(row.key, mode);
-      const auto header = locking && own ? newest.header : TRY(put(newest, row.key, version));
+      const auto header =
+          TRY(locking && own ? lock_own(newest, row.key, version) : put(newest, row.key, version));
       if (!header) continue;
       if (locking) row.rename_version(*header);
       return Outcome::kDone;

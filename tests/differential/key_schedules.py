@@ -46,6 +46,24 @@ def table_lock_step(rng, in_transaction):
     )
 
 
+def further_lock_step(rng, in_transaction):
+    """Several locks on one table in a transaction, which may have to pass a waiting one."""
+    if not in_transaction:
+        return "BEGIN"
+    return rng.choice(
+        [
+            *["COMMIT"] * 2,
+            "SAVEPOINT s",
+            "ROLLBACK TO s",
+            *[f"LOCK accounts IN {rng.choice(TABLE_MODES)} MODE"] * 6,
+            "SELECT count(*) FROM accounts",
+            "UPDATE accounts SET balance = balance + 1 WHERE id = 1",
+            "ALTER TABLE accounts ALTER balance SET DEFAULT 1",
+            "TRUNCATE accounts",
+        ]
+    )
+
+
 def key_step(rng, in_transaction):
     if not in_transaction and rng.random() < 0.8:
         return f"BEGIN ISOLATION LEVEL {rng.choice(['READ COMMITTED', 'REPEATABLE READ'])}"

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from bulk import Bulk
 from expressions import expression_statement, sample_table
-from key_schedules import KeySchedules, key_step, table_lock_step
+from key_schedules import KeySchedules, further_lock_step, key_step, table_lock_step
 from literals import ZONES
 from migrations import Migrations
 from peers import Pair, Tally
@@ -96,8 +96,14 @@ def test_queries_writes_and_schema_changes(servers, generator, count):
 
 @pytest.mark.parametrize(
     ("kind", "steps"),
-    [(Schedules, step), (Schedules, advisory_step), (KeySchedules, key_step), (Schedules, table_lock_step)],
-    ids=["rows", "advisory", "keys", "tables"],
+    [
+        (Schedules, step),
+        (Schedules, advisory_step),
+        (KeySchedules, key_step),
+        (Schedules, table_lock_step),
+        (Schedules, further_lock_step),
+    ],
+    ids=["rows", "advisory", "keys", "tables", "further locks"],
 )
 def test_concurrent_schedules(servers, lone_node, kind, steps):
     def waits(pid):

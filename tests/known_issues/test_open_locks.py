@@ -38,7 +38,7 @@ def pay_beside(conninfo, lock):
         locking = pool.submit(outcome, job, lock)
         await_waiters(1)
         try:  # It passes once the LOCK has given way.
-            sql(conninfo, "SET lock_timeout = '2s'; SELECT FROM accounts")
+            sql(conninfo, "SET lock_timeout = '60s'; SELECT FROM accounts")
         except psycopg.errors.LockNotAvailable:
             pass
         paying = pool.submit(outcome, payment, "UPDATE accounts SET n = n + 5")
@@ -50,34 +50,6 @@ def pay_beside(conninfo, lock):
 @known_issue("a LOCK that gives way lets in a writer that waits for its rows, and then deadlocks with it")
 def test_giving_way_makes_no_deadlock(lone_node):
     outcomes = pay_beside(lone_node.conninfo(), "LOCK accounts, history")
-    with shows_the_bug():
-        assert outcomes == ("done", "done")
-
-
-def ask_for_more(conninfo, first, waiting, then):
-    sql(conninfo, "CREATE TABLE accounts (id int PRIMARY KEY, n int); INSERT INTO accounts VALUES (1, 0)")
-    sql(conninfo, "CREATE TABLE entries (account int REFERENCES accounts)")
-    waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
-    with ThreadPoolExecutor() as pool, connect(conninfo) as other, connect(conninfo) as holder:
-        holder.execute(first)
-        queued = pool.submit(outcome, other, waiting)
-        eventually("the second waits", lambda: sql(conninfo, waiters) == [(1,)])
-        return outcome(holder, then), queued.result()
-
-
-SHARE_ROW = "LOCK accounts IN SHARE ROW EXCLUSIVE MODE"
-EXCLUSIVE = "LOCK accounts IN EXCLUSIVE MODE"
-CASES = [
-    ("UPDATE accounts SET n = 1", SHARE_ROW, SHARE_ROW),
-    ("LOCK accounts", SHARE_ROW, "ALTER TABLE accounts ADD note text"),
-    ("INSERT INTO entries VALUES (1)", EXCLUSIVE, EXCLUSIVE),
-]
-
-
-@known_issue("a waiting LOCK keeps its table's second lock, and so deadlocks with the table's holder")
-@pytest.mark.parametrize("case", CASES)
-def test_a_holder_passes_a_waiting_lock(lone_node, case):
-    outcomes = ask_for_more(lone_node.conninfo(), *case)
     with shows_the_bug():
         assert outcomes == ("done", "done")
 

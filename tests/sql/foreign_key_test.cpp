@@ -66,6 +66,19 @@ TEST_F(ForeignKeyTest, PastItsLimitATransactionSharesTheWholeTable) {
   EXPECT_EQ(sql(fmt::format("DELETE FROM many WHERE id IN (1, {})", rows)), "DELETE 2");
 }
 
+TEST_F(ForeignKeyTest, ManyRowsThatAreLockedAfterTheirUpdateLeaveOtherParentsFree) {
+  const std::uint32_t rows = txn::SharedRows::kManyForTree + 100;
+  given(
+      fmt::format(R"(CREATE TABLE many (id int PRIMARY KEY, n int); CREATE TABLE few (id int REFERENCES many);
+                       INSERT INTO many SELECT generate_series(0, {}); SET lock_timeout = 1)",
+                  rows));
+  ASSERT_EQ(first("BEGIN; UPDATE many SET n = 1 WHERE id > 0;"
+                  "SELECT count(*) FROM (SELECT FROM many WHERE id > 0 FOR UPDATE) AS locked"),
+            std::to_string(rows));
+  EXPECT_EQ(sql("INSERT INTO few VALUES (0)"), "INSERT 0 1");
+  EXPECT_EQ(sql(fmt::format("INSERT INTO few VALUES ({})", rows)), "55P03");
+}
+
 TEST_F(ForeignKeyTest, AnOldSnapshotCannotMissANewKey) {
   ASSERT_EQ(first("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"), "1");
   given("ALTER TABLE entries ADD code int REFERENCES accounts (code); INSERT INTO entries VALUES (1, 1, 2)");

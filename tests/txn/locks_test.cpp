@@ -114,17 +114,24 @@ TEST_F(ImpatientLocksTest, OverlappingHoldersNeitherStarveALockNorShareIt) {
 TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime) {
   Client first_audit(node);
   Client second_audit(node);
-  Client dropper(node);
   Client payer(node);
+  Waits& waits = node.database->parts().waits;
+  Waiter dropper;
+  waits.add(dropper);
   must(lock(first_audit, 7, LockMode::kRead));
-  auto dropping = blocked([&] { return dropper.open().lock_table(7, LockMode::kExclusive, kMostPatience); });
+  const Instant began = now();
+  auto dropping =
+      blocked([&] { return waits.lock_table(dropper, {7, LockMode::kExclusive}, kMostPatience); });
   must(lock(second_audit, 7, LockMode::kRead));
   first_audit.commit();
-  payer.txn.set_limits({.lock_timeout = 2 * kMostPatience - 100ms});
-  EXPECT_TRUE(lock(payer, 7, LockMode::kWrite));
+  must(lock(payer, 7, LockMode::kWrite));
   payer.commit();
   second_audit.commit();
   must(dropping.get());
+  EXPECT_EQ(dropper.patience, kMostPatience);
+  EXPECT_GE(now() - began, 5 * kMostPatience);  // One try, and its rest.
+  waits.release_tables(dropper, 0);
+  waits.remove(dropper);
 }
 
 TEST_F(LocksTest, ARequestThatCanGiveWayIsTheVictim) {
@@ -147,6 +154,45 @@ TEST_F(LocksTest, ARequestThatCanGiveWayIsTheVictim) {
   searches = 3;
   payer.commit();
   EXPECT_FALSE(trying.get());
+}
+
+TEST_F(LocksTest, TwoRequestsThatCanGiveWayDoNotWaitForEachOtherToDoSo) {
+  Client first(node);
+  Client second(node);
+  must(lock(first, 7, LockMode::kExclusive));
+  must(lock(second, 8, LockMode::kExclusive));
+  const auto gets = [](Client& client, std::uint64_t number) {
+    const bool got = must(client.txn.lock_table_or_give_way(number, LockMode::kRead));
+    client.txn.rollback();
+    return got;
+  };
+  auto waiting = blocked([&] { return gets(first, 8); });
+  const bool second_got = gets(second, 7);
+  EXPECT_NE(second_got, waiting.get());
+  EXPECT_EQ(node.database->statistics().deadlocks, 0);
+}
+
+TEST_F(ImpatientLocksTest, APaymentThatALockHasLetPassIsNotItsVictim) {
+  Client audit(node);
+  Client job(node);
+  Client payer(node);
+  must(lock(audit, 7, LockMode::kRead));
+  must(job.set(table, "a", "job"));
+  // Once the payer is past, the job is kept from its own search until the payer has made several.
+  std::atomic<bool> passed = false;
+  std::atomic<bool> paused = false;
+  std::atomic<int> searches = 0;
+  job.txn.on_delay([&] {
+    for (paused = passed.load(); paused && searches < 3;) sleep_for(1ms);
+  });
+  auto locking = blocked([&] { return lost(job, lock(job, 7, LockMode::kExclusive)); });
+  must(lock(payer, 7, LockMode::kWrite));
+  for (passed = true; !paused;) sleep_for(1ms);
+  payer.txn.on_delay([&] { ++searches; });
+  EXPECT_FALSE(lost(payer, payer.set(table, "a", "payer")));
+  searches = 3;
+  audit.commit();
+  EXPECT_TRUE(locking.get());
 }
 
 TEST_F(LocksTest, ACycleThroughARowAndATableCostsOneVictim) {

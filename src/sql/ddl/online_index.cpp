@@ -134,14 +134,15 @@ std::optional<Table> lock_build(SchemaChange& change, const IndexBuild& build) {
 void end_build(Runtime& runtime, const IndexBuild& build, IndexState outcome) {
   runtime.set("transaction_isolation", "read committed", true);
   (void)runtime.take_snapshot();
-  SchemaChange change(runtime);
-  std::optional<Table> table = lock_build(change, build);
+  // Only the waits may be begun again, not the build.
+  std::optional<Table> table;
+  SchemaChange::run_giving_way(runtime, [&](SchemaChange& attempt) { table = lock_build(attempt, build); });
   if (!table)
     throw SqlError(sqlstate::kSerializationFailure, "the index was dropped or rebuilt concurrently");
   Index& index = *std::ranges::find(table->indexes, build.tree, &Index::tree);
   if (outcome == IndexState::kValid) Backfill(runtime, *table, index).run();
   index.state = outcome;
-  change.save(*table);
+  SchemaChange(runtime).save(*table);
 }
 
 }  // namespace

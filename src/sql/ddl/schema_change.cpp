@@ -38,7 +38,7 @@ void undo_since(const txn::Savepoint& start, Runtime& runtime) {
 }
 
 bool bars_statements(std::uint64_t number, txn::LockMode mode) {
-  return mode >= txn::LockMode::kBlockWrites && number < kDefinitionLock;
+  return txn::is_strong(mode) && number < kDefinitionLock;
 }
 
 }  // namespace
@@ -52,6 +52,7 @@ void SchemaChange::run_giving_way(Runtime& runtime, const std::function<void(Sch
   Duration patience{};
   for (int failures = 1;; ++failures) {
     SchemaChange change(runtime);
+    change.can_begin_again_ = true;
     change.holds_up_others_ = holds_up_others;
     change.patience_ = patience;
     try {
@@ -103,11 +104,12 @@ void SchemaChange::require_whole_snapshot() {
 }
 
 void SchemaChange::acquire(std::uint64_t number, txn::LockMode mode) {
-  if (!holds_up_others_) {
-    must(runtime.transaction.lock_table(number, mode, patience_));
-  } else if (!must(runtime.transaction.try_lock_table(number, mode, patience_))) {
-    throw LockIsBusy(number, mode);
-  }
+  txn::Transaction& transaction = runtime.transaction;
+  if (!can_begin_again_) return must(transaction.lock_table(number, mode, patience_));
+  // A table has several locks. Whoever holds this one may come to need another that the statement has taken.
+  const bool granted = must(holds_up_others_ ? transaction.try_lock_table(number, mode, patience_)
+                                             : transaction.lock_table_or_give_way(number, mode, patience_));
+  if (!granted) throw LockIsBusy(number, mode);
   if (bars_statements(number, mode) || number == kRolesLock) holds_up_others_ = true;
 }
 

@@ -31,7 +31,7 @@ class SchemaChange {
   explicit SchemaChange(Runtime& session) : runtime(session), writer_(session.transaction) {}
 
   // Runs a statement. It is undone and made again if it would hold others up while it waits for a further
-  // lock.
+  // lock, or if that wait is part of a deadlock.
   static void run_giving_way(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
   // The same under a snapshot, for DDL. It is also made again if its role has lost a right meanwhile (S12).
   static void run(Runtime& runtime, const std::function<void(SchemaChange&)>& action);
@@ -67,7 +67,7 @@ class SchemaChange {
   // What a column or a domain is being given.
   [[nodiscard]] NamedType use_type(const PgQuery__TypeName& name);
 
-  // Takes one lock: see catalog/lock_numbers.h. After a strong one, only within run_giving_way().
+  // Takes one lock: see catalog/lock_numbers.h.
   void acquire(std::uint64_t number, txn::LockMode mode);
   // Locks the relation, or an index's table, against other DDL and as `mode` says. Nothing if it does
   // not exist once the locks are held.
@@ -133,6 +133,7 @@ class SchemaChange {
 
   CatalogWriter writer_;
   Duration patience_{};  // Zero for the usual.
+  bool can_begin_again_ = false;
   bool holds_up_others_ = false;
   std::set<Oid> created_in_;
   std::set<Oid> locked_;
