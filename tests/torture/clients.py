@@ -172,7 +172,17 @@ class Reader:
         """Everything, on a node whose ledger no longer changes."""
         self._record(connection, seconds, self._everything, audit=True, **facts)
 
-    def _record(self, connection: Connection, seconds: float, ask: Callable[..., None], **facts: Any) -> None:
+    def read_after_writing(self, connection: Connection, seconds: float, pause: Callable[[], object]) -> None:
+        self._record(connection, seconds, self._sample, pause)
+
+    def _record(
+        self,
+        connection: Connection,
+        seconds: float,
+        ask: Callable[..., None],
+        pause: Callable[[], object] | None = None,
+        **facts: Any,
+    ) -> None:
         """Keeps the answers that came, also when a later query fails."""
         read: Event = {"node": self.node, "answers": [], "began": time.monotonic(), **facts}
         try:
@@ -180,7 +190,9 @@ class Reader:
                 [(in_recovery,)] = connection.execute("SELECT pg_is_in_recovery()")
                 read["primary"] = not in_recovery
                 if read["primary"] and "audit" not in facts and self.rng.random() < 0.01:
-                    self._read_after_writing(connection, read, seconds)
+                    pause = pause or (lambda: time.sleep(self.rng.uniform(0, seconds / 2)))
+                if read["primary"] and pause:
+                    self._read_after_writing(connection, read, pause)
                 else:
                     ask(connection, read["answers"])
         except psycopg.Error as error:
@@ -188,10 +200,10 @@ class Reader:
             connection.close()
         self.recorder.add("read", **read)
 
-    def _read_after_writing(self, connection: Connection, read: Event, seconds: float) -> None:
+    def _read_after_writing(self, connection: Connection, read: Event, pause: Callable[[], object]) -> None:
         """No commit proves this answer, and the node may be deposed in the pause."""
         connection.execute("BEGIN READ WRITE; INSERT INTO movements VALUES (0)")
-        time.sleep(self.rng.uniform(0, seconds / 2))
+        pause()
         read["began"] = time.monotonic()
         read["answers"].append(self._ask(connection, "head"))
         connection.execute("ROLLBACK")

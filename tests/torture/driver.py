@@ -7,13 +7,13 @@ import random
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import psycopg
 
 from . import ledger
-from .clients import Watchdog, Writer, connect
+from .clients import Reader, Watchdog, Writer, connect
 from .machines import ETCD, Machines
 from .record import Event
 from .shard import SERVING, Observer, Stuck, is_whole
@@ -29,8 +29,10 @@ class Driver:
         self.clocks_jumped = lambda: None
         self.reading_backups = threading.Lock()  # Held from choosing a backup until it is restored.
         self.clients_at_rest: Callable[[], contextlib.AbstractContextManager[None]] = contextlib.nullcontext
-        watchdog = Watchdog()
-        self._writers = [Writer(client, seed, machines.recorder, watchdog) for client in ledger.BULK_CLIENTS]
+        self._watchdog = Watchdog()
+        self._writers = [
+            Writer(each, seed, machines.recorder, self._watchdog) for each in ledger.BULK_CLIENTS
+        ]
 
     def sleep(self, shortest: float, longest: float) -> None:
         time.sleep(self.rng.uniform(shortest, longest))
@@ -64,6 +66,30 @@ class Driver:
         with contextlib.suppress(psycopg.OperationalError):
             return connect(self.conninfos[node])
         return None
+
+    @contextlib.contextmanager
+    def reading_afterwards(self, node: str) -> Iterator[None]:
+        """A transaction writes on the node before the block, and reads just after it."""
+        written, ended = threading.Event(), threading.Event()
+
+        def pause() -> None:
+            written.set()
+            ended.wait()
+
+        def read() -> None:
+            if connection := self.prepare_write(node):
+                with contextlib.closing(connection):
+                    reader = Reader(node, self.seed, self.machines.recorder, self._watchdog)
+                    reader.read_after_writing(connection, self.shard.patience, pause)
+
+        reading = self.pool.submit(read)
+        reading.add_done_callback(lambda _: written.set())
+        self.cleanups.callback(reading.result)
+        written.wait()
+        try:
+            yield
+        finally:
+            ended.set()
 
     def write(
         self,

@@ -167,12 +167,13 @@ def quiet_deposition(driver: Driver) -> None:
     """With nothing unsaved to wait for, only its confirmations keep the old primary from a stale answer."""
     old = driver.primary()
     with driver.clients_at_rest():
-        driver.sleep(0.2, 1)
-        driver.cut([old], [*driver.others(old), ETCD], both_ways=True)
-        if frozen := driver.rng.random() < 0.5:
-            driver.pause(old)
-        if new := driver.await_new_primary(old):
-            driver.write(driver.prepare_write(new), bulk=False).result()
+        with driver.reading_afterwards(old):
+            driver.sleep(0.2, 1)
+            driver.cut([old], [*driver.others(old), ETCD], both_ways=True)
+            if frozen := driver.rng.random() < 0.5:
+                driver.pause(old)
+            if new := driver.await_new_primary(old):
+                driver.write(driver.prepare_write(new), bulk=False).result()
         if frozen:
             driver.machines.send(signal.SIGCONT, old)
         driver.sleep(0.5, 1)
