@@ -76,8 +76,9 @@ def mount(folder):
 
     def make(point, *words):
         point.mkdir(parents=True)
-        if subprocess.run(["mount", *words, point], capture_output=True).returncode != 0:
-            pytest.skip("this user cannot mount such a file system")
+        done = subprocess.run(["mount", *words, point], capture_output=True, text=True)
+        if done.returncode != 0:
+            pytest.skip(f"cannot mount such a file system: {done.stderr.strip()}")
         points.append(point)
         return point
 
