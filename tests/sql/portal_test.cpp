@@ -158,6 +158,7 @@ TEST_F(PortalTest, AnOldSnapshotPreparesWhatTheNewestTablesWouldRefuse) {
 }
 
 TEST_F(PortalTest, OnAStandbyABindThatCameWithItsDescribeOutlastsAMigration) {
+  node.database->set_standby_horizon(Lsn());
   TestNode standby;
   standby.storage.follow(node.storage);
   standby.storage.catch_up_with(node.storage);

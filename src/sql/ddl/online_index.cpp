@@ -155,7 +155,7 @@ void finish_index_build(Runtime& runtime, const IndexBuild& build, const Transac
     // So that writers are spared an index that nobody will finish. It is right either way.
     try {
       control.roll_back_and_begin();
-      runtime.transaction.set_limits({.deadline = now() + 1s});
+      runtime.transaction.set_limits({.lock_timeout = 1s, .deadline = now() + 30s});
       end_build(runtime, build, IndexState::kAbandoned);
       control.commit_and_begin();
     } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): the first error is the one to report.
