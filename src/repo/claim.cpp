@@ -72,7 +72,7 @@ Result<std::optional<Pulse>> sole_pulse(Repository& repository, const std::stop_
   if (pulses.empty()) return std::nullopt;
   const Timeline archived = TRY(ArchiveIndex::open_timeline(repository, {}, stop)).history().newest();
   const Timeline newest = std::max(archived, pulses.back().timeline());
-  const Instant began = now();
+  Duration watched{};  // Without the looks: what holds one up may hold up the pulses too.
   // A deposed primary may have had one pulse under way, but cannot have begun another.
   for (const std::vector<Pulse> first = pulses;; pulses = TRY(read_pulses(repository, stop))) {
     if (const auto conflict = conflict_among(pulses)) return fail(ErrorCode::kConflict, "{}", *conflict);
@@ -84,10 +84,12 @@ Result<std::optional<Pulse>> sole_pulse(Repository& repository, const std::stop_
         return fail(ErrorCode::kConflict, "timeline {} has a primary that still runs; see `tideline status`",
                     name_of(pulse.timeline()));
       }
-      settled = settled && now() > began + pulse.silence();
+      settled = settled && watched >= pulse.silence();
     }
     if (settled) return pulses.empty() ? std::nullopt : std::optional(pulses.back());
-    if (!sleep_for(pulses.front().interval / 4, stop)) return fail(ErrorCode::kStopped, "stopped");
+    const Duration pause = std::max<Duration>(pulses.front().interval / 4, 1ms);
+    if (!sleep_for(pause, stop)) return fail(ErrorCode::kStopped, "stopped");
+    watched += pause;
   }
 }
 

@@ -3,12 +3,14 @@
 #include <map>
 
 #include "repo/manifest.h"
+#include "runtime/fault.h"
 #include "runtime/task.h"
 
 namespace tideline::repo {
 namespace {
 
 constexpr Duration kThreeRenewals = 3 * BackupOptions().lease / kRenewalsPerLease;
+constexpr Duration kLookEvery = 200ms;
 
 bool has_failed(const BackupInfo& backup) { return backup.state == BackupState::kFailed && !backup.damaged; }
 
@@ -23,9 +25,10 @@ Result<std::set<std::string>> still_renewed(Repository& repository, const std::v
       watched[backup.id] = lease->until;
   }
   std::set<std::string> renewed;
-  for (const Instant deadline = now() + kThreeRenewals;
-       renewed.size() < watched.size() && now() < deadline;) {
-    if (!sleep_for(200ms, stop)) return fail(ErrorCode::kStopped, "stopped");
+  // It counts its looks, since what holds one up may hold up the renewals too.
+  for (Duration waited{}; renewed.size() < watched.size() && waited < kThreeRenewals; waited += kLookEvery) {
+    if (!sleep_for(kLookEvery, stop)) return fail(ErrorCode::kStopped, "stopped");
+    TRY(fault_point("expire.watches_leases"));
     for (const auto& [id, until] : watched) {
       const auto lease = TRY(BackupFolder(repository, id, stop).contents()).lease;
       if (!lease || lease->until != until) renewed.insert(id);

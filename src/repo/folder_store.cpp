@@ -23,6 +23,8 @@ constexpr std::size_t kMaxRememberedFolders = 1024;
 constexpr std::size_t kUploadNonceBytes = 8;
 constexpr int kLooksAtAName = 3;  // One that stays listed and leads nowhere is a broken link.
 
+std::atomic<std::size_t> abandoned_calls = 0;
+
 // A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
 // can walk away from. `work` must own all that it uses.
 template <class Work>
@@ -31,6 +33,7 @@ std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
     Mutex mutex;
     CondVar finished;
     std::optional<std::invoke_result_t<Work>> outcome;
+    bool abandoned = false;
   };
   if (!stop.stop_possible()) return work();
   if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
@@ -40,9 +43,12 @@ std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
     const std::lock_guard lock(call->mutex);
     call->outcome.emplace(std::move(outcome));
     call->finished.notify_one();
+    if (call->abandoned) --abandoned_calls;
   }).detach();
   std::unique_lock lock(call->mutex);
   if (!call->finished.wait(lock, stop, [&] { return call->outcome.has_value(); })) {
+    call->abandoned = true;
+    ++abandoned_calls;
     return fail(ErrorCode::kStopped, "stopped");
   }
   return *std::move(call->outcome);
@@ -266,6 +272,8 @@ class FolderStore final : public Store {
 };
 
 }  // namespace
+
+bool has_abandoned_calls() { return abandoned_calls != 0; }
 
 std::unique_ptr<Store> open_folder_store(const Path& root, Urgency read_urgency) {
   return std::make_unique<FolderStore>(root, read_urgency);

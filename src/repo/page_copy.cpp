@@ -249,7 +249,9 @@ class Foreman {
       }
       TRY(work());
       std::unique_lock lock(mutex_);
-      (void)share_ended_.wait_for(lock, stop_, kPatienceWithHelpers, [&] { return shares_out_ == 0; });
+      // In steps, so that a stall of this node does not use it up.
+      for (Duration waited{}; shares_out_ != 0 && waited < kPatienceWithHelpers; waited += 100ms)
+        (void)share_ended_.wait_for(lock, stop_, 100ms, [&] { return shares_out_ == 0; });
     }
     next_ = 0;
     TRY(work());

@@ -53,7 +53,7 @@ Result<> Presence::beat(const std::stop_token& stop) {
     if (archive.history().newest().number < primary_.lossy_timeline) {
       // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
       // One look may miss its pulse, as when that is damaged.
-      if (others_run_ || now() < last_heard_ + pulse_.silence()) return {};
+      if (others_run_ || watched_for_ < last_heard_ + pulse_.silence()) return {};
       TRY(claim(*repository_, history, stop));
       pulse_.admitted = true;
     }
@@ -62,7 +62,10 @@ Result<> Presence::beat(const std::stop_token& stop) {
   if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
-  for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
+  // A copy that is refused must not take the word of an original that is only late.
+  if (pulse_.admitted) {
+    for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
+  }
   if (std::exchange(in_conflict_, pulse_.in_conflict()) != pulse_.in_conflict() && in_conflict_) {
     report_error("archive.conflict", "another history of this shard uses {}; see `tideline status`",
                  repository_->url());
@@ -112,16 +115,21 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   Timeline rival;
   silent_.clear();
   std::map<Timeline, Watched> watching;
-  for (const Pulse& pulse : TRY(read_pulses(*repository_, stop))) {
+  const std::vector<Pulse> pulses = TRY(read_pulses(*repository_, stop));
+  // What held this look up, such as an outage of the repository, may have held up the others' pulses too.
+  const Instant looked_at = now();
+  watched_for_ += std::min(looked_at - std::exchange(last_look_, looked_at), primary_.interval);
+  for (const Pulse& pulse : pulses) {
     const Timeline timeline = pulse.timeline();
     if (timeline == pulse_.timeline()) continue;
     if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
-    Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, now()).first->second;
-    if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = now();
+    Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, watched_for_).first->second;
+    if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = watched_for_;
     last_heard_ = std::max(last_heard_, seen.changed_at);
     // A deposed primary may have had one pulse under way, but cannot have begun another.
     const bool is_rival = !may_be_predecessor(pulse) || seen.count > seen.first_count + 1;
-    if (now() > seen.changed_at + pulse.silence() && (!is_rival || TRY(was_dismissed(timeline, stop)))) {
+    if (watched_for_ > seen.changed_at + pulse.silence() &&
+        (!is_rival || TRY(was_dismissed(timeline, stop)))) {
       // Until this primary's own is stored, that pulse says what the replicas need.
       silent_.push_back(timeline);
       continue;

@@ -36,7 +36,7 @@ class Presence {
   struct Watched {
     std::uint64_t first_count;
     std::uint64_t count;
-    Instant changed_at;
+    Duration changed_at;  // See watched_for_.
   };
 
   void run(const std::stop_token& stop);
@@ -57,7 +57,9 @@ class Presence {
   std::map<Timeline, Watched> watched_;
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
   bool others_run_ = false;
-  Instant last_heard_ = now();  // Of any other primary, or else when this one began to listen.
+  Instant last_look_ = now();
+  Duration watched_for_{};  // Silence is measured by this, to which a look adds at most one interval.
+  Duration last_heard_{};   // Of any other primary.
   Mutex mutex_;
   CondVar pulsed_;
   bool tally_due_ = false;  // Guarded by mutex_.

@@ -49,18 +49,22 @@ Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repositor
     return nullptr;
   }
   lease->renewer_ = start_task("reader-lease", [&lease = *lease, renewal](const std::stop_token& ended) {
-    while (sleep_for(renewal, ended)) (void)lease.renew(ended);
+    while (sleep_for(renewal, ended)) (void)lease.renew(lease.impatience_.get_token());
   });
   return lease;
 }
 
 ReaderLease::~ReaderLease() {
-  renewer_ = {};
-  const std::stop_source impatience;
   const Task timer = start_task("reader-lease", [&](const std::stop_token& done) {
-    if (sleep_for(kReleasePatience, done)) impatience.request_stop();
+    // In steps, so that a stall of this process does not use it up.
+    for (Duration waited{}; waited < kReleasePatience; waited += 100ms) {
+      if (!sleep_for(100ms, done)) return;
+    }
+    impatience_.request_stop();
   });
-  for (const std::string& key : keys_) (void)repository_->remove(key, impatience.get_token());
+  // A renewal that was abandoned could land after its removal, and hold expiry for the whole lease.
+  renewer_ = {};
+  if (!keys_.empty()) (void)repository_->remove_all(keys_, impatience_.get_token());
 }
 
 Result<> ReaderLease::renew(const std::stop_token& stop) {
@@ -87,8 +91,11 @@ Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, co
   std::ranges::copy_if(leases, std::back_inserter(lapsed), &Lease::lapsed);
   if (!lapsed.empty()) {
     // Clocks may differ, so a reader counts as gone only once it has also failed to renew.
-    if (!sleep_for(3 * TRY(renewal_in(repository, stop)), stop)) return fail(ErrorCode::kStopped, "stopped");
-    leases = TRY(list_leases(repository, stop));
+    // One look after each, since what holds a look up may hold up the renewals too.
+    for (int missed = 0; missed < 3; ++missed) {
+      if (!sleep_for(TRY(renewal_in(repository, stop)), stop)) return fail(ErrorCode::kStopped, "stopped");
+      leases = TRY(list_leases(repository, stop));
+    }
   }
   std::optional<Lsn> held;
   for (const Lease& lease : leases) {

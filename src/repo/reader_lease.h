@@ -30,6 +30,7 @@ class ReaderLease {
   const Lsn from_;
   const std::uint64_t nonce_ = random_id();
   std::vector<std::string> keys_;
+  std::stop_source impatience_;  // With a repository that hangs at the end.
   Task renewer_;
 };
 

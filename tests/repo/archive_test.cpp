@@ -172,7 +172,7 @@ TEST(Archive, StopsWhileTheRepositoryHangs) {
   const Lsn end = shard.commit_many(5);
   hang.await_visitor();
   EXPECT_LT(shard.archiver->archived().get(), end);
-  shard.archiver.reset();
+  const std::unique_ptr<Archiver> ends_before_the_hang(shard.archiver.release());
 }
 
 TEST(Archive, RefusesAnotherShardsRepository) {

@@ -236,9 +236,14 @@ TEST(Backup, AnAbandonedOneListsAsFailed) {
   auto runner = shard.runner_on(shard.first, {.lease = 200ms});
   must(runner->start({.id = "b", .max_rate = 1}));
   ASSERT_TRUE(eventually([&] { return must(runner->progress("b")).phase == Phase::kCopying; }));
-  EXPECT_TRUE(eventually([&] { return shard.listed("b").state == BackupState::kRunning; }));
+  const auto first_leases = keys_in(shard.root(), "b/lease-");
+  EXPECT_TRUE(eventually([&] { return keys_in(shard.root(), "b/lease-") > first_leases; }));
   runner.reset();
   EXPECT_TRUE(eventually([&] { return shard.listed("b").state == BackupState::kFailed; }));
+
+  runner = shard.runner_on(shard.first, {});
+  must(runner->start({.id = "b", .max_rate = 1}));
+  EXPECT_TRUE(eventually([&] { return shard.listed("b").state == BackupState::kRunning; }));
 }
 
 TEST(Backup, ACancelledOneFailsForGood) {
@@ -265,7 +270,7 @@ TEST(Backup, StopsWhileTheRepositoryHangs) {
   Shard shard;
   shard.archiver.reset();
   const Gate hang("repo.store");
-  auto runner = shard.runner_on(shard.first);
+  std::unique_ptr<BackupRunner> runner(shard.runner_on(shard.first).release());
   must(runner->start({.id = "b"}));
   hang.await_visitor();
   EXPECT_FALSE(must(runner->progress("b")).finished());

@@ -18,7 +18,7 @@ class CopiedShard : public testing::Test {
     shard.archive_all();
     shard.second.catch_up_with(shard.first);
     shard.second.stop_following();
-    original.emplace(shard.repository, primary_on(shard.first));
+    original = shard.start_presence(primary_on(shard.first));
     CHECK(eventually([&] { return !pulses().empty(); }));
   }
 
@@ -27,9 +27,49 @@ class CopiedShard : public testing::Test {
     CHECK(shard.second.log->saved().wait(shard.second.log->end()));
     Presence::Primary primary = primary_on(shard.second);
     primary.lossy_timeline = lossy_timeline;
-    copy.emplace(shard.repository, primary);
+    if (original_pulses) primary.confirm_role = std::bind_front(&CopiedShard::await_next_pulse, this);
+    copy = shard.start_presence(primary);
     copys_archiver = Archiver::start(shard.repository, *shard.second.log, kSmallChunks);
   }
+  // Between two looks of the copy, so that the original never seems silent however slow the machine is.
+  Result<> await_next_pulse(const std::stop_token& stop) const {
+    const auto count = [&]() -> Result<std::uint64_t> {
+      const std::vector<Pulse> seen = TRY(read_pulses(*shard.repository, stop));
+      return seen.empty() || seen[0].timeline().number != 1 ? 0 : seen[0].count;
+    };
+    for (const std::uint64_t before = TRY(count()); TRY(count()) <= before;) {
+      if (!sleep_for(10ms, stop)) return fail(ErrorCode::kStopped, "stopped");
+    }
+    return {};
+  }
+  void stop_original() {
+    original.reset();
+    original_pulses = false;
+  }
+  // Its last pulse then promises the next one within `interval`.
+  void stop_original_at(Duration interval) {
+    stop_original();
+    Pulse pulse = pulses().at(0);
+    pulse.interval = interval;
+    ++pulse.count;
+    must(store_pulse(*shard.repository, pulse, {}));
+  }
+  // A primary that lacks archived log after a forced failover. `after_look` is given their number so far.
+  void force_copy(const std::function<void(int)>& after_look) {
+    shard.commit_many(5);
+    shard.archive_all();
+    shard.second.lead();
+    CHECK(shard.second.log->saved().wait(shard.second.log->end()));
+    Presence::Primary primary = primary_on(shard.second);
+    primary.lossy_timeline = 2;
+    primary.confirm_role = [this, after_look](const std::stop_token&) -> Result<> {
+      after_look(looks + 1);
+      ++looks;
+      return {};
+    };
+    copy = shard.start_presence(primary);
+  }
+  [[nodiscard]] bool is_claimed() const { return !keys_in(shard.root(), "log/claim-").empty(); }
   void stop_copy() {
     copy.reset();
     copys_archiver.reset();
@@ -61,9 +101,11 @@ class CopiedShard : public testing::Test {
   }
 
   Shard shard;
-  std::optional<Presence> original;
-  std::optional<Presence> copy;
-  std::unique_ptr<Archiver> copys_archiver;
+  bool original_pulses = true;
+  std::atomic<int> looks = 0;
+  Running<Presence> original;
+  Running<Presence> copy;
+  Running<Archiver> copys_archiver;
 };
 
 TEST_F(CopiedShard, ATimelineWithoutAPulseFollowsTheHistoryThatAForcedFailoverChose) {
@@ -114,12 +156,9 @@ TEST_F(CopiedShard, IsFoundOutByAnIdleOriginal) {
 }
 
 TEST_F(CopiedShard, CannotExpireBeforeTheOriginalHasNoticed) {
-  original.reset();
-  Pulse pulse = pulses().at(0);
-  pulse.interval = 1min;
-  ++pulse.count;
-  must(store_pulse(*shard.repository, pulse, {}));
+  stop_original_at(1h);
   start_copy();
+  ASSERT_TRUE(copys_archiver->drain(kNever));
   shard.back_up({.id = "copy"}, &shard.second);
   const std::stop_source impatience;
   const std::jthread timer([&] { sleep_for(300ms), impatience.request_stop(); });
@@ -130,20 +169,34 @@ TEST_F(CopiedShard, CannotExpireBeforeTheOriginalHasNoticed) {
 TEST_F(CopiedShard, GainsNothingByAForcedFailover) {
   shard.commit_many(5);
   shard.archive_all();
-  original.reset();
-  Presence::Primary slow = primary_on(shard.first);
-  slow.interval = 1s;  // So that a busy machine does not make it seem silent.
-  must(remove_pulses(*shard.repository, slow.history.newest(), {}));
-  original.emplace(shard.repository, slow);
-  ASSERT_TRUE(eventually([&] { return !pulses().empty(); }));
   start_copy(2);
   expect_nothing_mixed_or_lost();
+}
+
+TEST_F(CopiedShard, WaitsAsLongAsTheOriginalsOwnIntervalAsks) {
+  stop_original_at(1h);
+  force_copy([](int) {});
+  ASSERT_TRUE(eventually([&] { return looks > 6; }));
+  EXPECT_FALSE(is_claimed());
+}
+
+TEST_F(CopiedShard, TakesNoTimeInWhichItWasHeldUpItselfForSilence) {
+  stop_original_at(50ms);
+  std::atomic<bool> claimed_early = false;
+  force_copy([&](int look) {
+    if (look == 1) sleep_for(500ms);  // As in an outage of the repository, which the original shares.
+    if (look == 3) claimed_early = is_claimed();
+  });
+  EXPECT_TRUE(eventually([&] { return is_claimed(); }));
+  stop_copy();
+  EXPECT_FALSE(claimed_early);
+  EXPECT_GT(looks, 3);
 }
 
 TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
   shard.commit_many(5);
   shard.archive_all();
-  original.reset();
+  stop_original();
   must(remove_pulses(*shard.repository, shard.first.log->history().newest(), {}));
   shard.second.lead();
   ASSERT_TRUE(shard.second.log->saved().wait(shard.second.log->end()));
@@ -152,7 +205,7 @@ TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
   primary.lossy_timeline = 2;
   primary.interval = 1h;
   primary.confirm_role = [&](const std::stop_token&) -> Result<> { return looked = true, Result<>(); };
-  const Presence presence(shard.repository, primary);
+  const auto presence = shard.start_presence(primary);
   ASSERT_TRUE(eventually([&] { return looked.load(); }));
   sleep_for(500ms);
   EXPECT_TRUE(must(shard.repository->list(kLogFolder, {})).objects.empty());
@@ -161,14 +214,14 @@ TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
 TEST_F(CopiedShard, WhoseNodesHaveAllMovedClaimsNothingByAForcedFailover) {
   shard.commit_many(5);
   shard.archive_all();
-  original.reset();
+  stop_original();
   shard.second.lead();
   ASSERT_TRUE(shard.second.log->saved().wait(shard.second.log->end()));
   Presence::Primary primary = primary_on(shard.second);
   primary.lossy_timeline = 2;
   primary.all_have_moved = [](const std::stop_token&) { return true; };
   primary.settle = [] {};
-  copy.emplace(shard.repository, primary);
+  copy = shard.start_presence(primary);
   ASSERT_TRUE(eventually([&] {
     const std::vector<Pulse> seen = pulses();
     return !seen.empty() && seen.back().timeline().number == 2 && seen.back().count > 10;
@@ -183,7 +236,7 @@ TEST_F(CopiedShard, IsNotWhatAForcedFailoverIsTakenForOnceTheOldPrimaryIsSilent)
   const Lsn fork = shard.first.log->end();
   shard.commit_many(5);
   const Lsn abandoned = shard.archive_all();
-  original.reset();
+  stop_original();
   start_copy(2);
   ASSERT_TRUE(copys_archiver->drain(kNever));
   EXPECT_FALSE(in_conflict());
@@ -196,8 +249,10 @@ TEST_F(CopiedShard, IsNotWhatAFailoverIsTakenForWhileTheDeposedPrimaryRuns) {
   deposed.confirm_role = [](const std::stop_token&) -> Result<> {
     return fail(ErrorCode::kTimeout, "fenced");
   };
-  original.emplace(shard.repository, deposed);
+  stop_original();
+  original = shard.start_presence(deposed);
   start_copy();
+  ASSERT_TRUE(copys_archiver->drain(kNever));
   shard.back_up({.id = "successor"}, &shard.second);
   EXPECT_EQ(must(expire(*shard.repository, 1, false, {})).removed.size(), 1);
   EXPECT_TRUE(eventually([&] { return pulses().size() == 1 && pulses()[0].timeline().number == 2; }));

@@ -97,13 +97,15 @@ TEST(Expire, HonoursARunningBackupsLease) {
   Shard shard;
   take(shard, "parent");
   shard.commit_many(20);
-  const auto runner = shard.runner_on(shard.first, {.lease = 40s});
+  const auto runner = shard.runner_on(shard.first);
   {
     const ArmedFault cut = failing("backup.after_plan");
     must(runner->start({.id = "slow", .incremental = true}));
     must(runner->wait("slow", {}));
   }
   take(shard, "newer");
+  // Made only now, so that it has not lapsed on a slow machine.
+  must(shard.repository->put("backups/slow/" + LeaseName{wall_now() + 44s, wall_now()}.to_string(), "", {}));
   EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
   shard.back_up({.id = "slow"});
   expect_complete_backups_restore(shard);
@@ -112,7 +114,7 @@ TEST(Expire, HonoursARunningBackupsLease) {
 TEST(Expire, AStalledBackupThatItRemovedNeverCompletes) {
   Shard shard;
   take(shard, "kept");
-  const auto runner = shard.runner_on(shard.first, {.lease = 1h});  // So it is not renewed meanwhile.
+  const auto runner = shard.runner_on(shard.first);
   const Gate stall("backup.before_manifest");
   must(runner->start({.id = "stalled"}));
   stall.await_visitor();
@@ -140,9 +142,7 @@ TEST(Expire, ALeaseFromTheFutureCountsOnlyWhileItIsRenewed) {
   };
   renew();
   EXPECT_EQ(shard.listed("ahead").state, BackupState::kFailed);
-  const std::jthread node([&](const std::stop_token& stop) {
-    while (sleep_for(20ms, stop)) renew();
-  });
+  const ArmedFault node("expire.watches_leases", [&]() -> Result<> { return renew(), Result<>(); });
   EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
 }
 
@@ -241,7 +241,7 @@ TEST(Expire, SparesTheLogThatAReplicaNeeds) {
   const Lsn needed = shard.archive_all();
   Presence::Primary primary = primary_on(shard.first);
   primary.members_need = [needed] { return needed; };
-  const Presence presence(shard.repository, primary);
+  const auto presence = shard.start_presence(primary);
   ASSERT_TRUE(eventually([&] { return !must(read_pulses(*shard.repository, {})).empty(); }));
   take(shard, "new");
   const Expiry expiry = must(expire(*shard.repository, 1, false, {}));

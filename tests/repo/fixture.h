@@ -9,6 +9,7 @@
 #include "log/fixture.h"
 #include "repo/archiver.h"
 #include "repo/backup.h"
+#include "repo/folder_store.h"
 #include "repo/presence.h"
 #include "repo/restore.h"
 #include "runtime/fault.h"
@@ -21,7 +22,9 @@ using PageSums = std::vector<std::uint32_t>;
 
 inline constexpr std::uint64_t kPages = 400;
 inline constexpr ArchiveOptions kSmallChunks{.chunk_bytes = 512 * kKiB, .max_delay = 5ms, .threads = 3};
-inline constexpr BackupOptions kSmallPieces{.threads = 3, .piece_bytes = 32 * kPageBytes};
+// No lease lapses or is renewed, and no wait for the archive ends, however slow the machine is.
+inline constexpr BackupOptions kSmallPieces{
+    .threads = 3, .piece_bytes = 32 * kPageBytes, .lease = 1h, .archive_patience = 1h};
 
 inline PageSums sums_of(PageCache& cache) {
   PageSums sums;
@@ -83,6 +86,23 @@ class Gate {
   ArmedFault fault_;
 };
 
+// A put or a removal that was under way at a stop goes on in the background, for any length of time.
+struct EndWholly {
+  EndWholly() = default;
+  template <class T>
+  EndWholly(std::default_delete<T> /*plain*/) {}  // NOLINT(google-explicit-constructor)
+
+  template <class T>
+  void operator()(T* work) const {
+    std::default_delete<T>()(work);
+    CHECK(eventually([] { return !has_abandoned_calls(); }));
+  }
+};
+
+// Once it is reset, none of its calls changes the repository or visits a fault point any more.
+template <class T>
+using Running = std::unique_ptr<T, EndWholly>;
+
 // As a node that still leads its shard.
 inline Presence::Primary primary_on(TestStorage& node) {
   return {.history = node.log->history(),
@@ -113,6 +133,10 @@ class Shard {
     sums_ = sums_of(*node.cache);
   }
   void start_archiver() { archiver = Archiver::start(repository, *primary->log, kSmallChunks); }
+
+  [[nodiscard]] Running<Presence> start_presence(const Presence::Primary& of) const {
+    return std::make_unique<Presence>(repository, of);
+  }
 
   // One commit that changes two pages below `pages`. Thread-safe.
   Lsn commit(std::uint64_t pages = kPages, WallTime time = wall_now()) {
@@ -156,7 +180,7 @@ class Shard {
     });
   }
 
-  std::unique_ptr<BackupRunner> runner_on(TestStorage& node, const BackupOptions& with = kSmallPieces) const {
+  Running<BackupRunner> runner_on(TestStorage& node, const BackupOptions& with = kSmallPieces) const {
     const auto checkpoint = [&node](Duration spread, const std::stop_token& stop) {
       return node.cache->checkpoint(spread, stop);
     };
@@ -228,7 +252,7 @@ class Shard {
   TestStorage first{{.cache_bytes = 2 * kMiB}};
   TestStorage second;
   TestStorage* primary = nullptr;
-  std::unique_ptr<Archiver> archiver;
+  Running<Archiver> archiver;
 
  private:
   std::mutex mutex_;

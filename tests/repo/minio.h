@@ -37,7 +37,7 @@ class Minio {
   }
 
  private:
-  Minio() : address_(must(Listener::listen({"127.0.0.1", 0}))->address().to_string()) {
+  Minio() {
     must(make_directories(dir_.path() / "data/backups"));
     must(make_directories(dir_.path() / "certs"));
     const Identity authority = must(make_authority("test"));
@@ -45,6 +45,12 @@ class Minio {
     must(replace_file(dir_.path() / "authority", authority.certificate));
     must(replace_file(dir_.path() / "certs/public.crt", server.certificate));
     must(replace_file(dir_.path() / "certs/private.key", server.key));
+    // Another program may take the port before the server does.
+    for (int attempt = 0; attempt < 5 && pid_ == 0; ++attempt) start();
+  }
+
+  void start() {
+    address_ = must(Listener::listen({"127.0.0.1", 0}))->address().to_string();
     // setpriv ends the server if the test program crashes.
     std::vector<std::string> words = {"setpriv",
                                       "--pdeathsig",

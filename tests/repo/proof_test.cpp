@@ -219,7 +219,7 @@ TEST(Proof, APredecessorsPulseStaysUntilTheNextIsStored) {
     ++refused;
     return fail(ErrorCode::kDiskFull, "full");
   });
-  const Presence presence(shard.repository, primary_on(shard.second));
+  const auto presence = shard.start_presence(primary_on(shard.second));
   ASSERT_TRUE(eventually([&] { return refused > 4; }));
   EXPECT_EQ(must(read_pulses(*shard.repository, {})).size(), 1);
 }
@@ -239,15 +239,13 @@ TEST(Proof, ALeaseFromThePastCountsWhileItIsRenewed) {
                                {}));
   };
   renew();
-  const std::jthread node([&](const std::stop_token& stop) {
-    while (sleep_for(20ms, stop)) renew();
-  });
+  const ArmedFault node("expire.watches_leases", [&]() -> Result<> { return renew(), Result<>(); });
   EXPECT_THAT(must(expire(*shard.repository, 1, false, {})).removed, IsEmpty());
 }
 
 TEST(Proof, ANodeThatIsBehindThePrimaryLeasesByThatClockToo) {
   Shard shard;
-  const WallTime primarys = wall_now() + 1h;
+  const WallTime primarys = wall_now() + 24h;
   must(store_pulse(*shard.repository,
                    {.history = shard.first.log->history(), .time = primarys, .admitted = true}, {}));
   const ArmedFault cut = failing("backup.after_plan");

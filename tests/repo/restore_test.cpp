@@ -99,7 +99,7 @@ TEST(Restore, ToATimeInAnIdleSpell) {
   shard.archive_all();
   const WallTime idle = wall_now();
   EXPECT_THAT(refusal(shard.plan({.time = idle})), HasSubstr("no commit later than"));
-  const Presence presence(shard.repository, primary_on(shard.first));
+  const auto presence = shard.start_presence(primary_on(shard.first));
   ASSERT_TRUE(eventually([&] { return shard.plan({.time = idle}).has_value(); }));
   EXPECT_TRUE(shard.restores({.time = idle}, last));
   EXPECT_THAT(refusal(shard.plan({.time = idle + 24h})), HasSubstr("no commit later than"));

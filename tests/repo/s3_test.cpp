@@ -21,10 +21,12 @@ class ScriptedServer {
             if (!stream) return;
             std::string request;
             for (std::array<char, 4096> buffer{}; !request.contains("\r\n\r\n");) {
-              request.append(buffer.data(), must((*stream)->read_some(buffer)));
+              const std::size_t size = (*stream)->read_some(buffer).value_or(0);
+              if (size == 0) break;  // The client has run out of time.
+              request.append(buffer.data(), size);
             }
             ++requests;
-            must((*stream)->write(reply));
+            (void)(*stream)->write(reply);
             open_.push_back(*std::move(stream));  // Closing with a body unread would reset the connection.
           }
         }) {}
@@ -63,11 +65,21 @@ std::string receipt_for(ByteView contents) {
                fmt::format("ETag: \"tag\"\r\nx-amz-checksum-crc32c: {}\r\n", crc32c_text(contents)));
 }
 
-TEST(S3, RetriesOverloadABrokenReplyAndSilence) {
+TEST(S3, RetriesOverloadAndABrokenReply) {
   const ScriptedServer server(
-      {reply(503, "<Error><Code>SlowDown</Code></Error>"), reply(200, "who", 2), "", reply(200, "whole")});
+      {reply(503, "<Error><Code>SlowDown</Code></Error>"), reply(200, "who", 2), reply(200, "whole")});
   Blob blob;
-  must(server.store(4, 1s)->get("key", blob, {}));
+  must(server.store(3)->get("key", blob, {}));
+  EXPECT_EQ(blob.view(), "whole");
+}
+
+TEST(S3, RetriesSilence) {
+  constexpr int kAttempts = 20;  // On a slow machine a reply may seem silent too.
+  std::vector<std::string> replies(kAttempts, reply(200, "whole"));
+  replies.front().clear();
+  const ScriptedServer server(replies);
+  Blob blob;
+  must(server.store(kAttempts, 1s)->get("key", blob, {}));
   EXPECT_EQ(blob.view(), "whole");
 }
 

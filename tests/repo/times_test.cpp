@@ -82,7 +82,7 @@ TEST(Times, APrimarySeesAStepThatNoCommitsSurround) {
   Presence::Primary primary = primary_on(shard.first);
   primary.wall_clock = [&] { return wall_now() + (ahead ? 1h : 0h); };
   primary.log_end = [&] { return ++looks, shard.first.log->end(); };
-  std::optional<Presence> presence(std::in_place, shard.repository, primary);
+  auto presence = shard.start_presence(primary);
   const WallTime began = wall_now();
   commit_at(shard, {began, began + 1h}, false);
   ASSERT_TRUE(eventually([&] { return looks > 1; }));
@@ -106,7 +106,7 @@ TEST(Times, APrimarySeesThatItsPredecessorWasAhead) {
       {}));
   shard.second.catch_up_with(shard.first);
   shard.lead(shard.second);
-  const Presence presence(shard.repository, primary_on(shard.second));
+  const auto presence = shard.start_presence(primary_on(shard.second));
   EXPECT_TRUE(eventually([&] { return has_landmark(shard); }));
 }
 
