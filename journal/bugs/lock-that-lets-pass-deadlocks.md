@@ -12,14 +12,13 @@ Taking the table first was weighed: several requests of one mode would defeat ea
 
 **Test.** `tests/differential/test_lock_order.py`, the schedules with further locks, and `LocksTest.TwoRequestsThatCanGiveWay...`.
 
-**Cost.** The holder passes only at the waiter's next search, up to a second later.
+**Cost.** The holder passes after its first search, at 20 ms. That wakes the better victim, whose own next search could be a second away, and so past a short `lock_timeout`.
 
 ## A writer of the transaction's own rows: the payment is spared, the rest is open
 
 A transaction updates a row and then waits in `LOCK`. A payment that it lets pass takes the table and waits for the row, so the request can never be granted.
 
 **Fix.** A request for a strong table lock is the victim of any cycle that it is in, so the payment commits. `ImpatientLocksTest.APaymentThatALockHasLetPassIsNotItsVictim`.
-Its cost: a payment that closes such a cycle waits up to a second, not 20 ms.
 
 **Why the request still fails.** Nobody knows, when a payment passes, which rows its later statements will need. Once it has had an answer from the table, it must keep the table, and one of the two must fail.
 Only letting nobody pass avoids that, as PostgreSQL does. It would stop every payment for as long as an audit lasts, and break the promise of 250 ms.

@@ -57,7 +57,7 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
     waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.bars_until}));
-    overdue = now() >= next_check;
+    overdue = std::exchange(waiter.asked_to_search, false) || now() >= next_check;
     if (!overdue) continue;
     if (waiter.on_delay) {
       lock.unlock();
@@ -90,7 +90,11 @@ bool Waits::waits_for_itself(const Waiter& waiter, Courtesy courtesy) const {
     for (const Waiter* blocker : blockers(*next, courtesy)) {
       if (blocker == &waiter) return true;
       // Its own search ends any such cycle, but does not see one that runs through the order of a queue.
-      if (courtesy == Courtesy::kNone && rank_as_victim(*blocker) > rank_as_victim(waiter)) continue;
+      if (courtesy == Courtesy::kNone && rank_as_victim(*blocker) > rank_as_victim(waiter)) {
+        blocker->asked_to_search = true;
+        blocker->wake.notify_one();
+        continue;
+      }
       if (reached.insert(blocker).second) open.push_back(blocker);
     }
   }

@@ -85,7 +85,8 @@ struct Waiter {
   bool holds_wanted_table = false;     // In another mode.
   bool gives_way = false;  // A deadlock only makes its statement begin again. Set before `wanted`.
   std::optional<AdvisoryLock> wanted_advisory;
-  CondVar wake;
+  mutable CondVar wake;
+  mutable bool asked_to_search = false;  // By one that has left a possible deadlock to it. Under the mutex.
 
   // While it wants a strong table lock, it either bars newcomers for a time, or stands aside until some
   // holders have gone and its rest is over. Under the mutex of Waits.

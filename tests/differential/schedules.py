@@ -108,7 +108,10 @@ class Schedules:
         self.history, self.running, self.events = [], ["", ""], Counter()
 
     def waits_in_postgres(self, pid):
-        return self.watcher.run(f"SELECT pg_blocking_pids({pid}) <> '{{}}'").rows == [[b"t"]]
+        """A wait for autovacuum ends by itself, and does not count."""
+        sessions = [peer.connection.backend_pid for peer in self.theirs]
+        blocked = f"SELECT pg_blocking_pids({pid}) && ARRAY{sessions}"
+        return self.watcher.run(blocked).rows == [[b"t"]]
 
     def story(self):
         return "\n".join(self.history)

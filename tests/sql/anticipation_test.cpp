@@ -63,6 +63,14 @@ TEST_F(Anticipation, CoversComputedKeysSecondaryKeysAndParents) {
   }
 }
 
+TEST_F(Anticipation, TakesNoArrayForAKey) {
+  ASSERT_TRUE(sql.session->parse("s", "SELECT count(*) FROM t WHERE a = ANY ($1) AND b = ANY ($2)", {}));
+  ASSERT_EQ(sql.execute("s", {"{1}", "{k}"}), "1");
+  ASSERT_TRUE(sql.session->sync());
+  anticipate(sql, "s", {{"{1500,1900}"}, {"{k,l}"}});
+  EXPECT_EQ(sql.execute("s", {"{1500,1900}", "{k,l}"}), "2");
+}
+
 TEST_F(Anticipation, HasNoOtherEffectWhateverItIsGiven) {
   prepare(sql);
   TestSession other(node);
