@@ -6,10 +6,10 @@
 
 **Fix.** It heeds every connected standby, and a standby serves only past what was saved once the primary had noticed it. A new primary waits ten timeouts for members that have yet to report. A sound standby may trail by ten seconds.
 
-**Test.** `StandbysHold.OneThatIsAboutToServeCounts`, `StandbysHold.ASoundOneMayTrailAsFarAsFlowControlLetsIt`, `test_a_standbys_query_outlives_a_failover_that_it_is_slow_to_follow`.
+**Test.** `StandbysHold.OneThatIsAboutToServeCounts`, `StandbysHold.OneThatServesIsTakenAtItsWord`, `test_a_standbys_query_outlives_a_failover_that_it_is_slow_to_follow`.
 
 **Cost.** A rejoin takes 30 ms longer. A lagging standby keeps up to ten seconds of old row versions on every node, and a dead one as much after a failover.
 
-**Open.** A query that begins further behind than that can still fail. Holding back without a limit let one slow standby grow every node's files.
+A query that began further behind could still fail; [it now waits](lag-cost-pages-or-queries.md).
 
 **Failed attempt.** Ten seconds for every standby: one that was starved of its processor then grew the primary's pages from 183 to 647 MiB in 20 s.

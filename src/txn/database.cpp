@@ -40,6 +40,10 @@ void Database::interrupt() { parts_->waits.stop(); }
 
 Lsn Database::oldest_snapshot() const { return parts_->waits.oldest_snapshot(parts_->cache.applied()); }
 
+Lsn Database::let_go_until(Lsn if_read, Lsn if_unread) {
+  return parts_->snapshot_gate.let_go_until(if_read, if_unread);
+}
+
 void Database::set_standby_horizon(Lsn oldest) { parts_->standby_horizon.store(oldest); }
 
 void Database::limit_log_rate(double bytes_per_second) {

@@ -35,7 +35,7 @@ struct DatabaseOptions {
   // How long a request for a strong table lock first holds others back. See Waits::stand_aside().
   Duration table_lock_patience = 250ms;
   // Asked before each write is logged, so it must be cheap; refuses with kDiskFull. Commits
-  // never ask, and clean-up asks the log. `frees_space` marks dropping a tree or erasing a row.
+  // never ask, and clean-up asks the log. `frees_space` marks dropping a tree, or erasing or locking a row.
   std::function<Result<>(bool frees_space)> admit_write;
   // Off, only clean_up() does the work.
   bool background_clean_up = true;
@@ -76,6 +76,9 @@ class Database {
 
   // What a standby tells its primary: no snapshot here is or will be older.
   [[nodiscard]] Lsn oldest_snapshot() const;
+  // The same, but where no snapshot forbids it, as late as one of these: the first if snapshots were taken
+  // lately. New ones then wait until replay is there. One caller at a time.
+  [[nodiscard]] Lsn let_go_until(Lsn if_read, Lsn if_unread);
   // The least of what the serving standbys told; Lsn::max(), as at first, when there are none.
   // Space is reused only behind it, so pass it on every few milliseconds under load.
   void set_standby_horizon(Lsn oldest);

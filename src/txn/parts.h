@@ -10,6 +10,7 @@
 #include "txn/lanes.h"
 #include "txn/sequences.h"
 #include "txn/shared_rows.h"
+#include "txn/snapshot_gate.h"
 #include "txn/turnstile.h"
 #include "txn/waits.h"
 #include "txn/waypoints.h"
@@ -52,6 +53,7 @@ struct Database::Parts {
   // The memory that PastRows may yet take, beyond a little each.
   std::atomic<std::int64_t> past_rows_budget = 256 * kMiB;
   Waits waits;
+  SnapshotGate snapshot_gate{cache, waits};
   std::array<Counters, 64> counters;
 
   std::unique_ptr<Primary> owned_primary;

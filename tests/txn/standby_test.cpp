@@ -48,6 +48,35 @@ TEST_F(StandbyTest, AReportedSnapshotIsKeptAndAnOvertakenOneFails) {
   EXPECT_TRUE(fails_with(read_all(reader.txn, reader.statement(), table), ErrorCode::kSnapshotTooOld));
 }
 
+TEST_F(StandbyTest, LetsGoOfNothingThatASnapshotNeeds) {
+  follow();
+  const Lsn applied = standby.database->oldest_snapshot();
+  EXPECT_EQ(standby.database->let_go_until(Lsn(), Lsn()), applied);
+  Client reader(standby, Isolation::kRepeatableRead);
+  EXPECT_EQ(reader.get(table, "a"), "1");
+  EXPECT_EQ(standby.database->let_go_until(applied + 100, applied + 200), applied);
+}
+
+TEST_F(StandbyTest, ASnapshotWaitsForWhatWasLetGoWhileReplayMoves) {
+  follow();
+  const Lsn goal = node.storage.log->end() + 64 * kKiB;
+  EXPECT_EQ(standby.database->let_go_until(Lsn(), goal), goal);
+  Client reader(standby, Isolation::kRepeatableRead);
+  reader.open().cancel();
+  EXPECT_TRUE(fails_with(reader.txn.snapshot(), ErrorCode::kCancelled));
+  for (int turn = 0; node.storage.log->end() < goal; ++turn)
+    rewrite_and_clean(Bytes(1000, static_cast<char>('a' + turn % 2)));
+  Client later(standby);
+  later.open().cancel();
+  EXPECT_TRUE(later.txn.snapshot());
+}
+
+TEST_F(StandbyTest, ASnapshotDoesNotWaitForReplayThatStandsStill) {
+  follow();
+  (void)standby.database->let_go_until(Lsn(), node.storage.log->end() + kGiB);
+  EXPECT_EQ(Client(standby).get(table, "a"), "1");
+}
+
 TEST_F(StandbyTest, ASequenceThatCleanUpHasFreedIsTooOldToRead) {
   Client writer(node);
   const TreeId sequence = must(writer.open().create_tree());

@@ -312,7 +312,7 @@ class Follower {
       const auto instance = service_.replaying.borrow();
       if (!instance) return StandbyReport{.replayed = redo, .oldest_snapshot = redo};
       return StandbyReport{.replayed = instance->replayer().replayed().get(),
-                           .oldest_snapshot = instance->database().oldest_snapshot(),
+                           .oldest_snapshot = oldest_snapshot(instance->database()),
                            .serving = serving_};
     });
     if (outcome) outcome = or_give_up(service_.open_instance());
@@ -336,6 +336,15 @@ class Follower {
     return outcome;
   }
 
+  // On the receiver's threads.
+  Lsn oldest_snapshot(txn::Database& database) {
+    if (!serving_) return database.oldest_snapshot();
+    const Instant time = now();
+    saved_trail_.note(time, heard_saved_);
+    return database.let_go_until(kept_for_lag(saved_trail_, time, kLongestUsualLag),
+                                 kept_for_lag(saved_trail_, time, kLagWithoutReaders));
+  }
+
   Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report) {
     storage_.enter_timeline();
     standing_.hears_primary_until(now() + config_.failover_timeout);
@@ -347,6 +356,7 @@ class Follower {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
                                if (!primary_in_doubt_)
                                  links_.records.vigil().heard_partner(primary.last_heard);
+                               heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived);
                              },
@@ -411,6 +421,8 @@ class Follower {
   Member leader_;
   PrimaryFacts primary_;  // As of the connection.
   std::atomic<bool> serving_ = false;
+  Lsn heard_saved_;  // This and the next are for the receiver's threads.
+  PositionTrail saved_trail_{kLongestUsualLag};
   std::atomic<bool> primary_in_doubt_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.
   bool primary_is_damaged_ = false;  // It had no sound copy of a page that the last repair asked for.

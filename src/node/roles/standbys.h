@@ -47,19 +47,23 @@ inline constexpr Lsn kRebuilding{1};
 
 // Well above the lag that flow control allows a standby.
 inline constexpr Duration kLongestUsualLag = 10s;
+inline constexpr Duration kLagWithoutReaders = 1s;
 
-// How far back a standby holds clean-up. Without a query it reports where it has replayed to, for one that
-// may be about to begin. That is honoured only so far, or every node's pages would grow as fast as it falls
-// behind: for kLongestUsualLag while it is sound, and otherwise for a second.
+// The oldest position that is kept for the sake of lag alone, or every node's pages would grow as fast as a
+// standby falls behind.
+[[nodiscard]] inline Lsn kept_for_lag(const PositionTrail& saved, Instant at, Duration lag) {
+  constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
+  return std::min(Lsn(saved.since(at).bytes_since(Lsn(kUsualLagBytes))), saved.since(at - lag));
+}
+
+// How far back a standby holds clean-up. One that serves limits its hold itself, and has its queries wait
+// where it has let go.
 [[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, const PositionTrail& saved,
                                       Instant at) {
-  constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
   if (rebuilding(standby)) return Lsn::max();
-  if (standby.serving && standby.oldest_snapshot < standby.replayed) return standby.oldest_snapshot;
-  if (standby.sound() && standby.replayed >= saved.since(at - kLongestUsualLag))
+  if (standby.serving && (standby.present || standby.oldest_snapshot < standby.replayed))
     return standby.oldest_snapshot;
-  const Lsn usual(saved.since(at).bytes_since(Lsn(kUsualLagBytes)));
-  return std::max(standby.oldest_snapshot, std::min(usual, saved.since(at - 1s)));
+  return std::max(standby.oldest_snapshot, kept_for_lag(saved, at, kLagWithoutReaders));
 }
 
 [[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {

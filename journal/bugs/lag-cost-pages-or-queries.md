@@ -1,0 +1,13 @@
+# A lagging standby grew every node's pages, or failed its queries
+
+**Found by** the outside check of load, and the tester of the core. A standby without any session held clean-up back by ten seconds, which grew the pages of all nodes. Yet a query that began further behind got `40001`.
+
+**Cause.** The primary limited the hold, and the standby did not know. So a query could begin on a snapshot that was already given up.
+
+**Fix.** The standby limits it. It reports a position ahead of its replay, and new snapshots wait until replay is there. It keeps ten seconds if it was read that recently, and otherwise one, and always 32 MiB.
+
+**Tests.** `StandbyTest.ASnapshotWaitsForWhatWasLetGoWhileReplayMoves` and its two neighbours, `StandbysHold.*`.
+
+**Cost.** A query on a standby that is further behind waits for the excess. A standby of 0.3.0 holds clean-up back as it did under a primary of 0.3.0.
+
+**What remains.** If replay stands still for two seconds, queries begin anyway, so that a standby which is cut off or full still answers. Those can get `40001`, as can one on a standby that its primary does not hear.

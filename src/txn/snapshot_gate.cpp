@@ -1,0 +1,43 @@
+#include "txn/snapshot_gate.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tideline::txn {
+namespace {
+
+constexpr Duration kReadersReturnWithin = 10s;
+constexpr Duration kPollGap = 10ms;
+constexpr int kPollsWhenStuck = 200;  // Counted, not timed, since the whole process may have stood still.
+
+}  // namespace
+
+Lsn SnapshotGate::let_go_until(Lsn if_read, Lsn if_unread) {
+  if (passed_.exchange(false)) unread_from_ = now() + kReadersReturnWithin;
+  const Lsn applied = cache_.applied();
+  const Lsn wanted = waits_.oldest_snapshot(std::max(applied, now() < unread_from_ ? if_read : if_unread));
+  const Lsn before = let_go_;
+  if (wanted <= std::max(before, applied)) return wanted;
+  let_go_ = wanted;
+  // A session that this second look misses will see that store.
+  const Lsn oldest = waits_.oldest_snapshot(wanted);
+  let_go_ = std::max(before, oldest);
+  return oldest;
+}
+
+// Replay that stands still, as without a primary or on a full disk, must not hold reads up.
+Result<> SnapshotGate::pass(const Waiter& waiter) {
+  if (!passed_.load(std::memory_order_relaxed)) passed_ = true;
+  const Lsn goal = let_go_;
+  int polls = 0;
+  for (Lsn applied = cache_.applied(); applied < goal && applied != stuck_at_.load();) {
+    TRY(waits_.check_interrupt(waiter));
+    sleep_for(kPollGap);
+    const Lsn before = std::exchange(applied, cache_.applied());
+    polls = applied == before ? polls + 1 : 0;
+    if (polls == kPollsWhenStuck) stuck_at_ = applied;
+  }
+  return {};
+}
+
+}  // namespace tideline::txn
