@@ -164,7 +164,7 @@ TEST(Replay, DamageThatTheLogDoesNotCoverIsNeverServed) {
 TEST(Replay, ACrashAtEachStepOfACheckpointLosesNothing) {
   for (const char* step : {"checkpoint.planned", "pages.ceiling_raised", "checkpoint.before_sync",
                            "checkpoint.before_record", "checkpoint.recorded"}) {
-    TestStorage node;
+    TestStorage node({.cache_bytes = 64 * kMiB, .redo_time = 24h});
     node.lead();
     std::mt19937_64 random(3);
     change_pages(*node.cache, random, kAll, 2000);

@@ -38,10 +38,10 @@ class SpaceReturnTest : public TreeTest {
   // Gives the disk space that came back in a second.
   std::uint64_t step(bool under_load) {
     const std::uint64_t before = disk_bytes();
-    SpaceReturn space_return(*space);
+    SpaceReturn space_return(*space, Instant());
     const Bytes note(64 * kKiB, 'x');
     for (int i = 0; under_load && i < 32; ++i) storage.log->append(RecordKind::kPages, note);
-    must(space_return.step(now() + 1s));
+    must(space_return.step(Instant() + 1s));
     return before - std::min(before, disk_bytes());
   }
   void run_out_of_room() const { storage.log->limit_to({Lsn(), Lsn()}); }
