@@ -10,4 +10,6 @@
 
 **Cost.** A `DROP TABLE` that a foreign key forbids has written a log record by then, which its rollback cancels.
 
-**Still open.** A `DELETE` whose subquery has `FOR UPDATE` is refused, since a row lock is a write that frees nothing: `tests/known_issues/test_open_locks.py`.
+**A sibling.** A `DELETE` whose subquery has `FOR UPDATE` was refused, since a row lock is a write that frees nothing. Row locks are now admitted as long as
+deletions: they add no data, and one statement's may serve the next one's `DELETE`. Locks of refused payments can thus take log from that margin.
+`test_deletions_are_admitted_a_little_longer`.

@@ -13,7 +13,4 @@ The torture run's disk dropped the data of a failed sync at once, and so could n
 
 **Cost.** Notes are written twice: a thousandth of the pages' size.
 
-**Still open.** A page whose write is lost together with both copies of its note is built on. The seal shows that something in its sector
-is amiss, but a crash leaves the same sign, so refusing those 64 pages would stop sound nodes. Having each edit name the version that it
-was made to was considered, and not built: standbys replay only what is saved, so they would object after the acknowledgement, and all at
-once, and 0.3.0 could not read that log. `test_a_page_that_is_lost_with_all_its_notes_is_not_built_on` shows it.
+A page that is lost together with both copies of its note has [its own entry](page-lost-with-all-its-notes.md).

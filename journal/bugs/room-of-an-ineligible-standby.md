@@ -11,6 +11,4 @@ reads behind them.
 
 - While no standby was connected, their limit was lifted. A large unsaved INSERT then made a best log that no standby had room for, and no election
   ended. Their last word now holds: `StandbysRoom.ItsLackOutlastsTheConnection`. If another program fills the standbys' disks instead, that state can still come about.
-- **Open, and not attempted.** A standby reports its room as a position in the log. Values of mostly zeros make far more pages than log, so during a pause the
-  primary can take more room than a smaller standby has, and replay cannot get past that peak. The primary would have to count the growth of its pages since
-  each standby's replay. `test_writes_resume_after_pages_outgrew_a_paused_standbys_disk` shows it.
+- [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md).

@@ -6,8 +6,9 @@
 Shelving latched it, found it clean and left it alone, but releasing a latch reads the page's position, while the load wrote there.
 That value only bounds the task's next wait for replay, so nothing wrong was stored.
 
-**Fix.** A clean frame is not latched.
+**Fix.** Releasing a latch reads the position only of a page that is loaded. The first fix, to latch no clean frame, was right for shelving, but
+`check_on_disk` latched such frames too.
 
-**Test.** That one, under ThreadSanitizer. It meets the race only now and then.
+**Test.** `PageCache.ALatchReadsNothingOfAPageThatIsBeingLoaded`.
 
 **Cost.** None.

@@ -24,10 +24,9 @@
 namespace tideline {
 namespace {
 
-// Version 1 names no patches. Version 3 only keeps out programs that would not keep all notes of pages
-// current.
-constexpr Format kFormat{"TIDECTRL", 3, 1};
-constexpr std::size_t kPieceBytes = 512 * kKiB;  // Room for some 25,000 timelines.
+constexpr Format kFormat{"TIDECTRL", 4};
+constexpr Format kFormatWithoutFloors{"TIDECTRL", 3, 1};  // Version 1 names no patches either.
+constexpr std::size_t kPieceBytes = 512 * kKiB;           // Room for some 25,000 timelines.
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kLongestReason = 4 * kKiB;
 constexpr const char* kTwinName = "control.twin";
@@ -52,12 +51,16 @@ Bytes encode(const Slot& slot) {
       .put(state.consistency_point)
       .put(state.rewind_from)
       .put(state.page_count);
+  out.put_varint(state.note_floors.size());
+  for (const PositionSum floor : state.note_floors)
+    out.put(static_cast<std::uint64_t>(floor)).put(static_cast<std::uint64_t>(floor >> 64));
   for (const PatchFile& file : state.patches) out.put(file);
   return kFormat.seal(payload);
 }
 
 Result<Slot> decode(ByteView sealed) {
-  Decoder in(TRY(kFormat.open(sealed)));
+  const Result<ByteView> older = kFormatWithoutFloors.open(sealed);
+  Decoder in(older ? *older : TRY(kFormat.open(sealed)));
   Slot slot{.sequence = in.get<std::uint64_t>()};
   ControlState& state = slot.state;
   state.shard_id = in.get_sized();
@@ -70,6 +73,10 @@ Result<Slot> decode(ByteView sealed) {
     *position = in.get<Lsn>();
   }
   state.page_count = in.get<std::uint64_t>();
+  for (std::uint64_t left = older ? 0 : in.get_varint(); left > 0 && in.ok(); --left) {
+    const auto low = in.get<std::uint64_t>();
+    state.note_floors.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
+  }
   while (!in.rest().empty()) state.patches.push_back(in.get<PatchFile>());
   if (!in.finished() || state.condition > Condition::kUnusable) {
     return fail(ErrorCode::kCorrupt, "damaged: wrong fields");

@@ -26,6 +26,8 @@ struct PatchFile {
 };
 static_assert(sizeof(PatchFile) == 40);
 
+__extension__ using PositionSum = unsigned __int128;
+
 // All that a node must remember outside its pages and log.
 struct ControlState {
   std::string shard_id;  // Empty until the node joins a shard.
@@ -40,8 +42,9 @@ struct ControlState {
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.
   Lsn rewind_from;        // While rewinding: the earliest fork that pages were copied for.
-  std::uint64_t page_count = 0;    // The page files were synced at this length.
-  std::vector<PatchFile> patches;  // Oldest first.
+  std::uint64_t page_count = 0;          // The page files were synced at this length.
+  std::vector<PatchFile> patches;        // Oldest first.
+  std::vector<PositionSum> note_floors;  // See pages/note_floors.h.
 
   bool operator==(const ControlState&) const = default;
 };

@@ -57,8 +57,8 @@ Result<> LogKeeper::admit(Lsn end, Lsn LogRoom::* kind) const {
   if (end < std::min(disk_room().*kind, limit_at_.load())) [[likely]] {
     return {};
   }
-  const char* const cause = end >= own_room_.load().*kind ? "the disk is nearly full"
-                            : end >= limit_at_.load()     ? "the log has reached log_limit"
+  const char* const cause = end >= own_room_.load(growth_.total()).*kind ? "the disk is nearly full"
+                            : end >= limit_at_.load()                    ? "the log has reached log_limit"
                                                       : "the disk of every connected standby is nearly full";
   const Retention::Need oldest = retention_.needs().front();
   return fail(ErrorCode::kDiskFull,
@@ -81,8 +81,8 @@ Result<> LogKeeper::admit_received(Lsn end) const {
 }
 
 LogRoom LogKeeper::disk_room() const {
-  const LogRoom own = own_room_.load();
-  const LogRoom standbys = standbys_room_.load();
+  const LogRoom own = own_room_.load(growth_.total());
+  const LogRoom standbys = standbys_room_.load(growth_.total());
   return {std::min(own.for_writes, standbys.for_writes), std::min(own.for_deletions, standbys.for_deletions)};
 }
 
@@ -210,7 +210,7 @@ void LogKeeper::update_admission(Lsn flushed, Space space) {
     return space.free_bytes < bytes ? Lsn()
                                     : std::max(flushed, segments_.extent().end) + (space.free_bytes - bytes);
   };
-  own_room_.store({sparing(space.reserve_bytes), sparing(space.reserve_bytes / 4 * 3)});
+  own_room_.store({sparing(space.reserve_bytes), sparing(space.reserve_bytes / 4 * 3)}, growth_.total());
   const Lsn needed_from = retention_.deletable(control_.state().redo);
   needed_from_ = needed_from;
   reserve_bytes_ = space.reserve_bytes;
@@ -223,7 +223,8 @@ Result<> LogKeeper::record_reach() {
   const Lsn flushed = flushed_.get();
   if (flushed == reach_recorded_) return {};
   if (flushed < reach_recorded_ + kReachBytes && now() < reach_recorded_at_ + kReachTime) return {};
-  TRY(control_.update([&](ControlState& state) { state.log_reached = flushed; }));
+  TRY(control_.update(
+      [&](ControlState& state) { state.log_reached = std::max(state.log_reached, flushed); }));
   reach_recorded_ = flushed;
   reach_recorded_at_ = now();
   return {};

@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "log/log.h"
+#include "log/page_growth.h"
 #include "log/segments.h"
 #include "log/tightest_disk.h"
 #include "runtime/sync.h"
@@ -44,7 +45,9 @@ class LogKeeper {
     return std::min(disk_room().for_writes, limit_at_.load()).bytes_since(end);
   }
   [[nodiscard]] LogRoom disk_room() const;
-  void limit_to(LogRoom of_standbys) { standbys_room_.store(of_standbys); }
+  void limit_to(LogRoom of_standbys) { standbys_room_.store(of_standbys, growth_.total()); }
+  [[nodiscard]] PageGrowth& page_growth() { return growth_; }
+  [[nodiscard]] const PageGrowth& page_growth() const { return growth_; }
   [[nodiscard]] std::uint64_t bytes_per_second() const;
 
   // For a standby that is about to take log from `end` on.
@@ -66,11 +69,15 @@ class LogKeeper {
  private:
   using Space = ReservedDisk;
 
+  // It shrinks by what the pages grow after it was stored.
   struct SharedRoom {
-    [[nodiscard]] LogRoom load() const { return {for_writes, for_deletions}; }
-    void store(LogRoom room) {
-      for_writes = room.for_writes;
-      for_deletions = room.for_deletions;
+    [[nodiscard]] LogRoom load(std::uint64_t grown) const {
+      return LogRoom{for_writes, for_deletions}.less(grown);
+    }
+    void store(LogRoom room, std::uint64_t grown) {
+      const auto raised = [&](Lsn until) { return until == Lsn::max() ? until : until + grown; };
+      for_writes = raised(room.for_writes);
+      for_deletions = raised(room.for_deletions);
     }
     std::atomic<Lsn> for_writes = Lsn::max();
     std::atomic<Lsn> for_deletions = Lsn::max();
@@ -104,6 +111,7 @@ class LogKeeper {
   std::atomic<Lsn> start_;
   Retention retention_;
 
+  PageGrowth growth_;
   SharedRoom own_room_;
   SharedRoom standbys_room_;
   std::atomic<Lsn> limit_at_ = Lsn::max();

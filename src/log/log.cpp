@@ -100,6 +100,10 @@ class SegmentedLog final : public Log {
   }
   LogRoom disk_room() const override { return keeper_.disk_room(); }
   void limit_to(LogRoom of_standbys) override { keeper_.limit_to(of_standbys); }
+  void note_new_page(std::uint64_t bytes) override { keeper_.page_growth().add(bytes, end()); }
+  std::uint64_t new_page_bytes_since(Lsn position) const override {
+    return keeper_.page_growth().since(position);
+  }
 
   Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) override {
     const std::size_t size = record_bytes(note_bytes, edit_bytes);
@@ -171,6 +175,7 @@ class SegmentedLog final : public Log {
       return fail(ErrorCode::kInvalid, "timeline {} was started before; claim a new one", timeline.number);
     }
     TRY(adopt(before.branch(timeline, end())));
+    keeper_.page_growth().forget_positions();
     TRY(fault_point("log.before_timeline_record"));
     const Lsn started = append(RecordKind::kTimelineStart, bytes_of(wall_now()));
     TRY(drain());
@@ -355,7 +360,11 @@ class SegmentedLog final : public Log {
     written_.raise(to);
     notify(&LogObserver::on_written, to);
     const Instant began = now();
-    const Result<> stored = store_blocks(from, to);
+    Result<> stored = store_blocks(from, to);
+    // Or an empty folder, such as a bare mount point, would pass for this log.
+    if (stored && from <= start())
+      stored =
+          control_.update([&](ControlState& state) { state.log_reached = std::max(state.log_reached, to); });
     if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
     if (!stored && !stalled_)
       report_error("log.disk_full", "commits wait for space: {}", stored.error().message);

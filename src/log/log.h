@@ -33,6 +33,13 @@ struct LogOptions {
 struct LogRoom {
   Lsn for_writes = Lsn::max();
   Lsn for_deletions = Lsn::max();  // They make room in the pages, so they may use a quarter of the reserve.
+
+  [[nodiscard]] LogRoom less(std::uint64_t bytes) const {
+    const auto lower = [&](Lsn until) {
+      return until == Lsn::max() ? until : Lsn(until.bytes_since(Lsn(bytes)));
+    };
+    return {lower(for_writes), lower(for_deletions)};
+  }
 };
 
 struct LogStatistics {
@@ -79,6 +86,10 @@ class Log : public LogSource {
   [[nodiscard]] virtual LogRoom disk_room() const = 0;
   // A primary admits no write that its standbys could not store, for that would never be saved.
   virtual void limit_to(LogRoom of_standbys) = 0;
+  // A page takes disk space for the first time, and so lessens the room here and on the standbys.
+  virtual void note_new_page(std::uint64_t bytes) = 0;
+  // What those took since the log ended at `position`. A standby that has replayed no further owes as much.
+  [[nodiscard]] virtual std::uint64_t new_page_bytes_since(Lsn position) const = 0;
 
   // Takes the next place, and waits only for the local flush, when the ring is full. Callers may
   // hold latches. It cannot fail: writes are admitted beforehand, and a failed sync ends the process.

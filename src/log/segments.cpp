@@ -43,6 +43,7 @@ Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan 
 Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
   std::unique_ptr<Segments> segments(new Segments(data_dir / "log"));
   TRY(make_directories(segments->folder_));
+  segments->held_ = TRY(HeldFolder::hold(segments->folder_));
   TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced.
   segments->end_ = block_start(log_start);
   for (const std::string& name : TRY(list_directory(segments->folder_))) {

@@ -13,6 +13,7 @@
 #include "base/ids.h"
 #include "log/bin.h"
 #include "runtime/file.h"
+#include "runtime/held_folder.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -76,6 +77,7 @@ class Segments {
   };
 
   Path folder_;
+  std::unique_ptr<HeldFolder> held_;
   Bin bin_;
   std::optional<Lsn> foreign_;
   Mutex growth_mutex_;                      // Held while the chain's end moves.

@@ -64,7 +64,7 @@ class PageLatch {
       frame_->latch.unlock();
     } else {
       Lsn& newest = Reading::of_this_task().newest_position;
-      newest = std::max(newest, position());
+      if (frame_->loaded()) newest = std::max(newest, position());  // A page is read in under no latch.
       frame_->latch.unlock_shared();
     }
     frame_ = nullptr;

@@ -63,10 +63,11 @@ PageFiles::PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgen
       segments_(kMaxPageCount / kSegmentPages) {}
 
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count,
-                                                   Urgency urgency) {
+                                                   Urgency urgency, Control* control) {
   TRY(make_directories(data_dir / "pages"));
-  auto positions = TRY(PositionFile::open(data_dir));
+  auto positions = TRY(PositionFile::open(data_dir, control));
   std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions), urgency));
+  files->held_ = TRY(HeldFolder::hold(files->folder_));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
        index < files->segments_.size() && files->page_count_ == index * kSegmentPages; ++index) {
@@ -82,8 +83,9 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
     return fail(ErrorCode::kCorrupt, "{} holds {} pages, but held {}: a page file is missing or cut short",
                 files->folder_.string(), files->page_count(), synced_page_count);
   }
+  // On a full disk, the next growth takes the space.
+  if (!files->positions_->grow(files->page_count())) files->positions_->forgo_floors();
   TRY(files->positions_->shrink(files->page_count()));
-  (void)files->positions_->grow(files->page_count());  // On a full disk, the next growth takes the space.
   return files;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "pages/position_file.h"
+#include "runtime/held_folder.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -17,8 +18,14 @@ namespace tideline {
 class PageFiles {
  public:
   // kCorrupt if the files are shorter than `synced_page_count`.
+  static Result<std::unique_ptr<PageFiles>> open(Control& control, std::uint64_t synced_page_count,
+                                                 Urgency urgency = Urgency::kBulk) {
+    return open(control.data_dir(), synced_page_count, urgency, &control);
+  }
+  // Without its control file, the notes have no floors. So that is not for changing a node's folder.
   static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count,
-                                                 Urgency urgency = Urgency::kBulk);
+                                                 Urgency urgency = Urgency::kBulk,
+                                                 Control* control = nullptr);
 
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
   // were never written read as zeros. Callers check and seal pages. A page that comes back at another
@@ -56,6 +63,7 @@ class PageFiles {
   Result<bool> punch(std::span<const PageBuffer> run);
 
   Path folder_;
+  std::unique_ptr<HeldFolder> held_;
   Urgency urgency_;
   std::unique_ptr<PositionFile> positions_;
   Mutex grow_mutex_;

@@ -98,6 +98,7 @@ Error Loader::damaged_page(PageId id) {
 
 std::optional<Error> Loader::damage() const {
   if (auto failure = pending_.failure()) return failure;
+  if (auto loss = files_.positions().loss()) return loss;
   const std::optional<PageId> page = first_damaged();
   if (!page) return std::nullopt;
   Error damage = damaged_page(*page);

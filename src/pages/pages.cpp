@@ -19,7 +19,7 @@ Result<> check_page_number(PageId id) {
 Result<std::unique_ptr<PageCache>> PageCache::open(Control& control, Log& log, const PageOptions& options) {
   if (options.cache_bytes < kMinCacheBytes)
     return fail(ErrorCode::kInvalid, "the page cache needs 1MiB or more");
-  auto files = TRY(PageFiles::open(control.data_dir(), control.state().page_count));
+  auto files = TRY(PageFiles::open(control, control.state().page_count));
   return std::unique_ptr<PageCache>(
       new PageCache(std::make_unique<Parts>(control, log, std::move(files), options)));
 }
@@ -52,7 +52,7 @@ Result<PagePin> PageCache::pin_written(PageId id) {
 }
 
 Result<PagePin> PageCache::pin_new(PageId id) {
-  TRY(parts_->files->take_room(id));
+  TRY(parts_->take_room(id));
   return parts_->table.find_or_add(id);
 }
 

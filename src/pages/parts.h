@@ -37,6 +37,14 @@ struct PageCache::Parts {
     warmer.start();
   }
 
+  [[nodiscard]] Result<> take_room(PageId page) {
+    TRY(files->take_room(page));
+    PositionFile::Note note;
+    TRY(files->positions().read(page, {&note, 1}));
+    if (note.hole || note.position == Lsn()) log.note_new_page(kPageBytes);
+    return {};
+  }
+
   Log& log;
   std::unique_ptr<PageFiles> files;
   std::stop_source interruption;

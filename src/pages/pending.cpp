@@ -112,7 +112,6 @@ bool PendingEdits::shelve(const PagePin& pin, std::size_t had) {
   Frame& frame = pin.frame();
   const std::unique_lock turn(frame.write_latch, std::try_to_lock);
   if (!turn) return false;
-  if (!frame.dirty()) return true;  // It may hold another page by now, which is read in under no latch.
   const ReadLatch latch(pin);
   if (!frame.dirty()) return true;
   const std::size_t limit = budget_.shelving_limit(memory());

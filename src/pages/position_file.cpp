@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <utility>
 
 #include "base/checksum.h"
 #include "runtime/bad_sectors.h"
@@ -68,7 +69,7 @@ Result<> cut_to(const File& file, std::uint64_t wanted) {
 }  // namespace
 
 // Apart from the pages, so that an older copy of their folder does not bring its own.
-Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir) {
+Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir, Control* control) {
   File positions = TRY(File::open(data_dir / "positions.1", {.create = true}));
   File seals = TRY(File::open(data_dir / "position-seals.1", {.create = true}));
   File twins = TRY(File::open(data_dir / "position-twins.1", {.create = true}));
@@ -78,8 +79,11 @@ Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir) {
   // A process that crashed may have left them unsynced, and what is read is not stored again.
   for (const File* file : {&positions, &seals, &twins}) TRY(sync_and_forget(*file));
   auto opened = std::make_unique<PositionFile>(std::move(positions), std::move(seals), std::move(twins),
-                                               std::move(journal));
+                                               std::move(journal), control);
   opened->page_count_ = TRY(opened->positions_.size()) / sizeof(Lsn);
+  const std::uint64_t extent = std::max(
+      {opened->page_count_.load(), TRY(opened->twins_.size()) / sizeof(Lsn), opened->journal_.page_limit()});
+  opened->chunks_at_open_ = (extent + kChunkNotes - 1) / kChunkNotes;
   for (const Change& change : changes) {
     const std::uint64_t index = number_of(change.page) / kChunkNotes;
     opened->stripe_of(index).journaled[index].push_back(change);
@@ -87,10 +91,11 @@ Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir) {
   return opened;
 }
 
-PositionFile::PositionFile(File positions, File seals, File twins, PositionJournal journal)
+PositionFile::PositionFile(File positions, File seals, File twins, PositionJournal journal, Control* control)
     : positions_(std::move(positions)),
       seals_(std::move(seals)),
       twins_(std::move(twins)),
+      floors_(control),
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
 
@@ -100,9 +105,7 @@ void PositionFile::Chunk::set(std::uint64_t at, Lsn note) {
   unstored[at / kBlockNotes] = true;
 }
 
-Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
-  auto& chunks = stripe_of(index).chunks;
-  if (const auto found = chunks.find(index); found != chunks.end()) return found->second.get();
+Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index) const {
   auto chunk = std::make_unique<Chunk>();
   std::array<Seal, kChunkNotes / kSectorNotes> seals{};
   const auto twins = std::make_unique<std::array<Lsn, kChunkNotes>>();
@@ -123,11 +126,42 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
       std::ranges::transform(sector, twin, sector.begin(), later_of);
     }
   }
-  if (const auto changes = stripe_of(index).journaled.extract(index)) {
-    for (const auto [page, note] : changes.mapped()) chunk->set(number_of(page) % kChunkNotes, note);
+  return chunk;
+}
+
+// The first chunk of a group brings the others with it, since only their sum shows a loss.
+Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
+  static_assert(kGroups % std::tuple_size_v<decltype(stripes_)> == 0);
+  Stripe& stripe = stripe_of(index);
+  if (const auto found = stripe.chunks.find(index); found != stripe.chunks.end()) return found->second.get();
+  const std::uint64_t group = index % kGroups;
+  const bool is_first = !stripe.groups.contains(group);
+  std::map<std::uint64_t, std::unique_ptr<Chunk>> read;
+  for (std::uint64_t each = group; is_first && each < chunks_at_open_; each += kGroups)
+    read[each] = TRY(read_chunk(each));
+  if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
+  PositionSum sum = 0;
+  for (const auto& [each, chunk] : read) {
+    if (std::ranges::count(chunk->unstored, true) > 0) stripe.uneven.push_back(each);
+    if (const auto changes = stripe.journaled.extract(each)) {
+      for (const auto [page, note] : changes.mapped()) chunk->set(number_of(page) % kChunkNotes, note);
+    }
+    for (const Lsn note : chunk->positions) sum += position_in(note).bytes_since(Lsn());
   }
-  memory_ += sizeof(Chunk);
-  return (chunks[index] = std::move(chunk)).get();
+  bool& lost = stripe.groups[group];
+  if (is_first) lost = !floors_.admit(group, sum);
+  if (lost) lost_ = true;
+  for (const auto& [each, chunk] : read) chunk->lost = lost;
+  memory_ += read.size() * sizeof(Chunk);
+  stripe.chunks.merge(read);
+  return stripe.chunks.at(index).get();
+}
+
+std::optional<Error> PositionFile::loss() const {
+  if (!lost_) return std::nullopt;
+  return Error{ErrorCode::kCorrupt,
+               fmt::format("{} and its copies have lost notes, so pages may be out of date unnoticed",
+                           positions_.path().string())};
 }
 
 Result<> PositionFile::read(PageId first, std::span<Note> notes) {
@@ -135,6 +169,7 @@ Result<> PositionFile::read(PageId first, std::span<Note> notes) {
     const std::uint64_t page = number_of(first) + done;
     const std::lock_guard lock(stripe_of(page / kChunkNotes).mutex);
     const Chunk& chunk = *TRY(load(page / kChunkNotes));
+    if (chunk.lost) return fail(*loss());
     for (std::uint64_t at = page % kChunkNotes; at < kChunkNotes && done < notes.size(); ++at) {
       const Lsn stored = chunk.positions[at];
       notes[done++] = {position_in(stored), (chunk.exact[at / kSectorNotes] >> at % kSectorNotes & 1) != 0,
@@ -151,14 +186,17 @@ Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
   const std::lock_guard lock(stripe_of(number_of(page) / kChunkNotes).mutex);
   Chunk& chunk = *TRY(load(number_of(page) / kChunkNotes));
   const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
-  if (!overrule && (chunk.exact[at / kSectorNotes] & bit) != 0) return {};
+  if (chunk.lost || (!overrule && (chunk.exact[at / kSectorNotes] & bit) != 0)) return {};
+  const Lsn before = position_in(chunk.positions[at]);
   // A page has one body at one position, so a hole still stands for it.
-  chunk.set(at, position_in(chunk.positions[at]) != position ? position : chunk.positions[at]);
+  chunk.set(at, before != position ? position : chunk.positions[at]);
   if (++unsynced_ * sizeof(Change) <= journal_room()) {
     stripe_of(number_of(page) / kChunkNotes).unjournaled.push_back({page, chunk.positions[at]});
   } else {
     unlisted_ = true;
   }
+  // Last, so that a sync whose sums count this change also stores it.
+  floors_.change(number_of(page) / kChunkNotes % kGroups, before, position_in(position));
   return {};
 }
 
@@ -173,21 +211,25 @@ Result<> PositionFile::grow(std::uint64_t page_count) {
 Result<> PositionFile::shrink(std::uint64_t page_count) {
   const auto is_cut = [&](const Change& change) { return number_of(change.page) >= page_count; };
   const std::uint64_t last = page_count / kChunkNotes;  // Its seals change.
+  for (std::uint64_t index = last; index < chunks_at_open_; ++index) {
+    const std::lock_guard lock(stripe_of(index).mutex);
+    if (TRY(load(index))->lost) return fail(*loss());
+  }
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.mutex);
     std::erase_if(stripe.unjournaled, is_cut);
-    // Storing would load these chunks while the files still have the notes that are cut.
-    std::erase_if(stripe.journaled, [&](const auto& entry) { return entry.first > last; });
-    if (stripe.journaled.contains(last)) TRY(load(last));
     for (auto& [index, chunk] : stripe.chunks) {
       for (std::uint64_t at = page_count - std::min(page_count, index * kChunkNotes); at < kChunkNotes;
            ++at) {
-        chunk->positions[at] = Lsn();
-        chunk->exact[at / kSectorNotes] &= ~(std::uint64_t{1} << at % kSectorNotes);
+        const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
+        if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorNotes] & bit) == 0) continue;
+        floors_.change(index % kGroups, position_in(std::exchange(chunk->positions[at], Lsn())), Lsn());
+        chunk->exact[at / kSectorNotes] &= ~bit;
         chunk->unstored[at / kBlockNotes] = true;
       }
     }
   }
+  TRY(floors_.give_way());
   TRY(journal_.page_limit() > page_count ? store_all() : store_chunks(last, last + 1));
   page_count_ = std::min(page_count_.load(), page_count);
   TRY(cut_to(twins_, page_count * sizeof(Lsn)));
@@ -227,6 +269,7 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
     *copy = chunk;
     chunk.unstored = {};
     lock.unlock();
+    TRY(floors_.give_way());
     TRY(store(index, *copy));
     stored = true;
   }
@@ -268,7 +311,7 @@ Result<> PositionFile::continue_pass() {
   return {};
 }
 
-Result<> PositionFile::sync() {
+Result<> PositionFile::store_changes() {
   // First, or a listed change might stay behind, and later overrule an unlisted one that followed it.
   const bool unlisted = unlisted_.exchange(false);
   unsynced_ = 0;
@@ -284,9 +327,23 @@ Result<> PositionFile::sync() {
   if (unlisted) return store_all();
   if (changes.empty()) return {};
   if (journal_.page_limit() == 0 && std::ranges::none_of(changes, lies_apart)) return store_all();
+  TRY(floors_.give_way());
   const Result<> appended = journal_.append(changes);
   if (appended) return continue_pass();
   return appended.error().code == ErrorCode::kDiskFull ? store_all() : appended;
+}
+
+// A floor counts only what both copies hold, or the loss of one would pass for that of both.
+Result<> PositionFile::sync() {
+  floors_.take_sums();
+  std::vector<std::uint64_t> uneven;
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    std::ranges::copy(std::exchange(stripe.uneven, {}), std::back_inserter(uneven));
+  }
+  TRY(store_changes());
+  if (!uneven.empty()) TRY(store_chunks(std::ranges::min(uneven), std::ranges::max(uneven) + 1));
+  return {};
 }
 
 }  // namespace tideline

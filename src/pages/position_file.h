@@ -3,8 +3,10 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
+#include "pages/note_floors.h"
 #include "pages/position_journal.h"
 #include "runtime/file.h"
 #include "runtime/sync.h"
@@ -21,7 +23,7 @@ namespace tideline {
 // A note is exact only if its seal matches one of the two copies, so no file can go back in time unnoticed,
 // and no note is lost with one. Notes are read once, when first needed, and then stay in memory: a thousandth
 // of the pages' size. Only sync() stores them: in the journal, which overrules these files, and from there in
-// a slow pass over them. Thread-safe.
+// a slow pass over them. Notes that are below their floors cannot be read. Thread-safe.
 class PositionFile {
  public:
   struct Note {
@@ -34,8 +36,8 @@ class PositionFile {
   };
 
   // Creates the files where there are none.
-  static Result<std::unique_ptr<PositionFile>> open(const Path& data_dir);
-  PositionFile(File positions, File seals, File twins, PositionJournal journal);
+  static Result<std::unique_ptr<PositionFile>> open(const Path& data_dir, Control* control = nullptr);
+  PositionFile(File positions, File seals, File twins, PositionJournal journal, Control* control);
 
   // Those from `first` on.
   [[nodiscard]] Result<> read(PageId first, std::span<Note> notes);
@@ -46,16 +48,24 @@ class PositionFile {
   [[nodiscard]] Result<> learn(PageId page, Lsn position) { return set(page, position, false); }
   // Takes disk space for the notes below `page_count`. Those without any are not stored.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
+  // If that failed for pages that exist.
+  void forgo_floors() { floors_.forgo(); }
   // Forgets the notes from `page_count` on. Nothing else may run meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
   // One caller at a time.
   [[nodiscard]] Result<> sync();
+  // For the same caller, once that has succeeded.
+  [[nodiscard]] Result<> raise_floors() { return floors_.raise_to_sums(); }
+  // Set once notes turn out to be lost in all their copies.
+  [[nodiscard]] std::optional<Error> loss() const;
   [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
 
  private:
   static constexpr std::uint64_t kSectorNotes = 64;   // A power cut keeps or loses these together.
   static constexpr std::uint64_t kBlockNotes = 512;   // Written together.
   static constexpr std::uint64_t kChunkNotes = 8192;  // Read together.
+  // Chunks that lie this far apart are a group with one floor, which bounds the control file.
+  static constexpr std::uint64_t kGroups = 2048;
 
   using Change = PositionJournal::Change;
   struct Chunk {
@@ -64,22 +74,27 @@ class PositionFile {
     std::array<Lsn, kChunkNotes> positions{};
     std::array<std::uint64_t, kChunkNotes / kSectorNotes> exact{};  // A bit for each note.
     std::array<bool, kChunkNotes / kBlockNotes> unstored{};
+    bool lost = false;  // Then it never changes.
   };
   struct Stripe {
     Mutex mutex;
     std::map<std::uint64_t, std::unique_ptr<Chunk>> chunks;  // Guarded by mutex, like the rest.
     std::map<std::uint64_t, std::vector<Change>> journaled;  // For chunks that are not loaded yet.
     std::vector<Change> unjournaled;
+    std::map<std::uint64_t, bool> groups;  // Those that are loaded, and whether they are lost.
+    std::vector<std::uint64_t> uneven;     // Chunks whose two copies were found to differ.
   };
 
   Stripe& stripe_of(std::uint64_t index) { return stripes_.at(index % stripes_.size()); }
   // The caller holds the stripe's mutex.
   Result<Chunk*> load(std::uint64_t index);
+  Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index) const;
   Result<> set(PageId page, Lsn position, bool overrule);
   Result<> store(std::uint64_t index, const Chunk& chunk) const;
   // Makes the files hold these chunks, durably.
   Result<> store_chunks(std::uint64_t first, std::uint64_t end);
   Result<> store_all();
+  Result<> store_changes();
   Result<> continue_pass();
   // For each generation of the journal.
   [[nodiscard]] std::uint64_t journal_room() const;
@@ -94,6 +109,9 @@ class PositionFile {
   std::atomic<std::uint64_t> unsynced_ =
       0;  // Changes; past what the journal would take, they are not listed.
   std::atomic<bool> unlisted_ = false;
+  std::uint64_t chunks_at_open_ = 0;  // Later ones had no notes.
+  std::atomic<bool> lost_ = false;
+  NoteFloors floors_;
   PositionJournal journal_;
   std::uint64_t passed_chunks_ = 0;  // These lack nothing of the journal's older generation.
   std::uint64_t pass_began_at_;      // In the newer one.

@@ -100,8 +100,7 @@ class ParallelReplayer final : public Replayer {
         const std::uint64_t mixed = zone_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
         batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
         ++edits;
-        if (edit.clears && has_room && !vacates(edit))
-          has_room = parts_.files->take_room(edit.page).has_value();
+        if (edit.clears && has_room && !vacates(edit)) has_room = parts_.take_room(edit.page).has_value();
       }));
     }
     batch.end = cursor.position();

@@ -32,7 +32,7 @@ Result<bool> catch_up_by_pages(DataFolder& folder, Sources sources, const Repair
 
   folder.discarded_rows.await_pages();
   const PageCopier::BeforeWrite cover = raising_consistency_point(control, sources.witness);
-  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count, Urgency::kCatchingUp));
+  const auto files = TRY(PageFiles::open(control, before.page_count, Urgency::kCatchingUp));
   TRY(files->grow(start.page_count));
   PageCopier copier(*files, sources, progress, stop, cover);
   TRY(copier.copy(pages));

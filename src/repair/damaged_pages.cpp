@@ -52,7 +52,7 @@ std::vector<PageId> damaged_pages(const Control& control) {
   return pages;
 }
 
-Result<std::vector<PageId>> survey_damage(const Control& control) {
+Result<std::vector<PageId>> survey_damage(Control& control) {
   const ControlState state = control.state();
   std::vector<PageId> pages = damaged_pages(control);
   if (pages.empty()) return pages;
@@ -62,7 +62,7 @@ Result<std::vector<PageId>> survey_damage(const Control& control) {
   std::vector<PageBuffer> reads;
   for (std::uint64_t i = 0; i < kNeighbourhoodPages; ++i)
     reads.push_back({PageId{first + i}, buffer.data() + i * kPageBytes});
-  TRY(TRY(PageFiles::open(control.data_dir(), state.page_count))->read(reads));
+  TRY(TRY(PageFiles::open(control, state.page_count))->read(reads));
   std::vector<PageId> patched;
   TRY(add_patched_pages(control, patched));
   for (const auto [id, page] : reads) {

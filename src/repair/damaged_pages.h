@@ -23,7 +23,7 @@ void mark_unusable(Control& control, const Error& damage, std::span<const PageId
 [[nodiscard]] std::vector<PageId> damaged_pages(const Control& control);
 
 // Those, and their neighbours that fail their checksums. The cache must be closed.
-[[nodiscard]] Result<std::vector<PageId>> survey_damage(const Control& control);
+[[nodiscard]] Result<std::vector<PageId>> survey_damage(Control& control);
 // Turns an unusable folder into one whose rewind is unfinished, and will copy these pages too.
 [[nodiscard]] Result<> begin_mending(Control& control, std::span<const PageId> pages);
 

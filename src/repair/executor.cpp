@@ -132,8 +132,9 @@ Result<> Repair::copy_beside_log(Sources sources, const std::stop_token& stop) {
   const bool resyncs = plan_.pages == PagesToCopy::kDiffering;
   const CopyStart start =
       TRY(from_source(sources.pages.begin(std::max({primary_.saved, before.redo, before.log_start}))));
-  const auto files =
-      TRY(PageFiles::open(control.data_dir(), resyncs ? 0 : before.page_count, Urgency::kCatchingUp));
+  // It notes every page anew.
+  if (resyncs) TRY(control.update([](ControlState& state) { state.note_floors.clear(); }));
+  const auto files = TRY(PageFiles::open(control, resyncs ? 0 : before.page_count, Urgency::kCatchingUp));
   const bool sound = before.condition == Condition::kSound && files->page_count() >= before.page_count;
   if (resyncs) {
     TRY(control.update([&](ControlState& state) {

@@ -99,6 +99,7 @@ Result<PageCopier::Outcome> PageCopier::finish() {
   TRY(fault_point("rewind.before_sync"));
   const auto page_count = files_.sync();
   if (!page_count) panic(page_count.error().message);
+  TRY(files_.positions().raise_floors());
   return Outcome{newest_, TRY(from_source(sources_.witness.begin(newest_))).history, *page_count};
 }
 

@@ -60,7 +60,7 @@ Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& pro
   const Lsn fork = diverged.discarded.fork;
   TRY(from_source(sources.pages.begin(fork)));
   if (diverged.discarded.log_bytes > 0) TRY(keep_discarded(folder, diverged.discarded));
-  const auto files = TRY(PageFiles::open(control.data_dir(), before.page_count, Urgency::kCatchingUp));
+  const auto files = TRY(PageFiles::open(control, before.page_count, Urgency::kCatchingUp));
 
   TRY(fault_point("rewind.planned"));
   TRY(control.update([&](ControlState& state) {

@@ -75,7 +75,9 @@ void Quorum::limit_log() {
   std::optional<LogRoom> best;
   for (const auto& [name, standby] : standbys_) {
     if (!standby.progress.connected || std::ranges::count(ruled_out_, name) != 0) continue;
-    const LogRoom room = standby.progress.room;
+    const Lsn replayed = standby.progress.replayed;  // Zero while it copies pages.
+    const LogRoom room =
+        standby.progress.room.less(replayed == Lsn() ? 0 : log_.new_page_bytes_since(replayed));
     best = {std::max(room.for_writes, best.value_or(room).for_writes),
             std::max(room.for_deletions, best.value_or(room).for_deletions)};
   }

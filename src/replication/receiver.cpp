@@ -135,10 +135,8 @@ class Receiver final : public LogReceiver, LogObserver {
   // Log that is not replayed yet may take as much again in pages.
   void report_room(const StandbyReport& state) {
     const std::uint64_t owed = state.serving ? log_->saved().get().bytes_since(state.replayed) : 0;
-    const auto less_owed = [&](Lsn until) { return Lsn(until.bytes_since(Lsn(owed))); };
-    const LogRoom room = log_->disk_room();
-    (void)stream::send(*control_, stream::Room{less_owed(room.for_writes), less_owed(room.for_deletions)},
-                       send_deadline());
+    const LogRoom room = log_->disk_room().less(owed);
+    (void)stream::send(*control_, stream::Room{room.for_writes, room.for_deletions}, send_deadline());
   }
 
   Result<> listen() {

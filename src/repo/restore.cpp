@@ -109,7 +109,7 @@ class Restore {
                       notes->target.position == state.consistency_point &&
                       notes->target.position <= plan_.target && notes->target.lies_on(plan_.history) &&
                       notes->standing.slice_pages == pages_.slice_pages() &&
-                      PageFiles::open(data_dir_, notes->page_count).has_value();
+                      PageFiles::open(*control_, notes->page_count).has_value();
     return fits ? std::move(notes->standing) : Standing();
   }
 
@@ -160,7 +160,7 @@ class Restore {
     if (slices == 0 || !is_ours(control_->state())) TRY(RestoreNotes::remove(data_dir_));
     TRY(mark_unfinished());
     if (slices == 0) TRY(remove_contents(data_dir_ / "pages"));
-    files_ = TRY(PageFiles::open(data_dir_, 0));
+    files_ = TRY(PageFiles::open(*control_, 0));
     if (slices != 0) TRY(note(kept));
     TRY(remove_contents(data_dir_ / "log"));
     TRY(remove_tree(data_dir_ / kScratchFolder));
@@ -198,6 +198,7 @@ class Restore {
     TRY(fault_point("restore.after_pages"));
     const std::uint64_t page_count = TRY(files_->sync());
     TRY(fault_point("restore.after_replay"));
+    TRY(files_->positions().raise_floors());
     TRY(Log::restart_closed(*control_, plan_.target, plan_.history));
     TRY(fault_point("restore.before_finish"));
     progress_.done = progress_.total.load();

@@ -55,7 +55,7 @@ class Survey {
 
  private:
   Result<> read_pages() {
-    files_ = TRY(PageFiles::open(folder_.control.data_dir(), 0));
+    files_ = TRY(PageFiles::open(folder_.control, 0));
     const Result<> patches = add_patched_pages(folder_.control, patched_);
     kept_.slices.resize((files_->page_count() + kept_.slice_pages - 1) / kept_.slice_pages);
     TRY(parallel_for("restore-survey", folder_.threads, kept_.slices.size(),

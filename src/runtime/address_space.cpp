@@ -35,4 +35,12 @@ std::optional<std::int64_t> mappable_bytes() {
   return least;
 }
 
+std::int64_t most_mappings() {
+  static const std::int64_t most = [] {
+    std::int64_t count = 0;
+    return std::ifstream("/proc/sys/vm/max_map_count") >> count ? count : INT64_MAX;
+  }();
+  return most;
+}
+
 }  // namespace tideline

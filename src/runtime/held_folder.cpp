@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <optional>
+#include <functional>
 
+#include "runtime/registry.h"
 #include "runtime/stand_in.h"
-#include "runtime/sync.h"
 
 namespace tideline {
 namespace {
@@ -19,22 +19,14 @@ struct Held {
   ino_t number;
 };
 
-struct Registry {
-  Mutex mutex;
-  std::vector<Held> folders;  // Guarded by mutex.
-};
+Registry<Held>& registry() { return Registry<Held>::get(); }
 
-Registry& registry() {
-  static auto* const one = new Registry;  // Abandoned calls outlive main().
-  return *one;
-}
-
-std::optional<Held> holding(const Path& path) {
-  const std::string name = (path / "").string();
+std::vector<Held> held_folders(const std::function<bool(const std::string& prefix)>& matters) {
+  std::vector<Held> found;
   const std::scoped_lock lock(registry().mutex);
-  const auto found = std::ranges::find_if(registry().folders,
-                                          [&](const Held& held) { return name.starts_with(held.prefix); });
-  return found == registry().folders.end() ? std::nullopt : std::optional(*found);
+  std::ranges::copy_if(registry().entries, std::back_inserter(found),
+                       [&](const Held& held) { return matters(held.prefix); });
+  return found;
 }
 
 // Zero if the name still leads to the folder.
@@ -52,26 +44,34 @@ Result<std::unique_ptr<HeldFolder>> HeldFolder::hold(const Path& folder) {
   struct stat facts{};
   if (::fstat(held->folder_.descriptor(), &facts) != 0) return fail(file_error(errno, "examining", folder));
   const std::scoped_lock lock(registry().mutex);
-  registry().folders.push_back({held.get(), (folder / "").string(), facts.st_dev, facts.st_ino});
+  registry().entries.push_back({held.get(), (folder / "").string(), facts.st_dev, facts.st_ino});
   return held;
 }
 
 HeldFolder::~HeldFolder() {
   const std::scoped_lock lock(registry().mutex);
-  std::erase_if(registry().folders, [this](const Held& held) { return held.holder == this; });
+  std::erase_if(registry().entries, [this](const Held& held) { return held.holder == this; });
 }
 
 bool was_replaced(const Path& folder) {
-  const std::optional<Held> held = stand_in == nullptr ? holding(folder) : std::nullopt;
-  return held && objection_to(*held) == ESTALE;
+  if (stand_in != nullptr) return false;
+  const std::string name = (folder / "").string();
+  return std::ranges::any_of(
+      held_folders([&](const std::string& prefix) { return prefix.starts_with(name); }),
+      [](const Held& held) { return objection_to(held) == ESTALE; });
 }
 
 bool stays_in_held_folder(const Path& path) {
   const int before = errno;
-  const std::optional<Held> held = holding(path);
-  const int objection = held ? objection_to(*held) : 0;
-  errno = objection != 0 ? objection : before;
-  return objection == 0;
+  const std::string name = (path / "").string();
+  for (const Held& held : held_folders([&](const std::string& prefix) { return name.starts_with(prefix); })) {
+    const int objection = objection_to(held);
+    if (objection == 0) continue;
+    errno = objection;
+    return false;
+  }
+  errno = before;
+  return true;
 }
 
 }  // namespace tideline

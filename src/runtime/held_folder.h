@@ -21,7 +21,7 @@ class HeldFolder {
   File folder_;  // Open, so that no other folder gets its number.
 };
 
-// Whether a held folder's name is known to lead to another folder, or to none.
+// Whether the name of a held folder, at or below this one, is known to lead to another folder, or to none.
 [[nodiscard]] bool was_replaced(const Path& folder);
 
 // For this folder. False, with errno set, if `path` is in a held folder and may not lead there.

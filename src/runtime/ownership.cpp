@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "runtime/sync.h"
+#include "runtime/registry.h"
 
 namespace tideline {
 namespace {
@@ -19,15 +19,7 @@ struct Kept {
   gid_t group;
 };
 
-struct Registry {
-  Mutex mutex;
-  std::vector<Kept> folders;  // Guarded by mutex.
-};
-
-Registry& registry() {
-  static auto* const one = new Registry;  // Abandoned calls outlive main().
-  return *one;
-}
+Registry<Kept>& registry() { return Registry<Kept>::get(); }
 
 void act_as(uid_t user, gid_t group) {
   const int number = errno;
@@ -58,7 +50,7 @@ Result<> keep_owner_of(const Path& folder, const Path& model) {
       return fail(file_error(errno, "handing over", made));
   }
   const std::scoped_lock lock(registry().mutex);
-  registry().folders.push_back({normal, facts.st_uid, facts.st_gid});
+  registry().entries.push_back({normal, facts.st_uid, facts.st_gid});
   return {};
 }
 
@@ -66,7 +58,7 @@ Result<> keep_owner_of(const Path& folder, const Path& model) {
 AsOwner::AsOwner(const Path& path) {
   if (path.empty()) return;
   const std::scoped_lock lock(registry().mutex);
-  for (const Kept& kept : registry().folders) {
+  for (const Kept& kept : registry().entries) {
     const Path normal = path.lexically_normal();
     if (std::ranges::mismatch(kept.folder, normal).in1 != kept.folder.end()) continue;
     act_as(kept.user, kept.group);

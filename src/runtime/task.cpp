@@ -58,7 +58,12 @@ constinit thread_local unsigned steps_left = kStepsPerShare;
 // Where stacks count against a limit, they leave the rest of the node as much as they take, up to this.
 constexpr std::int64_t kMostLeftByStacks = 2 * kGiB;
 
+// A stack takes two, its task's buffers as many, and one is left for the rest of the node.
+constexpr std::int64_t kMappingsForEachStack = 5;
+
 Result<> check_room_for_stack() {
+  if (light_stack_bytes / std::int64_t{kStackBytes} >= most_mappings() / kMappingsForEachStack)
+    return fail(ErrorCode::kUnavailable, "there is no mapping for another stack; raise vm.max_map_count");
   const std::int64_t wanted = kStackBytes + std::min<std::int64_t>(light_stack_bytes, kMostLeftByStacks);
   if (mappable_bytes().value_or(wanted) >= wanted) return {};
   return fail(ErrorCode::kUnavailable,

@@ -51,7 +51,9 @@ class RowWriter {
   Result<T> run(NewVersion& version, T done, Body body) {
     if (view_.may_be_overtaken)
       return fail(ErrorCode::kReadOnly, "cannot write in a transaction on a standby");
-    TRY(state_.prepare_write(tree_.id(), version.operation == Operation::kErase));
+    // A lock adds no data, and a deletion may need one first.
+    TRY(state_.prepare_write(
+        tree_.id(), version.operation == Operation::kErase || (version.flags & RowHeader::kLockOnly) != 0));
     primary_ = state_.database.primary.load();
     auto result = [&]() -> Result<T> {
       TRY(store_if_large(version));

@@ -5,6 +5,7 @@ import os
 
 import psycopg
 import pytest
+from control_file import forget_note_floors
 from harness import Payments, eventually, position
 from prometheus import Prometheus
 
@@ -37,6 +38,7 @@ def take_back_note(folder, place, old):
     overwrite(folder / "positions.1", place // PAGE * 8, old[:8])
     for file in folder.glob("position-*"):  # The journal would know better.
         file.unlink()
+    forget_note_floors(folder)
 
 
 def await_mending(shard, node):
@@ -101,6 +103,22 @@ def test_a_stale_page_that_its_note_hides_too(new_shard):
     shard.run("cluster", "start", "n2", "--set", "page_check_interval=500ms")
     await_mending(shard, "n2")
     assert shard.sql(NOTE, node="n2") == [("later words",)]
+
+
+def test_standbys_that_differ_from_the_primary_alike_are_noticed(new_shard):
+    shard = shard_with_a_note(new_shard, "page_check_interval=500ms")
+    file, place = place_of(shard, "n2", b"first words")
+    old = file.read_bytes()[place : place + PAGE]
+    shard.sql("UPDATE notes SET note = 'later words'")
+    files = {node: place_of(shard, node, b"later words")[0] for node in ("n2", "n3")}
+    for node, file in files.items():
+        shard.run("cluster", "stop", node)
+        overwrite(file, place, old)
+        take_back_note(shard.dir / node, place, old)
+    for node in files:
+        shard.run("cluster", "start", node, "--set", "page_check_interval=0s")
+    eventually("the primary says so", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
+    assert shard.sql(NOTE, node="n1") == [("later words",)]
 
 
 def test_a_bad_page_that_a_query_meets_is_fetched(new_shard):

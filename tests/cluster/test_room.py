@@ -97,6 +97,21 @@ def test_a_node_waits_for_a_volume_that_is_not_mounted_yet(lone_node, part):
 
 
 @pytest.mark.parametrize("part", ["log", "pages"])
+def test_a_node_ends_when_a_volume_hides_its_files(lone_node, part):
+    shard, point = lone_node, lone_node.dir / "n1" / part
+    shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
+    shard.sql(ROWS % 100)
+    point.rename(shard.dir / "hidden")
+    point.mkdir(exist_ok=True)
+    shard.await_state("n1", "down")
+    assert not list(point.iterdir())
+    (shard.dir / "hidden").rename(point)
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    assert shard.sql("SELECT count(*) FROM entry") == [(100,)]
+
+
+@pytest.mark.parametrize("part", ["log", "pages"])
 def test_a_node_that_has_lost_a_volume_can_be_resynced(shard, part):
     shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
     shard.run("backup", "create", "--from", "n3", "--checkpoint-spread", "1ms")

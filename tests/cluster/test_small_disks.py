@@ -1,7 +1,9 @@
 """Nodes on small file systems of their own. Mounting those takes root."""
 
 import shutil
+import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -68,8 +70,40 @@ def test_deletions_are_admitted_a_little_longer(mount, folder, new_shard):
     shard.sql(TABLE)
     fill(disk, leaving_mib=58)
     eventually("writes are refused", lambda: shard.node("n1")["refusing_writes"])
-    for statement in ("DELETE FROM hot WHERE id = 1", "DELETE FROM hot WHERE id < 500", "TRUNCATE hot"):
+    batch = "DELETE FROM hot WHERE id IN (SELECT id FROM hot LIMIT 10 FOR UPDATE SKIP LOCKED)"
+    for statement in (
+        "DELETE FROM hot WHERE id = 1",
+        batch,
+        "DELETE FROM hot WHERE id < 500",
+        "TRUNCATE hot",
+    ):
         shard.sql(statement)
+
+
+def test_pages_do_not_outgrow_a_paused_standbys_disk(mount, folder, new_shard):
+    disk = mount(folder / "disk", *in_memory(128))
+    shard = new_shard().up(standbys=1, settings=[f"n2.data_dir={disk}/data"])
+    shard.sql("CREATE TABLE blobs (blob bytea)")
+    shard.await_replay()
+    file, log = shard.dir / "n1/pages/000000.pages", shard.dir / "n1.log"
+    zeros = "INSERT INTO blobs SELECT decode(repeat('00', 9000), 'hex') FROM generate_series(1, 15000)"
+    with connect(shard.conninfo(), autocommit=True) as session, ThreadPoolExecutor() as pool:
+        shard.signal("n2", signal.SIGSTOP)
+        try:
+            inserted = pool.submit(session.execute, f"BEGIN; {zeros}; ROLLBACK")
+            eventually(
+                "the pages outgrow that disk, or writes are refused",
+                lambda: (
+                    inserted.done() or file.stat().st_size > 200 * MIB or "space.short" in log.read_text()
+                ),
+            )
+        finally:
+            shard.signal("n2", signal.SIGCONT)
+        inserted.exception()
+    assert file.stat().st_size < 128 * MIB
+    shard.primary()
+    eventually("writes resume", lambda: takes(shard, "INSERT INTO blobs VALUES ('a')"))
+    shard.await_replay()
 
 
 def test_temporary_files_leave_the_reserve(mount, folder, new_shard):

@@ -1,10 +1,8 @@
 """Open bugs of table locks and row locks."""
 
-import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-import pytest
 from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
 
@@ -52,35 +50,3 @@ def test_giving_way_makes_no_deadlock(lone_node):
     outcomes = pay_beside(lone_node.conninfo(), "LOCK accounts, history")
     with shows_the_bug():
         assert outcomes == ("done", "done")
-
-
-MIB = 1 << 20
-TABLES = """CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts SELECT generate_series(1, 1000);
-    CREATE TABLE entries (id int PRIMARY KEY, account int REFERENCES accounts);
-    INSERT INTO entries SELECT id, id FROM accounts"""
-
-
-@pytest.fixture
-def full(mount, folder, new_shard):
-    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=512m", "tmpfs")
-    shard = new_shard().up(standbys=0, settings=[f"n1.data_dir={disk}/data"])
-    shard.sql(TABLES)
-    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 58 * MIB))
-    eventually("writes are refused", lambda: shard.node("n1")["refusing_writes"])
-    return shard
-
-
-def takes(shard, statement):
-    try:
-        shard.sql(statement)
-    except psycopg.errors.DiskFull:
-        return False
-    return True
-
-
-@known_issue("a nearly full disk refuses a deletion that first locks its rows")
-def test_a_deletion_that_locks_its_rows_is_admitted(full):
-    batch = "SELECT id FROM entries LIMIT 10 FOR UPDATE SKIP LOCKED"
-    taken = takes(full, f"DELETE FROM entries WHERE id IN ({batch})")
-    with shows_the_bug():
-        assert taken

@@ -2,11 +2,10 @@
 
 import contextlib
 import os
-import signal
-from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from harness import connect, eventually, position
+from control_file import forget_note_floors
+from harness import eventually
 from known_issues import known_issue, shows_the_bug
 
 PAGE = 8192
@@ -33,8 +32,8 @@ def overwrite(file, place, data):
         os.pwrite(opened.fileno(), data, place)
 
 
-@known_issue("a page whose write is lost together with all its notes is built on")
-def test_a_page_that_is_lost_with_all_its_notes_is_not_built_on(new_shard):
+@known_issue("a page that was lost with its note before the upgrade is built on")
+def test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on(new_shard):
     shard = shard_with_an_account(new_shard, "page_check_interval=0s", standbys=0)
     file, place = write_pages(shard, "n1")
     old = file.read_bytes()[place : place + PAGE]
@@ -44,6 +43,7 @@ def test_a_page_that_is_lost_with_all_its_notes_is_not_built_on(new_shard):
     overwrite(file, place, old)
     for notes in (shard.dir / "n1").glob("position*"):
         notes.unlink()
+    forget_note_floors(shard.dir / "n1")
     shard.run("cluster", "start", "n1")
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
@@ -59,41 +59,3 @@ def test_a_paused_shards_primary_mends_a_damaged_page(new_shard):
     eventually("it finds the damage", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
     with shows_the_bug():
         eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0, patience_s=5)
-
-
-@known_issue("pages that far outgrow their log can fill a smaller standby for good while it pauses")
-def test_writes_resume_after_pages_outgrew_a_paused_standbys_disk(mount, folder, new_shard):
-    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=128m", "tmpfs")
-    shard = new_shard().up(standbys=1, settings=[f"n2.data_dir={disk}/data"])
-    shard.sql("CREATE TABLE blobs (blob bytea)")
-    file, log = shard.dir / "n1/pages/000000.pages", shard.dir / "n1.log"
-    zeros = "INSERT INTO blobs SELECT decode(repeat('00', 9000), 'hex') FROM generate_series(1, 15000)"
-
-    def takes(statement):
-        try:
-            shard.sql(statement)
-        except psycopg.errors.DiskFull:
-            return False
-        return True
-
-    with connect(shard.conninfo(), autocommit=True) as session, ThreadPoolExecutor() as pool:
-        shard.signal("n2", signal.SIGSTOP)
-        try:
-            inserted = pool.submit(session.execute, f"BEGIN; {zeros}; ROLLBACK")
-            eventually(
-                "the pages outgrow that disk, or writes are refused",
-                lambda: (
-                    inserted.done() or file.stat().st_size > 200 << 20 or "space.short" in log.read_text()
-                ),
-            )
-        finally:
-            shard.signal("n2", signal.SIGCONT)
-        inserted.exception()
-    goal = position(shard.node("n1")["flushed_lsn"])
-    with shows_the_bug():
-        eventually(
-            "it has replayed",
-            lambda: position(shard.node("n2")["replayed_lsn"] or "0/0") >= goal,
-            patience_s=10,
-        )
-        eventually("writes resume", lambda: takes("INSERT INTO blobs VALUES ('a')"), patience_s=10)

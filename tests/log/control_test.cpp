@@ -41,7 +41,7 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 4}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 5}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
@@ -153,7 +153,7 @@ TEST(Control, OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched) {
 
 // The checksum is mended, so that the fields themselves are tried.
 TEST(Control, AnyFieldsGiveAnErrorOrAPossibleState) {
-  constexpr Format kFormat{"TIDECTRL", 3};
+  constexpr Format kFormat{"TIDECTRL", 4};
   const ScratchDir dir;
   must(must(Control::open(dir.path()))->update([](ControlState& state) {
     state.shard_id = "shard";

@@ -30,6 +30,28 @@ TEST(Ownership, AFolderThatTakesTheLockedOnesNameIsLeftAlone) {
   EXPECT_EQ(must(list_directory(volume.dir.path() / "log")), segments);
 }
 
+TEST(Ownership, AFolderThatTakesTheLogsNameIsLeftAlone) {
+  LogNode node;
+  const ScratchDir volume;
+  std::filesystem::rename(node.dir.path() / "log", node.dir.path() / "hidden");
+  std::filesystem::create_directory_symlink(volume.path(), node.dir.path() / "log");
+  EXPECT_TRUE(was_replaced(node.dir.path()));
+  EXPECT_TRUE(fails_with(File::open(node.dir.path() / "log/next.new", {.create = true}), ErrorCode::kIo));
+}
+
+TEST(Ownership, AnEmptyFolderDoesNotPassForALogThatHasJustBegun) {
+  for (const Lsn start : {Lsn(), Lsn(kGiB)}) {
+    LogNode node;
+    must(node.log->restart_at(start, {}));
+    std::mt19937_64 random(1);
+    node.write_random(100, random);
+    node.close();
+    std::filesystem::rename(node.dir.path() / "log", node.dir.path() / "not mounted");
+    EXPECT_TRUE(
+        fails_with(Log::open(*must(Control::open(node.dir.path())), node.options), ErrorCode::kCorrupt));
+  }
+}
+
 TEST(Ownership, LogThatTheControlFileKnowsNothingOfIsKept) {
   LogNode node;
   const std::vector<std::string> segments = close_with_later_log(node);

@@ -57,7 +57,7 @@ class LostWrite : public testing::Test {
   }
 
   std::mt19937_64 random_{1};
-  TestStorage node_{{.cache_bytes = 2 * kMiB}};
+  TestStorage node_{{.cache_bytes = 2 * kMiB, .redo_time = 24h}};
   Bytes older_;
 };
 
@@ -103,8 +103,10 @@ TEST_F(LostWrite, ThatWasNeverSyncedIsMendedByReplay) {
   EXPECT_FALSE(node_.cache->damage());
 }
 
+// As in a folder of a release that kept no notes.
 TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   node_.close();
+  must(must(Control::open(node_.dir.path()))->update([](ControlState& state) { state.note_floors.clear(); }));
   must(remove_file(positions()));
   must(remove_file(node_.dir.path() / "position-twins.1"));
   restart();
@@ -214,7 +216,8 @@ TEST_F(LostWrite, OfAnOlderVersionIsNoticedToo) {
   const Bytes diverged = victim_on_disk();
   node_.close();
   {
-    const auto files = must(PageFiles::open(node_.dir.path(), 0));
+    const auto control = must(Control::open(node_.dir.path()));
+    const auto files = must(PageFiles::open(*control, 0));
     const AlignedBuffer page(kPageBytes);
     store_raw(page.data(), older_);
     const PageBuffer victim{kVictim, page.data()};

@@ -10,7 +10,7 @@
 namespace tideline {
 namespace {
 
-constexpr PageOptions kTinyCache{.cache_bytes = 2 * kMiB};
+constexpr PageOptions kTinyCache{.cache_bytes = 2 * kMiB, .redo_time = 24h};
 
 TEST(Page, PatchingKeepsTheChecksumOfTheWholeBody) {
   std::mt19937_64 random(1);
@@ -204,6 +204,15 @@ TEST(PageCache, UnsavedPagesStayOffTheDiskAndOnTheNode) {
   EXPECT_TRUE(fails_with(node.cache->source().read(std::array{PageId{0}}, page.span()), ErrorCode::kStopped));
   checkpointer.join();
   EXPECT_LE(node.control->state().ceiling, node.log->saved().get());
+}
+
+// Whoever loads it writes there under no latch.
+TEST(PageCache, ALatchReadsNothingOfAPageThatIsBeingLoaded) {
+  Bytes page(kPageBytes, 'x');
+  Frame frame{.pins = 1, .page = page.data(), .state = Frame::kLoading};
+  Reading::of_this_task().newest_position = Lsn();
+  ReadLatch(PagePin(&frame)).release();
+  EXPECT_EQ(Reading::of_this_task().newest_position, Lsn());
 }
 
 TEST(PageCache, ItsFramesAndTheirIndexFitInItsSize) {

@@ -123,7 +123,7 @@ class Rewind : public testing::Test {
 
   std::mt19937_64 random_{1};
   TestStorage next_;
-  TestStorage old_{{.cache_bytes = 2 * kMiB}};
+  TestStorage old_{{.cache_bytes = 2 * kMiB, .redo_time = 24h}};
   CopyProgress progress_;
   Lsn fork_;
 };
@@ -299,7 +299,7 @@ TEST_F(RewindWithPatches, PagesThatWereMergedBesideADamagedOneAreNotDamaged) {
   const AlignedBuffer copies(patched.size() * kPageBytes);
   must(next_.cache->source().read(patched, copies.span()));
   {
-    const auto files = must(PageFiles::open(old_.dir.path(), 0));
+    const auto files = must(PageFiles::open(*old_.control, 0));
     must(files->grow(kPages));
     for (const PageId page : patched) must(files->positions().note(page, Lsn()));
     must(files->sync());
@@ -415,6 +415,24 @@ TEST_F(Rewind, ResyncKeepsTheLogThatItSharesWithTheSource) {
   EXPECT_EQ(old_.log->start(), Lsn());
   EXPECT_EQ(old_.log->end(), fork_);
   expect_it_rejoins(next_);
+}
+
+TEST_F(Rewind, NoPageWhoseWriteAResyncLostIsServed) {
+  diverge();
+  must(old_.control->update([](ControlState& state) { state.condition = Condition::kUnusable; }));
+  const Bytes diverged = must(read_file(first_page_file(old_)));
+  must(resync(progress_));
+  const File file = must(File::open(first_page_file(old_), {.write = true}));
+  must(file.write_at(0, ByteView(diverged).substr(0, must(file.size()))));
+  const auto expected = contents_of(*next_.cache, kPages);
+  old_.crash();
+  int refused = 0;
+  for (std::uint64_t page = 0; page < kPages; ++page) {
+    const Result<PagePin> pin = old_.cache->pin(PageId{page});
+    refused += pin ? 0 : 1;
+    ASSERT_TRUE(!pin || PageSource::Digest::of(pin->frame().page) == expected[page]) << page;
+  }
+  EXPECT_GT(refused, 0);
 }
 
 TEST_F(Rewind, ResyncDropsNoLogThatItMerelyFailedToRead) {

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "runtime/strand.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "support/support.h"
@@ -26,6 +27,12 @@ inline void on_light_tasks(std::size_t count, const std::function<void(std::size
   }
   std::unique_lock lock(mutex);
   ended.wait(lock, [&] { return running == 0; });
+}
+
+inline bool has_workers() {
+  bool light = false;
+  on_light_tasks(1, [&](std::size_t) { light = Strand::current().light() != nullptr; });
+  return light;
 }
 
 // For this thread.

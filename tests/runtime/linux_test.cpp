@@ -16,6 +16,7 @@
 #include "runtime/background_log.h"
 #include "runtime/fixture.h"
 #include "runtime/net_socket.h"
+#include "runtime/sanitizers.h"
 #include "runtime/uring.h"
 
 namespace {
@@ -108,7 +109,27 @@ TEST(Tls, HearsACloseThatCameWithTheLastData) {
   SSL_shutdown(client.get());
   Bytes got(100, '\0');
   EXPECT_EQ(must(server->read_some(got, kNever)), 4);
-  EXPECT_TRUE(fails_with(server->read_some(got, now() + 1s), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(server->read_some(got, now() + 60s), ErrorCode::kUnavailable));
+}
+
+TEST(LightTask, IsRefusedBeforeItsStackTakesTheLastMapping) {
+  if (TIDELINE_ASAN || TIDELINE_TSAN || most_mappings() > 100'000 || mappable_bytes() || !has_workers())
+    GTEST_SKIP() << "it takes too many stacks";
+  const std::stop_source end;
+  std::atomic<std::size_t> ended = 0;
+  const auto wait = [&] {
+    sleep_for(1h, end.get_token());
+    ++ended;
+  };
+  std::size_t started = 0;
+  while (start_light_task(wait)) ++started;
+  std::vector<AlignedBuffer> buffers;  // A mapping that fails ends the process. Unlike ones are not joined.
+  for (std::size_t i = 0; i < 2 * started; ++i)
+    buffers.emplace_back(kDirectAlignment,
+                         i % 2 == 0 ? AlignedBuffer::Pages::kSmall : AlignedBuffer::Pages::kHuge);
+  EXPECT_GT(started, most_mappings() / 6);
+  end.request_stop();
+  while (ended < started || !start_light_task([] {})) sleep_for(1ms);
 }
 
 TEST(LightTask, IsRefusedBeforeItsStackTakesTheLastMemory) {

@@ -23,12 +23,6 @@ void on_one_worker(const std::function<void(std::size_t)>& body) {
   });
 }
 
-bool has_workers() {
-  bool light = false;
-  on_light_tasks(1, [&](std::size_t) { light = Strand::current().light() != nullptr; });
-  return light;
-}
-
 TEST(Workers, OneWithAQueueHandsTasksToOneThatIsIdle) {
   if (cpu_count() < 2 || !has_workers()) GTEST_SKIP() << "needs two workers";
   std::atomic<bool> moved = false;

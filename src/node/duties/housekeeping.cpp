@@ -41,8 +41,9 @@ std::optional<Duration> forecast(const SpaceSample& first, const SpaceSample& la
 // Only a new start can lock and read the folder that has the name now.
 void end_if_replaced(const Path& data_dir) {
   if (!was_replaced(data_dir)) return;
-  panic(fmt::format("{} was mounted over, unmounted or moved while this node ran; start it again",
-                    data_dir.string()));
+  panic(fmt::format(
+      "{}, or its log or pages, was mounted over, unmounted or moved while this node ran; start it again",
+      data_dir.string()));
 }
 
 // While one holder keeps the log and does not move, says how long the disk lasts: once at each of a few

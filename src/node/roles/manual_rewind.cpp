@@ -89,7 +89,7 @@ Result<RewindSummary> rewind_stopped_node(const Config& config, bool dry_run, Co
     }
     RewindSummary summary = TRY(summarise(plan, storage, primary, greeting.history));
     // Here, so that a dry run meets what would stop the real one.
-    if (summary.diverged) TRY(PageFiles::open(config.data_dir, storage.control().state().page_count));
+    if (summary.diverged) TRY(PageFiles::open(storage.control(), storage.control().state().page_count));
     if (dry_run || !summary.diverged) return summary;
     Repair steps(storage, facts, plan, progress);
     TRY(steps.prepare_log([] {}, stop));

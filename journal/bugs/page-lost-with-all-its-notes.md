@@ -1,0 +1,27 @@
+# A page that was lost with all its notes was built on
+
+**Found by** the outside check of storage. A disk lost a page's write and both copies of its note, or the `position*` files were deleted. The primary added to the old
+balance, and the standbys took that edit without a word.
+
+**Cause.** Nothing outside those files said how far they had come. A sector that does not match its seal is also what a crash leaves, so that could not be refused.
+
+**Fix.** The control file keeps a *floor* for each 8,192 notes: the sum of their positions after a sync. Notes only rise, so no crash leaves less. A rewind lowers notes, and takes their
+floor away before it stores them. Notes that are read below their floor make the node `unusable`, and a resync makes them anew.
+
+**Tests.** `LostNotes.*`, `tests/cluster/test_lost_notes.py`.
+
+**Cost.** The control file is version 4, and up to 32 KiB larger. A checkpoint that wrote pages updates it once more. Past 128 GiB, chunks of notes share floors and are read together, 16 at 2 TB.
+A node whose notes were all deleted needs a resync though its pages may be sound, and a single node a restore.
+
+**Considered.**
+
+- *Each edit names the version that it was made to.* It would fit 0.3.0's log, as runs of no bytes, whose offsets carry 13 bits each. But a standby replays only what is saved, and most edits
+  only when their page is read. So it would object after the client had its answer, and all standbys would stop while the faulty primary went on. It catches no stale read, and nothing on a single node.
+- *A count in each seal,* or *a checksum of the notes in the control file.* Neither tells a newer state, as after a crash, from an older one, unless every sync is announced first; and then a crash leaves no check at all.
+
+**Still open,** with `test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on`:
+
+- A loss under 0.3.0. Its folder is then byte for byte that of a node which never made the write, with a later redo pointer, and the log that would tell may be gone. Only another copy of the page
+  shows it, which is what `compare` and the background check read.
+- The lost write was a rewind's, so the sum is too high.
+- A crash came between a later sync of the same chunk and its floor, and those later notes make up for the lost one.

@@ -1,0 +1,155 @@
+// A disk that loses notes of pages in all their copies.
+#include "runtime/fault.h"
+#include "support/page_load.h"
+
+namespace tideline {
+namespace {
+
+class LostNotes : public testing::Test {
+ protected:
+  using Files = std::map<std::string, Bytes>;
+  static constexpr std::uint64_t kPages = 20'000;
+
+  LostNotes() {
+    reopen();
+    must(notes_->grow(kPages));
+  }
+
+  void reopen() {
+    notes_.reset();
+    notes_ = must(PositionFile::open(dir_.path(), control_.get()));
+  }
+  void sync() {
+    must(notes_->sync());
+    must(notes_->raise_floors());
+  }
+  void note_and_sync(std::initializer_list<std::uint64_t> pages, std::uint64_t position) {
+    for (const std::uint64_t page : pages) must(notes_->note(PageId{page}, Lsn(position)));
+    sync();
+  }
+  Result<Lsn> note_of(std::uint64_t page) {
+    PositionFile::Note note;
+    TRY(notes_->read(PageId{page}, {&note, 1}));
+    return note.position;
+  }
+  Files files(std::string_view prefix = "position") const {
+    Files found;
+    for (const std::string& name : must(list_directory(dir_.path()))) {
+      if (name.starts_with(prefix)) found[name] = must(read_file(dir_.path() / name));
+    }
+    return found;
+  }
+  void reopen_with(const Files& older) {
+    for (const auto& [name, bytes] : older) must(replace_file(dir_.path() / name, bytes));
+    reopen();
+  }
+  void expect_a_loss_at(std::uint64_t page) {
+    EXPECT_TRUE(fails_with(note_of(page), ErrorCode::kCorrupt));
+    EXPECT_TRUE(notes_->loss());
+  }
+
+  ScratchDir dir_;
+  std::unique_ptr<Control> control_ = must(Control::open(dir_.path()));
+  std::unique_ptr<PositionFile> notes_;
+};
+
+TEST_F(LostNotes, AreNoticedWithOrWithoutTheirSeal) {
+  for (const bool seal_too : {false, true}) {
+    note_and_sync({3}, seal_too ? 300 : 100);
+    Files older = files();
+    if (!seal_too) older.erase("position-seals.1");
+    note_and_sync({3}, seal_too ? 400 : 200);
+    const Files current = files();
+    reopen_with(older);
+    expect_a_loss_at(3);
+    reopen_with(current);
+  }
+}
+
+TEST_F(LostNotes, AreNoticedInTheJournal) {
+  note_and_sync({3, 10'000}, 100);
+  const Files older = files("position-changes");
+  note_and_sync({10'000, 10'100}, 200);
+  reopen_with(older);
+  EXPECT_EQ(must(note_of(3)), Lsn(100));
+  expect_a_loss_at(10'000);
+}
+
+TEST_F(LostNotes, AreNotMadeUpForByLaterOnes) {
+  const Files empty = files();
+  note_and_sync({3}, 100);
+  reopen_with(empty);
+  note_and_sync({4}, 1000);
+  reopen();
+  expect_a_loss_at(3);
+}
+
+TEST_F(LostNotes, AreNoticedInChunksThatShareAFloor) {
+  constexpr std::uint64_t kFar = 2048 * 8192 + 3;
+  for (const char* name : {"positions.1", "position-twins.1", "position-seals.1"})
+    must(must(File::open(dir_.path() / name, {.write = true})).truncate((kFar + 61) * sizeof(Lsn)));
+  reopen();
+  note_and_sync({3}, 100);
+  note_and_sync({kFar}, 200);
+  reopen();
+  EXPECT_EQ(must(note_of(3)), Lsn(100));
+  EXPECT_EQ(control_->state().note_floors.size(), 1);
+  for (const char* name : {"positions.1", "position-twins.1"})
+    must(must(File::open(dir_.path() / name, {.write = true})).truncate(kPages * sizeof(Lsn)));
+  reopen();
+  expect_a_loss_at(kFar);
+}
+
+// As after a rewind.
+TEST_F(LostNotes, AreNotSuspectedWhereverTheSyncOfALowerOneEnds) {
+  for (const bool journaled : {false, true}) {
+    note_and_sync({3}, 1000);
+    must(notes_->note(PageId{3}, Lsn(10)));
+    if (journaled) must(notes_->note(PageId{10'000}, Lsn(10)));
+    std::vector<std::pair<Files, ControlState>> crashes;
+    {
+      const ArmedFault watch("file.sync", [&]() -> Result<> {
+        crashes.emplace_back(files(), control_->state());
+        return {};
+      });
+      sync();
+    }
+    ASSERT_FALSE(crashes.empty());
+    for (const auto& [left, state] : crashes) {
+      must(control_->update([&](ControlState& stored) { stored = state; }));
+      reopen_with(left);
+      EXPECT_TRUE(note_of(3));
+    }
+  }
+}
+
+TEST_F(LostNotes, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
+  note_and_sync({3}, 100);
+  const Files older = files();
+  const ControlState before = control_->state();
+  note_and_sync({3}, 200);
+  must(control_->update([&](ControlState& state) { state = before; }));
+  reopen_with({*older.find("position-twins.1")});
+  EXPECT_EQ(must(note_of(3)), Lsn(200));
+  sync();
+  reopen_with({*older.find("positions.1")});
+  EXPECT_EQ(must(note_of(3)), Lsn(200));
+}
+
+TEST(LostNotesOfANode, CountAsDamageWhenThePageIsNeeded) {
+  TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
+  node.lead();
+  must(start_page(*node.cache, PageId{3}, "near"));
+  must(start_page(*node.cache, PageId{9000}, "in the last chunk, which opening reads"));
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  must(node.cache->checkpoint());
+  node.close();
+  node.open_log();
+  must(node.control->update([](ControlState& state) { ++state.note_floors.at(0); }));
+  node.open_cache();
+  EXPECT_TRUE(fails_with(node.cache->pin(PageId{3}), ErrorCode::kCorrupt));
+  EXPECT_TRUE(node.cache->damage());
+}
+
+}  // namespace
+}  // namespace tideline
