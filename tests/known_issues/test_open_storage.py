@@ -2,12 +2,15 @@
 
 import contextlib
 import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_file import forget_note_floors
-from harness import eventually
+from harness import connect, eventually, position
 from known_issues import known_issue, shows_the_bug
 
+MIB = 1 << 20
 PAGE = 8192
 BALANCE = "SELECT balance FROM account"
 
@@ -59,3 +62,25 @@ def test_a_paused_shards_primary_mends_a_damaged_page(new_shard):
     eventually("it finds the damage", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
     with shows_the_bug():
         eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0, patience_s=5)
+
+
+@known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")
+def test_a_primary_returns_beside_a_full_standby_and_much_unsaved_log(mount, folder, new_shard):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=256m", "tmpfs")
+    shard = new_shard().up(standbys=1, settings=[f"n2.data_dir={disk}/data", "failover_timeout=1min"])
+    shard.sql("CREATE TABLE notes (note text)")
+    shard.await_replay()
+    rows = "INSERT INTO notes SELECT repeat(md5(n::text), 200) FROM generate_series(1, 6000) n"
+    goal = position(shard.node("n1")["flushed_lsn"]) + 30 * MIB
+    with connect(shard.conninfo(), autocommit=True) as session, ThreadPoolExecutor() as pool:
+        shard.kill("n2")
+        (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 10 * MIB))
+        pool.submit(session.execute, rows)
+        try:
+            eventually("it is logged", lambda: position(shard.node("n1")["flushed_lsn"]) > goal)
+        finally:
+            shard.kill("n1")
+    for node in ("n2", "n1"):
+        shard.run("cluster", "start", node, "--set", "failover_timeout=1s", check=False)
+    with shows_the_bug():
+        eventually("it leads", lambda: shard.node("n1")["state"] == "primary", patience_s=10)
