@@ -167,6 +167,7 @@ TEST_F(SchemaTest, AnIndexBuiltUnderAnOldSnapshotShowsNoNewerRows) {
 
 TEST_F(SchemaTest, AStandbyFollowsTheCatalogAndThenLeads) {
   given("CREATE TABLE t (a int); INSERT INTO t VALUES (1)");
+  node.database->set_standby_horizon(Lsn());
   TestNode standby;
   standby.storage.follow(node.storage);
   standby.storage.catch_up_with(node.storage);
