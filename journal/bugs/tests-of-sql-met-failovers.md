@@ -16,4 +16,6 @@ The test passed 36 runs of its six cases, six copies at a time on one core. But 
 | `test_one_that_fails_midway_leaves_every_row` | The log being saved within `statement_timeout`, for which the error waits | It cancels the statement |
 | `test_a_token_is_changed_without_a_restart...` | n2 reading the token before the test emptied it | It waits for n2 |
 | Those that run `psql` or `pgbench` | A thousand commits in a row within 90 s, which failed once at a load of 500 | Five times as long counts as a hang |
+| `test_a_token_is_changed...`, `test_no_command_gives_up_a_saved_write...` | Each node answering a command within 2 s | `heard` runs the command again |
+| `test_a_target_that_is_unclear_or_out_of_reach...` | The next second not having come | It may be restored only once it has come; an hour ahead is refused |
 | `Backlog.HoldsBackOnlyThose...` | Two calls within a second | It measures that second |

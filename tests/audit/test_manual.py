@@ -204,10 +204,18 @@ def test_a_target_that_is_unclear_or_out_of_reach_is_refused_before_anything_is_
     restore = ["restore", "--into", folder / "copy"]
     refusal = lone_node.refusal(*restore, "--to-name", "twice")
     assert all(lsn in refusal for lsn in lsns)
-    now = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time.time() + 1))
-    for target in (["--to-name", "never"], ["--to-lsn", "9/0"], ["--to-time", f"{now}Z"], ["--to-time", now]):
+    now, later = (time.strftime("%FT%T", time.gmtime(time.time() + ahead)) for ahead in (1, 3600))
+    for target in (
+        ["--to-name", "never"],
+        ["--to-lsn", "9/0"],
+        ["--to-time", f"{later}Z"],
+        ["--to-time", now],
+    ):
         assert lone_node.run(*restore, *target, check=False).returncode != 0
     assert not (folder / "copy").exists()
+    soon = int(time.time()) + 2
+    done = lone_node.run(*restore, "--to-time", time.strftime("%FT%TZ", time.gmtime(soon)), check=False)
+    assert done.returncode != 0 or time.time() >= soon
 
 
 def test_a_node_finishes_the_backup_of_a_killed_command_and_expiry_keeps_the_last(lone_node):
@@ -223,7 +231,7 @@ def test_a_node_finishes_the_backup_of_a_killed_command_and_expiry_keeps_the_las
 
 def test_a_scheduled_backup_is_taken_once_whatever_failovers_happen(new_shard):
     far_away = time.strftime("%H:%M", time.gmtime(time.time() + 12 * 3600))
-    shard = new_shard().up(settings=[f"backup_at={far_away}"])
+    shard = new_shard().up(settings=[STEADY, f"backup_at={far_away}"])
     eventually("the missed turn is taken", lambda: states(shard) == ["complete"])
     for node in ("n2", "n3", "n1"):
         shard.run("switchover", "--to", node)
@@ -233,7 +241,7 @@ def test_a_scheduled_backup_is_taken_once_whatever_failovers_happen(new_shard):
 
 
 def test_accepting_a_loss_keeps_what_was_archived(new_shard):
-    shard = ledger(new_shard().up(standbys=3))
+    shard = ledger(new_shard().up(standbys=3, settings=[STEADY]))
     shard.kill("n4")
     shard.sql("INSERT INTO t (memo) VALUES ('archived')")
     shard.await_archive()
@@ -250,7 +258,7 @@ def test_accepting_a_loss_keeps_what_was_archived(new_shard):
 
 
 def lose_every_copy_of_a_saved_write(new_shard):
-    shard = ledger(new_shard().up(standbys=4))
+    shard = ledger(new_shard().up(standbys=4, settings=[STEADY]))
     shard.kill("n4", "n5")
     eventually("n2 and n3 save the writes", lambda: shard.status()["sync_set"] == ["n2", "n3"])
     (shard.dir / "repo").rename(shard.dir / "away")
@@ -272,8 +280,10 @@ def test_no_command_gives_up_a_saved_write_unless_the_loss_is_accepted(new_shard
     shutil.rmtree(shard.dir / "etcd")
     shard.run("cluster", "start", "etcd")
     recover = ["recover-etcd", "--without", "n1", "--without", "n2", "--without", "n3"]
-    assert "--accept-data-loss" in shard.refusal(*recover)
-    shard.run(*recover, "--accept-data-loss")
+    refused = shard.heard(*recover)
+    assert refused.returncode == 1 and "--accept-data-loss" in refused.stderr
+    accepted = shard.heard(*recover, "--accept-data-loss")
+    assert accepted.returncode == 0, accepted.stderr
     shard.primary()
     assert shard.sql("SELECT memo FROM t") == [("first",)]
 

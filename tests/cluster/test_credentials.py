@@ -1,5 +1,6 @@
 """Changing credentials on a running shard."""
 
+import json
 import secrets
 import signal
 import socket
@@ -17,16 +18,20 @@ def shard(steady_shard):
 
 
 def test_a_token_is_changed_without_a_restart_or_a_false_alarm(shard):
-    pids = [node["pid"] for node in shard.status()["nodes"]]
+    def of_nodes(field):
+        return [node[field] for node in json.loads(shard.heard("status", "--json").stdout)["nodes"]]
+
+    pids = of_nodes("pid")
     token = shard.dir / "secrets/admin_token"
     token.write_text(secrets.token_hex(16))
     shard.signal("n3", signal.SIGHUP)
     shard.await_state("n3", "standby")
-    assert [node["state"] for node in shard.status()["nodes"]] == ["unknown", "unknown", "standby"]
-    said = shard.run("status").stdout
+    assert of_nodes("state") == ["unknown", "unknown", "standby"]
+    said = shard.heard("status").stdout
     assert "n1 runs, but cannot be asked: the token was refused" in said
     assert "no primary" not in said
-    assert "token was refused" in shard.refusal("switchover")
+    refused = shard.heard("switchover")
+    assert refused.returncode == 1 and "token was refused" in refused.stderr
 
     for node in ("n1", "n2"):
         shard.signal(node, signal.SIGHUP)
@@ -39,7 +44,7 @@ def test_a_token_is_changed_without_a_restart_or_a_false_alarm(shard):
     eventually("a refusal", lambda: "node.reload_failed" in (shard.dir / "n1.log").read_text())
     token.write_text(good)
     assert shard.primary() == "n1"
-    assert [node["pid"] for node in shard.status()["nodes"]] == pids
+    assert of_nodes("pid") == pids
 
 
 def test_libpq_binds_the_channel_and_opens_with_tls(machines):

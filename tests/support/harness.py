@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -101,6 +102,15 @@ class Shard:
         done = self.run(*words, check=False)
         assert done.returncode == 1, done
         return done.stderr
+
+    def heard(self, *words):
+        """Runs a command again for as long as it gives up on a node that stalls."""
+
+        def attempt():
+            done = self.run(*words, check=False)
+            return not re.search("(does|did) not answer", done.stdout + done.stderr) and done
+
+        return eventually("every node answers", attempt)
 
     def status(self):
         return self.json("status")
