@@ -102,6 +102,22 @@ void load_sorted(Runtime& runtime, Sorter& sorter, TreeId tree, const Table& tab
   buffer.flush(runtime, snapshot, tree, insert);
 }
 
+// Whether the transaction's own snapshot has the newest rows.
+bool is_as_seen(Runtime& runtime, const Table& table) {
+  if (std::ranges::count(runtime.mode.newer_tables, table.tree) > 0) return false;
+  txn::Transaction& transaction = runtime.transaction;
+  const txn::Snapshot own = must(transaction.snapshot());
+  const txn::Snapshot latest = must(transaction.latest_snapshot());
+  txn::Cursor seen_rows = transaction.scan(own, table.tree);
+  txn::Cursor newest_rows = transaction.scan(latest, table.tree);
+  for (;;) {
+    const txn::Row* seen = must(seen_rows.next());
+    const txn::Row* newest = must(newest_rows.next());
+    if (seen == nullptr || newest == nullptr) return seen == newest;
+    if (seen->key != newest->key || seen->value != newest->value) return false;
+  }
+}
+
 }  // namespace
 
 SqlError duplicate_in_build(Runtime& runtime, const Table& table, const Index& index, ByteView key) {
@@ -142,6 +158,8 @@ void rewrite_rows(Runtime& runtime, const Table& before, const Table& after, std
                  sorter.add(key, value);
                });
   load_sorted(runtime, sorter, after.tree, after, after.primary_key());
+  if (runtime.mode.repeatable() && !is_as_seen(runtime, before))
+    runtime.mode.newer_tables.push_back(after.tree);
 }
 
 void for_each_entry(Runtime& runtime, const txn::Snapshot& snapshot, const Table& table, const Index& index,

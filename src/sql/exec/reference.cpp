@@ -256,6 +256,7 @@ TableWriter& Reference::writer_for(std::optional<TableWriter>& writer,
 }
 
 void Reference::require_seen_by_transaction(const txn::Row& row) {
+  runtime_.require_rows_of_snapshot(child_);
   const txn::Snapshot own = must(transaction_.snapshot());
   if (must(transaction_.get(own, child_.tree, row.key, entry_, txn::Fetch::kKeys)) &&
       must(transaction_.lock(own, child_.tree, entry_)) == txn::Outcome::kDone) {

@@ -78,6 +78,14 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
   }
 }
 
+void Runtime::require_rows_of_snapshot(const Table& table) const {
+  if (std::ranges::count(mode.newer_tables, table.tree) == 0) return;
+  throw SqlError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update")
+      .with_detail(fmt::format(
+          "This transaction has rewritten \"{}\" with rows that are newer than its snapshot.", table.name))
+      .with_hint("Lock the table before the transaction's first query.");
+}
+
 const Catalog& Runtime::rights(const Catalog& in) const {
   return newer_rights_ && newer_rights_->version > in.version ? *newer_rights_ : in;
 }

@@ -36,6 +36,7 @@ struct TransactionMode {
   bool in_savepoint = false;
   // Under REPEATABLE READ, an index that the transaction built holds rows newer than its snapshot.
   bool built_index = false;
+  std::vector<TreeId> newer_tables;  // Likewise those that it rewrote, if they had changed since.
 
   [[nodiscard]] bool repeatable() const { return isolation == IsolationLevel::kRepeatableRead; }
 };
@@ -69,6 +70,8 @@ class Runtime final : public Environment {
   void catalog_changed() { ++catalog_edits_; }
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
   void require_unchanged(const Catalog& seen, const Object& table);
+  // Throws 40001 for one of TransactionMode::newer_tables.
+  void require_rows_of_snapshot(const Table& table) const;
 
   // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its

@@ -14,6 +14,9 @@ void Planning::require(const Object& table, Privileges needed) const {
 
 void Planning::use(const Object& table, txn::LockMode mode, Privileges needed) const {
   require(table, needed);
+  // A rewrite changes the catalog, so every later statement of its transaction is planned anew.
+  const Table* stored = defines_view ? nullptr : execution.catalog->find_table(table.oid);
+  if (stored != nullptr) execution.runtime().require_rows_of_snapshot(*stored);
   execution.tables.push_back({&table, mode});
 }
 
