@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/duties/settings_keeper.h"
+#include "node/peers/notice_file.h"
 #include "node/peers/peers.h"
 #include "node/peers/record_cache.h"
 #include "node/roles/strays.h"
@@ -28,6 +29,7 @@ class Links {
   const Config& config;  // As at the start.
   SettingsKeeper settings;
   RecordCache records;
+  NoticeFile notice{config.data_dir};
   Strays strays;
   std::atomic<bool> address_confirmed = false;  // See identity.h.
   std::atomic<bool> address_was_taken = false;  // Another process has answered at it.

@@ -7,8 +7,10 @@
 #include "node/links.h"
 #include "node/repairs.h"
 #include "node/roles/handover.h"
+#include "node/roles/last_lead.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
+#include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
 #include "node/service.h"
@@ -38,6 +40,7 @@ class RunningNode final : public Node {
                     report.vigilant = vigil.unbroken(now());
                     report.vigil_broken = vigil.broken(now());
                     report.awaits_vigil = !vigil.has_begun();
+                    report.notice = links_.notice.newest();
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();
@@ -159,7 +162,11 @@ class RunningNode final : public Node {
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
   Result<> add_member(const Member& member) override {
-    return change_record([&](ShardRecord& record) { return record.add_member(member); });
+    return change_record([&](ShardRecord& record) -> Result<> {
+      const ShardRecord before = record;
+      TRY(record.add_member(member));
+      return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
+    });
   }
   Result<> remove_member(const std::string& name) override {
     const auto remove = [&] {
@@ -168,7 +175,9 @@ class RunningNode final : public Node {
     const auto leader = service_.leader.borrow();
     if (!leader) TRY(check_before_removal(standing_, links_));
     if (!leader || name == config_.name) return remove();
-    return leader->sync_keeper().without(name, remove, leader.recalled());
+    TRY(leader->sync_keeper().without(name, remove, leader.recalled()));
+    if (links_.records.known()->members.size() == 1) note_leading(config_.data_dir);
+    return {};
   }
   Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) override {
     return recover_shard_record(standing_, links_, losses, accept_data_loss);

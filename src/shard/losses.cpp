@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "shard/notice.h"
 #include "shard/sync_set.h"
 
 namespace tideline {
@@ -91,8 +92,21 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
       std::ranges::any_of(reports,
                           [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
-  if (etcd_may_be_older && !record.sync_set.empty() && std::ranges::all_of(reports, restarted))
-    return Doubt::kUntilHeard;
+  if (etcd_may_be_older && !record.sync_set.empty()) {
+    if (std::ranges::max(reports, {}, &NodeReport::notice).notice >= record.generation)
+      return Doubt::kUntilHeard;
+    // Writes that needed no notice are on two savers. A process that the record names began before it.
+    const Names savers = savers_of(record);
+    const auto saves = [&](const std::string& name) { return std::ranges::count(savers, name) > 0; };
+    const auto may_hide_writes = [&](const NodeReport& node) {
+      const bool named =
+          node.incarnation != Incarnation::kNone && record.seat(node.name).incarnation == node.incarnation;
+      return restarted(node) && hosts_etcd(node.name) && !named &&
+             (unheard.size() > 1 || (saves(node.name) && saves(unheard.front())));
+    };
+    if (std::ranges::any_of(reports, may_hide_writes))
+      return std::ranges::all_of(reports, restarted) ? Doubt::kUntilHeard : Doubt::kUnlessWatched;
+  }
   const bool unheard_pair = std::ranges::any_of(unheard, [&](const std::string& one) {
     return std::ranges::any_of(unheard,
                                [&](const std::string& other) { return may_be_sync(record, one, other); });
@@ -104,6 +118,11 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   if (unheard_pair && !would_know) return Doubt::kUnlessWatched;
   if (unheard_pair || etcd_may_be_older) return Doubt::kUnlessWitnessed;
   return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
+}
+
+bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository) {
+  return doubt <= Doubt::kSlight || (by_vigil && doubt != Doubt::kUntilHeard) ||
+         (by_repository && doubt == Doubt::kUnlessWitnessed);
 }
 
 }  // namespace tideline

@@ -30,6 +30,7 @@ struct Losses {
 struct ArchivedLog {
   History history;
   Lsn end;
+  std::uint64_t notice = 0;  // The repository's newest, from a glance. See notice.h.
 
   [[nodiscard]] NodeReport as_report() const {
     return {.name = "the archive", .history = history, .end = end};
@@ -48,11 +49,12 @@ struct ArchivedLog {
 enum class Doubt : std::uint8_t {
   kNone,             // Any two nodes that could have saved a write include one that is heard.
   kSlight,           // A glance at the archive, which need not answer.
-  kUnlessWitnessed,  // The archive must agree, or a node must have kept its Vigil.
-  kUnlessWatched,    // Only the Vigil will do: nobody who is heard would have taken part in a later change.
+  kUnlessWitnessed,  // The repository must agree, or a node must have kept its Vigil.
+  kUnlessWatched,    // Only the Vigil will do: a later change need have left no other trace.
   kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
 };
 // `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.
 [[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts);
+[[nodiscard]] bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository);
 
 }  // namespace tideline

@@ -7,7 +7,7 @@ import signal
 import time
 
 import pytest
-from harness import Payments, eventually
+from harness import Payments, eventually, sql
 
 PAID = "SELECT * FROM payments"
 
@@ -45,12 +45,12 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
     machines.power_off("n3")
     machines.await_sync_set("n2")
     machines.power_off("n2")
-    (folder / "repo").rename(folder / "unmounted")
     on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
     copy_frozen(on_n1, machines.home / "n1", folder / "older")
     machines.start("n3", "serve-etcd", "serve")
     machines.await_sync_set("n3")
     machines.await_state("n1", "primary")
+    (folder / "repo").rename(folder / "unmounted")
     machines.sql("INSERT INTO payments VALUES (1, 5)", node="n1")
     machines.power_off("n3")
     machines.destroy("n1")
@@ -76,7 +76,55 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
     assert machines.sql(PAID) == [(1, 5)]
 
 
-def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines):
+def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, machines):
+    machines.sql(Payments.TABLE)
+    machines.await_archive()
+    machines.await_sync_set("n2", "n3")
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    conninfo = machines.conninfo("n1")
+    machines.processes["n2", "serve"].send_signal(signal.SIGSTOP)
+    frozen_at = time.monotonic()
+    machines.processes["n2", "serve-etcd"].kill()
+    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
+    copy_frozen(on_n1, machines.home / "n1", folder / "older")
+    machines.start("n3", "serve-etcd", "serve")
+    machines.await_sync_set("n3")
+    machines.await_state("n1", "primary")
+    (folder / "repo").rename(folder / "unmounted")
+    fill = "INSERT INTO payments SELECT n, 1 FROM generate_series(2, 300000) n"  # Past n2's socket buffers.
+    sql(conninfo, f"{fill}; INSERT INTO payments VALUES (1, 5)")
+    eventually("n2 has missed a while", lambda: time.monotonic() > frozen_at + 6)
+    machines.power_off("n3")
+    machines.destroy("n1")
+    (folder / "unmounted").rename(folder / "repo")
+    (folder / "older").rename(machines.home / "n1")
+    machines.start("n1", "serve-etcd", "serve")
+    machines.start("n2", "serve-etcd")
+    machines.processes["n2", "serve"].send_signal(signal.SIGCONT)
+    assert not leader_or_reason(machines, "n2", "waiting for n3, since", "Bring back n3")
+
+
+@pytest.mark.parametrize("goes", ["n1", "n2"])
+def test_a_returning_node_saves_writes_once_a_third_witness_knows(folder, machines, goes):
+    machines.sql(Payments.TABLE)
+    machines.await_archive()
+    machines.await_sync_set("n2", "n3")
+    machines.processes["n3", "serve"].kill()
+    machines.await_sync_set("n2")
+    (folder / "repo").rename(folder / "unmounted")
+    machines.processes[goes, "serve"].kill()
+    machines.start("n3", "serve")
+    eventually("status says why", lambda: "or for the repository" in machines.run("status").stdout)
+    assert machines.status()["sync_set"] == ["n2"]
+    (folder / "unmounted").rename(folder / "repo")
+    eventually("n3 saves", lambda: "n3" in (machines.status()["primary"], *machines.status()["sync_set"]))
+    machines.primary(other_than=goes)
+    machines.sql("INSERT INTO payments VALUES (1, 5)")
+
+
+@pytest.mark.parametrize("archived", [True, False])
+def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines, archived):
     machines.sql(Payments.TABLE)
     machines.await_archive()
     machines.await_sync_set("n2", "n3")
@@ -84,15 +132,20 @@ def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(fold
     on_n2 = [machines.processes["n2", command] for command in ("serve", "serve-etcd")]
     copy_frozen(on_n2, machines.home / "n2", folder / "older")
     machines.await_sync_set("n2", "n3")
+    if not archived:
+        (folder / "repo").rename(folder / "unmounted")
     machines.processes["n1", "serve"].send_signal(signal.SIGSTOP)
     frozen_at = time.monotonic()
     machines.processes["n1", "serve-etcd"].kill()
     machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary(other_than="n1"))
-    machines.await_archive()
+    if archived:
+        machines.await_archive()
     eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 6)
     machines.power_off("n3")
     machines.destroy("n2")
     (folder / "older").rename(machines.home / "n2")
+    if not archived:
+        (folder / "unmounted").rename(folder / "repo")
     machines.start("n1", "serve-etcd")
     machines.start("n2", "serve-etcd", "serve")
     machines.processes["n1", "serve"].send_signal(signal.SIGCONT)
@@ -114,18 +167,22 @@ def test_an_empty_etcd_starts_without_one_machine_although_another_was_a_newcome
     eventually("an empty etcd", lambda: "no record" in machines.run("status").stdout)
 
 
-def test_a_shard_that_restarts_without_one_machine_goes_on_once_that_is_removed(machines):
+@pytest.mark.parametrize("repository", ["there", "away"])
+def test_a_shard_restarts_without_one_machine(folder, machines, repository):
     machines.sql(Payments.TABLE)
     machines.await_archive()
     machines.power_off("n3")
     machines.await_sync_set("n2")
     machines.sql("INSERT INTO payments VALUES (1, 5)")
     machines.power_off("n1", "n2")
+    if repository == "away":
+        (folder / "repo").rename(folder / "unmounted")
     for node in ("n1", "n2"):
         machines.start(node, "serve-etcd", "serve")
-    assert not leader_or_reason(machines, "n2", "waiting for n3")
-    assert "only on n3" in machines.refusal("failover")
-    machines.run("node", "remove", "n3")
+    if repository == "away":
+        assert not leader_or_reason(machines, "n2", "waiting for n3, or for the repository")
+        assert "only on n3" in machines.refusal("failover")
+        machines.run("node", "remove", "n3")
     machines.primary()
     assert machines.sql(PAID) == [(1, 5)]
 
@@ -169,9 +226,11 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
     payments.check(shard.conninfo())
 
 
-def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node):
+@pytest.mark.parametrize("repository", ["there", "late"])
+def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, repository):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
     lone_node.snapshot("n1", "older")
     lone_node.sql("INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
@@ -180,7 +239,31 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     lone_node.run("cluster", "stop", "n1")
     shutil.rmtree(lone_node.dir / "n1")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    if repository == "late":
+        (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
     lone_node.run("cluster", "start", "n1")
-    assert not leader_or_reason(lone_node, "n1", "an older copy")
+    if repository == "late":
+        assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
+        (lone_node.dir / "unmounted").rename(lone_node.dir / "repo")
+    assert not leader_or_reason(lone_node, "n1", "is an older copy")
     lone_node.run("failover", "--accept-data-loss")
+    assert lone_node.sql(PAID) == [(1, 5)]
+
+
+@pytest.mark.parametrize("since", ["a crash", "a reboot"])
+def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(lone_node, since):
+    lone_node.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
+    if since == "a reboot":
+        (lone_node.dir / "n1/last-lead").unlink()
+    lone_node.run("cluster", "start", "n1")
+    if since == "a reboot":
+        assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
+        lone_node.run("failover", "--accept-data-loss", "--without-repository")
+    lone_node.primary()
     assert lone_node.sql(PAID) == [(1, 5)]

@@ -1,9 +1,6 @@
 """Open bugs of roles and elections."""
 
-import contextlib
-import os
 import shutil
-import signal
 import time
 
 import harness
@@ -19,77 +16,41 @@ def start(shard, *names):
         shard.run("cluster", "start", name)
 
 
-@known_issue("an older disk takes etcd back, beside a frozen node and a repository that missed the rest")
-def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, machines):
-    def send(number, node):
-        for command in ("serve", "serve-etcd"):
-            machines.processes[node, command].send_signal(number)
-            if number == signal.SIGSTOP:
-                os.waitpid(machines.processes[node, command].pid, os.WUNTRACED)
-
-    machines.sql(Payments.TABLE)
-    machines.await_archive()
-    machines.await_sync_set("n2", "n3")
-    machines.power_off("n3")
-    machines.await_sync_set("n2")
-    conninfo = machines.conninfo("n1")
-    (folder / "repo").rename(folder / "unmounted")
-    machines.processes["n2", "serve"].send_signal(signal.SIGSTOP)
-    machines.processes["n2", "serve-etcd"].kill()
-    send(signal.SIGSTOP, "n1")
-    shutil.copytree(machines.home / "n1", folder / "older")
-    send(signal.SIGCONT, "n1")
-    machines.start("n3", "serve-etcd", "serve")
-    machines.await_sync_set("n3")
-    machines.await_state("n1", "primary")
-    fill = "INSERT INTO payments SELECT n, 1 FROM generate_series(2, 300000) n"  # Past n2's socket buffers.
-    harness.sql(conninfo, f"{fill}; {PAY}")
-    machines.power_off("n3")
-    machines.destroy("n1")
-    (folder / "unmounted").rename(folder / "repo")
-    (folder / "older").rename(machines.home / "n1")
-    machines.start("n1", "serve-etcd", "serve")
-    machines.start("n2", "serve-etcd")
-    machines.processes["n2", "serve"].send_signal(signal.SIGCONT)
-    with contextlib.suppress(AssertionError):
-        eventually("a stale node leads", lambda: machines.status()["primary"], 20)
-    if machines.status()["primary"]:
-        paid = machines.sql("SELECT amount FROM payments WHERE id = 1")
-        with shows_the_bug():
-            assert paid == [(5,)]
-
-
-@known_issue("a single node leads from an older copy of its folder if the repository is away at its start")
-def test_a_single_node_on_an_older_disk_waits_for_the_repository(lone_node):
+@known_issue("a single node leads from older files that were put in place, if the repository is away")
+def test_a_single_node_on_older_files_waits_for_the_repository(lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     lone_node.snapshot("n1", "older")
     lone_node.sql(PAY)
     lone_node.await_archive()
     lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
-    shutil.rmtree(lone_node.dir / "n1")
-    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
+        file.unlink()
+    shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)
     (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
     start(lone_node, "n1")
-    with contextlib.suppress(AssertionError):
-        eventually("it leads", lambda: lone_node.status()["primary"], 10)
-    if lone_node.status()["primary"]:
-        paid = lone_node.sql("SELECT * FROM payments")
-        with shows_the_bug():
-            assert paid == [(1, 5)]
-
-
-@known_issue("after all nodes restart, an election waits for an absent machine of the shard's own etcd")
-def test_a_shard_restarts_by_itself_without_one_machine(machines):
-    machines.power_off("n3")
-    machines.await_sync_set("n2")
-    machines.power_off("n1", "n2")
-    for node in ("n1", "n2"):
-        machines.start(node, "serve-etcd", "serve")
-    eventually("a decision", lambda: machines.status()["primary"] or "n3" in machines.reason("n2"))
+    eventually("a decision", lambda: lone_node.status()["primary"] or "repository" in lone_node.reason("n1"))
     with shows_the_bug():
-        eventually("a primary", lambda: machines.status()["primary"], 3)
+        assert not lone_node.status()["primary"]
+
+
+@known_issue("commits wait after two synchronous machines of the shard's own etcd fail, and one stays off")
+def test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together(machines):
+    machines.await_sync_set("n2", "n3")
+    machines.processes["n1", "serve-etcd"].kill()
+    machines.power_off("n2", "n3")
+    off_at = time.monotonic()
+    eventually("n1 has missed a while", lambda: time.monotonic() > off_at + 6)
+    machines.start("n1", "serve-etcd")
+    machines.start("n2", "serve-etcd", "serve")
+    eventually(
+        "a decision",
+        lambda: machines.status()["sync_set"] == ["n2"] or "waiting for n3, since" in machines.run("status").stdout,
+    )
+    with shows_the_bug():
+        assert machines.status()["sync_set"] == ["n2"]
 
 
 @known_issue("an election waits for an operator after a primary that let no client in has lost its disk")

@@ -19,6 +19,7 @@ History second_from(std::uint64_t start) { return first().branch(kSecond, Lsn(st
 ShardRecord on(Timeline timeline) {
   ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}, {"n4"}});
   record.claimed = record.timeline = timeline;
+  record.generation = 7;
   return record;
 }
 
@@ -71,12 +72,34 @@ TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
   ShardRecord record = on(kFirst);
   record.sync_set = {"n2"};
   std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_about(record, reports, {"n1"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+  EXPECT_EQ(doubt_about(record, reports, {"n1"}), Doubt::kUnlessWitnessed);
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n4"}), Doubt::kNone);
   EXPECT_EQ(doubt_about(record, reports, {}), Doubt::kNone);
-  reports[1].trusted = true;
+  reports[2].notice = record.generation - 1;
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+  reports[2].notice = record.generation;
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
+}
+
+TEST(Losses, WritesThatNeededNoNoticeMayBeOnAnUnheardSaverAndAnOlderDisk) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2", "n3"};
+  const Names hosts{"n1", "n2", "n3"};
+  EXPECT_EQ(doubt_about(record, std::vector<NodeReport>{{"n1"}, {"n2"}, {"n4"}}, hosts), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2"}, {"n4"}}, hosts), Doubt::kUnlessWatched);
+  record.incarnations["n2"] = Incarnation{5};
+  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2", Incarnation{5}}, {"n4"}}, hosts),
+            Doubt::kUnlessWitnessed);
+  record.sync_set = {"n3"};
+  EXPECT_EQ(doubt_about(record, std::vector{running("n1"), {"n2"}, {"n4"}}, hosts), Doubt::kUnlessWitnessed);
+}
+
+TEST(Losses, TwoUnheardMembersAndAnOlderDiskMayBeAllTheWitnessesOfANotice) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  EXPECT_EQ(doubt_about(record, std::vector<NodeReport>{{"n1"}, {"n2"}}, {"n1"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, std::vector{{"n1"}, running("n2")}, {"n1"}), Doubt::kUnlessWatched);
 }
 
 TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {

@@ -16,6 +16,12 @@ EtcdOptions etcd_options(const Config& config) {
           .password = config.etcd_password.value};
 }
 
+Names etcd_hosts(const Config& config) {
+  Names hosts;
+  for (const auto& [name, address] : config.etcd_peers) hosts.push_back(name);
+  return hosts;
+}
+
 Result<PeerIdentity> peer_identity(const Config& config, const std::string& shard_id) {
   PeerIdentity identity{.shard_id = shard_id, .secret = config.peer_secret.value, .name = config.name};
   if (config.uses_tls())

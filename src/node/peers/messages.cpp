@@ -77,6 +77,7 @@ Bytes encode(const NodeReport& report) {
   put_names(out_later, report.withdrawn);
   out_later.put(static_cast<std::uint8_t>(report.needs.size()));
   for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
+  out_later.put(report.notice);
   out.put_sized(later);
   return bytes;
 }
@@ -109,6 +110,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
     const std::string name(later.get_sized());
     report.needs[name] = later.get<Lsn>();
   }
+  report.notice = later.get<std::uint64_t>();
   TRY(finish(in));
   return report;
 }

@@ -17,6 +17,7 @@ enum class Request : MessageType {
   kWhoAnswers = 8,      // A member's name; gives the Incarnation at its address.
   kTryDisk = 9,         // A Resource and the Work for that disk; gives nothing if it was done in time.
   kTryProcessor = 10,   // Gives try_processor().
+  kNotice = 11,         // A generation of the record; gives a NodeReport, once that notice is durable.
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.

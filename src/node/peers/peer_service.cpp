@@ -54,6 +54,9 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
           [](const Standing::View& view) { return view.activity != Standing::Activity::kCampaigning; },
           now() + links.config.failover_timeout / 2, stop);
       return encode(standing.report());
+    case Request::kNotice:
+      TRY(links.notice.store(Decoder(message.payload).get<std::uint64_t>()));
+      return encode(standing.report());
     case Request::kReadLog:
       return read_log(storage, links, message.payload);
     case Request::kTakeOver:

@@ -3,6 +3,7 @@
 #include "node/time_limit.h"
 #include "repo/claim.h"
 #include "repo/end_witnesses.h"
+#include "repo/notices.h"
 
 namespace tideline {
 namespace {
@@ -22,7 +23,8 @@ Result<ArchivedLog> read(repo::Repository& repository, const ShardRecord& record
       TRY(repo::own_archive(repository, {record.timeline, known, record.lossy_timeline}, stop));
   const Lsn end = TRY(index.end());
   TRY(witnesses.confirm_newest(index, end));
-  return ArchivedLog{index.history(), end};
+  return ArchivedLog{index.history(), end,
+ wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0};
 }
 
 Result<ArchivedLog> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,

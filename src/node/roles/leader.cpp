@@ -7,6 +7,8 @@
 #include "node/duties/link_order.h"
 #include "node/duties/standby_backup.h"
 #include "node/roles/identity.h"
+#include "node/roles/last_lead.h"
+#include "node/roles/notices.h"
 #include "node/roles/standbys.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive_reader.h"
@@ -20,6 +22,7 @@ namespace {
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
 constexpr Duration kReconnectGrace = 1s;
+constexpr Duration kNoticeRetryGap = 1s;
 constexpr Duration kFlowNewsGap = 10s;
 constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
 constexpr Duration kLongestStranding = 5s;  // By then, a standby knows whether it reaches etcd.
@@ -80,6 +83,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
 
   const Seats sync_set = TRY(record_timeline(started));
   standing_.became_primary();
+  if (links_.records.known()->members.size() == 1) note_leading(config_.data_dir);
   storage_.enter_timeline();
   storage_.heard_saved({});  // It has that log by now, or the loss was accepted.
   inherited_needs_ = inherit_needs();
@@ -132,6 +136,12 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     ShardRecord next = record;
     TRY(record_leadership(next, turn_.timeline, standing_.self(),
                           victory_.alone ? Seats{} : TRY(first_sync_set(record, started))));
+    if (const Result<> given = give_notice(links_, record, next, turn_.stop); !given) {
+      standing_.set_reason(given.error().message);
+      if (!sleep_for(kNoticeRetryGap, turn_.stop)) return fail(deposed());
+      record = links_.records.refresh(turn_.stop).value_or(record);
+      continue;
+    }
     TRY(fault_point("promotion.before_record"));
     // Nothing is saved yet, so it does not matter which of several tries takes effect.
     const auto stored = links_.records.swap(next, turn_.stop);

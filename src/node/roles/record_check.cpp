@@ -2,37 +2,46 @@
 
 #include <fmt/format.h>
 
+#include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
+#include "node/roles/last_lead.h"
 
 namespace tideline {
 namespace {
 
 constexpr Duration kWaitForSoleWitness = 15s;
 
-Names etcd_hosts(const Config& config) {
-  Names hosts;
-  for (const auto& [name, address] : config.etcd_peers) hosts.push_back(name);
-  return hosts;
-}
-
 Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
   const Names hosts = etcd_hosts(links.config);
   const Doubt doubt = doubt_about(record, probed, hosts);
   // A node that is down may have left its member of etcd running.
-  const bool outvoted = doubt == Doubt::kUntilHeard && hosts.size() > 1;
-  return outvoted && links.records.etcd_troubles(stop).empty() ? Doubt::kUnlessWitnessed : doubt;
+  const Doubt if_outvoted = std::max(doubt_about(record, probed, {}), Doubt::kUnlessWitnessed);
+  const bool vigilant = std::ranges::any_of(probed, &NodeReport::vigilant);
+  const bool worth_asking = doubt > if_outvoted && hosts.size() > 1 && !is_dispelled(doubt, vigilant, false);
+  return worth_asking && links.records.etcd_troubles(stop).empty() ? if_outvoted : doubt;
 }
 
-Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt, bool archive_agrees) {
-  if (doubt <= Doubt::kSlight || (doubt == Doubt::kUnlessWitnessed && archive_agrees)) return {};
-  if (doubt != Doubt::kUntilHeard && std::ranges::any_of(probed, &NodeReport::vigilant)) return {};
+Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
+                         const std::optional<ArchivedLog>& archive) {
+  if (doubt > Doubt::kSlight && archive && archive->notice >= record.generation) doubt = Doubt::kUntilHeard;
+  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), archive.has_value())) return {};
   return fail(
       ErrorCode::kUnavailable,
       "waiting for {}{}, since nothing else shows that etcd has not gone back in time; remove what is "
       "lost for good with `tideline node remove`",
       fmt::join(unheard_members(record, probed), " and "),
       doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "");
+}
+
+// Nothing tells an older copy of a single node's disk from the newest, but the archive.
+Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own) {
+  const bool stop_is_witnessed = record.stopped_at && !links.config.etcd_peers.contains(own.name);
+  if (!links.repository || !own.knows_archive || stop_is_witnessed || has_led_since_boot(links.config.data_dir))
+    return {};
+  return fail(ErrorCode::kUnavailable,
+              "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
+              "that is lost for good, run `tideline failover --accept-data-loss --without-repository`");
 }
 
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.
@@ -44,7 +53,7 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
 
 bool silence_matters(const Config& config, const ShardRecord& record, Reports probed, const NodeReport& own) {
   const Doubt doubt = doubt_about(record, probed, etcd_hosts(config));
-  return doubt == Doubt::kUntilHeard || (doubt > Doubt::kSlight && !own.vigilant);
+  return !is_dispelled(doubt, own.vigilant, false);
 }
 
 Result<> check_against_members(const ShardRecord& record, Reports probed) {
@@ -76,8 +85,9 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
     const std::optional<ArchivedLog> seen =
         glance_at_archive(links, record, standing.report().history, patience, stop);
     const auto witness = [&](Reports reports) {
-      return proof == Proof::kWitness ? require_witness(record, reports, doubt, seen.has_value())
-                                      : Result<>();
+      if (proof != Proof::kWitness) return Result<>();
+      if (record.members.size() == 1 && !seen) return require_archive(links, record, reports.front());
+      return require_witness(record, reports, doubt, seen);
     };
     archive = seen.value_or(ArchivedLog());
     if (!archive.is_ahead_of(record, probed) || was_given_up(archive, record)) return witness(probed);

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "node/roles/campaign.h"
+#include "node/roles/notices.h"
 #include "node/roles/record_check.h"
 #include "node/roles/standbys.h"
 #include "runtime/backoff.h"
@@ -102,8 +103,6 @@ bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& st
   const Proof proof = leaving().empty() ? Proof::kWitness : Proof::kNoneAgainst;
   const Result<> current = check_record_is_current(standing_, links_, record, reports, proof, stop);
   if (!current) hold_off(current.error());
-  const std::scoped_lock lock(mutex_);
-  doubt_ = current ? "" : current.error().message;
   return current.has_value();
 }
 
@@ -111,10 +110,19 @@ void SyncKeeper::hold_off(const Error& why) {
   if (why.message != obstacle_) report_warning("sync_set.held", "it stays as it is: {}", why.message);
   obstacle_ = why.message;
   next_try_ = now() + kRetryGap;
+  const std::scoped_lock lock(mutex_);
+  doubt_ = why.message;
 }
 
 bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
+  const ShardRecord before = record;
   if (!record_leadership(record, timeline_, standing_.self(), set_.wanted())) return false;
+  if (const Result<> given = set_.in_doubt() ? Result<>() : give_notice(links_, before, record, stop); !given) {
+    set_.aim_for(set_.recorded());
+    count();
+    hold_off(given.error());
+    return false;
+  }
   set_.begin_swap();
   swapped_revision_ = record.revision;
   const bool earlier_may_land = std::exchange(swap_may_land_, true);
@@ -145,7 +153,10 @@ Seats SyncKeeper::choose(const ShardRecord& record) {
     if (counted && standby.present) starved = false;
     if (contains(leaving, standby.name) && standby.present) any_leaver_present = true;
   }
-  starved_ = starved;
+  if (starved_.exchange(starved) != starved) {
+    const std::scoped_lock lock(mutex_);
+    doubt_.clear();
+  }
   if (!starved) links_.records.vigil().heard_partner(now());
 
   ShardRecord remaining = record;

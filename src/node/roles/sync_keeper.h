@@ -24,7 +24,7 @@ class SyncKeeper {
   [[nodiscard]] bool filled();
   // Whether commits wait for a standby, and none that counts is heard.
   [[nodiscard]] bool starved() const { return starved_; }
-  // Why it takes etcd's record for old, while commits wait for that. Else empty.
+  // Why the set does not change, while commits wait for that. Else empty.
   [[nodiscard]] std::string doubt();
   // Whether it is in the set. While that is empty, every standby is.
   [[nodiscard]] bool could_save(const StandbyProgress& standby);

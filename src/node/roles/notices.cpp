@@ -1,0 +1,86 @@
+#include "node/roles/notices.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "node/config/settings.h"
+#include "node/time_limit.h"
+#include "repo/notices.h"
+#include "shard/notice.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kLongestNotice = 15s;
+constexpr Duration kLongestRetraction = 5s;  // Also while the node stops.
+
+class Notice {
+ public:
+  Notice(Links& links, const ShardRecord& record) : links_(links), record_(record) {}
+
+  // The repository is asked only if too few members are prompt.
+  Result<> give(const std::stop_token& stop) {
+    if (links_.notice.store(record_.generation)) witnesses_.insert(links_.config.name);
+    if (ask_members(links_.config.failover_timeout / 4, stop)) return {};
+    const Duration patience = links_.config.failover_timeout + kLongestNotice;
+    {
+      // A member may return while the repository hangs.
+      const TimeLimit limit(patience, stop);
+      const EitherStop enough(limit.token());
+      const Task members = start_task("notice", [&](const std::stop_token& done) {
+        while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
+        enough.source().request_stop();
+      });
+      in_repository_ = repo::store_notice(*links_.repository, record_.generation, enough.token()).has_value();
+    }
+    if (count() >= kNoticeWitnesses || ask_members(patience, stop)) return {};
+    Names silent;
+    for (const Member& member : record_.members) {
+      if (!witnesses_.contains(member.name)) silent.push_back(member.name);
+    }
+    return fail(ErrorCode::kUnavailable,
+                "waiting for {}{}, to witness that another node may save writes; remove what is lost for good "
+                "with `tideline node remove`",
+                fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository");
+  }
+
+ private:
+  [[nodiscard]] std::size_t count() const { return witnesses_.size() + (in_repository_ ? 1 : 0); }
+
+  // Whether there are enough witnesses then.
+  bool ask_members(Duration patience, const std::stop_token& stop) {
+    const auto enough = [&](const Canvass& answers) {
+      for (const NodeReport& report : answers.reports) witnesses_.insert(report.name);
+      // An upgrade must not stop for a node of 0.3.0.
+      for (const auto& [name, error] : answers.failures) {
+        if (error.code == ErrorCode::kUnsupported) witnesses_.insert(name);
+      }
+      return count() >= kNoticeWitnesses;
+    };
+    const Question question{.request = Request::kNotice,
+                            .payload = Bytes(bytes_of(record_.generation)),
+                            .patience = patience,
+                            .enough = enough};
+    return enough(links_.peers->canvass(record_.members, question, stop));
+  }
+
+  Links& links_;
+  const ShardRecord& record_;
+  std::set<std::string> witnesses_;
+  std::atomic<bool> in_repository_ = false;
+};
+
+}  // namespace
+
+Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
+                     const std::stop_token& stop) {
+  // Without a repository, no election relies on notices.
+  if (!links.repository || !needs_notice(record, next, etcd_hosts(links.config))) return {};
+  Result<> given = Notice(links, record).give(stop);
+  // Those who did store it would go on doubting this generation.
+  if (!given) (void)links.records.swap(record, TimeLimit(kLongestRetraction, {}).token());
+  return given;
+}
+
+}  // namespace tideline
