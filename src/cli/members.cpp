@@ -50,8 +50,12 @@ class Membership {
     }
     const NodePlace place = TRY(new_place(old.member.zone));
     const bool takes_its_place = place.name == flags_.old_name || place.client == old.member.client;
-    if (takes_its_place && survey.nodes.size() == 2) {
-      if (old.serves()) {
+    const bool works = old.serves() || streams(survey, old);
+    const bool is_last = survey.nodes.size() == 2;
+    // The last standby leaves the sync set only for another, which on a real machine has yet to be installed.
+    const bool goes_first = takes_its_place || (is_last && !works && !link_.local());
+    if (goes_first && is_last) {
+      if (works) {
         return fail(ErrorCode::kConflict,
                     "{} is the last standby, and would have to go first, so writes would be saved on one "
                     "disk. Give the new node another name and address, or add a third node first",
@@ -59,18 +63,27 @@ class Membership {
       }
       TRY(confirm_one_copy());
     }
-    if (takes_its_place) TRY(release(flags_.old_name));
+    if (goes_first) TRY(release(flags_.old_name));
     const std::string name = TRY(admit(place));
     if (survey.record && survey.record->is_barred(flags_.old_name)) TRY(set_barred(name, true));
-    if (!takes_its_place && old.serves()) {
+    if (!goes_first && (works || is_last)) {
       TRY(await(name));
       return retire();
     }
-    if (!takes_its_place) TRY(retire());
+    if (!takes_its_place) TRY(goes_first ? mention_its_etcd() : retire());
     return link_.local() ? await(name) : Result<>();
   }
 
  private:
+  // A node that is too slow to answer this command may well save writes.
+  static bool streams(const Survey& survey, const NodeView& node) {
+    const NodeView* primary = survey.primary();
+    if (primary == nullptr || node.answers() || node.stopped) return false;
+    return std::ranges::any_of(primary->status.value("standbys", Json::array()), [&](const Json& standby) {
+      return standby.value("name", "") == node.member.name && standby.value("connected", false);
+    });
+  }
+
   Result<> confirm_one_copy() const {
     note(fmt::format("{} is the last standby. Without it, a write is saved once one node alone has it.",
                      flags_.old_name));
@@ -79,6 +92,10 @@ class Membership {
 
   Result<> retire() {
     TRY(release(flags_.old_name));
+    return mention_its_etcd();
+  }
+
+  [[nodiscard]] Result<> mention_its_etcd() const {
     const auto peers = TRY(flags_.shard.load()).etcd_peers;  // A successor may have taken its place there.
     if (peers.contains(flags_.old_name)) {
       fmt::print("Leave tideline-etcd running there if you can: it is {}.\n",

@@ -11,6 +11,8 @@ namespace {
 
 // etcd changes its members only once they have been connected for five seconds.
 constexpr Duration kChangePatience = 30s;
+// A member that is taken for dead loses its place, so a stall must not be enough.
+constexpr Duration kLongestSilence = 15s;
 
 // It looks first, since a change that timed out may have happened. etcd's manual puts the removal
 // first, so that a dead member never counts towards a larger majority.
@@ -26,6 +28,7 @@ Result<> try_to_move(Etcd& etcd, const Address& from, const Address& to) {
 bool answers(const Config& config, const Address& member) {
   EtcdOptions options = etcd_options(config);
   options.endpoints = {etcd_endpoint(member)};
+  options.timeout = kLongestSilence;
   return Etcd::connect(options)->members().has_value();
 }
 
@@ -74,7 +77,7 @@ std::vector<std::string> etcd_settings(const std::map<std::string, Address>& pee
 }
 
 Result<std::vector<std::string>> etcd_command(const Config& config, const std::string& name,
-                                              const Path& data_dir) {
+                                              const Path& data_dir, bool joins) {
   const auto self = config.etcd_peers.find(name);
   if (self == config.etcd_peers.end()) {
     return fail(ErrorCode::kInvalid, "{} is not in etcd_peers, so it runs no etcd", name);
@@ -106,7 +109,7 @@ Result<std::vector<std::string>> etcd_command(const Config& config, const std::s
                  {"--pre-vote", members.size() == 1 ? "--heartbeat-interval=20" : "--heartbeat-interval=40",
                   members.size() == 1 ? "--election-timeout=100" : "--election-timeout=400"});
   // etcd ignores this once the member has data.
-  if (name == config.etcd_newcomer) command.emplace_back("--initial-cluster-state=existing");
+  if (joins) command.emplace_back("--initial-cluster-state=existing");
   return command;
 }
 

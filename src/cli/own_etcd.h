@@ -14,7 +14,7 @@ inline constexpr std::size_t kEtcdMembers = 3;  // In a shard with that many nod
 // Runs the member `name`. It lets in only holders of a certificate, from its first moment and on both
 // its ports.
 [[nodiscard]] Result<std::vector<std::string>> etcd_command(const Config& config, const std::string& name,
-                                                            const Path& data_dir);
+                                                            const Path& data_dir, bool joins = false);
 // Given the zone of each member: the one whose loss would stop etcd.
 [[nodiscard]] std::optional<std::string> zone_with_majority(const std::vector<std::string>& zones);
 [[nodiscard]] std::string etcd_peer_url(const Address& peer);

@@ -107,6 +107,7 @@ Result<> roll_back(const RollbackFlags& flags) {
     if (record.member(name) != nullptr) TRY(record.remove_member(name));
   }
   record.awaits_archive = record.growing = false;
+  record.closed_at.reset();
   record.stopped_at.reset();
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;

@@ -75,11 +75,10 @@ Result<> serve(const ShardChoice& choice) {
   return {};
 }
 
-Result<> serve_etcd(Config config, bool joining) {
+Result<> serve_etcd(const Config& config, bool joining) {
   const Path data_dir = config.data_dir.string() + ".etcd";
-  if (config.etcd_peers.contains(config.name))
-    config.etcd_newcomer = TRY(await_etcd_start(config, data_dir)) || joining ? config.name : "";
-  std::vector<std::string> command = TRY(etcd_command(config, config.name, data_dir));
+  if (config.etcd_peers.contains(config.name) && TRY(await_etcd_start(config, data_dir))) joining = true;
+  std::vector<std::string> command = TRY(etcd_command(config, config.name, data_dir, joining));
   TRY(make_directories(config.data_dir.parent_path()));
   TRY(replace_file(etcd_authority_copy(config), TRY(read_file(config.etcd_tls.authority))));
   const std::vector<char*> arguments = argv_of(command);

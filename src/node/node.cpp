@@ -18,6 +18,7 @@
 #include "node/storage.h"
 #include "node/watches/page_check.h"
 #include "node/watches/repository_watch.h"
+#include "node/watches/room_watch.h"
 #include "node/watches/self_check.h"
 #include "repo/restore.h"
 #include "runtime/sync.h"
@@ -55,7 +56,10 @@ class RunningNode final : public Node {
         role_thread_(start_task(
             "role",
             [this](const std::stop_token&) { run_roles(storage_, standing_, links_, service_, repairs_); })),
-        page_check_(storage_, standing_, links_, service_, [this] { (void)RunningNode::switchover(""); }) {}
+        page_check_(storage_, standing_, links_, service_, [this] { (void)RunningNode::switchover(""); }),
+        room_watch_(start_room_watch(storage_, standing_, links_, service_,
+                                     [this](const std::string& to) { return RunningNode::switchover(to); })) {
+  }
   RunningNode(const RunningNode&) = delete;
   RunningNode& operator=(const RunningNode&) = delete;
   ~RunningNode() override { RunningNode::stop(false); }
@@ -365,6 +369,7 @@ class RunningNode final : public Node {
   Mutex resync_mutex_;
   Task role_thread_;
   PageCheck page_check_;
+  Task room_watch_;
 };
 
 }  // namespace

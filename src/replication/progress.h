@@ -26,7 +26,8 @@ struct StandbyProgress {
   Incarnation incarnation{};
   bool connected = false;
   Instant last_heard;
-  Lsn flushed;  // Under this primary's history. It can fall, if the standby returns on an older disk.
+  Lsn flushed;    // Under this primary's history. It can fall, if the standby returns on an older disk.
+  Lsn joined_at;  // The primary's log ended there when the stream began.
   Lsn replayed;
   Lsn oldest_snapshot;
   LogRoom room;  // Without limit until it says otherwise, which 0.3.0 never does.

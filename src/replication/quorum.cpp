@@ -46,6 +46,7 @@ void Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_
   if (stream_id < standby.stream_id) return;
   standby = {
       {.name = name, .incarnation = incarnation, .connected = true}, stream_id, seat_of(name, incarnation)};
+  standby.progress.joined_at = log_.written().get();
   record(standby, first);
   limit_log();
 }

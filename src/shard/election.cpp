@@ -24,6 +24,10 @@ bool kept_its_log(const ShardRecord& record, const NodeReport& report, Reports r
          owed <= tip_of(record, best_log(record, reports, {})).end;
 }
 
+bool reaches(const History& history, Lsn end, const LogTip& tip) {
+  return tip.end == Lsn() || (end >= tip.end && history.timeline_until(tip.end) == tip.timeline);
+}
+
 // Fencing any other incarnation does not stop the one that the primary counts.
 bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
   if (report == nullptr || !report->trusted) return false;
@@ -116,10 +120,21 @@ Names still_needed(const ShardRecord& record, Reports reports) {
   return needed;
 }
 
+bool may_abandon_timeline(const ShardRecord& record, Reports reports) {
+  const auto heard = [&](const Member& member) { return report_of(reports, member.name) != nullptr; };
+  if (!record.closed_at || !std::ranges::all_of(record.members, heard)) return false;
+  const NodeReport& best = best_log(record, reports, {});
+  return !still_needed(record, reports).empty() &&
+         reaches(best.history, tip_of(record, best).end, *record.closed_at);
+}
+
 const NodeReport& best_log(const ShardRecord& record, Reports reports, std::string_view preferred) {
   CHECK(!reports.empty());
   return *std::ranges::max_element(reports, {}, [&](const NodeReport& node) {
-    return std::tuple(tip_of(record, node), node.name == preferred, !node.vitals.limping());
+    // Without the primary's, a timeline that was never recorded could rank first.
+    const LogTip tip = tip_of(record, node);
+    return std::tuple(record.closed_at && reaches(node.history, tip.end, *record.closed_at), tip,
+                      node.name == preferred, !node.vitals.limping());
   });
 }
 
@@ -161,6 +176,7 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
       return fail(ErrorCode::kNotFound, "{} was removed from the shard", seat.name);
   }
   record.growing = record.growing && sync_set.empty() && record.primary == primary.name;
+  if (!sync_set.empty()) record.closed_at.reset();
   record.timeline = timeline;
   record.primary = primary.name;
   record.awaits_archive = false;
@@ -169,6 +185,13 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
   record.incarnations = {{primary.name, primary.incarnation}};
   for (const Seat& seat : sync_set) record.incarnations[seat.name] = seat.incarnation;
   return {};
+}
+
+void note_closed(ShardRecord& record, const History& history) {
+  const Lsn start = history.entries().back().start;
+  if (!record.sync_set.empty() || record.growing || record.members.size() == 1) return;
+  if (!record.closed_at || !reaches(history, start, *record.closed_at))
+    record.closed_at = {history.timeline_until(start), start};
 }
 
 bool starts_alone(const ShardRecord& record, const std::string& self, Reports reports, Mandate mandate) {
@@ -236,7 +259,7 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
         fmt::format("waiting for {} to start the shard, or for etcd to show that it did", record.primary));
   }
   if (const Names needed = still_needed(record, reports);
-      !needed.empty() && mandate != Mandate::kAcceptDataLoss) {
+      !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
     if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
         record.sync_set.empty()) {
       return wait_because(fmt::format(

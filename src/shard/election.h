@@ -57,13 +57,6 @@ struct NodeReport {
 
 using Reports = std::span<const NodeReport>;
 
-// The better log compares greater.
-struct LogTip {
-  Timeline timeline;  // Of the last record.
-  Lsn end;
-  auto operator<=>(const LogTip&) const = default;
-};
-
 [[nodiscard]] const NodeReport* report_of(Reports reports, std::string_view name);
 
 // Leaves out timelines newer than the recorded one, which hold nothing but their start records.
@@ -72,6 +65,10 @@ struct LogTip {
 // Step 3: the nodes that must still answer before the best of `reports` is known to hold every saved
 // byte. Empty when it is.
 [[nodiscard]] Names still_needed(const ShardRecord& record, Reports reports);
+
+// The way out where the only recorded holder has lost its log: it let no client in, and another has all from
+// before. Such a claim counts as lossy, since the archive and the followers may have more of that timeline.
+[[nodiscard]] bool may_abandon_timeline(const ShardRecord& record, Reports reports);
 
 // Step 4. Among equal logs it gives that of `preferred`.
 [[nodiscard]] const NodeReport& best_log(const ShardRecord& record, Reports reports,
@@ -98,6 +95,9 @@ struct LogTip {
 // The end of step 4, and every later change of the sync set. kConflict once a newer claim exists.
 [[nodiscard]] Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& primary,
                                          const Seats& sync_set);
+
+// After that, for a new timeline with this `history`: sets `closed_at` if it lets no client in yet.
+void note_closed(ShardRecord& record, const History& history);
 
 // Whether a node that has no primary should claim, judged from a probe, which binds nobody. A claim
 // stops all writes, so this is a rehearsal of the election, and says no unless that would succeed.

@@ -16,6 +16,10 @@ constexpr int kUpdateTries = 20;
 // Ids use all 64 bits, which other readers of JSON would round, so they are written as text.
 Json to_json(Timeline timeline) { return {{"number", timeline.number}, {"id", std::to_string(timeline.id)}}; }
 
+Json to_json(const LogTip& tip) {
+  return {{"timeline", to_json(tip.timeline)}, {"end", std::to_string(tip.end.offset())}};
+}
+
 Timeline timeline_of(const Json& json) {
   return {json.at("number").get<std::uint64_t>(), std::stoull(json.at("id").get<std::string>())};
 }
@@ -51,6 +55,10 @@ Result<ShardRecord> record_of(const Json& sealed) {
     record.incarnations[name] = Incarnation{std::stoull(id)};
   record.generation = json.at("generation");
   record.growing = json.value("growing", false);
+  if (const Json closed_at = json.value("closed_at", Json()); !closed_at.is_null()) {
+    record.closed_at = {timeline_of(closed_at.at("timeline")),
+                        Lsn(std::stoull(closed_at.at("end").get<std::string>()))};
+  }
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
@@ -143,6 +151,7 @@ Result<> ShardRecord::remove_member(std::string_view node) {
   }
   std::erase_if(members, [&](const Member& present) { return present.name == node; });
   std::erase(barred, node);
+  if (members.size() == 1) closed_at.reset();
   return {};
 }
 
@@ -181,6 +190,7 @@ Bytes ShardRecord::encode() const {
                      {"sync_set", sync_set},
                      {"incarnations", ids},
                      {"growing", growing},
+                     {"closed_at", closed_at ? to_json(*closed_at) : Json()},
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},

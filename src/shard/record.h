@@ -38,6 +38,13 @@ using Seats = std::vector<Seat>;  // Sorted.
 
 [[nodiscard]] Names names_of(const Seats& seats);
 
+// The better log compares greater.
+struct LogTip {
+  Timeline timeline;  // Of the last record.
+  Lsn end;
+  auto operator<=>(const LogTip&) const = default;
+};
+
 struct ShardRecord {
   std::string name;
   std::string id;  // Random. A restored shard gets a new one.
@@ -56,6 +63,8 @@ struct ShardRecord {
 
   // The primary was the only member, and goes on saving alone until one that was added can join the set.
   bool growing = false;
+  // The primary started alone, and no client has been let in since the log ended here.
+  std::optional<LogTip> closed_at;
 
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.

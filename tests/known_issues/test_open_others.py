@@ -69,21 +69,6 @@ def test_a_copy_of_the_repository_from_since_the_last_pulse_takes_no_backup(new_
         assert not stored(), "the node writes to a copy that lacks a backup and log"
 
 
-@known_issue("a primary whose own disk is nearly full keeps its role beside standbys with room")
-def test_a_primary_with_a_full_disk_gives_way(mount, folder, new_shard):
-    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=256m", "tmpfs")
-    shard = new_shard().up(settings=[f"n1.data_dir={disk}/data"])
-    shard.sql(Payments.TABLE)
-    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 16 * MIB))
-
-    def gave_way():
-        return shard.status()["primary"] in ("n2", "n3")
-
-    eventually("it notices", lambda: shard.node("n1").get("refusing_writes") or gave_way())
-    with shows_the_bug():
-        eventually("a standby leads", gave_way, patience_s=10)
-
-
 @known_issue("`--to-time` restores later commits if two clocks are over a week behind")
 def test_a_time_is_refused_though_primary_and_restore_are_over_a_week_behind(lone_node):
     lone_node.sql(Payments.TABLE)

@@ -47,29 +47,13 @@ def test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together(machine
     machines.start("n2", "serve-etcd", "serve")
     eventually(
         "a decision",
-        lambda: machines.status()["sync_set"] == ["n2"] or "waiting for n3, since" in machines.run("status").stdout,
+        lambda: (
+            machines.status()["sync_set"] == ["n2"]
+            or "waiting for n3, since" in machines.run("status").stdout
+        ),
     )
     with shows_the_bug():
         assert machines.status()["sync_set"] == ["n2"]
-
-
-@known_issue("an election waits for an operator after a primary that let no client in has lost its disk")
-def test_a_primary_that_started_alone_may_lose_its_disk(shard):
-    shard.sql(f"{Payments.TABLE}; {PAY}")
-    shard.await_replay()
-    shard.run("pause")
-    shard.await_sync_set("n2", "n3")
-    shard.run("cluster", "stop", "etcd")
-    shard.kill("n1", "n2")
-    start(shard, "etcd")
-    eventually("etcd is back", lambda: shard.run("pause", check=False).returncode == 0)
-    shard.run("failover", "--accept-data-loss")
-    shard.run("resume")
-    shard.run("cluster", "stop", "n3")
-    shutil.rmtree(shard.dir / "n3")
-    start(shard, "n1", "n2", "n3")
-    with shows_the_bug():
-        eventually("a primary", lambda: shard.status()["primary"], 5)
 
 
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")

@@ -47,5 +47,34 @@ TEST(StandbysHold, AQueryKeepsAllThatItNeeds) {
   EXPECT_EQ(held(silent(behind(kMiB), behind(kGiB))), behind(kGiB));
 }
 
+TEST(StandbysFitness, OneThatIsRebuiltJoinsOnlyWithAllThatItOwes) {
+  StandbyProgress standby{.flushed = Lsn(90),
+                          .joined_at = Lsn(100),
+                          .oldest_snapshot = kRebuilding,
+                          .present = true,
+                          .flush_lag = Lag::kPrompt};
+  EXPECT_EQ(fitness_of(standby, Lsn()), Fitness::kLost);
+  standby.flushed = standby.joined_at;
+  EXPECT_EQ(fitness_of(standby, Lsn()), Fitness::kLastResort);
+}
+
+TEST(StandbysRoom, ItTakesTwoWithAmpleRoomToRelieveAFullPrimary) {
+  ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}});
+  const auto successor = [&](Lsn room_of_n3) {
+    std::vector<StandbyProgress> standbys{{.name = "n2", .room = {Lsn(kGiB)}},
+                                          {.name = "n3", .room = {room_of_n3}}};
+    for (StandbyProgress& standby : standbys) {
+      standby.serving = standby.present = true;
+      standby.replay_lag = Lag::kPrompt;
+    }
+    return roomier_successor(record, standbys, Lsn(kMiB)).value_or("");
+  };
+  EXPECT_EQ(successor(Lsn(kGiB)), "n2");
+  EXPECT_EQ(successor(Lsn(9 * kMiB)), "");
+  EXPECT_EQ(successor(Lsn::max()), "") << "0.3.0 does not tell";
+  record.paused = true;
+  EXPECT_EQ(successor(Lsn(kGiB)), "");
+}
+
 }  // namespace
 }  // namespace tideline

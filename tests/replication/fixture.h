@@ -14,8 +14,11 @@ inline std::unique_ptr<PeerServer> start_server(PeerIdentity self = member("n1")
   return must(PeerServer::start(std::move(self), {"127.0.0.1", 0}));
 }
 
+// No stall of the machine makes a standby seem lost or behind.
+inline SenderOptions patient_sender() { return {.silence_limit = 60s, .lag_limit = 10min}; }
+
 struct Primary : LogNode {
-  explicit Primary(SenderOptions sender_options = {.silence_limit = 60s}, PeerIdentity self = member("n1"))
+  explicit Primary(SenderOptions sender_options = patient_sender(), PeerIdentity self = member("n1"))
       : server(start_server(std::move(self))) {
     must(log->start_timeline({1, 11}));
     sender = LogSender::start(*server, *log, std::move(sender_options));

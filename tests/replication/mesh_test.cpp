@@ -69,6 +69,8 @@ struct Member {
 
 // a and b are the sync set, and d archives.
 struct Mesh : testing::Test {
+  explicit Mesh(SenderOptions options = patient_sender()) : primary(std::move(options)) {}
+
   void start(Duration patience) {
     primary.sender->count({"a", "b"});
     primary.sender->set_archiver("d");
@@ -134,7 +136,7 @@ TEST_F(Mesh, ARelayThatTricklesIsOvertaken) {
   start(800ms);
   expect_all_get(kMiB);
   // Never silent for long, it would take minutes.
-  members.at("c").wire.pause_for_each_read = 40ms;
+  members.at("c").wire.pause_for_each_read = 160ms;
   const std::uint64_t before = members.at("c").wire.sent;
   expect_all_get(24 * kMiB);
   EXPECT_LT(members.at("c").wire.sent - before, 12 * kMiB);
@@ -146,7 +148,11 @@ TEST_F(Mesh, DamageInARelayedShareReachesNoLog) {
   members.at("c").wire.garbles = true;
   Member& victim = members.at("d");
   ASSERT_TRUE(eventually([&] {
-    primary.write_random(256 * kKiB, random);
+    // They get the same damage, and without them there is no mesh.
+    for (const char* name : {"a", "b"}) {
+      if (members.at(name).standby.receiver->failure()) follow(members.at(name), 60s);
+    }
+    (void)primary.log->saved().wait(primary.write_random(256 * kKiB, random), now() + 100ms);
     return victim.standby.receiver->failure().has_value();
   }));
   EXPECT_EQ(victim.standby.await_failure(), ErrorCode::kCorrupt);
@@ -174,20 +180,30 @@ TEST_F(Mesh, MembersMayComeAndGoAndChangeRolesAtAnyMoment) {
 TEST_F(Mesh, OneThatMissedMoreThanItsWindowDrawsOnAllAndJoinsAgain) {
   start(60s);
   Member& away = members.at("c");
-  away.standby.receiver.reset();
-  const Lsn end = primary.write_random(72 * kMiB, random, 200'000);
-  for (const char* name : {"a", "b", "d"})
-    ASSERT_TRUE(members.at(name).standby.log->flushed().wait(end, generously()));
-  EXPECT_TRUE(eventually([&] { return feeds() == std::vector<std::size_t>{2, 2, 0, 0}; }));
-  for (auto& [name, member] : members) member.wire.sent = 0;
-  follow(away, 60s);
-  ASSERT_TRUE(away.standby.log->flushed().wait(end, generously()));
-  for (const char* name : {"a", "b", "d"}) EXPECT_GT(members.at(name).wire.sent, 256 * kKiB) << name;
+  const std::array helpers{"a", "b", "d"};
+  const auto helped = [&](const char* name) { return members.at(name).wire.sent > 256 * kKiB; };
+  // Each helper's share follows its speed, so one that stalls has none that time.
+  for (int absence = 0; absence == 0 || (absence < 5 && !std::ranges::all_of(helpers, helped)); ++absence) {
+    away.standby.receiver.reset();
+    const Lsn end = primary.write_random(72 * kMiB, random, 200'000);
+    for (const char* name : helpers)
+      ASSERT_TRUE(members.at(name).standby.log->flushed().wait(end, generously()));
+    EXPECT_TRUE(eventually([&] { return feeds() == std::vector<std::size_t>{2, 2, 0, 0}; }));
+    for (auto& [name, member] : members) member.wire.sent = 0;
+    follow(away, 60s);
+    ASSERT_TRUE(away.standby.log->flushed().wait(end, generously()));
+  }
+  for (const char* name : helpers) EXPECT_TRUE(helped(name)) << name;
   EXPECT_TRUE(eventually([&] { return feeds() == std::vector<std::size_t>{3, 3, 3, 0}; }));
   expect_all_get(kMiB);
 }
 
-TEST_F(Mesh, OneThatItsHelpersLeaveBehindDrawsOnThePrimaryThoughThereIsNoMesh) {
+// A standby counts as starved after the lag limit.
+struct WatchfulMesh : Mesh {
+  WatchfulMesh() : Mesh({.silence_limit = 60s}) {}
+};
+
+TEST_F(WatchfulMesh, OneThatItsHelpersLeaveBehindDrawsOnThePrimaryThoughThereIsNoMesh) {
   start(60s);
   for (const char* name : {"b", "c"}) members.at(name).standby.receiver.reset();
   const Lsn end = primary.write_random(72 * kMiB, random, 200'000);

@@ -92,8 +92,12 @@ struct Relay : testing::Test {
 
 TEST_F(Relay, AThirdStandbyIsFedByAnother) {
   start_c();
-  expect_c_gets(6 * kMiB);
-  EXPECT_GE(taps.at("a").sent, 5 * kMiB);
+  // Until its subscriptions stand, it fetches from any helper.
+  EXPECT_TRUE(eventually([&] {
+    taps.at("a").sent = 0;
+    expect_c_gets(3 * kMiB);
+    return taps.at("a").sent >= 5 * kMiB / 2;
+  }));
   EXPECT_TRUE(c.log->saved().wait(primary.log->end(), generously()));
 }
 
@@ -101,7 +105,11 @@ TEST_F(Relay, ThePrimaryStandsInForASilentFeeder) {
   set_moods(Tap::Mood::kSilent);
   start_c(20ms);
   expect_c_gets(3 * kMiB);
-  EXPECT_GT(asked(), 0);
+  // A feeder may be passed over before it has heard the question.
+  EXPECT_TRUE(eventually([&] {
+    (void)c.log->flushed().wait(primary.write_random(10 * kKiB, random), generously());
+    return asked() > 0;
+  }));
   EXPECT_FALSE(c.receiver->failure());
 
   set_moods(Tap::Mood::kHonest);
@@ -155,9 +163,9 @@ TEST_F(Relay, MissedLogComesFromSeveralStandbys) {
   await_fitness();
   // With one silent, the other can bring its share only by standing in for it.
   taps.at("a").mood = Tap::Mood::kSilent;
-  start_c(2s);
+  start_c(20s);
   expect_c_gets(kMiB);
-  EXPECT_GT(taps.at("a").asked, 0);
+  EXPECT_TRUE(eventually([&] { return taps.at("a").asked > 0; }));
   EXPECT_GT(taps.at("b").sent, 16 * kMiB);
 }
 

@@ -168,7 +168,7 @@ TEST(Stream, TheInheritedTailIsSavedOnlyBehindTheNewTimelinesFirstRecord) {
   EXPECT_EQ(standby.await_failure(), ErrorCode::kUnavailable);
 
   const Lsn started = must(primary.log->start_timeline({2, 22}));
-  primary.sender = LogSender::start(*primary.server, *primary.log, {});
+  primary.sender = LogSender::start(*primary.server, *primary.log, patient_sender());
   primary.sender->count({"n2"});
   Watermark released;
   const ArmedFault slow_network("stream.before_send", [&]() -> Result<> {
@@ -232,8 +232,9 @@ struct PrimaryWithArchive {
   }
 
   Standby archive{"archive"};
-  Primary primary{
-      {.open_archive = [this](const std::stop_token&) { return std::make_unique<Borrowed>(*archive.log); }}};
+  Primary primary{{.silence_limit = 60s, .open_archive = [this](const std::stop_token&) {
+                     return std::make_unique<Borrowed>(*archive.log);
+                   }}};
   Lsn middle;
   Lsn end;
 };
@@ -262,7 +263,8 @@ TEST(Stream, LooksAtTheArchiveAgainBeforeItSaysThatLogIsGone) {
     return std::make_unique<Borrowed>(put_right.exchange(true) ? *shard.archive.log : *old_copy.log);
   };
   shard.primary.sender.reset();
-  const auto sender = LogSender::start(*shard.primary.server, *shard.primary.log, {.open_archive = open});
+  const auto sender = LogSender::start(*shard.primary.server, *shard.primary.log,
+                                       {.silence_limit = 60s, .open_archive = open});
   Standby standby("n2");
   standby.follow(shard.primary.server->address());
   ASSERT_TRUE(

@@ -368,5 +368,27 @@ TEST(SyncSet, CountsOnlyMembersOfBothSetsUntilASwapIsSettled) {
   EXPECT_FALSE(single.alone());
 }
 
+TEST(Election, APrimaryThatLetNoClientInIsNotNeededIfAnotherLogReachesItsStart) {
+  const History before = History().branch({1, 11}, Lsn());
+  ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}});
+  record.claimed = {2, 22};
+  must(record_leadership(record, record.claimed, {"n1"}, {}));
+  note_closed(record, before.branch(record.claimed, Lsn(100)));
+  std::vector<NodeReport> reports{{.name = "n1"}, {.name = "n2", .history = before, .end = Lsn(100)}};
+  EXPECT_FALSE(may_abandon_timeline(record, reports)) << "n3 is unheard";
+  reports.push_back({.name = "n3"});
+  EXPECT_TRUE(may_abandon_timeline(record, reports));
+  reports[1].end = Lsn(99);
+  EXPECT_FALSE(may_abandon_timeline(record, reports));
+
+  reports[1].end = Lsn(100);
+  ShardRecord opened = record;
+  must(record_leadership(opened, record.claimed, {"n1"}, {{"n2"}}));
+  EXPECT_FALSE(opened.closed_at);
+  must(record.remove_member("n2"));
+  must(record.remove_member("n3"));
+  EXPECT_FALSE(record.closed_at) << "a single node lets clients in";
+}
+
 }  // namespace
 }  // namespace tideline

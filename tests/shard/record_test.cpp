@@ -30,6 +30,7 @@ TEST(ShardRecord, SurvivesEncoding) {
   record.paused = true;
   record.lossy_timeline = 3;
   record.restored_timeline = 2;
+  record.closed_at = {{6, 66}, Lsn(100)};
   EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
 }
 
@@ -72,8 +73,11 @@ class InEtcd : public testing::Test {
     FAIL() << "etcd does not start";
   }
   void start_etcd() {
-    const std::string peers = url_of(*any_port());
-    options_.endpoints = {url_of(*any_port())};
+    // Both are held at once, or they could be the same.
+    std::array held{any_port(), any_port()};
+    const std::string peers = url_of(*held[0]);
+    options_.endpoints = {url_of(*held[1])};
+    held = {};
     std::vector<std::string> words = {"etcd",
                                       "--data-dir=" + (folder_.path() / "etcd").string(),
                                       "--quota-backend-bytes=4000000",
@@ -84,6 +88,7 @@ class InEtcd : public testing::Test {
                                       "--initial-cluster=default=" + peers,
                                       "--heartbeat-interval=10",
                                       "--election-timeout=100",
+                                      "--unsafe-no-fsync",  // It fails a write that takes five seconds.
                                       "--bcrypt-cost=4"};
     std::vector<char*> arguments;
     arguments.reserve(words.size() + 1);

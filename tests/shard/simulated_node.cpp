@@ -69,15 +69,15 @@ void Shard::claim(Node& node, bool rehearse) {
     if (report(node).leading || candidacy.verdict != Candidacy::Verdict::kClaim || candidacy.rank > 0) return;
   }
   stop_turn(node);
-  send_swap(node, with_claim(record, node.name, probed, ++next_id_),
-            [this](Node& self, const ShardRecord& claim) {
-              learn(self, claim);
-              if (self.memory.allegiance.promised() != claim.claimed || shipped_.contains(claim.claimed.id))
-                return;
-              stop_turn(self);
-              self.memory.campaign = {claim, {report(self)}};
-              fence_others(self);
-            });
+  ShardRecord next = with_claim(record, node.name, probed, ++next_id_);
+  if (may_abandon_timeline(record, probed)) next.lossy_timeline = next.claimed.number;
+  send_swap(node, next, [this](Node& self, const ShardRecord& claim) {
+    learn(self, claim);
+    if (self.memory.allegiance.promised() != claim.claimed || shipped_.contains(claim.claimed.id)) return;
+    stop_turn(self);
+    self.memory.campaign = {claim, {report(self)}};
+    fence_others(self);
+  });
 }
 
 void Shard::fence_others(Node& node) {
@@ -108,7 +108,10 @@ bool Shard::adopt(Node& node, const History& history, bool may_rewind) {
 
 void Shard::conclude(Node& node) {
   if (!node.memory.campaign) return;
-  if (!still_needed(node.memory.campaign->claim, node.memory.campaign->reports).empty()) {
+  const ShardRecord& claim = node.memory.campaign->claim;
+  const bool abandons = claim.lossy_timeline == claim.claimed.number &&
+                        may_abandon_timeline(claim, node.memory.campaign->reports);
+  if (!still_needed(claim, node.memory.campaign->reports).empty() && !abandons) {
     if (calm_) node.memory.campaign.reset();
     return;
   }
@@ -183,12 +186,13 @@ void Shard::acknowledge(Node& node) {
     found_again(node);
   Node& primary = nodes_[stream.primary];
   const std::uint64_t probe = primary.memory.tenure ? primary.memory.tenure->probe : 0;
-  send(primary, [this, stream, probe, seat = seat_of(node), flushed = end_of(node.disk.log)](Node& self) {
+  send(primary, [this, stream, probe, seat = seat_of(node), flushed = end_of(node.disk.log),
+                 owed = node.disk.owed](Node& self) {
     std::optional<Tenure>& tenure = self.memory.tenure;
     if (!tenure || tenure->timeline != stream.timeline) return;
     Standby& standby = tenure->standbys[seat.name];
     if (stream.id < standby.stream) return;
-    if (stream.id > standby.stream) standby = {stream.id, seat.incarnation};
+    if (stream.id > standby.stream) standby = {stream.id, seat.incarnation, owed};
     standby.flushed = std::max(standby.flushed, flushed);
     raise_saved(self);
     const bool confirms = probe == tenure->probe && std::ranges::count(counted(*tenure), seat) > 0;
@@ -270,6 +274,7 @@ void Shard::record_timeline(Node& node) {
     return raise_saved(node);
   }
   if (!record_leadership(record, tenure.timeline, seat_of(node), *tenure.first_set)) return;
+  note_closed(record, node.disk.history);
   send_swap(node, record, [this](Node& self, const ShardRecord& recorded) {
     learn(self, recorded);
     record_timeline(self);
@@ -286,8 +291,8 @@ void Shard::change_sync_set(Node& node) {
   if (sync.steady() || calm_ || below(4) == 0) {
     std::vector<StandbyFitness> standbys;
     for (const auto& [name, standby] : tenure.standbys) {
-      const bool fit =
-          standby.flushed >= tenure.started && (calm_ ? !named(name).disk.unusable : below(2) == 0);
+      const bool fit = standby.flushed >= std::max(tenure.started, standby.owed) &&
+                       (calm_ ? !named(name).disk.unusable : below(2) == 0);
       standbys.push_back({name, fit ? Fitness::kFitToJoin : Fitness::kLost, standby.incarnation});
     }
     sync.aim_for(choose_sync_set(record, node.name, sync.recorded(), standbys));

@@ -35,6 +35,7 @@ struct Campaign {
 struct Standby {
   std::uint64_t stream = 0;
   Incarnation incarnation{};
+  Lsn owed;
   Lsn flushed;
 };
 

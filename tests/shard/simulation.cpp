@@ -218,6 +218,8 @@ std::string Shard::describe() const {
   std::string text =
       fmt::format("claimed {} by {}, recorded {} with {} and [{}]", etcd_.claimed.number, etcd_.claimant,
                   etcd_.timeline.number, etcd_.primary, fmt::join(etcd_.sync_set, " "));
+  if (etcd_.closed_at)
+    text += fmt::format(", closed at {}@{}", etcd_.closed_at->timeline.number, etcd_.closed_at->end.offset());
   for (const Node& node : nodes_) {
     const NodeReport state = report(node);
     text +=
@@ -258,15 +260,15 @@ void Shard::settle() {
       if (timed_out) stop_turn(node);
     }
   }
-  // A primary that starts alone is the only recorded holder. If its disk goes, an operator must decide.
-  const bool lost_only_holder = etcd_.sync_set.empty() && lost_its_disk(named(etcd_.primary));
-  // So it must if a standby that is being rebuilt has joined the set, and cannot show that it lacks nothing.
-  const bool lost_beside_rebuild = lost_its_disk(named(etcd_.primary)) &&
-                                   std::ranges::any_of(etcd_.sync_set, [&](const std::string& name) {
-                                     return named(name).disk.owed != Lsn();
-                                   });
-  if (saved_.size() <= saved_before + 2 && !lost_only_holder && !lost_beside_rebuild &&
-      !(lost_two_disks_ && lost_disk_ != nullptr))
+  // A primary that starts alone may have the only copy of the log that it began from.
+  const auto has_that_log = [&](const Node& node) {
+    const LogTip closed_at = *etcd_.closed_at;
+    return end_of(node.disk.log) >= closed_at.end &&
+           node.disk.history.timeline_until(closed_at.end) == closed_at.timeline;
+  };
+  const bool lost_only_holder =
+      etcd_.closed_at && lost_its_disk(named(etcd_.primary)) && std::ranges::none_of(nodes_, has_that_log);
+  if (saved_.size() <= saved_before + 2 && !lost_only_holder && !(lost_two_disks_ && lost_disk_ != nullptr))
     violate("the shard never saved a write again: " + describe());
 }
 

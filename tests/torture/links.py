@@ -7,6 +7,7 @@ import random
 import socket
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from multiprocessing.managers import BaseManager
 
@@ -22,6 +23,9 @@ class Links:
         self._refused: set[Direction] = set()
         self._delays: dict[Direction, float] = {}
         self._losses: dict[Direction, float] = {}
+        self._rates: dict[Direction, float] = {}
+        self._busy_until: dict[Direction, float] = {}
+        self._carried: Counter[Direction] = Counter()
         self._open: dict[socket.socket, Direction] = {}
 
     def route(self, caller: str, callee: str, address: Address) -> str:
@@ -43,6 +47,14 @@ class Links:
         """As TCP shows it to its user: all that follows a lost packet waits for its retransmission."""
         self._losses[direction] = share
 
+    def throttle(self, direction: Direction, bytes_per_second: float) -> None:
+        """All connections share that rate."""
+        self._rates[direction] = bytes_per_second
+
+    def carried(self, direction: Direction) -> int:
+        """The bytes that were sent while it was throttled."""
+        return self._carried[direction]
+
     def mend(self, links: Iterable[Direction]) -> None:
         with self._changed:
             self._silent -= {direction for link in links for direction in (link, link[::-1])}
@@ -56,6 +68,7 @@ class Links:
             self._refused.clear()
             self._delays.clear()
             self._losses.clear()
+            self._rates.clear()
             self._changed.notify_all()
 
     def _break(self, directions: set[Direction]) -> None:
@@ -77,6 +90,14 @@ class Links:
         if direction in self._silent:
             with self._changed:
                 self._changed.wait_for(lambda: direction not in self._silent)
+
+    def _await_turn(self, direction: Direction, size: int) -> None:
+        if rate := self._rates.get(direction):
+            with self._changed:
+                self._carried[direction] += size
+                due = max(self._busy_until.get(direction, 0), time.monotonic()) + size / rate
+                self._busy_until[direction] = due
+            time.sleep(max(0, due - time.monotonic()))
 
     def _relay(self, caller: socket.socket, direction: Direction, address: Address) -> None:
         with caller, socket.socket() as callee:
@@ -100,7 +121,8 @@ class Links:
     def _pump(self, source: socket.socket, sink: socket.socket, direction: Direction) -> None:
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 18):
+            while data := source.recv(4096 if direction in self._rates else 1 << 18):
+                self._await_turn(direction, len(data))
                 self._await_open(direction)
                 sink.sendall(data)
         self._await_open(direction)

@@ -24,7 +24,7 @@ Result<ArchivedLog> read(repo::Repository& repository, const ShardRecord& record
   const Lsn end = TRY(index.end());
   TRY(witnesses.confirm_newest(index, end));
   return ArchivedLog{index.history(), end,
- wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0};
+                     wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0};
 }
 
 Result<ArchivedLog> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,

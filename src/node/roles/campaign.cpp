@@ -140,7 +140,8 @@ class Fetcher {
 };
 
 Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, const ShardRecord& record,
-                                              const Turn& turn, Mandate mandate, const Losses& losses) {
+                                              const Turn& turn, Mandate mandate, const Losses& losses,
+                                              bool abandons) {
   const NodeReport own = standing.report();
   const auto enough = [&](const Canvass& answers) {
     const std::vector<NodeReport> reports = with(answers.reports, own);
@@ -158,7 +159,7 @@ Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, 
     }
   }
   const Names needed = still_needed(record, reports);
-  if (needed.empty()) return reports;
+  if (needed.empty() || (abandons && may_abandon_timeline(record, reports))) return reports;
   if (mandate != Mandate::kAcceptDataLoss)
     return fail(ErrorCode::kUnavailable, "{} did not answer the fence", fmt::join(needed, " and "));
   TRY(account_for_members(unheard_members(record, reports), losses));
@@ -212,7 +213,8 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
-  if (mandate == Mandate::kAcceptDataLoss) claim.lossy_timeline = claim.claimed.number;
+  const bool abandons = may_abandon_timeline(record, probed);
+  if (mandate == Mandate::kAcceptDataLoss || abandons) claim.lossy_timeline = claim.claimed.number;
   TRY(fault_point("election.before_claim"));
   claim = TRY(links.records.swap(claim, standing.stopping()));
   Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed))};
@@ -220,7 +222,8 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   report_info("election.claimed", "claimed timeline {}", claim.claimed.number);
   TRY(fault_point("election.claimed"));
 
-  std::vector<NodeReport> reports = TRY(fence_members(standing, links, claim, victory.turn, mandate, losses));
+  std::vector<NodeReport> reports =
+      TRY(fence_members(standing, links, claim, victory.turn, mandate, losses, abandons));
   TRY(fault_point("election.fenced"));
   victory.predecessor = record.primary;
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);

@@ -136,6 +136,7 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     ShardRecord next = record;
     TRY(record_leadership(next, turn_.timeline, standing_.self(),
                           victory_.alone ? Seats{} : TRY(first_sync_set(record, started))));
+    note_closed(next, storage_.log().history());
     if (const Result<> given = give_notice(links_, record, next, turn_.stop); !given) {
       standing_.set_reason(given.error().message);
       if (!sleep_for(kNoticeRetryGap, turn_.stop)) return fail(deposed());

@@ -39,10 +39,11 @@ class Notice {
     for (const Member& member : record_.members) {
       if (!witnesses_.contains(member.name)) silent.push_back(member.name);
     }
-    return fail(ErrorCode::kUnavailable,
-                "waiting for {}{}, to witness that another node may save writes; remove what is lost for good "
-                "with `tideline node remove`",
-                fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository");
+    return fail(
+        ErrorCode::kUnavailable,
+        "waiting for {}{}, to witness that another node may save writes; remove what is lost for good "
+        "with `tideline node remove`",
+        fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository");
   }
 
  private:

@@ -37,11 +37,13 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own) {
   const bool stop_is_witnessed = record.stopped_at && !links.config.etcd_peers.contains(own.name);
-  if (!links.repository || !own.knows_archive || stop_is_witnessed || has_led_since_boot(links.config.data_dir))
+  if (!links.repository || !own.knows_archive || stop_is_witnessed ||
+      has_led_since_boot(links.config.data_dir))
     return {};
-  return fail(ErrorCode::kUnavailable,
-              "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
-              "that is lost for good, run `tideline failover --accept-data-loss --without-repository`");
+  return fail(
+      ErrorCode::kUnavailable,
+      "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
+      "that is lost for good, run `tideline failover --accept-data-loss --without-repository`");
 }
 
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.

@@ -94,6 +94,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   record.sync_set.clear();
   record.growing = false;
   record.incarnations.clear();
+  record.closed_at.reset();
   record.stopped_at.reset();
   for (const NodeReport& report : reports) {
     if (report.promised != record.claimed)

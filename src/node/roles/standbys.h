@@ -68,9 +68,30 @@ inline constexpr Duration kLagWithoutReaders = 1s;
 
 [[nodiscard]] inline Fitness fitness_of(const StandbyProgress& standby, Lsn timeline_start) {
   if (!standby.present || standby.flushed <= timeline_start) return Fitness::kLost;
+  // It owes that much, so until then an election would count it as an empty disk.
+  if (rebuilding(standby) && standby.flushed < standby.joined_at) return Fitness::kLost;
   if (standby.flush_lag == Lag::kFar) return standby.serving ? Fitness::kFar : Fitness::kLost;
   if (standby.limps || rebuilding(standby)) return Fitness::kLastResort;
   return standby.flush_lag == Lag::kPrompt ? Fitness::kFitToJoin : Fitness::kFitToStay;
+}
+
+// Who should take over from a primary whose disk is nearly full at `end`. Disks that fill alike move no role,
+// and a new primary writes no more than its partner has room for.
+[[nodiscard]] inline std::optional<std::string> roomier_successor(const ShardRecord& record,
+                                                                  std::span<const StandbyProgress> standbys,
+                                                                  Lsn end) {
+  constexpr std::uint64_t kWorthwhileBytes = 64 * kMiB;
+  const auto has_room = [&](const StandbyProgress& standby) {
+    return standby.current() && !record.is_barred(standby.name) && standby.room.for_writes != Lsn::max() &&
+           standby.room.for_writes >= end + kWorthwhileBytes;
+  };
+  for (const StandbyProgress& standby : standbys) {
+    const auto is_partner = [&](const StandbyProgress& other) {
+      return has_room(other) && may_be_sync(record, standby.name, other.name);
+    };
+    if (!record.paused && has_room(standby) && std::ranges::any_of(standbys, is_partner)) return standby.name;
+  }
+  return std::nullopt;
 }
 
 // The members that have streamed from `sender`, by their plain names.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "node/links.h"
+#include "node/service.h"
+#include "node/standing.h"
+#include "node/storage.h"
+#include "runtime/task.h"
+
+namespace tideline {
+
+// Hands over if this primary's disk stays nearly full while two standbys have room to carry on.
+[[nodiscard]] Task start_room_watch(Storage& storage, Standing& standing, Links& links, Service& service,
+                                    std::function<Result<std::string>(const std::string& to)> switchover);
+
+}  // namespace tideline
