@@ -108,6 +108,10 @@ Result<> roll_back(const RollbackFlags& flags) {
   }
   record.awaits_archive = record.growing = false;
   record.closed_at.reset();
+  // No node runs that could lift a bar, and it takes two to save a write.
+  const Names barred = record.barred;
+  std::erase(record.barred, flags.node);
+  if (record.members.size() < record.barred.size() + 2) record.barred.clear();
   record.stopped_at.reset();
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;
@@ -121,6 +125,9 @@ Result<> roll_back(const RollbackFlags& flags) {
       "Shard {} is rolled back to {}. Start its nodes: {} leads, and takes writes once another has caught "
       "up.\n",
       record.name, target, flags.node);
+  for (const std::string& name : barred) {
+    if (!record.is_barred(name)) fmt::print("{} is no longer barred.\n", name);
+  }
   if (!all_archived)
     fmt::print("The archive holds the old history only as far as {}; the rest is lost.\n", abandoned.end);
   // An earlier rollback may have given up more, and its own timeline may hold nothing.

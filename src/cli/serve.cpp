@@ -12,6 +12,10 @@
 #include "node/admin/routes.h"
 #include "node/watches/self_check.h"
 #include "runtime/background_log.h"
+#include "runtime/fault.h"
+#include "runtime/ownership.h"
+#include "runtime/promise.h"
+#include "runtime/task.h"
 
 namespace tideline::cli {
 namespace {
@@ -39,6 +43,18 @@ Result<> reload(const ShardChoice& choice, TlsContext* tls, Node& node, admin::S
   return {};
 }
 
+// A node must start while its repository hangs. The look at that then ends as soon as it answers.
+Result<> keep_owners_unless_hung(const Config& config) {
+  constexpr Duration kPatience = 3s;
+  const Promise<Result<>> kept;
+  start_task("repo-owner", [kept, repo = config.repo](const std::stop_token&) {
+    (void)fault_point("start.repository_owner");
+    kept.keep(keep_owners({.repo = repo}));
+  }).detach();
+  TRY(keep_owner_of(config.data_dir, config.admin_token.file));
+  return kept.wait_until(now() + kPatience) ? kept.get() : Result<>();
+}
+
 Result<> serve(const ShardChoice& choice) {
   // Blocked before any thread starts, so that only sigwait() below sees them.
   sigset_t awaited;
@@ -48,7 +64,7 @@ Result<> serve(const ShardChoice& choice) {
   Config config = TRY(choice.load());
   TRY(config.check_for_serving());
   if (config.uses_tls()) config.loaded_tls = TRY(TlsContext::load(config.tls));
-  TRY(keep_owners(config, config.data_dir));
+  TRY(keep_owners_unless_hung(config));
   raise_descriptor_limit();
   report_in_background();
 

@@ -75,8 +75,9 @@ Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& arch
           : fmt::format("{} did not record a clean stop, so it may have saved more", record.primary);
   return fail(
       ErrorCode::kConflict,
-      "the archive ends at {}, but {}. Nothing was changed. Start the nodes on their old folders, and "
-      "once `tideline status` shows all log archived, stop them again, the primary last. To give up "
+      "the archive ends at {}, but {}. Nothing was changed. Start the nodes, run `tideline resync` for "
+      "one whose old folder is gone, and once `tideline status` shows all log archived, stop them again, the "
+      "primary last. To give up "
       "the later commits without a copy, add --accept-data-loss",
       archive.end, doubt);
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "runtime/clock.h"
+#include "runtime/suspension.h"
 
 namespace tideline {
 
@@ -16,20 +16,25 @@ class Vigil {
   // After a gap, what is heard at first may have waited in a buffer.
   static constexpr Duration kStaleFor = 2s;
 
-  void read_record(Instant at) { touch(at); }
+  // The times that it is given stand still while the machine is suspended.
+  explicit Vigil(Duration (*suspended)() = time_suspended) : suspended_(suspended) {}
+
+  void read_record(Instant at) { touch(at + suspended_()); }
   void heard_partner(Instant at) {
+    at += suspended_();
     touch(at);
     heard_ = at;
   }
   // A new primary's streams all begin after this, so nothing on them has waited in a buffer.
   void streams_begin(Instant at) {
+    at += suspended_();
     touch(at);
     doubtful_until_ = std::min(doubtful_until_.load(), at);
   }
   // Since this process started. Until then, it may run on an older disk.
   [[nodiscard]] bool has_begun() const { return heard_.load() != Instant(); }
   [[nodiscard]] bool unbroken(Instant at) const {
-    return at <= touched_.load() + kLongestGap && heard_.load() > doubtful_until_.load();
+    return at + suspended_() <= touched_.load() + kLongestGap && heard_.load() > doubtful_until_.load();
   }
   // A primary in that state may have been deposed, so hearing it shows nothing.
   [[nodiscard]] bool broken(Instant at) const { return has_begun() && !unbroken(at); }
@@ -41,6 +46,7 @@ class Vigil {
     if (at > before) touched_ = at;
   }
 
+  Duration (*const suspended_)();
   std::atomic<Instant> touched_{};
   std::atomic<Instant> heard_{};
   std::atomic<Instant> doubtful_until_{};

@@ -45,6 +45,12 @@ def test_a_primary_with_a_full_disk_gives_way(mount, folder, new_shard):
     shard.sql(PAY, [1], node=shard.primary(other_than="n1"))
 
 
+def test_a_node_starts_while_a_look_at_the_repository_hangs(lone_node):
+    lone_node.run("cluster", "stop", "n1")
+    lone_node.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "start.repository_owner=sleep:600000"})
+    lone_node.primary()
+
+
 def test_the_dead_standby_of_two_machines_is_replaced(machines):
     machines.sql(Payments.TABLE)
     machines.run("node", "remove", "n3")

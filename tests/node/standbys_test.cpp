@@ -58,6 +58,14 @@ TEST(StandbysFitness, OneThatIsRebuiltJoinsOnlyWithAllThatItOwes) {
   EXPECT_EQ(fitness_of(standby, Lsn()), Fitness::kLastResort);
 }
 
+TEST(StandbysRoom, ThatOfASeatedOneCountsThoughItSharesThePrimarysZone) {
+  ShardRecord record = ShardRecord::fresh("main", {{"n1", "a"}, {"n2", "a"}, {"n3", "b"}});
+  const std::string own_zone = stream_name("n2", {});
+  EXPECT_EQ(std::ranges::count(ineligible_streams(record, "n1"), own_zone), 1);
+  record.sync_set = {"n2"};
+  EXPECT_EQ(std::ranges::count(ineligible_streams(record, "n1"), own_zone), 0);
+}
+
 TEST(StandbysRoom, ItTakesTwoWithAmpleRoomToRelieveAFullPrimary) {
   ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}});
   const auto successor = [&](Lsn room_of_n3) {

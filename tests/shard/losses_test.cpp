@@ -110,7 +110,7 @@ TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {
 
 TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   const Instant start = Instant() + 1h;
-  Vigil vigil;
+  Vigil vigil([] { return Duration(); });
   vigil.read_record(start);
   EXPECT_FALSE(vigil.unbroken(start));
   vigil.heard_partner(start);
@@ -124,9 +124,23 @@ TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   EXPECT_TRUE(vigil.unbroken(start + 34s));
 }
 
+TEST(Vigil, ASuspensionOfTheMachineIsAGap) {
+  static Duration suspended;
+  suspended = {};
+  const Instant start = Instant() + 1h;
+  Vigil vigil([] { return suspended; });
+  vigil.heard_partner(start);
+  suspended = 1min;
+  EXPECT_FALSE(vigil.unbroken(start));
+  vigil.heard_partner(start + 1s);
+  EXPECT_FALSE(vigil.unbroken(start + 1s));
+  vigil.heard_partner(start + 4s);
+  EXPECT_TRUE(vigil.unbroken(start + 4s));
+}
+
 TEST(Vigil, ANewPrimaryBelievesItsNewStreamsAtOnceButNotAfterALaterGap) {
   const Instant start = Instant() + 1h;
-  Vigil vigil;
+  Vigil vigil([] { return Duration(); });
   vigil.heard_partner(start);
   vigil.read_record(start + 10s);
   vigil.streams_begin(start + 10100ms);

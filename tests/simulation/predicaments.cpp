@@ -184,7 +184,12 @@ void Predicaments::stall_a_successor() {
   constexpr Duration kStall = 12s;
   const Timeline before = shard_.record().claimed;
   Host& successor = *dice().pick(standbys());
-  faults_.set_trap("election.before_claim", [=](Host&) { pass(kStall); });
+  faults_.set_trap("election.before_claim", [=, this, &primary = shard_.primary()](Host& stalled) {
+    pass(kStall);
+    // It then asks in vain whether the offer stands.
+    if (!shard_.record().is_sync(stalled.config.name) && dice().one_in(2))
+      faults_.cut(stalled.machine, primary.machine, 3s);
+  });
   const Time began = true_time();
   const Result<std::string> outcome = commands_.switchover(successor.config.name);
   load_.await_writes("a switchover to a node that stalls");

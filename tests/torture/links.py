@@ -24,6 +24,7 @@ class Links:
         self._delays: dict[Direction, float] = {}
         self._losses: dict[Direction, float] = {}
         self._rates: dict[Direction, float] = {}
+        self._largest: dict[Direction, int] = {}
         self._busy_until: dict[Direction, float] = {}
         self._carried: Counter[Direction] = Counter()
         self._open: dict[socket.socket, Direction] = {}
@@ -47,6 +48,10 @@ class Links:
         """As TCP shows it to its user: all that follows a lost packet waits for its retransmission."""
         self._losses[direction] = share
 
+    def drop_packets_over(self, direction: Direction, size: int) -> None:
+        """A connection that sends more than that at once goes no further."""
+        self._largest[direction] = size
+
     def throttle(self, direction: Direction, bytes_per_second: float) -> None:
         """All connections share that rate."""
         self._rates[direction] = bytes_per_second
@@ -69,6 +74,7 @@ class Links:
             self._delays.clear()
             self._losses.clear()
             self._rates.clear()
+            self._largest.clear()
             self._changed.notify_all()
 
     def _break(self, directions: set[Direction]) -> None:
@@ -92,6 +98,9 @@ class Links:
                 self._changed.wait_for(lambda: direction not in self._silent)
 
     def _await_turn(self, direction: Direction, size: int) -> None:
+        if size > self._largest.get(direction, size):
+            with self._changed:
+                self._changed.wait_for(lambda: direction not in self._largest)
         if rate := self._rates.get(direction):
             with self._changed:
                 self._carried[direction] += size

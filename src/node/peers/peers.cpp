@@ -9,7 +9,9 @@ namespace tideline {
 namespace {
 
 constexpr Duration kLinger = 10ms;
-constexpr Duration kLongestConnect = 2s;  // A connect cannot be interrupted.
+constexpr Duration kLongestConnect = 3s;
+// A new connection takes five round trips. So a question outlasts its asker, and leaves one for the next.
+constexpr Duration kShortestErrand = 4s;
 constexpr Duration kLogReadPatience = 5s;
 
 class PeerLog final : public LogSource {
@@ -59,8 +61,8 @@ Result<Bytes> Peers::call(const Member& member, Request request, ByteView payloa
     // The peer may have restarted since, so a broken connection says nothing about it yet.
     if (answer || answer.error().code != ErrorCode::kUnavailable || stop.stop_requested()) return answer;
   }
-  auto connection = TRY(
-      PeerConnection::connect(self_, address, Purpose::kNode, std::min(deadline, now() + kLongestConnect)));
+  auto connection = TRY(PeerConnection::connect(self_, address, Purpose::kNode,
+                                                std::min(deadline, now() + kLongestConnect), stop));
   if (connection->peer_name() != member.name) {
     return fail(ErrorCode::kDenied, "{} answers at the address of {}", connection->peer_name(), member.name);
   }
@@ -92,6 +94,7 @@ Canvass Peers::canvass(const std::vector<Member>& members, const Question& quest
   };
   const auto inbox = std::make_shared<Inbox>();
   const Instant deadline = now() + question.patience;
+  const Instant given_up = std::max(deadline, now() + kShortestErrand);
   std::size_t asked = 0;
   for (const Member& member : members) {
     if (member.name == self_.name) continue;
@@ -99,7 +102,7 @@ Canvass Peers::canvass(const std::vector<Member>& members, const Question& quest
     run_errand(
         [=, this, request = question.request, payload = question.payload](const std::stop_token& closing) {
           auto report = [&]() -> Result<NodeReport> {
-            return decode_report(TRY(call(member, request, payload, deadline, closing)));
+            return decode_report(TRY(call(member, request, payload, given_up, closing)));
           }();
           const std::scoped_lock lock(inbox->mutex);
           if (report) {
@@ -132,7 +135,7 @@ void Peers::keep_warm(const std::vector<Member>& members) {
   for (const Member& member : members) {
     if (member.name == self_.name) continue;
     run_errand([this, member](const std::stop_token& closing) {
-      (void)call(member, Request::kProbe, {}, now() + config_.failover_timeout, closing);
+      (void)call(member, Request::kProbe, {}, now() + kShortestErrand, closing);
     });
   }
 }

@@ -17,6 +17,7 @@ constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no furth
 constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
+constexpr int kRoundTripsToStream = 6;
 constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
 
 class Follower {
@@ -94,9 +95,11 @@ class Follower {
 
   Result<> connect() {
     const Duration patience = config_.failover_timeout;
+    const Instant asked_at = now();
     const NodeReport report =
         TRY(links_.peers->ask(leader_, {.request = Request::kAwaitLeader, .patience = patience}, turn_.stop));
     if (!report.leading) return fail(ErrorCode::kUnavailable, "{} does not lead", leader_.name);
+    const Duration handshakes = std::min(now() - asked_at, patience / 2) * kRoundTripsToStream;
     TRY(links_.tally_keeper->hear_from(leader_, turn_.stop));
     parting_.last_heard = now();
 
@@ -110,7 +113,8 @@ class Follower {
     if (config_.uses_tls()) options.conduits = kConduitsBetweenMachines;
     PeerIdentity self = links_.peers->self();
     self.name = stream_name(self.name, config_.peer_address);
-    auto admitted = LogReceiver::connect(self, peer_route(config_, leader_), options, now() + patience);
+    auto admitted =
+        LogReceiver::connect(self, peer_route(config_, leader_), options, now() + patience + handshakes);
     if (!admitted && admitted.error().code == ErrorCode::kDenied) {
       links_.address_confirmed = false;
       if (standing_.view().serving())

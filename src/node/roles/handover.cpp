@@ -85,7 +85,7 @@ bool withdraw_offer(Standing& standing, Links& links, const Member& successor, T
 
 Result<> offer_role(Standing& standing, Links& links, const Member& successor, Timeline timeline) {
   standing.set_withdrawn(successor.name, false);
-  const Duration patience = std::max<Duration>(links.config.failover_timeout, 1s) * kTimeoutsToClaim;
+  const Duration patience = handover_patience(links.config);
   const EitherStop given_up(standing.stopping());
   const Task watch = start_task("handover-watch", [&](const std::stop_token& stop) {
     if (sleep_for(patience, stop) && standing.report().promised == timeline &&
@@ -101,6 +101,10 @@ Result<> offer_role(Standing& standing, Links& links, const Member& successor, T
 }
 
 }  // namespace
+
+Duration handover_patience(const Config& config) {
+  return std::max<Duration>(config.failover_timeout, 1s) * kTimeoutsToClaim;
+}
 
 Error not_primary(const Links& links) {
   return {ErrorCode::kUnavailable,

@@ -8,6 +8,9 @@
 
 namespace tideline {
 
+// How long a primary and its successor wait for each other.
+[[nodiscard]] Duration handover_patience(const Config& config);
+
 // See Node::switchover(). One caller at a time.
 [[nodiscard]] Result<std::string> hand_over(Storage& storage, Standing& standing, Links& links,
                                             Service& service, const std::string& to);

@@ -8,6 +8,7 @@
 #include "node/missing_volume.h"
 #include "node/peers/peer_service.h"
 #include "node/roles/follower.h"
+#include "node/roles/handover.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
 #include "node/waiting.h"
@@ -93,7 +94,9 @@ class Driver {
   // After the record was read, so a primary that changes its mind later can still spoil the claim.
   Result<> confirm_offer(const ShardRecord& record) {
     const auto report = links_.peers->ask(*record.member(record.primary),
-                                          {.patience = config_.failover_timeout / 2}, turn_.stop);
+                                          {.patience = handover_patience(config_)}, turn_.stop);
+    // A silent one may have withdrawn it. If it has failed, an ordinary election follows.
+    if (!report && report.error().code == ErrorCode::kTimeout) return fail(report.error());
     if (!report || std::ranges::count(report->withdrawn, config_.name) == 0) return {};
     return fail(ErrorCode::kDenied, "{} no longer hands over to {}", record.primary, config_.name);
   }

@@ -37,6 +37,16 @@ namespace tideline {
   return streams;
 }
 
+// Those that neither save this primary's writes nor may come to. A growing shard seats its own zone.
+[[nodiscard]] inline Names ineligible_streams(const ShardRecord& record, const std::string& primary) {
+  Names streams;
+  for (const Member& member : record.members) {
+    if (!may_be_sync(record, primary, member.name) && !record.is_sync(member.name))
+      streams.push_back(stream_name(member.name, member.peer));
+  }
+  return streams;
+}
+
 // What a node reports as its oldest snapshot while it takes log, but replays none until its pages are copied.
 // It has no snapshots then.
 inline constexpr Lsn kRebuilding{1};

@@ -24,14 +24,6 @@ bool contains(const Names& names, const std::string& name) {
 
 bool is_absent(const Seat& seat) { return seat.incarnation == kAbsent; }
 
-Names ineligible_streams(const ShardRecord& record, const std::string& primary) {
-  Names streams;
-  for (const Member& member : record.members) {
-    if (!may_be_sync(record, primary, member.name)) streams.push_back(stream_name(member.name, member.peer));
-  }
-  return streams;
-}
-
 }  // namespace
 
 SyncKeeper::SyncKeeper(Storage& storage, Standing& standing, Links& links, LogSender& sender,

@@ -1,0 +1,65 @@
+"""Who leads after a rollback, or after one that was refused."""
+
+import shutil
+
+from harness import Payments, eventually
+
+PAID = "SELECT * FROM payments"
+
+
+def pay_after_a_restore_point(shard):
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    shard.sql("INSERT INTO payments VALUES (1, 5)")
+    shard.await_archive()
+
+
+def restore(shard, name):
+    shutil.rmtree(shard.dir / name)
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / name)
+
+
+def for_each(shard, action, *names):
+    for name in names:
+        shard.run("cluster", action, name)
+
+
+def test_a_barred_node_leads_after_a_rollback_to_it(shard):
+    shard.run("node", "bar", "n3")
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2", "n1")
+    restore(shard, "n3")
+    assert "n3 is no longer barred" in shard.run("rollback", "n3", "--yes", "--accept-data-loss").stdout
+    for_each(shard, "start", "n3", "n2", "n1")
+    assert shard.sql(PAID, node=shard.primary()) == []
+
+
+def test_the_shard_goes_on_as_a_refused_rollback_advises(shard):
+    shard.run("pause")
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2")
+    shard.kill("n1")
+    shard.await_state("n1", "down")
+    restore(shard, "n1")
+    assert "tideline resync" in shard.refusal("rollback", "n1", "--yes")
+    for_each(shard, "start", "n1", "n2", "n3")
+    eventually("it resumes", lambda: shard.run("resume", check=False).returncode == 0)
+    shard.run("resync", "n1")
+    assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
+
+
+def test_a_rollback_outlasts_a_snapshot_of_etcd_from_before_it(shard):
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2", "n1", "etcd")
+    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    for_each(shard, "start", "etcd")
+    restore(shard, "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for_each(shard, "stop", "etcd")
+    shutil.rmtree(shard.dir / "etcd")
+    (shard.dir / "snapshot").rename(shard.dir / "etcd")
+    for_each(shard, "start", "etcd", "n1", "n2", "n3")
+    eventually("n1 is heard", lambda: shard.run("recover-etcd", check=False).returncode == 0)
+    shard.run("status", "--wait", "90s")
+    assert shard.sql(PAID) == []
+    shard.run("compare")
