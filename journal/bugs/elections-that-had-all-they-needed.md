@@ -10,5 +10,4 @@
 
 **Cost.** None.
 
-**Open.** A primary that starts alone is the only recorded holder, so the loss of its disk needs an operator, though it let no client in. Its timeline may be archived already, and its partners in mid-rewind, so electing from
-their older logs is a forced failover in all but name. The same wait follows the loss of the primary's disk while its only synchronous standby, being rebuilt, has less log than it owes. Neither was tried.
+Two more cases [were fixed later](closed-primary-lost-its-disk.md).

@@ -14,7 +14,7 @@ A primary whose only standby reboots beside a dead machine of etcd likewise need
 A single node's start takes up to 16 s longer if the repository hangs.
 
 **What remains.** The vigil is a matter of time: a change of the record, a write and a restore of etcd, all within five seconds, go unnoticed.
-A single node on an older folder still leads if the repository is not there at its start, since it must not depend on that.
+For a single node with the repository away, see [the later fix](older-disk-left-no-witness.md).
 
 **Failed attempt.** At first an archive that answered was witness enough. It is none if it missed the later writes.
 And it got one timeout, so the tester of these fixes found that a slow one never answered.

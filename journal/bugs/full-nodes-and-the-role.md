@@ -13,4 +13,4 @@ primary to give way, since clean-up now waits; it was carried over with a `failo
 
 **Cost.** One more flag in a node's report. A node of 0.3.0 counts as having room.
 
-**Not done.** A primary whose own disk is nearly full keeps its role, and refuses writes until there is room or an operator switches over.
+A primary whose own disk is nearly full [now gives way](full-primary-kept-its-role.md).

@@ -14,4 +14,4 @@ with a machine of etcd unheard, the archive or a node that kept running must vou
 **Cost.** A shard that has one machine of its own etcd down, and then restarts all its nodes, waits for that machine or for `node remove`. Nothing tells that state from the loss.
 The first start of etcd takes a second longer, and needs two of its three machines.
 
-**Open.** Not chosen: waiting after every restart of one machine beside a dead one. It would close the case in which the stale node was cut off, not restarted, and the archive missed every later write. But each reboot in a degraded shard would then need an operator.
+**Later.** A frozen node and an archive that missed the writes still lost them. [Notices](older-disk-left-no-witness.md) ended that, and this wait.

@@ -5,6 +5,7 @@
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "node/admin/routes.h"
+#include "shard/sync_set.h"
 
 namespace tideline::cli {
 namespace {
@@ -51,17 +52,17 @@ class Membership {
     const NodePlace place = TRY(new_place(old.member.zone));
     const bool takes_its_place = place.name == flags_.old_name || place.client == old.member.client;
     const bool works = old.serves() || streams(survey, old);
-    const bool is_last = survey.nodes.size() == 2;
+    const bool is_last = survey.nodes.size() == 2 || is_sole_partner(survey, old);
     // The last standby leaves the sync set only for another, which on a real machine has yet to be installed.
     const bool goes_first = takes_its_place || (is_last && !works && !link_.local());
     if (goes_first && is_last) {
       if (works) {
         return fail(ErrorCode::kConflict,
-                    "{} is the last standby, and would have to go first, so writes would be saved on one "
-                    "disk. Give the new node another name and address, or add a third node first",
-                    flags_.old_name);
+                    "{} is the last standby that saves writes, and would have to go first, so they would be "
+                    "saved {}. Give the new node another name and address, or add one more first",
+                    flags_.old_name, survey.nodes.size() == 2 ? "on one disk" : "in one zone");
       }
-      TRY(confirm_one_copy());
+      TRY(survey.nodes.size() == 2 ? confirm_one_copy() : confirm_one_zone());
     }
     if (goes_first) TRY(release(flags_.old_name));
     const std::string name = TRY(admit(place));
@@ -75,6 +76,12 @@ class Membership {
   }
 
  private:
+  static bool is_sole_partner(const Survey& survey, const NodeView& node) {
+    return survey.record && std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
+             return may_be_sync(*survey.record, survey.record->primary, each.member.name) == (&each == &node);
+           });
+  }
+
   // A node that is too slow to answer this command may well save writes.
   static bool streams(const Survey& survey, const NodeView& node) {
     const NodeView* primary = survey.primary();
@@ -87,6 +94,11 @@ class Membership {
   Result<> confirm_one_copy() const {
     note(fmt::format("{} is the last standby. Without it, a write is saved once one node alone has it.",
                      flags_.old_name));
+    return can_ask() ? confirm("Remove it?") : Result<>();
+  }
+
+  Result<> confirm_one_zone() const {
+    note(fmt::format("Without {}, writes are saved in one zone until the new node serves.", flags_.old_name));
     return can_ask() ? confirm("Remove it?") : Result<>();
   }
 

@@ -49,7 +49,8 @@ Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const
   if (!reaches(std::max(archived.newest().number, known.timeline.number)))
     return refuse(
         "none of these nodes has the shard's last timeline, so a failover or a rollback would be undone");
-  if (known.sync_set.empty() && report_of(reports, known.primary) == nullptr)
+  const auto is_absent = [](const Seat& seat) { return seat.incarnation == kAbsent; };
+  if (std::ranges::all_of(known.sync_seats(), is_absent) && report_of(reports, known.primary) == nullptr)
     return refuse(
         fmt::format("{} had no synchronous standby, so the last writes may be there alone", known.primary));
   return {};

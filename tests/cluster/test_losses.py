@@ -82,6 +82,32 @@ def test_recovering_etcd_misses_a_member_that_the_others_never_heard_of(new_shar
     assert shard.sql(PAID) == [(1, 5)]
 
 
+def test_a_recovered_record_needs_the_node_with_the_best_log(new_shard):
+    shard = new_shard().up(standbys=3)
+    shard.run("pause")
+    shard.sql(Payments.TABLE)
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": "election.before_claim=crash"})
+    shard.await_state("n2", "standby")
+    conninfo = shard.conninfo("n1")
+    for name in ("n3", "n4"):
+        shard.signal(name, signal.SIGSTOP)
+    shard.await_sync_set("n2")
+    # More than their sockets hold.
+    harness.sql(conninfo, "INSERT INTO payments SELECT n, 1 FROM generate_series(1, 300000) n")
+    shard.kill("n1")
+    empty_etcd(shard)
+    for name in ("n3", "n4"):
+        shard.signal(name, signal.SIGCONT)
+    words = ["recover-etcd", "--without", "n1"]
+    eventually("a record", lambda: shard.run(*words, check=False) and shard.node("n2")["state"] == "down")
+    eventually("it resumes", lambda: shard.run("resume", check=False).returncode == 0)
+    eventually("a decision", lambda: shard.status()["primary"] or "the log of n2" in shard.reason("n3"))
+    assert not shard.status()["primary"]
+    shard.run("cluster", "start", "n2")
+    assert shard.sql("SELECT count(*) FROM payments", node=shard.primary()) == [(300000,)]
+
+
 def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
     shard.run("restore-point", "good")
     shard.signal("n2", signal.SIGSTOP)
@@ -97,7 +123,7 @@ def test_a_rollback_needs_every_member_stopped_and_all_log_archived(shard):
     for name in ("n3", "n1"):
         shard.run("cluster", "start", name)
     assert shard.primary() == "n3"
-    assert shard.standbys() == ["n1"]
+    eventually("n1 serves", lambda: shard.standbys() == ["n1"])
 
 
 def test_a_forced_failover_does_not_take_a_lost_timeline_for_the_archives_end(shard):

@@ -49,6 +49,13 @@ def test_the_last_working_standby_is_not_replaced_in_place(new_shard):
     assert shard.status()["sync_set"] == ["n2"]
 
 
+def test_the_only_standby_of_the_second_zone_is_not_replaced_in_place(new_shard):
+    shard = new_shard().up(settings=["n1.zone=a", "n2.zone=a", "n3.zone=b"])
+    shard.run("pause")
+    refused = shard.run("node", "replace", "n3", "n3@b", check=False)
+    assert "one zone" in refused.stderr and refused.returncode == 1
+
+
 def test_a_single_node_that_restarts_while_it_grows_goes_on_and_says_so(lone_node, spawn):
     lone_node.sql(Payments.TABLE)
     stuck = {"TIDELINE_FAULTS": "follow.before_stream=sleep:600000"}

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "shard/sync_set.h"
 #include "shard/vigil.h"
 #include "support/support.h"
 
@@ -47,6 +48,14 @@ TEST(Losses, AnAbandonedArchiveDoesNotDisplaceTheTimelineThatAbandonedIt) {
   EXPECT_FALSE(abandoned.is_ahead_of(on(kSecond), one_log(second_from(50), 100)));
   // An unrecorded one has abandoned nothing.
   EXPECT_TRUE(abandoned.is_ahead_of(on(kFirst), one_log(second_from(50), 100)));
+}
+
+TEST(Losses, ASeatThatStandsInHoldsNoSecondCopy) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  EXPECT_TRUE(require_no_sole_holder(record, one_log(first(), 100), first()));
+  record.incarnations["n2"] = kAbsent;
+  EXPECT_FALSE(require_no_sole_holder(record, one_log(first(), 100), first()));
 }
 
 NodeReport running(std::string name) { return {.name = std::move(name), .trusted = true}; }

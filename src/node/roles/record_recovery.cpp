@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/roles/archived_log.h"
+#include "shard/sync_set.h"
 
 namespace tideline {
 namespace {
@@ -99,7 +100,10 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   for (const NodeReport& report : reports) {
     if (report.promised != record.claimed)
       return fail(ErrorCode::kConflict, "{} has a newer promise; retry", report.name);
-    if (report.name != best.name) record.sync_set.push_back(report.name);
+    if (report.name == best.name) continue;
+    // The best log's other copy may be gone, so the others cannot vouch for it.
+    record.sync_set.push_back(report.name);
+    record.incarnations[report.name] = kAbsent;
   }
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)

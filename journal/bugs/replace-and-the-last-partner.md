@@ -1,0 +1,10 @@
+# `node replace` mishandled the last standby that could save writes
+
+| Showed | Found by | Cause | Fix | Test |
+|---|---|---|---|---|
+| For a dead one on a real machine, it exited 1 | A tester | The old node could leave the sync set only for the new one, which was not installed yet | The dead one goes first, as with `node remove` | `test_the_dead_standby_of_two_machines_is_replaced` |
+| In place, it dropped the only standby of the second zone | The tester of the core | Only a shard of two was guarded | It refuses for any sole partner that works | `test_the_only_standby_of_the_second_zone...` |
+| One late answer made a working standby pass for dead | Reading | Only the command's own look counted | The primary's word counts too | `test_the_last_standby_is_not_taken_for_dead_while_it_streams` |
+| A member of etcd lost its place after two silent seconds | Reading; not reproduced | One time-out | It takes fifteen | None |
+
+**Cost.** After the first, writes are saved on one disk, or in one zone, until the new node serves. The command says so, and asks on a terminal.
