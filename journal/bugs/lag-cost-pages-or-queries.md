@@ -6,8 +6,11 @@
 
 **Fix.** The standby limits it. It reports a position ahead of its replay, and new snapshots wait until replay is there. It keeps ten seconds if it was read that recently, and otherwise one, and always 32 MiB.
 
-**Tests.** `StandbyTest.ASnapshotWaitsForWhatWasLetGoWhileReplayMoves` and its two neighbours, `StandbysHold.*`.
+**Tests.** `StandbyTest.ASnapshotWaitsForWhatWasLetGoWhileReplayMoves` and its neighbours, `StandbysHold.*`.
 
 **Cost.** A query on a standby that is further behind waits for the excess. A standby of 0.3.0 holds clean-up back as it did under a primary of 0.3.0.
+
+**A wrong first step.** Every snapshot waited, a login's too. A client that tried a lagging standby on its way to the primary would have been held up, so only those wait that follow a table's lock
+or begin `REPEATABLE READ`.
 
 **What remains.** If replay stands still for two seconds, queries begin anyway, so that a standby which is cut off or full still answers. Those can get `40001`, as can one on a standby that its primary does not hear.

@@ -45,7 +45,10 @@ Result<Snapshot::View> TransactionState::view_of_now() {
   // Clean-up reads the log's position and then the sessions'. If it misses this store, the position
   // that is read below is no older than its horizon.
   if (held_positions.empty()) waiter.oldest_snapshot.store(database.cache.applied());
-  if (held_positions.empty() && database.primary.load() == nullptr) {
+  // Logins, and the questions of clients that look for the primary, read no table and must not wait.
+  const bool may_last =
+      !waiter.table_locks.empty() || (open && isolation != Isolation::kReadCommitted && !first_view);
+  if (may_last && database.primary.load() == nullptr) {
     if (const Result<> passed = database.snapshot_gate.pass(waiter); !passed) {
       publish_oldest_snapshot();
       return fail(passed.error());

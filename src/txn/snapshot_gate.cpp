@@ -16,7 +16,9 @@ Lsn SnapshotGate::let_go_until(Lsn if_read, Lsn if_unread) {
   if (passed_.exchange(false)) unread_from_ = now() + kReadersReturnWithin;
   const Lsn applied = cache_.applied();
   const Lsn wanted = waits_.oldest_snapshot(std::max(applied, now() < unread_from_ ? if_read : if_unread));
-  const Lsn before = let_go_;
+  // It falls under a new primary, whose log may be shorter after an accepted loss.
+  const Lsn before = std::min(let_go_.load(), if_unread);
+  let_go_ = before;
   if (wanted <= std::max(before, applied)) return wanted;
   let_go_ = wanted;
   // A session that this second look misses will see that store.
@@ -30,7 +32,8 @@ Result<> SnapshotGate::pass(const Waiter& waiter) {
   if (!passed_.load(std::memory_order_relaxed)) passed_ = true;
   const Lsn goal = let_go_;
   int polls = 0;
-  for (Lsn applied = cache_.applied(); applied < goal && applied != stuck_at_.load();) {
+  for (Lsn applied = cache_.applied();
+       applied < std::min(goal, let_go_.load()) && applied != stuck_at_.load();) {
     TRY(waits_.check_interrupt(waiter));
     sleep_for(kPollGap);
     const Lsn before = std::exchange(applied, cache_.applied());

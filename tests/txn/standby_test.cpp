@@ -66,15 +66,32 @@ TEST_F(StandbyTest, ASnapshotWaitsForWhatWasLetGoWhileReplayMoves) {
   EXPECT_TRUE(fails_with(reader.txn.snapshot(), ErrorCode::kCancelled));
   for (int turn = 0; node.storage.log->end() < goal; ++turn)
     rewrite_and_clean(Bytes(1000, static_cast<char>('a' + turn % 2)));
-  Client later(standby);
-  later.open().cancel();
-  EXPECT_TRUE(later.txn.snapshot());
+  EXPECT_TRUE(reader.txn.snapshot());
+}
+
+TEST_F(StandbyTest, OnlyAStatementThatReadsATableWaits) {
+  follow();
+  (void)standby.database->let_go_until(Lsn(), node.storage.log->end() + kGiB);
+  Client reader(standby);
+  reader.open().cancel();
+  EXPECT_TRUE(reader.txn.snapshot());
+  must(reader.txn.lock_table(1, LockMode::kRead));
+  EXPECT_TRUE(fails_with(reader.txn.snapshot(), ErrorCode::kCancelled));
+}
+
+TEST_F(StandbyTest, NoSnapshotWaitsForLogThatANewPrimaryLacks) {
+  follow();
+  (void)standby.database->let_go_until(Lsn(), node.storage.log->end() + kGiB);
+  (void)standby.database->let_go_until(Lsn(), Lsn());
+  Client reader(standby, Isolation::kRepeatableRead);
+  reader.open().cancel();
+  EXPECT_TRUE(reader.txn.snapshot());
 }
 
 TEST_F(StandbyTest, ASnapshotDoesNotWaitForReplayThatStandsStill) {
   follow();
   (void)standby.database->let_go_until(Lsn(), node.storage.log->end() + kGiB);
-  EXPECT_EQ(Client(standby).get(table, "a"), "1");
+  EXPECT_EQ(Client(standby, Isolation::kRepeatableRead).get(table, "a"), "1");
 }
 
 TEST_F(StandbyTest, ASequenceThatCleanUpHasFreedIsTooOldToRead) {
