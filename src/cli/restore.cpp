@@ -105,6 +105,16 @@ Result<> carry_out(const std::shared_ptr<repo::Repository>& repository, const re
   return {};
 }
 
+// False unless the shard's record can be read, and shows a clean stop.
+bool learn_of_stop(const ShardChoice& shard, const Config& config, repo::RestoreOptions& options) {
+  const Result<ShardLink> link = ShardLink::open(shard);
+  const Result<ShardRecord> record = link ? link->store().read(config.shard) : fail(link.error());
+  if (!record || !record->stopped_at) return false;
+  options.stopped_timeline = record->timeline;
+  options.stopped_at = *record->stopped_at;
+  return true;
+}
+
 Result<> restore(const RestoreFlags& flags) {
   if (flags.into.empty() && !flags.dry_run) {
     return fail(ErrorCode::kInvalid, "name the new data folder with --into DIR, or add --dry-run");
@@ -130,7 +140,12 @@ Result<> restore(const RestoreFlags& flags) {
         "lacks.");
   if (!flags.dry_run) {
     TRY(keep_owners(config, flags.into));
-    TRY(carry_out(repository, plan, options, flags.into));
+    Result<> restored = carry_out(repository, plan, options, flags.into);
+    // What the archive lacks may be commits that were under way at the stop, and that no client heard of.
+    if (!restored && restored.error().code == ErrorCode::kConflict && flags.reuse && flags.repo.url.empty() &&
+        learn_of_stop(flags.repo.shard, config, options))
+      restored = carry_out(repository, plan, options, flags.into);
+    TRY(restored);
     if (const Result<> passed = pass_on_schedule(config, flags.into); !passed)
       note("The backup schedule could not be read, so set it anew: " + passed.error().message);
     note(

@@ -10,6 +10,7 @@
 #include "node/config/settings.h"
 #include "node/duties/settings_keeper.h"
 #include "node/roles/archived_log.h"
+#include "node/watches/home.h"
 #include "repo/abandoned.h"
 #include "repo/archive_index.h"
 #include "repo/claim.h"
@@ -117,6 +118,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   record.lossy_timeline = record.restored_timeline = timeline.number;
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
+  if (record.members.size() == 1) Home(config.data_dir).hear(TRY(repo::read_pulses(*repository, {})));
   TRY(repo::claim(*repository, history, {}));
   // Should etcd be lost before the node starts, no other copy shows the rollback.
   TRY(replace_file(RecordCache::copy_in(config.data_dir), record.encode()));

@@ -53,6 +53,11 @@ Result<> adopt_settings(SettingsFile& file, const Path& dir, const Settings& set
     const std::string key = setting.substr(0, setting.find('='));
     const std::string source = setting.substr(key.size() + 1);
     if (!key.ends_with(kFileSuffix) || source.empty()) continue;
+    // Something else renews it, on each machine.
+    if (key == "s3_credentials_file") {
+      file.set_path(key, std::filesystem::absolute(source));
+      continue;
+    }
     const Path copy = secret_path(key.substr(0, key.size() - kFileSuffix.size()));
     TRY(replace_file(dir / copy, TRY(read_file(source))));
     file.set_path(key, copy);

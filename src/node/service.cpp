@@ -39,7 +39,9 @@ void Service::serve_copies() {
                           {.hurry_archive = hurry_archive,
                            .leftover = leftover_for_backups(standing_, *links_.others),
                            .ask_helper = std::bind_front(ask_for_help, std::ref(links_)),
-                           .confirmed_saved = confirmed_saved});
+                           .confirmed_saved = confirmed_saved,
+                           .restored_timeline = [this] { return links_.records.known()->restored_timeline; },
+                           .outdate_copies = std::bind_front(outdate_copies, std::ref(links_))});
 }
 
 void Service::let_clients_in(NodeState state, std::string reason) {

@@ -53,6 +53,9 @@ struct BackupProgress {
 
 [[nodiscard]] std::string_view name_of(BackupProgress::Phase phase);
 
+// The failure of a backup that an operator has ended.
+inline constexpr const char* kCancelledFailure = "it was cancelled";
+
 // As `backup list --json` shows it.
 [[nodiscard]] std::string entry_of(const BackupInfo& backup);
 
@@ -73,6 +76,10 @@ struct BackupSource {
   std::function<Result<Bytes>(const std::string& node, ByteView share, const std::stop_token&)> ask_helper;
   // Optional: how much is saved, from a primary that has then been confirmed in its role.
   std::function<Result<Lsn>(const std::stop_token&)> confirmed_saved;
+  // Optional: the number of the newest timeline that began with a rollback.
+  std::function<std::uint64_t()> restored_timeline;
+  // Optional: Repository::outdate_copies() on the primary, as far as that can be had soon.
+  std::function<void(const std::stop_token&)> outdate_copies;
 };
 
 // A serving node's backups, each on threads of its own. Thread-safe. Destroy it before the source:

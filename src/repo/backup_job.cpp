@@ -24,15 +24,31 @@ std::unexpected<Error> abandoned() {
   return fail(ErrorCode::kConflict, "a forced failover discarded log that it needs; take a new backup");
 }
 
+// Looks until `look` gives true, or for `patience`. Time within a look does not count, nor that before
+// `progress` last rose: a repository that is away holds up the archiver too.
+Result<bool> await(Duration patience, const Lsn& progress, const std::stop_token& stop,
+                   const std::function<Result<bool>()>& look) {
+  Duration waited{};
+  for (Backoff pause(2ms, 200ms);;) {
+    const Lsn before = progress;
+    if (TRY(look())) return true;
+    if (progress > before) waited = {};
+    if (waited > patience) return false;
+    const Duration sleep = pause.next();
+    waited += sleep;
+    if (!sleep_for(sleep, stop)) return fail(ErrorCode::kStopped, "stopped");
+  }
+}
+
 // The nodes put a missing history back, such as that of log which went into a repository just begun anew.
 Result<History> archived_history(Repository& repository, Duration patience, const std::stop_token& stop) {
-  const Instant deadline = now() + patience;
-  for (Backoff pause(2ms, 200ms);;) {
+  Result<History> history;
+  TRY(await(patience, Lsn(), stop, [&] {
     const auto archive = ArchiveIndex::open_timeline(repository, 0, stop);
-    if (archive) return archive->history();
-    if (archive.error().code != ErrorCode::kNotFound || now() > deadline) return fail(archive.error());
-    if (!sleep_for(pause.next(), stop)) return fail(ErrorCode::kStopped, "stopped");
-  }
+    history = archive ? Result<History>(archive->history()) : fail(archive.error());
+    return history || history.error().code != ErrorCode::kNotFound;
+  }));
+  return history;
 }
 
 }  // namespace
@@ -88,7 +104,7 @@ void BackupJob::run(const std::stop_token& shutdown) {
   const bool for_good = !outcome && (cancelled_ || !is_passing(outcome.error().code));
   if (for_good) {
     // The manifest may have landed after all; then it stands.
-    const Outcome failed{.failure = cancelled_ ? "it was cancelled" : outcome.error().message};
+    const Outcome failed{.failure = cancelled_ ? kCancelledFailure : outcome.error().message};
     outcome = folder.give_up(failed.failure);
     if (!outcome) outcome = folder.outcome().value_or(std::nullopt).value_or(failed);
   } else if (!outcome) {
@@ -141,6 +157,11 @@ Result<Outcome> BackupJob::attempt() {
   TRY(fault_point("backup.before_manifest"));
   Outcome standing = TRY(folder_.propose(manifest));
   TRY(fault_point("backup.after_manifest"));
+  if (source_.outdate_copies) {
+    source_.outdate_copies(stop_);
+    if (!TRY(folder_.outcome()) && TRY(folder_.plan()))
+      return fail(ErrorCode::kUnavailable, "an older copy has taken the repository's place");
+  }
   if (standing.complete() && !TRY(folder_.plan())) standing.failure = "it expired while its node was stalled";
   return standing;
 }
@@ -204,6 +225,12 @@ Result<BackupPlan> BackupJob::make_plan() {
 Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   const History first_history = TRY(source_.pages->begin(plan.start.position)).history;
   if (!plan.start.lies_on(first_history)) return abandoned();
+  // Its restore left pages blank that were free by then, and the log from an earlier start may edit them.
+  const std::uint64_t restored = source_.restored_timeline ? source_.restored_timeline() : 0;
+  for (const auto& [timeline, start] : first_history.entries()) {
+    if (timeline.number == restored && start > plan.start.position)
+      return fail(ErrorCode::kConflict, "the shard was rolled back while it ran; take a new backup");
+  }
 
   Result<> checkpointed;
   Task checkpoint;
@@ -252,25 +279,20 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
 
 // Asks the repository itself, not an archiver, whether it has the log (I13).
 Result<> BackupJob::await_archive(const History& history, Lsn from, Lsn to) {
-  Lsn reached;
-  Duration waited{};  // Not while the repository is away, which holds up the archiver too.
   // Where the archiver is at hand, it need not wait for its chunk to fill.
   const Task hurry = start_task("backup-hurry", [this](const std::stop_token& stop) {
     if (source_.hurry_archive) source_.hurry_archive(stop);
   });
-  for (Backoff pause(2ms, 200ms);;) {
+  Lsn end;
+  const auto look = [&]() -> Result<bool> {
     ArchiveIndex archive = TRY(ArchiveIndex::open(*patient_, history, stop_));
-    const Lsn end = TRY(archive.end());
-    if (end >= to) return archive.require(from, to);
-    if (end > std::exchange(reached, end)) waited = {};
-    if (waited > options_.archive_patience) {
-      return fail(ErrorCode::kTimeout,
-                  "the archive stays at {}, short of the end mark {}; see `tideline status`", end, to);
-    }
-    const Duration sleep = pause.next();
-    waited += sleep;
-    if (!sleep_for(sleep, stop_)) return fail(ErrorCode::kStopped, "stopped");
-  }
+    end = TRY(archive.end());
+    if (end >= to) TRY(archive.require(from, to));
+    return end >= to;
+  };
+  if (TRY(await(options_.archive_patience, end, stop_, look))) return {};
+  return fail(ErrorCode::kTimeout, "the archive stays at {}, short of the end mark {}; see `tideline status`",
+              end, to);
 }
 
 Result<> BackupJob::renew_lease(const std::stop_token& stop) {

@@ -11,6 +11,7 @@
 #include "base/ids.h"
 #include "repo/names.h"
 #include "runtime/fault.h"
+#include "runtime/folder_identity.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -105,6 +106,10 @@ class Folder {
     const Result<PathFacts> facts = examine(root_ / key);
     if (!facts && facts.error().code != ErrorCode::kNotFound) return fail(facts.error());
     return facts.has_value();
+  }
+
+  [[nodiscard]] Result<std::optional<WallTime>> stored_at(const std::string& key) const {
+    return written_at(root_ / key);
   }
 
   // A name that cannot be found may have been replaced, or have gone with its disk. So the names are read
@@ -253,6 +258,9 @@ class FolderStore final : public Store {
   }
   Result<bool> has(const std::string& key, const std::stop_token& stop) override {
     return abandonable(stop, [key, folder = folder_] { return folder->has(key); });
+  }
+  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->stored_at(key); });
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
                                  std::span<const std::string> /*shares*/) override {

@@ -12,8 +12,12 @@ namespace tideline::repo {
 Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
     : repository_(std::move(repository)),
       primary_(std::move(primary)),
-      pulse_{.history = primary_.history, .interval = primary_.interval},
+      pulse_{.history = primary_.history, .interval = primary_.interval, .place = primary_.place},
       clock_(primary_.history, primary_.log_end ? primary_.log_end : primary_.saved, primary_.wall_clock),
+      second_look_(primary_.log == nullptr
+                       ? nullptr
+                       : std::make_unique<SecondLook>(repository_, *primary_.log, primary_.archived_before,
+                                                      primary_.archived)),
       tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
 

@@ -6,6 +6,7 @@
 
 #include "repo/clock_watch.h"
 #include "repo/pulse.h"
+#include "repo/second_look.h"
 #include "runtime/task.h"
 
 namespace tideline::repo {
@@ -27,6 +28,10 @@ class Presence {
     // Both are optional. Whether no node is where it was, and the word that this is the shard all the same.
     std::function<bool(const std::stop_token&)> all_have_moved;
     std::function<void()> settle;
+    FolderIdentity place;  // See Pulse.
+    // With `archived`, these give it a SecondLook.
+    Log* log = nullptr;
+    Lsn archived_before;
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -63,6 +68,7 @@ class Presence {
   Mutex mutex_;
   CondVar pulsed_;
   bool tally_due_ = false;  // Guarded by mutex_.
+  std::unique_ptr<SecondLook> second_look_;
   Task tally_task_;
   Task task_;
 };

@@ -103,6 +103,7 @@ Bytes Pulse::encode() const {
   Encoder out(bytes);
   out.put_sized(history.encode()).put(count).put(interval).put(time).put(saved).put(members_need);
   out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived).put(static_cast<std::uint8_t>(moved));
+  out.put(place);
   return bytes;
 }
 
@@ -114,6 +115,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
               in.get<Lsn>(),      in.get<Lsn>(),           in.get<std::uint8_t>() != 0, in.get<Timeline>()};
   if (in.ok() && !in.finished()) pulse.archived = in.get<Lsn>();
   if (in.ok() && !in.finished()) pulse.moved = in.get<std::uint8_t>() != 0;
+  if (in.ok() && !in.finished()) pulse.place = in.get<FolderIdentity>();
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }

@@ -15,6 +15,7 @@
 
 #include "log/history.h"
 #include "repo/repository.h"
+#include "runtime/folder_identity.h"
 
 namespace tideline::repo {
 
@@ -29,6 +30,8 @@ struct Pulse {
   Timeline rival;         // A primary that it saw while it knew that it still led. Zero if none.
   Lsn archived;           // The repository held the log up to here. Zero if unknown.
   bool moved = false;     // Its rival is only presumed, since none of its shard's nodes is where it was.
+  FolderIdentity
+      place;  // FolderIdentity::of_path() of its data folder. Its inode is zero if that is unknown.
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }

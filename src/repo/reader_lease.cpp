@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "repo/names.h"
+#include "repo/patience.h"
 
 namespace tideline::repo {
 namespace {
 
 constexpr const char* kReadersFolder = "readers";
 constexpr auto kLease = 15min;
-constexpr Duration kReleasePatience = 5s;
+constexpr Duration kReleasePatience = 1min;
+constexpr Duration kReleasePatienceAfterStop = 5s;
 
 struct Lease {
   std::string key;
@@ -41,7 +43,7 @@ Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repositor
                                                        const std::stop_token& stop) {
   const Duration renewal = TRY(renewal_in(*repository, stop));
   Result<> taken = repository->prepare(stop);
-  auto lease = std::make_unique<ReaderLease>(std::move(repository), from);
+  auto lease = std::make_unique<ReaderLease>(std::move(repository), from, stop);
   if (taken) taken = lease->renew(stop);
   if (!taken) {
     const ErrorCode code = taken.error().code;
@@ -55,13 +57,9 @@ Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repositor
 }
 
 ReaderLease::~ReaderLease() {
-  const Task timer = start_task("reader-lease", [&](const std::stop_token& done) {
-    // In steps, so that a stall of this process does not use it up.
-    for (Duration waited{}; waited < kReleasePatience; waited += 100ms) {
-      if (!sleep_for(100ms, done)) return;
-    }
-    impatience_.request_stop();
-  });
+  const Task timer = stop_after(kReleasePatience, impatience_);
+  Task short_timer;
+  const OnStop hurry(stop_, [&] { short_timer = stop_after(kReleasePatienceAfterStop, impatience_); });
   // A renewal that was abandoned could land after its removal, and hold expiry for the whole lease.
   renewer_ = {};
   if (!keys_.empty()) (void)repository_->remove_all(keys_, impatience_.get_token());

@@ -17,8 +17,8 @@ class ReaderLease {
   // may have condemned one just before.
   static Result<std::unique_ptr<ReaderLease>> take(std::shared_ptr<Repository> repository, Lsn from,
                                                    const std::stop_token& stop);
-  ReaderLease(std::shared_ptr<Repository> repository, Lsn from)
-      : repository_(std::move(repository)), from_(from) {}
+  ReaderLease(std::shared_ptr<Repository> repository, Lsn from, std::stop_token stop)
+      : repository_(std::move(repository)), from_(from), stop_(std::move(stop)) {}
   ReaderLease(const ReaderLease&) = delete;
   ReaderLease& operator=(const ReaderLease&) = delete;
   ~ReaderLease();
@@ -28,6 +28,7 @@ class ReaderLease {
 
   const std::shared_ptr<Repository> repository_;
   const Lsn from_;
+  const std::stop_token stop_;
   const std::uint64_t nonce_ = random_id();
   std::vector<std::string> keys_;
   std::stop_source impatience_;  // With a repository that hangs at the end.

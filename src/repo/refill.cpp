@@ -41,7 +41,8 @@ Result<> put_histories_back(Repository& repository, const ArchiveIndex& archive,
   return {};
 }
 
-// Those that expiry did not make, and that are not simply older than the repository.
+}  // namespace
+
 Result<std::vector<Gap>> lost_between(ArchiveIndex& archive, Lsn from, Lsn to) {
   Lsn first = Lsn::max();
   for (const ArchiveIndex::Stream& stream : archive.streams()) first = std::min(first, stream.name.first);
@@ -51,8 +52,6 @@ Result<std::vector<Gap>> lost_between(ArchiveIndex& archive, Lsn from, Lsn to) {
   std::erase_if(gaps, [&](const Gap& gap) { return gap.to <= expired; });
   return gaps;
 }
-
-}  // namespace
 
 Result<std::uint64_t> refill_archive(Repository& repository, Log& log, Lsn from, Lsn archived,
                                      const ArchiveOptions& options, const std::stop_token& stop) {

@@ -1,9 +1,12 @@
 #pragma once
 
 #include "log/log.h"
-#include "repo/repository.h"
+#include "repo/archive_index.h"
 
 namespace tideline::repo {
+
+// The gaps that expiry did not make, and that are not simply older than the repository.
+[[nodiscard]] Result<std::vector<Gap>> lost_between(ArchiveIndex& archive, Lsn from, Lsn to);
 
 // Puts back what the repository has lost of the log from `from` to `archived`, as far as `log` has it saved.
 // Gives how many bytes that was. Any node may, beside the archiver: it writes a stream of its own, with

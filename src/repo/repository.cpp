@@ -116,6 +116,10 @@ Result<> Repository::advance_tally(const std::stop_token& stop) {
   return TRY(shared_->tally->advance(store(), stop)) ? Result<>() : refuse_as_stale(stop);
 }
 
+Result<> Repository::outdate_copies(const std::stop_token& stop) {
+  return shared_->tally->known() == 0 ? Result<>() : advance_tally(stop);
+}
+
 Result<> Repository::connect(const std::stop_token& stop) {
   return patiently(stop, [&] { return read_identity(stop); });
 }

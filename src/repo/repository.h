@@ -48,6 +48,8 @@ class Repository {
   [[nodiscard]] Result<> adopt(const std::stop_token& stop);
   // For the primary: makes every copy that was taken until now stale.
   [[nodiscard]] Result<> advance_tally(const std::stop_token& stop);
+  // The same between pulses, once a pulse has begun the tally.
+  [[nodiscard]] Result<> outdate_copies(const std::stop_token& stop);
   // kNotFound if there is no repository; kDenied for a wrong key or another shard.
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
   // The same, and makes the store ready for put().

@@ -114,9 +114,7 @@ class Restore {
   }
 
   Result<Standing> survey() const {
-    return UsedFolder{
-        *control_, *repository_, plan_, pages_.slice_pages(), threads_, options_.accept_data_loss}
-        .survey(stop_);
+    return UsedFolder{*control_, *repository_, plan_, pages_.slice_pages(), threads_, options_}.survey(stop_);
   }
 
   // A slice from before the backup is worth keeping if the log in between is there, and smaller than all that

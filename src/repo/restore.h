@@ -54,6 +54,9 @@ struct RestoreOptions {
   Urgency urgency = Urgency::kBulk;       // Leaves room for the commits of a node on the same disk.
   bool reuse = false;                     // Take over a folder that holds another state of the shard.
   bool accept_data_loss = false;          // Even if the archive lacks some of that.
+  // From the shard's record: that timeline's primary has stopped, and acknowledged nothing past there.
+  Timeline stopped_timeline;
+  Lsn stopped_at;
 };
 
 // In bytes, of pages and log together.

@@ -3,6 +3,7 @@
 #include <re2/re2.h>
 
 #include <algorithm>
+#include <ctime>
 #include <pugixml.hpp>
 #include <set>
 #include <sstream>
@@ -41,6 +42,13 @@ bool vouches_for(const S3Answer& answer, ByteView contents) {
   return answer.etag.contains(digits);
 }
 
+// Such as "2027-01-04T21:00:00.000Z".
+std::optional<WallTime> time_in(const char* text) {
+  std::tm parts{};
+  if (strptime(text, "%Y-%m-%dT%H:%M:%S", &parts) == nullptr) return std::nullopt;
+  return WallTime(std::chrono::seconds(timegm(&parts)));
+}
+
 // Only pieces and chunks are large enough to go up in parts.
 bool is_own_upload(const std::string& key) {
   static const RE2 kOwn(R"(backups/[^/]+/pages/[0-9a-f]{16}(-[0-9a-f]{16}){2})"
@@ -72,6 +80,13 @@ class S3Store final : public Store {
   Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
     TRY(client_->send({"GET", prefix_ + key}, into, stop));
     return {};
+  }
+
+  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
+    pugi::xml_document document;
+    const S3Request request{"GET", "", {{"list-type", "2"}, {"prefix", prefix_ + key}}};
+    return time_in(
+        TRY(ask(request, "ListBucketResult", document, stop)).child("Contents").child_value("LastModified"));
   }
 
   Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,

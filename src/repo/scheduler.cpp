@@ -89,6 +89,7 @@ class PrimaryScheduler final : public Scheduler {
       if (progress.phase == BackupProgress::Phase::kInterrupted) {
         return fail(ErrorCode::kUnavailable, "backup {} is interrupted: {}", request.id, progress.failure);
       }
+      if (progress.failure == kCancelledFailure) break;
       complete = progress.phase == BackupProgress::Phase::kComplete;
       // It may have failed for lack of room, which the archive needs too. A copy of the shard removes
       // nothing.

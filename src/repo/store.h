@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -69,6 +70,9 @@ class Store {
   [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
   // For a small object.
   [[nodiscard]] virtual Result<bool> has(const std::string& key, const std::stop_token& stop);
+  // By the store's own clock, to the second. Nothing if it does not say.
+  [[nodiscard]] virtual Result<std::optional<WallTime>> stored_at(const std::string& key,
+                                                                  const std::stop_token& stop) = 0;
   // If every name of interest begins with one of `shares`, a store may list these side by side.
   [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
                                      std::span<const std::string> shares = {}) {

@@ -25,7 +25,7 @@ class Tally {
   void catch_up(const std::stop_token& stop);
 
   [[nodiscard]] Result<bool> is_current(Store& store, const std::stop_token& stop);
-  // For the primary, from one task. False if the place is stale.
+  // For the primary. False if the place is stale.
   [[nodiscard]] Result<bool> advance(Store& store, const std::stop_token& stop);
   // Whether a primary has ever counted there. It has then left a pulse too.
   [[nodiscard]] static Result<bool> was_begun(Store& store, const std::stop_token& stop);

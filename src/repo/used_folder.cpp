@@ -44,7 +44,7 @@ class Survey {
   Result<Standing> run() {
     const Result<> read = read_pages();
     if (!read && read.error().code != ErrorCode::kCorrupt) return fail(read.error());
-    if (!folder_.accept_data_loss) TRY(require_archived());
+    if (!folder_.options.accept_data_loss) TRY(require_archived());
     if (!read || state_.condition != Condition::kSound || newest_shared_.position == Lsn()) return Standing();
     ArchiveIndex archive = TRY(ArchiveIndex::open(folder_.repository, folder_.plan.archive_history, stop_));
     const Result<bool> agrees = archive_agrees(archive);
@@ -122,6 +122,10 @@ class Survey {
     Lsn archived = TRY(archive.end());
     if (given_up_from < archived)
       archived = TRY(readable_until(archive, given_up_from, std::min(archived, held)));
+    const auto& [timeline, start] = state_.history.entries().back();
+    if (timeline == folder_.options.stopped_timeline &&
+        std::max(folder_.options.stopped_at, start) <= archived)
+      return {};
     if (held <= archived || (held == (*log)->end() && only_upkeep_from(**log, archived))) return {};
     return fail(ErrorCode::kConflict,
                 "{} holds commits up to {}, and the archive has its history only up to {}. {}",

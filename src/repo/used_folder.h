@@ -13,7 +13,7 @@ struct UsedFolder {
   const RestorePlan& plan;
   std::uint64_t slice_pages;
   std::size_t threads;
-  bool accept_data_loss;
+  const RestoreOptions& options;
 
   // Reads every page, and changes none. Gives the slices that the restore can keep. kConflict if the folder
   // may hold commits that the archive lacks.

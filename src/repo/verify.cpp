@@ -30,6 +30,20 @@ class Verifier {
     TRY(repository_->connect(stop_));
     auto lease = TRY(ReaderLease::take(repository_, Lsn(), stop_));
     record_.earlier = TRY(read_findings(*repository_, stop_));
+    if (const Result<> ran = run_checks(lease); !ran) {
+      if (stop_.stop_requested() || (report_.problems.empty() && !check_failure_)) return fail(ran.error());
+      // What it has found stands. A check that was cut short must clear nothing.
+      std::erase_if(record_.checks, [](const Check& check) { return check.passed; });
+      record_.earlier.clear();
+      report_.problems.push_back(fmt::format("the verification did not finish: {}", ran.error().message));
+    }
+    store_report();
+    if (check_failure_) report_.problems.push_back(*check_failure_);
+    return std::move(report_);
+  }
+
+ private:
+  Result<> run_checks(std::unique_ptr<ReaderLease>& lease) {
     if (!request_.scheduled || !damaged_objects(record_.earlier).empty()) {
       begin({.kind = Check::Kind::kObjects, .whole = !request_.scheduled});
       TRY(request_.scheduled ? read_objects_found_damaged() : read_every_object());
@@ -45,12 +59,9 @@ class Verifier {
     TRY(remove_tree(request_.work_dir));
     TRY(note(restored));
     if (!restored && request_.scheduled && attempted_) TRY(find_what_spoiled(*attempted_));
-    store_report();
-    if (check_failure_) report_.problems.push_back(*check_failure_);
-    return std::move(report_);
+    return {};
   }
 
- private:
   // What is noted from now on counts against this check.
   void begin(Check check) { record_.checks.push_back(std::move(check)); }
 

@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import PROGRAM, Payments, eventually, position, sql, tideline
+from harness import PROGRAM, Payments, connect, eventually, position, sql, tideline
 from real_shard import Machines
 
 
@@ -90,15 +90,45 @@ def test_reuse_keeps_a_folder_whose_later_log_is_damaged_in_the_archive(lone_nod
     )
 
 
-@pytest.mark.parametrize("harm", ["lost", "damaged"])
+def test_a_rollback_is_not_held_up_by_a_commit_that_was_under_way_at_the_stop(new_shard):
+    shard = new_shard().up(standbys=1)
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    with connect(shard.conninfo()) as client:
+        client.execute("BEGIN; INSERT INTO payments VALUES (1, 1)")
+        shard.await_archive()
+        shard.run("cluster", "stop", "n2")
+        flushed = shard.node("n1")["flushed_lsn"]
+        client.pgconn.send_query(b"COMMIT")
+        eventually("it is logged", lambda: shard.node("n1")["flushed_lsn"] != flushed)
+        shard.run("cluster", "stop", "n1")
+        client.close()
+    shard.run("restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+
+
+def test_init_leaves_credentials_where_they_are_renewed(folder):
+    renewed = folder / "renewed"
+    renewed.touch(0o600)
+    nodes = [f"--node=n{n}=127.0.0.1:{7000 + 10 * n}" for n in (1, 2, 3)]
+    setting = f"s3_credentials_file={renewed}"
+    tideline(
+        "init", "--out", folder / "kit", "--shard", "s", "--repo", folder / "repo", "--set", setting, *nodes
+    )
+    assert f's3_credentials_file = "{renewed}"' in next(folder.glob("kit/**/n1/shard.toml")).read_text()
+
+
+@pytest.mark.parametrize("harm", ["lost", "damaged", "lost before the archive was noted"])
 def test_a_new_primary_puts_its_predecessors_history_back(new_shard, harm):
     shard = new_shard().up(standbys=0)
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
     eventually("the node has noted its archive", (shard.dir / "n1/archive-begun").exists)
     shard.run("cluster", "stop", "n1")
+    if "noted" in harm:
+        (shard.dir / "n1/archive-begun").unlink()
     for history in shard.dir.glob("repo/log/*/history"):
-        history.unlink() if harm == "lost" else history.write_text("damaged")
+        history.unlink() if "lost" in harm else history.write_text("damaged")
     shard.run("cluster", "start", "n1")
     shard.primary()
     pay(shard, 1)

@@ -15,9 +15,9 @@ def doubted(shard):
     return "two histories" in " ".join(shard.status()["problems"])
 
 
-def await_pulse(shard):
+def await_pulse(shard, repo=None):
     timeline = shard.status()["timeline"]
-    eventually("a pulse", lambda: list(shard.dir.glob(f"repo/pulses/{timeline:016x}-*")))
+    eventually("a pulse", lambda: list((repo or shard.dir / "repo").glob(f"pulses/{timeline:016x}-*")))
 
 
 def test_a_copy_cannot_expire_the_backups_of_an_original_that_is_down(new_shard):
@@ -84,9 +84,7 @@ def test_a_rollback_does_not_make_a_copy_the_original(new_shard, folder):
     taken = original.json("backup", "create")["id"]
     original.await_archive()
     original.down()
-    shutil.copytree(original.dir, copy.dir, symlinks=True)
-    for file in copy.dir.glob("*.toml"):
-        file.write_text(file.read_text().replace(str(original.dir), str(copy.dir)))
+    copy_of(original, copy)
     copy.run("cluster", "up")
     eventually("the conflict", lambda: doubted(copy))
     primary, timeline = copy.primary(), copy.status()["timeline"]
@@ -106,3 +104,47 @@ def test_a_rollback_does_not_make_a_copy_the_original(new_shard, folder):
     eventually("the conflict stands", lambda: doubted(copy))
     assert "two histories" in copy.refusal("backup", "expire", "--keep", 1)
     assert taken in copy.run("backup", "list").stdout
+
+
+def copy_of(original, copy):
+    shutil.copytree(original.dir, copy.dir, symlinks=True)
+    for file in copy.dir.glob("*.toml"):
+        file.write_text(file.read_text().replace(str(original.dir), str(copy.dir)))
+
+
+def roll_back_alone(shard, repo):
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    await_pulse(shard, repo)
+
+
+def test_a_rollback_of_a_single_node_is_doubted_only_in_a_copy(new_shard, folder):
+    original, copy = new_shard("original").up("--repo", folder / "repo", standbys=0), new_shard("copy")
+    original.run("restore-point", "good")
+    original.run("backup", "create")
+    await_pulse(original, folder / "repo")
+    original.run("cluster", "stop", "n1")
+    roll_back_alone(original, folder / "repo")
+    original.run("backup", "expire", "--keep", 1)
+
+    original.down()
+    copy_of(original, copy)
+    copy.run("cluster", "start", "etcd")
+    roll_back_alone(copy, folder / "repo")
+    assert "If it is a copy" in copy.refusal("backup", "expire", "--keep", 1)
+
+
+def test_a_copy_of_a_folder_that_never_noted_its_home_is_doubted(lone_node):
+    lone_node.run("backup", "create")
+    for is_copied in (False, True):
+        lone_node.down()
+        (lone_node.dir / "n1/home").unlink()  # As 0.3.0 leaves it.
+        if is_copied:
+            move(lone_node.dir / "n1")
+        lone_node.run("cluster", "up")
+        await_pulse(lone_node)
+        expiry = lone_node.run("backup", "expire", "--keep", 1, check=False)
+        assert ("If it is a copy" in expiry.stderr) == is_copied

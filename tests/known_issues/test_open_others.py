@@ -1,6 +1,5 @@
 """Open bugs of copies, full disks, wrong clocks and a standby's limits."""
 
-import contextlib
 import re
 import shutil
 import subprocess
@@ -9,11 +8,7 @@ from pathlib import Path
 from harness import PROGRAM, STEADY, Payments, eventually, position
 from known_issues import known_issue, shows_the_bug
 
-from tests.torture.disk import Disk
-from tests.torture.machines import SHIM
-
 MIB = 1 << 20
-DAY_S = 24 * 3600
 
 
 def put_in_place(snapshot, folder):
@@ -23,7 +18,9 @@ def put_in_place(snapshot, folder):
     shutil.copytree(snapshot, folder, dirs_exist_ok=True)
 
 
-@known_issue("a copy of whole disks that keeps the machine's id passes for an original that is down")
+@known_issue(
+    "a copy of whole disks that keeps the machine's id and cards passes for an original that is down"
+)
 def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, folder):
     lone_node.sql(Payments.TABLE)
     lone_node.sql("INSERT INTO payments VALUES (1, 1)")
@@ -39,65 +36,6 @@ def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, fo
     lone_node.run("backup", "expire", "--keep", 1, check=False)
     with shows_the_bug():
         assert list(backup.glob("pages/*")), "the original's only backup is gone"
-
-
-@known_issue("an old copy of the repository passes for the real one if it was made since the last pulse")
-def test_a_copy_of_the_repository_from_since_the_last_pulse_takes_no_backup(new_shard, folder, spawn):
-    shard = new_shard().up(standbys=0, settings=["archive_interval=10min"])  # So pulses are rare.
-    repo = shard.dir / "repo"
-    shard.sql(Payments.TABLE)
-    shard.run("backup", "create")
-    eventually("the primary has counted", lambda: list(repo.glob("tally/0*")))
-
-    def copied():
-        with contextlib.suppress(shutil.Error):  # An object that was being stored got its name meanwhile.
-            return shutil.copytree(repo, folder / "older", dirs_exist_ok=True)
-
-    eventually("it is copied", copied)
-    shard.sql("INSERT INTO payments VALUES (1, 1)")
-    shard.run("backup", "create")
-    repo.rename(folder / "real")
-    (folder / "older").rename(repo)
-    earlier = set(repo.glob("backups/*/pages"))
-    command = spawn("backup", PROGRAM, "backup", "create", *shard.flags)
-
-    def stored():
-        return set(repo.glob("backups/*/pages")) - earlier
-
-    eventually("it is refused, or stores pages", lambda: command.poll() is not None or stored())
-    with shows_the_bug():
-        assert not stored(), "the node writes to a copy that lacks a backup and log"
-
-
-@known_issue("`--to-time` restores later commits if two clocks are over a week behind")
-def test_a_time_is_refused_though_primary_and_restore_are_over_a_week_behind(lone_node):
-    lone_node.sql(Payments.TABLE)
-    lone_node.run("cluster", "stop", "n1")
-    with contextlib.closing(Disk(lone_node.dir / "n1", str(lone_node.dir / "repo"), SHIM)) as machine:
-        lone_node.run("cluster", "start", "n1", env=machine.environment)
-        lone_node.primary()
-        # The true time lies ahead of this machine's, since certificates are not valid before they are made.
-        machine["clock_seconds"] = true_time = 8 * DAY_S
-        lone_node.sql("INSERT INTO payments VALUES (1, 1)")
-        for minute in (2, 3, 4):  # The clock falls back, and then minutes pass.
-            lone_node.await_archive()
-            machine["clock_seconds"] = 60 * (minute - 10)
-            lone_node.sql("INSERT INTO payments VALUES (%s, 1)", [minute])
-            lone_node.run("backup", "create")
-        machine["clock_seconds"] += 60
-        # Eight days before the first payment was made.
-        moment = lone_node.sql("SELECT clock_timestamp()")[0][0].isoformat()
-        machine["clock_seconds"] += 60
-        lone_node.sql("INSERT INTO payments VALUES (5, 1)")
-        lone_node.await_archive()
-        lone_node.run("cluster", "stop", "n1")
-        restore = ("restore", "--to-time", moment, "--into")
-        machine["clock_seconds"] = true_time
-        control = lone_node.run(*restore, lone_node.dir / "control", env=machine.environment, check=False)
-    assert "clock was stepped" in control.stderr
-    done = lone_node.run(*restore, lone_node.dir / "restored", check=False)
-    with shows_the_bug():
-        assert done.returncode != 0, done.stdout
 
 
 def most_memory_mib(shard, name):

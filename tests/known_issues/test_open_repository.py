@@ -1,11 +1,21 @@
 """Open bugs of backups and the archive."""
 
+import contextlib
+import os
 import re
 
+import harness
+import pytest
 from harness import eventually, position
 from imagined_archive import CHUNKS, ImaginedArchive
 from known_issues import known_issue, shows_the_bug
 from s3_stand_in import StandIn
+
+from tests.torture.disk import Disk
+from tests.torture.machines import SHIM
+
+DAY_S = 24 * 3600
+OLDEST_RELEASE = os.environ.get("TIDELINE_0_2_1_PROGRAM")
 
 
 class ArchiveWithAHole(ImaginedArchive):
@@ -83,3 +93,49 @@ def test_a_time_after_the_oldest_backup_restores_though_no_earlier_commit_is_lef
             chunk.unlink()
     with shows_the_bug():
         assert lone_node.run("restore", "--dry-run", "--to-time", moment, check=False).returncode == 0
+
+
+@known_issue(
+    "`--to-time` restores later commits if every clock is over a week behind, and no earlier log is left"
+)
+def test_a_time_is_refused_though_every_clock_is_over_a_week_behind(lone_node):
+    lone_node.sql("CREATE TABLE payments (id int)")
+    lone_node.run("cluster", "stop", "n1")
+    with contextlib.closing(Disk(lone_node.dir / "n1", str(lone_node.dir / "repo"), SHIM)) as machine:
+        lone_node.run("cluster", "start", "n1", env=machine.environment)
+        lone_node.primary()
+        for offset_s in (8 * DAY_S, 0, 0):  # The first is the true time.
+            machine["clock_seconds"] = offset_s
+            lone_node.sql("INSERT INTO payments VALUES (1)")
+            lone_node.run("backup", "create")
+        lone_node.run("backup", "expire", "--keep", 1)
+        moment = lone_node.sql("SELECT clock_timestamp()")[0][0].isoformat()
+        lone_node.sql("INSERT INTO payments VALUES (2)")
+        lone_node.await_archive()
+        lone_node.run("cluster", "stop", "n1")
+    with shows_the_bug():
+        assert lone_node.run("restore", "--dry-run", "--to-time", moment, check=False).returncode != 0
+
+
+@pytest.mark.skipif(not OLDEST_RELEASE, reason="TIDELINE_0_2_1_PROGRAM names no program")
+@known_issue("0.2.1 restores a backup that leaves free pages out into an unusable node")
+def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_shard, monkeypatch):
+    lone_node.sql("CREATE TABLE job (k int); CREATE TABLE staging (k int PRIMARY KEY, note text)")
+    lone_node.sql("INSERT INTO staging SELECT k, repeat('.', 200) FROM generate_series(1, 2000) k")
+    with harness.connect(lone_node.conninfo()) as batch:
+        batch.execute("BEGIN; INSERT INTO job VALUES (1)")
+        lone_node.sql("DELETE FROM staging WHERE k > 3")
+        lone_node.sql("DROP TABLE staging")
+        whole = lone_node.json("backup", "create")["bytes_read"]
+        with contextlib.suppress(AssertionError):
+            eventually("pages are free", lambda: lone_node.json("backup", "create")["bytes_read"] < whole, 10)
+        lone_node.down()
+        batch.close()
+    copy = new_shard("copy")
+    with monkeypatch.context() as oldest:
+        oldest.setattr(harness, "PROGRAM", OLDEST_RELEASE)
+        with contextlib.suppress(AssertionError):
+            copy.up("--from-repo", lone_node.dir / "repo", standbys=0)
+            eventually("it gives up", lambda: copy.node("n1")["state"] == "unusable", 10)
+        with shows_the_bug():
+            assert not (copy.dir / "n1.log").exists() or copy.node("n1")["state"] == "primary"

@@ -189,6 +189,26 @@ TEST(Backup, DropsPiecesThatAForcedFailoverDiscarded) {
   EXPECT_THAT(shard.run_backup({.id = "wholly-past-the-fork"}).failure, HasSubstr("forced failover"));
 }
 
+TEST(Backup, IsNotCarriedOnPastARollback) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.commit_many(20);
+  {
+    const ArmedFault lost = failing("backup.after_plan");
+    shard.run_backup({.id = "earlier"});
+  }
+  shard.commit_many(20);
+  shard.second.catch_up_with(shard.first);
+  shard.lead(shard.second);
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.second.cache->source(), .restored_timeline = [] { return 2; }},
+      kSmallPieces);
+  for (const char* id : {"earlier", "later"})
+    must(runner->start({.id = id, .at_least = shard.archive_all()}));
+  EXPECT_THAT(must(runner->wait("earlier", {})).failure, HasSubstr("rolled back"));
+  EXPECT_EQ(must(runner->wait("later", {})).phase, Phase::kComplete);
+}
+
 TEST(Backup, WaitsOutARepositoryThatIsAway) {
   Shard shard;
   const Lsn end = shard.commit_many(200);

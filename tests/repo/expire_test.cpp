@@ -315,6 +315,25 @@ TEST(Schedule, TakesATurnAgainThatAWrongClockTookEarly) {
   EXPECT_TRUE(eventually([&] { return must(list_backups(*shard.repository, {})).size() == 3; }));
 }
 
+TEST(Schedule, DoesNotRepeatABackupThatWasCancelled) {
+  Shard shard;
+  shard.commit_many(20);
+  const auto runner = shard.runner_on(shard.first);
+  ScheduleOptions schedule = yearly();
+  schedule.max_rate = 1;
+  std::atomic<int> looks = 0;
+  const auto scheduler =
+      Scheduler::start(shard.repository, *runner, {.schedule = [&] { return ++looks, schedule; }});
+  ASSERT_TRUE(eventually([&] { return !runner->running().empty(); }));
+  const std::string id = runner->running().begin()->first;
+  ASSERT_TRUE(eventually([&] { return must(runner->progress(id)).phase == Phase::kCopying; }));
+  const int before = looks;
+  runner->cancel(id);
+  ASSERT_TRUE(eventually(
+      [&] { return looks > before + 1 || must(list_backup_ids(*shard.repository, {})).size() > 1; }));
+  EXPECT_THAT(must(list_backup_ids(*shard.repository, {})), ElementsAre(id));
+}
+
 TEST(Schedule, MakesEveryNthBackupFull) {
   Shard shard;
   shard.commit_many(20);

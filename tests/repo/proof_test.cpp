@@ -151,6 +151,17 @@ TEST(Proof, AScheduledVerificationNamesTheObjectThatSpoiledItsRestore) {
   EXPECT_THAT(must(expire(*shard.repository, 1, false, {})).removed, IsEmpty());
 }
 
+TEST(Proof, DamageStandsThoughTheVerificationsRestoreCannotRun) {
+  Shard shard;
+  take(shard, "damaged");
+  take(shard, "sound");
+  const std::string piece = keys_in(shard.root(), "damaged/pages").at(0);
+  turn_a_bit(shard.root() / piece);
+  const ArmedFault full = failing("restore.begun", ErrorCode::kDiskFull);
+  EXPECT_THAT(verify_all(shard).problems, ElementsAre(HasSubstr(piece), HasSubstr("did not finish")));
+  EXPECT_THAT(damaged_objects(must(read_findings(*shard.repository, {}))), ElementsAre(piece));
+}
+
 TEST(Proof, AMistypedTargetCondemnsNothing) {
   Shard shard;
   take(shard, "full");

@@ -258,6 +258,17 @@ TEST_F(Reuse, RefusesToDestroyCommitsThatTheArchiveLacks) {
   expect_same_as_afresh({}, node, reusing);
 }
 
+TEST_F(Reuse, GivesUpCommitsPastTheRecordedStop) {
+  shard.archiver.reset();
+  const Lsn unarchived = shard.commit_many(1);
+  reusing.stopped_timeline = shard.first.log->history().newest();
+  shard.first.close();
+  reusing.stopped_at = unarchived;
+  EXPECT_TRUE(fails_with(restore_to({}, shard.first.dir.path(), reusing), ErrorCode::kConflict));
+  reusing.stopped_at = middle;
+  expect_same_as_afresh({}, shard.first.dir.path(), reusing);
+}
+
 TEST_F(Reuse, RefusesToDestroyCommitsThatTheArchiveHasLost) {
   const std::vector<std::string> earlier = chunks_in(shard.root());
   shard.commit_many(1);

@@ -53,6 +53,14 @@ TEST_P(AnyStore, KeepsObjectsOfEverySizeAndNeverOverwrites) {
   }
 }
 
+TEST_P(AnyStore, SaysWhenItStoredAnObject) {
+  const WallTime before = wall_now() - 2s;
+  must(store->put("a/key", Blob("x"), {}));
+  const WallTime stored = must(store->stored_at("a/key", {})).value_or(WallTime());
+  EXPECT_TRUE(before <= stored && stored <= wall_now());
+  EXPECT_FALSE(must(store->stored_at("a/other", {})));
+}
+
 TEST_P(AnyStore, ARaceHasOneWinner) {
   std::atomic<int> winners = 0;
   must(parallel_for("racer", 8, 8, [&](std::size_t racer) -> Result<> {

@@ -71,6 +71,35 @@ TEST(Times, NeitherExpiryNorThisMachinesClockExcusesAStep) {
   EXPECT_THAT(refusal_of(shard, {.time = behind + 50s}), HasSubstr("clock was stepped"));
 }
 
+// The primary's clock, and this machine's, are a month behind what the primary's has shown.
+class GrossStep : public testing::Test {
+ protected:
+  void step_back_after(std::initializer_list<WallTime> times) {
+    commit_at(shard, times, false);
+    commit_at(shard, {noon + 720h, noon, noon + 1s, noon + 2s}, false);
+    shard.back_up();
+    commit_at(shard, {noon + 3s, noon + 4h}, false);
+  }
+  [[nodiscard]] std::string refusal() const { return refusal_of(shard, {.time = noon + 3h}); }
+
+  Shard shard;
+  const WallTime noon = wall_now();
+};
+
+TEST_F(GrossStep, HasPutTheClockRightUnlessTheStoresClockDisagrees) {
+  step_back_after({noon});
+  EXPECT_EQ(refusal(), "none");
+  for (const std::string& key : keys_in(shard.root(), "landmarks/"))
+    std::filesystem::last_write_time(shard.root() / key,
+                                     std::filesystem::last_write_time(shard.root() / key) + 720h);
+  EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
+}
+
+TEST_F(GrossStep, HasNotIfItGoesBackBehindEarlierCommits) {
+  step_back_after({noon + 24h});
+  EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
+}
+
 bool has_landmark(const Shard& shard) {
   return !must(shard.repository->list("landmarks", {})).objects.empty();
 }

@@ -18,6 +18,8 @@ pytestmark = pytest.mark.parametrize(
 def stored(archive, folder):
     with tarfile.open(archive) as contents:
         contents.extractall(folder / "stored")
+    for segment in folder.glob("stored/n?/log/*"):
+        segment.touch()  # Else the nodes would take themselves for a copy of the shard.
     return folder / "stored"
 
 

@@ -5,6 +5,7 @@
 #include "node/roles/leader.h"
 #include "node/service.h"
 #include "node/waiting.h"
+#include "repo/patience.h"
 #include "runtime/backoff.h"
 
 namespace tideline {
@@ -50,6 +51,18 @@ Result<Bytes> ask_for_help(Links& links, const std::string& helper, ByteView sha
   const Member* member = record.member(helper);
   if (member == nullptr) return fail(ErrorCode::kNotFound, "it is no member");
   return links.peers->call(*member, Request::kHelpBackup, share, now() + 2 * repo::kOutagePatience, stop);
+}
+
+void outdate_copies(Links& links, const std::stop_token& stop) {
+  const std::stop_source over;
+  const OnStop on_stop(stop, [&] { over.request_stop(); });
+  const Task timer = repo::stop_after(3 * kPatience, over);
+  const ShardRecord record = *links.records.known();
+  if (record.primary == links.config.name) {
+    (void)links.repository->outdate_copies(over.get_token());
+  } else if (const Member* primary = record.member(record.primary)) {
+    links.tally_keeper->ask_to_count_up(*primary, over.get_token());
+  }
 }
 
 Result<Bytes> answer_as_primary(Service& service, Request request, const std::stop_token& stop) {

@@ -24,7 +24,10 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
       .archived = [&archiver] { return archiver.status().archived; },
       .log_end = [&log] { return log.end(); },
       .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, links.tally_keeper.get()),
-      .settle = [&links] { links.tally_keeper->home().settle(); }};
+      .settle = [&links] { links.tally_keeper->home().settle(); },
+      .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
+      .log = &log,
+      .archived_before = storage.archived()};
   return std::make_unique<repo::Presence>(links.repository, std::move(primary));
 }
 

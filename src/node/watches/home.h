@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "repo/pulse.h"
 #include "runtime/folder_identity.h"
 #include "runtime/sync.h"
 
@@ -19,6 +20,8 @@ class Home {
   [[nodiscard]] State state() const { return state_; }
   // Takes another member's.
   void hear(State theirs);
+  // For a restored folder with no member to ask: takes the word of the primaries that came before.
+  void hear(const std::vector<repo::Pulse>& pulses);
   // Once it has been shown that this is the shard itself.
   void settle();
 

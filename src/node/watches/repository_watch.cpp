@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kTick = 500ms;
 constexpr int kArchiveIntervalsBetweenLooks = 10;
 constexpr Duration kLongestGap = 1min;
+constexpr int kTicksBetweenMendings = 10;
 constexpr int kStandbysLookLessOften = 3;
 // At the default interval, that passes over a week's archive at peak in four hours.
 constexpr std::int64_t kListingsForEachLook = 24;
@@ -50,9 +51,16 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
   const Duration gap = std::min(config_.archive_interval * kArchiveIntervalsBetweenLooks, kLongestGap);
   repo::Inspector inspector;
   NodeState looked_as = NodeState::kCatchingUp;
+  std::uint64_t ticks_without_archive = 0;
   for (Instant due; sleep_for(kTick, stop);) {
     const Standing::View view = standing_.view();
-    if (!view.serving() || !storage_.knows_of_archive()) continue;
+    if (!view.serving()) continue;
+    if (!storage_.knows_of_archive()) {
+      // It may have stopped before it noted its archive, which it cannot find again if a history is lost.
+      if (view.state == NodeState::kPrimary && ++ticks_without_archive % kTicksBetweenMendings == 0)
+        (void)refill(*links_.repository, Lsn(), stop);
+      continue;
+    }
     const bool new_role = std::exchange(looked_as, view.state) != view.state;
     if (!new_role && now() < due) continue;
     const bool leads = view.state == NodeState::kPrimary;
@@ -67,7 +75,7 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
       }
       if (leads) return inspect(inspector, stop);
       TRY(repo::check_writable(*repository_, stop));
-      return refill(Lsn(), stop);
+      return refill(*repository_, Lsn(), stop);
     }();
     if (!looked) repository_.reset();
     if (!looked && looked.error().code == ErrorCode::kStopped) continue;
@@ -86,7 +94,7 @@ Result<> RepositoryWatch::inspect(repo::Inspector& inspector, const std::stop_to
   };
   auto found = look();
   if (found ? !found->losses.gaps.empty() : repo::is_about_contents(found.error())) {
-    if (refill(found ? found->losses.gaps.front().from : Lsn(), stop)) found = look();
+    if (refill(*repository_, found ? found->losses.gaps.front().from : Lsn(), stop)) found = look();
   }
   const std::vector<std::string> losses = TRY(found).losses.describe();
   const std::scoped_lock lock(mutex_);
@@ -98,11 +106,11 @@ Result<> RepositoryWatch::inspect(repo::Inspector& inspector, const std::stop_to
   return {};
 }
 
-Result<> RepositoryWatch::refill(Lsn from, const std::stop_token& stop) {
+Result<> RepositoryWatch::refill(repo::Repository& repository, Lsn from, const std::stop_token& stop) {
   const auto log = storage_.borrow_log();
   if (!log) return fail(ErrorCode::kStopped, "the log is closed");
   const EitherStop either(stop, log.recalled());
-  const std::uint64_t bytes = TRY(repo::refill_archive(*repository_, *log, from, storage_.archived(),
+  const std::uint64_t bytes = TRY(repo::refill_archive(repository, *log, from, storage_.archived(),
                                                        archive_options(config_), either.token()));
   if (bytes > 0)
     report_warning("archive.refilled", "put back {} bytes of log that the repository had lost", bytes);

@@ -21,7 +21,7 @@ class RepositoryWatch {
   [[nodiscard]] repo::RepositoryOptions options() const;
   void watch(const std::stop_token& stop);
   Result<> inspect(repo::Inspector& inspector, const std::stop_token& stop);
-  Result<> refill(Lsn from, const std::stop_token& stop);
+  Result<> refill(repo::Repository& repository, Lsn from, const std::stop_token& stop);
 
   const Config& config_;
   Storage& storage_;

@@ -39,6 +39,11 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   return {};
 }
 
+void TallyKeeper::ask_to_count_up(const Member& primary, const std::stop_token& stop) {
+  if (const auto reply = peers_.call(primary, Request::kTally, "+", kNever, stop))
+    tally_->learn(Decoder(*reply).get<std::uint64_t>());
+}
+
 Result<> TallyKeeper::hear_from(const Member& leader, const std::stop_token& stop) {
   if (has_followed_) return {};
   if (auto asked = ask(leader, stop); !asked && asked.error().code != ErrorCode::kUnsupported) return asked;

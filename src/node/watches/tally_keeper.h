@@ -16,6 +16,9 @@ class TallyKeeper {
   // Before a node follows, since it may lead a moment later. Only its first leader is asked.
   [[nodiscard]] Result<> hear_from(const Member& leader, const std::stop_token& stop);
 
+  // Has the primary call Repository::outdate_copies(), and learns the count.
+  void ask_to_count_up(const Member& primary, const std::stop_token& stop);
+
   // Whether a primary, this node or one that it followed, knew that the shard had never archived. Unless the
   // node has heard of an archive since, it has deleted no log since either.
   [[nodiscard]] bool began_without_archive() const { return began_without_archive_; }

@@ -1,0 +1,15 @@
+# The repository: what stays open, and leads that came to nothing
+
+| Open | Why |
+|---|---|
+| `status` may call a range restorable for four hours after an old object is lost | A store does not tell of a loss, so only a listing finds it, and a week at peak takes 30,000. Any budget leaves a delay. Not changed |
+| `--to-time` is refused before the first commit that 0.3.0's expiry has left | That expiry removed every time that the primary had logged before the backup, and its steps of the clock. The same objects are left whether those commits came before the target or after it. The backup's own time is what once gave wrong restores, and a local store shares that clock |
+| 0.2.1 restores a newer backup into an unusable node | 0.2.1 and 0.3.0 read manifests, plans and pieces with the same code. So whatever makes one refuse shuts the other out, and a mixed shard needs it. Storing free pages again would bring deleted rows back into backups |
+| A dropped column or a deleted key stays in new backups | Not attempted. It takes a rewrite of the table's rows, and of the tree's boundaries |
+
+| Lead | Outcome |
+|---|---|
+| A restore with read-only access or a lapsed lease, beside expiry | It can fail, but not go wrong: it checks each piece and chunk against its plan, and leaves a folder that cannot serve. `Proof.ARestoreFailsIfItsBackupGoesMeanwhile`, `Restore.FailsIfTheLogVanishesAfterThePlan`. Who cannot write cannot tell expiry of itself |
+| Multipart uploads | By reading: the completion carries each part's checksum, is conditional, and counts only with S3's own result, so an error under status 200 does not. A repeat after a lost answer gives `NoSuchUpload`, which counts as an outage. `AnyStore.*` runs them against MinIO |
+| `restore --reuse` with a damaged object past its target | Was real, and is fixed: [reuse-missed-damaged-log.md](reuse-missed-damaged-log.md) |
+| A hung repository holds the sync keeper for 16 s | Real, by reading, and only for a primary that was starved of standbys and cut off from etcd. The archive is then its only witness against an etcd that went back, so the wait stays |

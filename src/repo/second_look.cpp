@@ -1,0 +1,56 @@
+#include "repo/second_look.h"
+
+#include "repo/patience.h"
+#include "repo/refill.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr Duration kPause = 250ms;
+// A standby may archive while this node cannot reach the repository. That must not fill its disk.
+constexpr Duration kLongestLook = 30s;
+// Inspections come at least each minute, and put back all that some restore needs.
+constexpr Duration kPatienceForRefill = 3min;
+
+Retention::Hold hold_from(Log& log, Lsn from) {
+  Retention::Hold hold = log.retention().hold_all("archive");
+  hold.move_to(from);
+  return hold;
+}
+
+}  // namespace
+
+SecondLook::SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from,
+                       std::function<Lsn()> archived)
+    : repository_(std::move(repository)),
+      history_(log.history()),
+      archived_(std::move(archived)),
+      hold_(hold_from(log, from)),
+      task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
+
+void SecondLook::run(const std::stop_token& stop) {
+  for (Instant keep_until; sleep_for(kPause, stop);) {
+    const Lsn archived = archived_();
+    if (archived <= hold_.position()) continue;
+    const Result<Lsn> whole_to = look(archived, stop);
+    const bool has_gap = whole_to ? *whole_to < archived : keep_until != Instant();
+    if (has_gap && keep_until == Instant()) keep_until = now() + kPatienceForRefill;
+    if (!has_gap || now() > keep_until) {
+      keep_until = {};
+      hold_.move_to(archived);
+    }
+  }
+}
+
+Result<Lsn> SecondLook::look(Lsn to, const std::stop_token& stop) {
+  const std::stop_source over;
+  const OnStop on_stop(stop, [&] { over.request_stop(); });
+  const Task timer = stop_after(kLongestLook, over);
+  // Without room for a count, a gap still shows.
+  (void)repository_->outdate_copies(over.get_token());
+  ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, over.get_token()));
+  const std::vector<Gap> gaps = TRY(lost_between(archive, hold_.position(), to));
+  return gaps.empty() ? to : gaps.front().from;
+}
+
+}  // namespace tideline::repo

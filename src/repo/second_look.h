@@ -1,0 +1,30 @@
+// A copy of the repository passes for it until the tally has moved on, and may lack log that counts as
+// archived.
+#pragma once
+
+#include "log/log.h"
+#include "repo/repository.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+
+// For the primary. It keeps archived log until it has made all earlier copies stale, and has then seen that
+// log in the place that is left. What is missing stays until it has been put back. Destruction is prompt.
+class SecondLook {
+ public:
+  // `archived` gives how much counts as archived, and `from` is how much did before.
+  SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from, std::function<Lsn()> archived);
+
+ private:
+  void run(const std::stop_token& stop);
+  // Where the first gap begins, or else `to`.
+  Result<Lsn> look(Lsn to, const std::stop_token& stop);
+
+  const std::shared_ptr<Repository> repository_;
+  const History history_;
+  const std::function<Lsn()> archived_;
+  Retention::Hold hold_;
+  Task task_;
+};
+
+}  // namespace tideline::repo

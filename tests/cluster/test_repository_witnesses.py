@@ -1,0 +1,70 @@
+"""Neither a fresh copy of the repository nor two wrong clocks are believed."""
+
+import contextlib
+import re
+import shutil
+
+import pytest
+from harness import PROGRAM, Payments, eventually
+
+from tests.torture.disk import Disk
+from tests.torture.machines import SHIM
+
+DAY_S = 24 * 3600
+
+
+@pytest.mark.parametrize("runner", ["n1", "n2"])
+def test_a_copy_of_the_repository_that_lacks_a_backup_is_stale_at_once(new_shard, folder, spawn, runner):
+    shard = new_shard().up(standbys=1, settings=["archive_interval=10min"])  # So pulses are rare.
+    repo = shard.dir / "repo"
+    shard.sql(Payments.TABLE)
+    shard.run("backup", "create")
+    eventually("the primary has counted", lambda: list(repo.glob("tally/0*")))
+
+    def copied():
+        shutil.rmtree(folder / "older", ignore_errors=True)
+        with contextlib.suppress(shutil.Error):  # An object that was being stored got its name meanwhile.
+            return shutil.copytree(repo, folder / "older")
+
+    eventually("it is copied", copied)
+    shard.run("backup", "create", "--from", runner)
+    repo.rename(folder / "real")
+    (folder / "older").rename(repo)
+    earlier = set(repo.glob("backups/*/pages"))
+    command = spawn("backup", PROGRAM, "backup", "create", *shard.flags)
+
+    def refused():
+        logs = "".join(log.read_text() for log in shard.dir.glob("n?.log"))
+        return re.search("backup.interrupted.*an old copy", logs)
+
+    eventually("it is refused, or ends", lambda: refused() or command.poll() is not None)
+    assert refused() and set(repo.glob("backups/*/pages")) == earlier
+
+
+def test_a_time_is_refused_though_primary_and_restore_are_over_a_week_behind(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.run("cluster", "stop", "n1")
+    with contextlib.closing(Disk(lone_node.dir / "n1", str(lone_node.dir / "repo"), SHIM)) as machine:
+        lone_node.run("cluster", "start", "n1", env=machine.environment)
+        lone_node.primary()
+        # The true time lies ahead of this machine's, since certificates are not valid before they are made.
+        machine["clock_seconds"] = true_time = 8 * DAY_S
+        lone_node.sql("INSERT INTO payments VALUES (1, 1)")
+        for minute in (2, 3, 4):  # The clock falls back, and then minutes pass.
+            lone_node.await_archive()
+            machine["clock_seconds"] = 60 * (minute - 10)
+            lone_node.sql("INSERT INTO payments VALUES (%s, 1)", [minute])
+            lone_node.run("backup", "create")
+        machine["clock_seconds"] += 60
+        # Eight days before the first payment was made.
+        moment = lone_node.sql("SELECT clock_timestamp()")[0][0].isoformat()
+        machine["clock_seconds"] += 60
+        lone_node.sql("INSERT INTO payments VALUES (5, 1)")
+        lone_node.await_archive()
+        lone_node.run("cluster", "stop", "n1")
+        restore = ("restore", "--to-time", moment, "--into")
+        machine["clock_seconds"] = true_time
+        control = lone_node.run(*restore, lone_node.dir / "control", env=machine.environment, check=False)
+    assert "clock was stepped" in control.stderr
+    done = lone_node.run(*restore, lone_node.dir / "restored", check=False)
+    assert "clock was stepped" in done.stderr

@@ -1,0 +1,68 @@
+#include "repo/second_look.h"
+
+#include "repo/fixture.h"
+#include "repo/refill.h"
+
+namespace tideline::repo {
+namespace {
+
+// A copy of the repository that has the latest count, and lacks the latest log.
+class FreshCopy : public testing::Test {
+ protected:
+  FreshCopy() {
+    must(shard.repository->advance_tally({}));
+    std::filesystem::copy(shard.root(), copy, std::filesystem::copy_options::recursive);
+    shard.commit_many(5);
+    end = shard.archive_all();
+    shard.archiver.reset();
+    shard.first.log->retention().set_archived(end);
+  }
+
+  void start_looking() {
+    look = std::make_unique<SecondLook>(shard.repository, *shard.first.log, copied,
+                                        [this] { return ++looks, end; });
+  }
+  void put_copy_in_place() const {
+    std::filesystem::rename(shard.root(), shard.dir.path() / "real");
+    std::filesystem::rename(copy, shard.root());
+  }
+  [[nodiscard]] Lsn kept_from() const {
+    const auto needs = shard.first.log->retention().needs();
+    EXPECT_EQ(std::ranges::count(needs, "archive", &Retention::Need::owner), 1);
+    return std::ranges::find(needs, "archive", &Retention::Need::owner)->from;
+  }
+
+  Shard shard;
+  const Path copy = shard.dir.path() / "copy";
+  const Lsn copied = shard.archive_all();
+  Lsn end;
+  std::atomic<int> looks = 0;
+  Running<SecondLook> look;
+};
+
+TEST_F(FreshCopy, IsStaleBeforeThatLogMayGo) {
+  start_looking();
+  ASSERT_TRUE(eventually([&] { return kept_from() == end; }));
+  look.reset();
+  put_copy_in_place();
+  EXPECT_TRUE(fails_with(shard.repository->connect_to_write({}), ErrorCode::kUnavailable));
+}
+
+TEST_F(FreshCopy, ThatIsInPlaceAlreadyKeepsThatLogUntilItIsPutBack) {
+  put_copy_in_place();
+  start_looking();
+  ASSERT_TRUE(eventually([&] { return looks > 2; }));
+  EXPECT_EQ(kept_from(), copied);
+  must(refill_archive(*shard.repository, *shard.first.log, Lsn(), end, kSmallChunks, {}));
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+  EXPECT_TRUE(shard.restores({}, end));
+}
+
+TEST_F(FreshCopy, IsNoReasonToKeepLogOnAPrimaryThatCannotLook) {
+  std::filesystem::rename(shard.root(), shard.dir.path() / "away");
+  start_looking();
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+}
+
+}  // namespace
+}  // namespace tideline::repo
