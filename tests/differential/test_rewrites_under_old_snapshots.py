@@ -36,6 +36,7 @@ def test_a_change_of_the_primary_key_loses_no_update(lone_node, postgres, change
         (PAYMENT, "ROLLBACK TO s; SELECT * FROM accounts"),
         (PAYMENT, "TRUNCATE accounts; INSERT INTO accounts VALUES (2, 0)"),
         ("DELETE FROM accounts", OVERWRITE),
+        ("UPDATE accounts SET balance = balance", OVERWRITE),
         ("SELECT FROM accounts FOR UPDATE", OVERWRITE),
     ]:
         assert migrate(lone_node.conninfo(), change, *case) == migrate(postgres, change, *case), case

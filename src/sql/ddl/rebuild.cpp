@@ -115,6 +115,7 @@ bool is_as_seen(Runtime& runtime, const Table& table) {
     const txn::Row* newest = must(newest_rows.next());
     if (seen == nullptr || newest == nullptr) return seen == newest;
     if (seen->key != newest->key || seen->value != newest->value) return false;
+    if (seen->header != newest->header && newest->header.is_change()) return false;
   }
 }
 
