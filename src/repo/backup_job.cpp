@@ -111,6 +111,12 @@ void BackupJob::run(const std::stop_token& shutdown) {
     if (const auto decided = folder.outcome(); decided && *decided) outcome = **decided;
   }
 
+  if (outcome && outcome->complete() && source_.outdate_copies) {
+    source_.outdate_copies(shutdown);
+    if (const auto found = folder.outcome(); found && !*found && folder.plan().value_or(std::nullopt))
+      outcome = fail(ErrorCode::kUnavailable, "an older copy has taken the repository's place");
+  }
+
   if (!outcome) {
     const std::string why = stop_.stop_requested() ? "its node stopped serving" : outcome.error().message;
     report_warning("backup.interrupted", "backup {} was interrupted: {}", request_.id, why);
@@ -157,11 +163,6 @@ Result<Outcome> BackupJob::attempt() {
   TRY(fault_point("backup.before_manifest"));
   Outcome standing = TRY(folder_.propose(manifest));
   TRY(fault_point("backup.after_manifest"));
-  if (source_.outdate_copies) {
-    source_.outdate_copies(stop_);
-    if (!TRY(folder_.outcome()) && TRY(folder_.plan()))
-      return fail(ErrorCode::kUnavailable, "an older copy has taken the repository's place");
-  }
   if (standing.complete() && !TRY(folder_.plan())) standing.failure = "it expired while its node was stalled";
   return standing;
 }

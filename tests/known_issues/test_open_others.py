@@ -1,4 +1,4 @@
-"""Open bugs of copies, full disks, wrong clocks and a standby's limits."""
+"""Open bugs of copies and of a standby's limits."""
 
 import re
 import shutil

@@ -58,6 +58,16 @@ TEST_F(FreshCopy, ThatIsInPlaceAlreadyKeepsThatLogUntilItIsPutBack) {
   EXPECT_TRUE(shard.restores({}, end));
 }
 
+TEST_F(FreshCopy, ThatLacksTheManifestLetsNoBackupPassForComplete) {
+  const auto swap = [&](const std::stop_token&) {
+    std::filesystem::remove(shard.root() / "backups/b/outcome");
+  };
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.first.cache->source(), .outdate_copies = swap}, kSmallPieces);
+  must(runner->start({.id = "b"}));
+  EXPECT_EQ(must(runner->wait("b", {})).phase, Phase::kInterrupted);
+}
+
 TEST_F(FreshCopy, IsNoReasonToKeepLogOnAPrimaryThatCannotLook) {
   std::filesystem::rename(shard.root(), shard.dir.path() / "away");
   start_looking();
