@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import PATIENCE_S, PROGRAM, Payments, eventually, position, set_flags, tideline
+from harness import PATIENCE_S, PROGRAM, STEADY, Payments, eventually, position, set_flags, tideline
 
 FILL = "INSERT INTO filler SELECT n, repeat(md5(n::text), 6) FROM generate_series(1, {}) AS n"
 
@@ -270,7 +270,8 @@ def test_deleted_values_are_in_no_later_backup(new_shard, lone_node, folder):
     assert restored(new_shard, shard).sql("SELECT count(*) FROM thinned") == [(40000,)]
 
 
-def test_standbys_share_a_backup_and_one_of_them_may_be_lost(new_shard, shard):
+def test_standbys_share_a_backup_and_one_of_them_may_be_lost(new_shard, steady_shard):
+    shard = steady_shard
     fill(shard, 400_000)
     runner, helper = shard.standbys()
     sharing = ("--from", runner, "--from", helper, "--max-rate", "60MB/s")
@@ -310,7 +311,7 @@ def test_an_incremental_after_a_restart_reads_little(new_shard, lone_node, endin
 def test_a_standby_verifies_on_schedule(new_shard, folder):
     (folder / "checks.sql").write_text("SELECT count(*) = 0 AS empty FROM payments")
     settings = ["verify_interval=1s", f"verify_dir={folder}", f"verify_sql_file={folder / 'checks.sql'}"]
-    shard = new_shard().up(settings=settings)
+    shard = new_shard().up(settings=[*settings, STEADY])
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
     eventually("it passes", lambda: (shard.status()["verification"] or {}).get("passed"))

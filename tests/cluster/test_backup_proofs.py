@@ -4,7 +4,7 @@ import shutil
 import signal
 
 import pytest
-from harness import PROGRAM, Payments, connect, eventually, position, sql, tideline
+from harness import PROGRAM, STEADY, Payments, connect, eventually, position, sql, tideline
 from real_shard import Machines
 
 
@@ -91,7 +91,7 @@ def test_reuse_keeps_a_folder_whose_later_log_is_damaged_in_the_archive(lone_nod
 
 
 def test_a_rollback_is_not_held_up_by_a_commit_that_was_under_way_at_the_stop(new_shard):
-    shard = new_shard().up(standbys=1)
+    shard = new_shard().up(standbys=1, settings=[STEADY])
     shard.sql(Payments.TABLE)
     shard.run("restore-point", "good")
     with connect(shard.conninfo()) as client:

@@ -5,7 +5,7 @@ import re
 import shutil
 
 import pytest
-from harness import PROGRAM, Payments, eventually
+from harness import PROGRAM, STEADY, Payments, eventually
 
 from tests.torture.disk import Disk
 from tests.torture.machines import SHIM
@@ -15,7 +15,7 @@ DAY_S = 24 * 3600
 
 @pytest.mark.parametrize("runner", ["n1", "n2"])
 def test_a_copy_of_the_repository_that_lacks_a_backup_is_stale_at_once(new_shard, folder, spawn, runner):
-    shard = new_shard().up(standbys=1, settings=["archive_interval=10min"])  # So pulses are rare.
+    shard = new_shard().up(standbys=1, settings=[STEADY, "archive_interval=10min"])  # So pulses are rare.
     repo = shard.dir / "repo"
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
