@@ -164,7 +164,8 @@ Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::st
   }
   TRY(fault_point("checkpoint.before_sync"));
   const auto page_count = files_.sync();
-  if (!page_count) panic(page_count.error().message);
+  if (!page_count && page_count.error().code != ErrorCode::kDiskFull) panic(page_count.error().message);
+  if (!page_count) return fail(page_count.error());
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
   TRY(files_.positions().raise_floors());

@@ -211,6 +211,7 @@ Result<> PositionFile::grow(std::uint64_t page_count) {
 Result<> PositionFile::shrink(std::uint64_t page_count) {
   const auto is_cut = [&](const Change& change) { return number_of(change.page) >= page_count; };
   const std::uint64_t last = page_count / kChunkNotes;  // Its seals change.
+  bool any_cut = false;
   for (std::uint64_t index = last; index < chunks_at_open_; ++index) {
     const std::lock_guard lock(stripe_of(index).mutex);
     if (TRY(load(index))->lost) return fail(*loss());
@@ -225,12 +226,14 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
         if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorNotes] & bit) == 0) continue;
         floors_.change(index % kGroups, position_in(std::exchange(chunk->positions[at], Lsn())), Lsn());
         chunk->exact[at / kSectorNotes] &= ~bit;
+        any_cut = true;
         chunk->unstored[at / kBlockNotes] = true;
       }
     }
   }
   TRY(floors_.give_way());
-  TRY(journal_.page_limit() > page_count ? store_all() : store_chunks(last, last + 1));
+  if (journal_.page_limit() > page_count) TRY(store_all());
+  if (any_cut) TRY(store_chunks(last, last + 1));
   page_count_ = std::min(page_count_.load(), page_count);
   TRY(cut_to(twins_, page_count * sizeof(Lsn)));
   TRY(cut_to(positions_, page_count * sizeof(Lsn)));
@@ -270,7 +273,11 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
     chunk.unstored = {};
     lock.unlock();
     TRY(floors_.give_way());
-    TRY(store(index, *copy));
+    if (Result<> written = store(index, *copy); !written) {
+      lock.lock();
+      std::ranges::transform(chunk.unstored, copy->unstored, chunk.unstored.begin(), std::logical_or());
+      return written;
+    }
     stored = true;
   }
   if (!stored) return {};
@@ -341,9 +348,11 @@ Result<> PositionFile::sync() {
     const std::lock_guard lock(stripe.mutex);
     std::ranges::copy(std::exchange(stripe.uneven, {}), std::back_inserter(uneven));
   }
-  TRY(store_changes());
-  if (!uneven.empty()) TRY(store_chunks(std::ranges::min(uneven), std::ranges::max(uneven) + 1));
-  return {};
+  Result<> stored = store_changes();
+  if (stored && !uneven.empty())
+    stored = store_chunks(std::ranges::min(uneven), std::ranges::max(uneven) + 1);
+  if (!stored) unlisted_ = true;  // The next stores all that this one took.
+  return stored;
 }
 
 }  // namespace tideline

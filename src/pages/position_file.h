@@ -52,7 +52,7 @@ class PositionFile {
   void forgo_floors() { floors_.forgo(); }
   // Forgets the notes from `page_count` on. Nothing else may run meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
-  // One caller at a time.
+  // One caller at a time. After kDiskFull, which btrfs can give even for an overwrite, it may be repeated.
   [[nodiscard]] Result<> sync();
   // For the same caller, once that has succeeded.
   [[nodiscard]] Result<> raise_floors() { return floors_.raise_to_sums(); }

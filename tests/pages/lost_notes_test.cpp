@@ -136,6 +136,26 @@ TEST_F(LostNotes, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
   EXPECT_EQ(must(note_of(3)), Lsn(200));
 }
 
+TEST(NotesWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
+  TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
+  node.lead();
+  std::mt19937_64 random(1);
+  change_pages(*node.cache, random, {PageId{0}, 200}, 300);
+  ASSERT_TRUE(node.log->saved().wait(node.log->end()));
+  const auto expected = contents_of(*node.cache, 200);
+  {
+    const auto full = []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); };
+    const ArmedFault appending("pages.journal_appended", full);
+    const ArmedFault storing("pages.notes_stored", full);
+    EXPECT_TRUE(fails_with(node.cache->checkpoint(), ErrorCode::kDiskFull));
+    EXPECT_EQ(node.control->state().redo, Lsn());
+  }
+  must(node.cache->checkpoint());
+  node.crash();
+  node.lead();
+  EXPECT_EQ(contents_of(*node.cache, 200), expected);
+}
+
 TEST(LostNotesOfANode, CountAsDamageWhenThePageIsNeeded) {
   TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
   node.lead();
