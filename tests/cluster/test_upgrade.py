@@ -134,7 +134,7 @@ def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard, mon
     shard.sql(
         """ALTER TABLE t RENAME a TO c; ALTER TABLE t DROP CONSTRAINT t_a_not_null, ALTER b TYPE text;
            CREATE TABLE u (id serial PRIMARY KEY CHECK (id > 0)); GRANT ALL ON u TO PUBLIC;
-           INSERT INTO t VALUES (4); SELECT FROM t FOR UPDATE"""
+           INSERT INTO t VALUES (4); UPDATE t SET c = c WHERE id = 1; SELECT FROM t FOR UPDATE"""
     )
     shard.await_replay()
     with connect(shard.conninfo("n3"), autocommit=True) as old:
