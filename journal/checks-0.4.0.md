@@ -57,6 +57,20 @@ no longer lets a run of 7 s borrow from the standby. And checkpoints aim at a qu
 | `payments`, three nodes: top rate | 4,600 (4,100 to 4,700) | 12,200 (12,100 to 12,200) |
 | At 3,000: backup, outage, rejoin, restore; s | 1.3, 0.11, 11.6, 4.3 | **2.3**, 0.03, 1.1, 1.1 |
 
+## What the fixes cost
+
+The drill's `ledger` on an idle 32-core machine: five nodes, a million accounts, 2 GiB of cache, 10,000 a second offered for 15 s, 200,000 diverged rows.
+Three runs each, alternated. The gap also holds the speed work that came before the fixes.
+
+| | `d8d19d6` | `c4e3e39` |
+|---|---|---|
+| Top rate, a second | 63,518; 64,931; 58,225 | 65,400; 67,241; 56,737 |
+| Quiet p99, ms | 2.7; 2.8; 3.4 | 3.2; 2.4; 2.7 |
+| Rejoin, s | 0.3; 0.4; 0.4 | 0.4; 0.5; 0.4 |
+| p99 in it, ms | 4.6; 4.0; 4.9 | **9.7; 10.8; 11.8** |
+| Backup, s | 0.4; 0.4; 0.3 | **0.7 in each** |
+| Peak memory, GiB | 0.83 | **1.1** |
+
 ## Fault runs
 
 After `414d4ab` only what `status` and the metrics say has changed, and the order of a restore's last two steps. Torture runs are several shards side by side on a crowded machine, with their seconds summed.
@@ -78,8 +92,13 @@ After `414d4ab` only what `status` and the metrics say has changed, and the orde
 - On five machines, standbys that fell behind together never caught up, and a failover then took 10 s. `5cd8106` mends it. In the last run there the checker died
   while it made its tables, so only the load's own check and `compare` judged it. That run also slowed to half its rate after a triple power loss, for a reason not found.
 
-The torture run finds three kinds of fault in `d8d19d6`, once `edit_memory` is taken out of its settings: `older_control_file` gave `needless resync` in two runs of two,
-the repository episodes a gap in the archive in two of five, and `quiet_deposition` a `stale read` in one of three.
+The torture run starts `d8d19d6` unmodified, and finds a fault of each of its first three kinds there:
+
+| Kind | Episode | Runs that found it |
+|---|---|---|
+| An optimization trusts one file | `older_control_file` | 3 of 3 |
+| Silence is taken for absence | `stale_repository` | 3 of 3 |
+| An answer leaves without its proof | `quiet_deposition`, which asks a deposed primary from a transaction that has written | 2 of 2 |
 
 Reading found more than running did. After thousands of clean seeds, readers who had not written the code found ten faults in [the page store](pending-edits.md) and five in
 [restores that keep pages](bugs/kept-pages.md). Several would have lost a write or given a wrong answer. A second reader of the page store found four that the first had not, so more are likely.

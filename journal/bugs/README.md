@@ -3,27 +3,34 @@
 Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../README.md#known-issues) are those still open.
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
+- [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
+- [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
 - [Answers that left without their proof](answers-without-proof.md)
 - [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
+- [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
 - [Found by the audit](audit.md)
 - [A backup failed on a history that the nodes were about to put back](backup-did-not-wait-for-a-history.md)
 - [`backup create --json` could print only two fields](backup-entry-was-short.md)
+- [A backup that was carried on after a rollback did not restore](backup-outlived-a-rollback.md)
 - [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
 - [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)
 - [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
 - [Incrementals built on a backup whose damage was known](building-on-a-damaged-backup.md)
 - [A slow link carried the same log again and again](burst-on-a-slow-link.md)
+- [A scheduled backup began again when it was cancelled](cancelled-backup-began-again.md)
 - [One CREATE TABLE stalled every node](catalog-evaluated-expressions.md)
 - [Clean-up filled every disk](clean-up-filled-the-disk.md)
+- [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
 - [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
+- [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
 - [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
 - [A copy that ran while the original was down took over the repository](copy-passed-for-a-stopped-original.md)
 - [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
@@ -45,6 +52,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
 - [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
 - [Two empty members of etcd waited for each other](empty-etcd-waited-for-its-newcomer.md)
+- [A standby whose certificate had ended stayed synchronous](ended-certificate-saved-writes.md)
 - [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
 - [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
@@ -57,6 +65,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A failover or a restart waited for a whole copy](failover-waited-for-a-copy.md)
 - [`compare` named sound pages after a write that a full disk cut short](false-damage-on-a-full-disk.md)
 - [An election took far members for silent ones](far-members-passed-for-silent.md)
+- [A synchronous standby 230 ms away blocked every election](far-standby-blocked-elections.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
@@ -65,6 +74,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An enum with 100,000 labels could not rename one](full-enum-could-not-rename.md)
 - [A node with a full disk could not elect or rejoin, and was made primary](full-nodes-and-the-role.md)
 - [A shard that was full of data refused what would make room](full-of-data.md)
+- [A primary with a nearly full disk kept its role, and refused writes](full-primary-kept-its-role.md)
 - [A test left the growth of the page files to chance](growth-left-to-chance.md)
 - [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
 - [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
@@ -73,14 +83,19 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The idle timeout ended a session that had only prepared a statement](idle-timeout-after-prepare.md)
 - [Two more ways in which an incremental could lack pages](incrementals-that-passed-for-exact.md)
 - [An index's keys depended on the session that wrote them](index-followed-the-session.md)
+- [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
 - [What a restore kept, and should not have](kept-pages.md)
+- [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
+- [A late volume for `log/` or `pages/` hid saved writes](late-volume-for-log-or-pages.md)
+- [Leads on answers and rights](leads-on-answers.md)
+- [Leads on roles](leads-on-roles.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
-- [A lock request that lets others pass can deadlock with them (open)](lock-that-lets-pass-deadlocks.md)
+- [A lock request that lets others pass could deadlock with them](lock-that-lets-pass-deadlocks.md)
 - [A locking read that had waited mixed old and new versions](locking-read-mixed-versions.md)
 - [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
-- [FOR UPDATE of very many updated rows holds up children of other rows](locks-after-updates-share-the-table.md)
+- [FOR UPDATE of very many updated rows held up children of other rows](locks-after-updates-share-the-table.md)
 - [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
 - [A login that could not allocate the catalog ended the node](login-without-memory.md)
 - [A long lpad held its worker](long-padding-held-its-worker.md)
@@ -97,42 +112,57 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
 - [Bugs in roles and elections](node.md)
 - [A named NOT NULL could not be dropped](not-null-names.md)
+- [A full btrfs disk ended the node as it stored notes of pages](notes-on-a-full-btrfs-disk.md)
 - [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
 - [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
 - [At REPEATABLE READ, a query was prepared with the types of its snapshot for good](old-snapshot-prepared-old-types.md)
+- [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
+- [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
 - [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
 - [One missed pulse let a copy claim the repository](one-missed-pulse.md)
 - [One slow probe began a scan of the whole table](one-slow-probe-began-a-scan.md)
 - [An S3 credentials file could be open to all](open-credentials-file.md)
+- [Three limits of storage that stay open](open-limits-of-storage.md)
 - [Bugs found through the commands](operations.md)
 - [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
 - [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
+- [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
+- [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
+- [A statement from an old snapshot followed later migrations too](provisional-types-followed-later-migrations.md)
 - [Wrong answers and runaway statements in 0.2.1](queries.md)
 - [Five tests raced with their own set-up](races-in-set-up.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
+- [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
+- [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
 - [Renaming a type changed what a view read](renamed-type-changed-view.md)
+- [`node replace` mishandled the last standby that could save writes](replace-and-the-last-partner.md)
 - [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
 - [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
+- [Tests of replication failed when the machine stalled](replication-tests-and-stalls.md)
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
+- [The repository: what stays open, and leads that came to nothing](repository-leads-and-limits.md)
 - [Bugs in the repository](repository.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [Bugs found by a review](review.md)
+- [A rewrite at REPEATABLE READ lost its snapshot, and then an update](rewrite-lost-the-snapshot.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
+- [Two ways through a rollback left no primary](rollback-left-no-primary.md)
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
 - [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
 - [Room that was not measured, or not kept](room-on-other-disks.md)
+- [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
@@ -144,27 +174,37 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [One file was believed on its own word](single-files.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
+- [Sessions' stacks could take the last mapping](stacks-took-the-last-mapping.md)
 - [A verifier that was stopped held the next one back for 15 minutes](stale-lease-held-verification-back.md)
+- [After a stall, a failed build left its index in force](stall-kept-a-failed-index.md)
+- [A drain that stalled ended no statement](stalled-drain-told-nobody.md)
 - [The torture run's relays cut every link by themselves](stalling-relays.md)
+- [On a standby, a described query failed beside a migration](standby-described-then-bound.md)
 - [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
+- [Leads on storage that cost no data](storage-leads.md)
 - [Clients that never log in, or vanish](strangers.md)
 - [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
 - [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
 - [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
 - [A test's etcd could lose its port](test-etcd-lost-its-port.md)
 - [A test read a standby's position before that had stopped moving](test-read-a-need-too-early.md)
+- [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
 - [Bugs found by the torture run](torture.md)
+- [Two clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
 - [Bugs in trees and transactions](txn.md)
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
+- [A node that stopped before it had noted its archive did not mend it](unnoted-archive-was-not-mended.md)
 - [A sector that gave EIO was never mended](unreadable-sectors.md)
 - [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)
+- [A commit that was under way at the stop held a rollback up](unsaved-commit-held-a-rollback-up.md)
 - [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
+- [A verification dropped the damage that it had found](verification-dropped-its-findings.md)
 - [An unreadable object left the last verification passed](verification-that-could-not-read.md)
 - [A view's `regtype[]` needed a type that never was](view-needed-a-type-that-never-was.md)
 - [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
