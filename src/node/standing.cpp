@@ -94,6 +94,11 @@ void Standing::remember(const ShardRecord& record) {
   record_generation_ = std::max(record_generation_, record.generation);
 }
 
+void Standing::led_under(std::uint64_t generation) {
+  const std::scoped_lock lock(mutex_);
+  led_generation_ = std::max(led_generation_, generation);
+}
+
 bool Standing::informed() const {
   const std::scoped_lock lock(mutex_);
   return allegiance_.may_follow(allegiance_.promised());
@@ -121,7 +126,8 @@ NodeReport Standing::report() {
       .strain_percent = steering_.strain_percent,
       .behind = steering_.behind,
       .vitals = vitals_,
-      .record_generation = record_generation_};
+      .record_generation = record_generation_,
+      .led_generation = led_generation_};
   report.preparing = preparing_ && in_turn;
   report.withdrawn = withdrawn_;
   describe_log_(report);

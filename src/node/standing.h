@@ -91,6 +91,8 @@ class Standing {
   void read_from_etcd(const ShardRecord& record);
   // For the copy on disk, which says nothing of the present, but shows what etcd once held.
   void remember(const ShardRecord& record);
+  // Following a primary makes a node vigilant, so it must know what that one knows of etcd.
+  void led_under(std::uint64_t generation);
   [[nodiscard]] bool informed() const;
   [[nodiscard]] bool may_follow(Timeline timeline) const;
   [[nodiscard]] NodeReport report();
@@ -155,6 +157,7 @@ class Standing {
   std::stop_source turn_;
   std::shared_ptr<Order> order_;
   std::uint64_t record_generation_ = 0;
+  std::uint64_t led_generation_ = 0;
   bool closed_ = false;
   Vitals vitals_;
   Steering steering_;

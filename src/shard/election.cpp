@@ -150,7 +150,7 @@ bool outdates(const NodeReport& report, const ShardRecord& record) {
   // Before the first election, a restored folder's timelines are not this shard's.
   const bool unclaimed_log =
       record.timeline != Timeline{} && report.history.newest().number > record.claimed.number;
-  return unclaimed_log || report.record_generation > record.generation;
+  return unclaimed_log || std::max(report.record_generation, report.led_generation) > record.generation;
 }
 
 ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports reports, std::uint64_t id) {

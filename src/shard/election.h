@@ -50,6 +50,7 @@ struct NodeReport {
 
   Lsn archived;                         // As far as it has heard.
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
+  std::uint64_t led_generation = 0;     // Of the newest that a primary of its had read.
   std::uint64_t notice = 0;             // The newest that it has stored. See notice.h.
 
   bool operator==(const NodeReport&) const = default;

@@ -226,6 +226,33 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
     payments.check(shard.conninfo())
 
 
+def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
+    shard = new_shard().up(standbys=4)
+    shard.run("pause")
+    shard.sql(Payments.TABLE)
+    shard.run("node", "bar", "n4")
+    shard.run("node", "bar", "n5")
+    shard.await_sync_set("n2", "n3")
+    shard.run("node", "unbar", "n5")
+    shard.run("cluster", "stop", "etcd")
+    shutil.copytree(shard.dir / "etcd", shard.dir / "snapshot")
+    conninfo, unaware = shard.conninfo("n1"), ("n2", "n3", "n4")
+    for name in unaware:
+        shard.signal(name, signal.SIGSTOP)
+    shard.run("cluster", "start", "etcd")
+    shard.await_sync_set("n5")
+    shard.run("cluster", "stop", "etcd")
+    shutil.rmtree(shard.dir / "etcd")
+    (shard.dir / "snapshot").rename(shard.dir / "etcd")
+    shard.run("cluster", "start", "etcd", check=False)
+    for name in unaware:
+        shard.signal(name, signal.SIGCONT)
+    shard.run("resync", "n2")  # So it has surely asked n1 since.
+    sql(conninfo, "INSERT INTO payments VALUES (1, 5)")
+    shard.kill("n1", "n5")
+    assert "newer shard record" in shard.refusal("failover", "--to", "n2")
+
+
 @pytest.mark.parametrize("repository", ["there", "late"])
 def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, repository):
     lone_node.sql(Payments.TABLE)

@@ -77,7 +77,7 @@ Bytes encode(const NodeReport& report) {
   put_names(out_later, report.withdrawn);
   out_later.put(static_cast<std::uint8_t>(report.needs.size()));
   for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
-  out_later.put(report.notice);
+  out_later.put(report.notice).put(report.led_generation);
   out.put_sized(later);
   return bytes;
 }
@@ -111,6 +111,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
     report.needs[name] = later.get<Lsn>();
   }
   report.notice = later.get<std::uint64_t>();
+  report.led_generation = later.get<std::uint64_t>();
   TRY(finish(in));
   return report;
 }

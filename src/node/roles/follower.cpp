@@ -136,6 +136,7 @@ class Follower {
 
   void hear(const NodeReport& leader) {
     if (!leader.needs.empty()) storage_.set_needs(leader.needs);
+    standing_.led_under(leader.record_generation);
     primary_in_doubt_ = leader.vigil_broken;
   }
 

@@ -100,6 +100,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   for (const NodeReport& report : reports) {
     if (report.promised != record.claimed)
       return fail(ErrorCode::kConflict, "{} has a newer promise; retry", report.name);
+    record.generation = std::max(record.generation, report.led_generation);
     if (report.name == best.name) continue;
     // The best log's other copy may be gone, so the others cannot vouch for it.
     record.sync_set.push_back(report.name);
