@@ -9,3 +9,13 @@
 **Fix.** A backup that starts before the last rollback's target fails for good, and the schedule takes another.
 
 **Test.** `Backup.IsNotCarriedOnPastARollback`. **Cost.** That backup's work is done again.
+
+## The incremental form
+
+An incremental that is carried on takes the blank pages for unchanged, so a restore gets old ones from its parent. With the check taken out, a real shard completed
+such a backup, and `backup verify` named the change that it lacked. With the check it fails, and the schedule takes another.
+
+That trial found a case that the check missed: on an idle shard, the incremental starts exactly at the rollback's target. It completed without the pages of a dropped table.
+They are free, and the restore's rows were right, but the backup failed verification. It now fails too. A full backup with that start is sound, and goes on.
+
+**Tests.** `test_no_incremental_is_carried_on_past_a_rollback_that_blanked_its_pages`, `Backup.IsCarriedOnPastARollbackToItsOwnStartOnlyIfItIsFull`.

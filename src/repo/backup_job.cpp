@@ -227,9 +227,11 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   const History first_history = TRY(source_.pages->begin(plan.start.position)).history;
   if (!plan.start.lies_on(first_history)) return abandoned();
   // Its restore left pages blank that were free by then, and the log from an earlier start may edit them.
+  // An incremental would take them from its parent, even if it starts at the rollback's very target.
   const std::uint64_t restored = source_.restored_timeline ? source_.restored_timeline() : 0;
   for (const auto& [timeline, start] : first_history.entries()) {
-    if (timeline.number == restored && start > plan.start.position)
+    const bool outlived = plan.parent.empty() ? start > plan.start.position : start >= plan.start.position;
+    if (timeline.number == restored && outlived)
       return fail(ErrorCode::kConflict, "the shard was rolled back while it ran; take a new backup");
   }
 

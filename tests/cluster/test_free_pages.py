@@ -4,6 +4,7 @@ import shutil
 import time
 
 import pytest
+from harness import eventually
 from psycopg import connect
 
 
@@ -66,3 +67,29 @@ def test_a_dropped_table_stays_dead_after_a_rollback_to_an_incremental(new_shard
     shard.run("restore-point", "after")
     copy = new_shard("copy").up("--from-repo", shard.dir / "repo", "--backup", full, standbys=0)
     assert contents(copy) == expected
+
+
+def test_no_incremental_is_carried_on_past_a_rollback_that_blanked_its_pages(lone_node):
+    shard = lone_node
+    shard.sql("CREATE TABLE staging (k int PRIMARY KEY, note text, step int)")
+    shard.sql("INSERT INTO staging SELECT k, repeat('.', 1000), 0 FROM generate_series(1, 40000) k")
+    whole = shard.json("backup", "create")["bytes_read"]
+    shard.sql("UPDATE staging SET step = 1")
+    an_hour_ago = time.strftime("%H:%M", time.gmtime(time.time() - 3600))
+    shard.run("settings", "set", f"backup_at={an_hour_ago}", "backup_max_rate=1MiB", "backup_keep=0")
+    eventually("it has begun", lambda: list(shard.dir.glob("repo/backups/*-scheduled/plan")))
+    shard.sql("DROP TABLE staging")
+    eventually("a backup leaves it out", lambda: shard.json("backup", "create")["bytes_read"] < whole / 4)
+    shard.run("settings", "set", "backup_max_rate=0")
+
+    shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "start", "n1")
+
+    def scheduled():
+        return [each["state"] for each in shard.json("backup", "list") if "scheduled" in each["id"]]
+
+    eventually("the turn is taken", lambda: "complete" in scheduled())
+    shard.run("backup", "verify", "--work-dir", shard.dir)

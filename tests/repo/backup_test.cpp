@@ -209,6 +209,28 @@ TEST(Backup, IsNotCarriedOnPastARollback) {
   EXPECT_EQ(must(runner->wait("later", {})).phase, Phase::kComplete);
 }
 
+TEST(Backup, IsCarriedOnPastARollbackToItsOwnStartOnlyIfItIsFull) {
+  Shard shard;
+  shard.second.follow(shard.first);
+  shard.commit_many(20);
+  shard.back_up();
+  const Lsn target = shard.commit_many(20);
+  {
+    const ArmedFault lost = failing("backup.after_plan");
+    shard.run_backup({.id = "incremental", .incremental = true, .at_least = target});
+    shard.run_backup({.id = "full", .at_least = target});
+  }
+  shard.second.catch_up_with(shard.first);
+  shard.lead(shard.second);
+  ASSERT_EQ(shard.listed("incremental").start, shard.second.log->history().entries().back().start);
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.second.cache->source(), .restored_timeline = [] { return 2; }},
+      kSmallPieces);
+  for (const char* id : {"incremental", "full"}) must(runner->start({.id = id}));
+  EXPECT_THAT(must(runner->wait("incremental", {})).failure, HasSubstr("rolled back"));
+  EXPECT_EQ(must(runner->wait("full", {})).phase, Phase::kComplete);
+}
+
 TEST(Backup, WaitsOutARepositoryThatIsAway) {
   Shard shard;
   const Lsn end = shard.commit_many(200);
