@@ -35,11 +35,19 @@ inline PageSums sums_of(PageCache& cache) {
   return sums;
 }
 
+// A folder may go with its last object at any moment.
 inline std::vector<std::string> keys_in(const Path& root, std::string_view containing = "") {
   std::vector<std::string> keys;
-  for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
-    const std::string key = entry.path().lexically_relative(root);
-    if (entry.is_regular_file() && key.contains(containing)) keys.push_back(key);
+  for (std::vector<Path> folders{root}; !folders.empty();) {
+    std::error_code error;
+    const std::filesystem::directory_iterator entries(folders.back(), error);
+    CHECK(!error || (folders.back() != root && error == std::errc::no_such_file_or_directory));
+    folders.pop_back();
+    for (const auto& entry : entries) {
+      const std::string key = entry.path().lexically_relative(root);
+      if (entry.is_directory()) folders.push_back(entry.path());
+      if (entry.is_regular_file() && key.contains(containing)) keys.push_back(key);
+    }
   }
   std::ranges::sort(keys);
   return keys;

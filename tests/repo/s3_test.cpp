@@ -27,7 +27,8 @@ class ScriptedServer {
             }
             ++requests;
             (void)(*stream)->write(reply);
-            open_.push_back(*std::move(stream));  // Closing with a body unread would reset the connection.
+            // Closing with a body unread would reset the connection.
+            if (reply.empty() || !request.starts_with("GET")) open_.push_back(*std::move(stream));
           }
         }) {}
   ScriptedServer(const ScriptedServer&) = delete;
