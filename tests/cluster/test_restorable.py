@@ -31,12 +31,13 @@ def test_an_older_copy_of_the_repository_is_refused_until_accepted_and_then_fill
     eventually("every node knows of a later tally", lambda: tally(repo) > tally(folder / "older") + 1)
     repo.rename(folder / "newer")
     (folder / "older").rename(repo)
-    archived = shard.status()["archived_lsn"]
+    # What was logged before the swap may be reported as archived after it.
+    logged = position(shard.status()["saved_lsn"])
     shard.sql("INSERT INTO marks VALUES (3)")
     eventually(
         "it is refused", lambda: any("an old copy" in problem for problem in shard.status()["problems"])
     )
-    assert shard.status()["archived_lsn"] == archived
+    assert position(shard.status()["archived_lsn"]) <= logged
     shard.run("backup", "init")
     shard.await_archive()
     goal = position(shard.status()["archived_lsn"])
