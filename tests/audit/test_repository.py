@@ -15,8 +15,8 @@ def restored(new_shard, shard, *target, name="copy"):
     return new_shard(name).up("--from-repo", shard.dir / "repo", *target, standbys=0)
 
 
-def completed_on(shard, node):
-    return (shard.dir / f"{node}.log").read_text().count("event=backup.complete")
+def completed_on(shard, *nodes):
+    return sum((shard.dir / f"{node}.log").read_text().count("event=backup.complete") for node in nodes)
 
 
 def test_a_backup_whose_parent_lost_an_object_is_a_full_one_and_outlives_expiry(new_shard, lone_node):
@@ -50,13 +50,14 @@ def test_a_page_that_the_disk_forgot_gets_into_no_complete_backup(new_shard):
         pages.write(old[pages.tell() :])
     shard.run("cluster", "start", "n2")
     eventually("n2 has started", lambda: shard.node("n2")["state"] in ("standby", "unusable"))
-    completions = completed_on(shard, "n2")
+    on_n2, on_others = completed_on(shard, "n2"), completed_on(shard, "n1", "n3")
+    assert on_n2 + on_others >= 2, "the logs show each backup that completes"
     taken = shard.run("backup", "create", "--from", "n2", check=False)
     shard.await_state("n2", "unusable")
-    assert completed_on(shard, "n2") == completions
+    assert completed_on(shard, "n2") == on_n2
     if taken.returncode != 1:  # n2 stopped serving before it had reported the failure.
         assert taken.returncode == 0
-        eventually("another node carried on", lambda: completed_on(shard, "n1") + completed_on(shard, "n3"))
+        eventually("another node carried on", lambda: completed_on(shard, "n1", "n3") > on_others)
     shard.await_archive()
     assert restored(new_shard, shard).sql(DIGEST) == shard.sql(DIGEST)
     shard.run("resync", "n2")

@@ -1,6 +1,6 @@
 """A client that stops in the middle of a statement loses its locks to its timeouts."""
 
-from harness import PATIENCE_S, connect
+from harness import connect
 
 STALLS = ("SELECT repeat('x', 1000) FROM generate_series(1, 1000000)", "COPY t FROM STDIN")
 
@@ -16,7 +16,7 @@ def test_timeouts_reach_a_client_that_neither_reads_nor_writes(lone_node):
             session.pgconn.flush()
             stalled.append(session)
     with connect(lone_node.conninfo(), autocommit=True) as other:
-        other.execute(f"SET lock_timeout = '{PATIENCE_S}s'")
+        other.execute("SET lock_timeout = '30s'")
         assert other.execute("LOCK t; SELECT 1").statusmessage == "LOCK TABLE"
     for session in stalled:
         session.close()

@@ -136,7 +136,7 @@ TEST_F(Mesh, ARelayThatTricklesIsOvertaken) {
   start(800ms);
   expect_all_get(kMiB);
   // Never silent for long, it would take minutes.
-  members.at("c").wire.pause_for_each_read = 160ms;
+  members.at("c").wire.pause_for_each_read = 40ms;
   const std::uint64_t before = members.at("c").wire.sent;
   expect_all_get(24 * kMiB);
   EXPECT_LT(members.at("c").wire.sent - before, 12 * kMiB);

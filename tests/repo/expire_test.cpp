@@ -97,15 +97,15 @@ TEST(Expire, HonoursARunningBackupsLease) {
   Shard shard;
   take(shard, "parent");
   shard.commit_many(20);
-  const auto runner = shard.runner_on(shard.first);
-  {
-    const ArmedFault cut = failing("backup.after_plan");
+  const auto run_until = [&](const char* step) {
+    const auto runner = shard.runner_on(shard.first, {.lease = 40s});
+    const ArmedFault cut = failing(step);
     must(runner->start({.id = "slow", .incremental = true}));
     must(runner->wait("slow", {}));
-  }
+  };
+  run_until("backup.after_plan");
   take(shard, "newer");
-  // Made only now, so that it has not lapsed on a slow machine.
-  must(shard.repository->put("backups/slow/" + LeaseName{wall_now() + 44s, wall_now()}.to_string(), "", {}));
+  run_until("backup.after_lease");  // So that the lease has not lapsed on a slow machine.
   EXPECT_THAT(ids_of(must(expire(*shard.repository, 1, false, {})).removed), ElementsAre());
   shard.back_up({.id = "slow"});
   expect_complete_backups_restore(shard);

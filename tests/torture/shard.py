@@ -143,9 +143,12 @@ def is_whole(sample: Event) -> bool:
 @functools.cache
 def known_settings(program: Path) -> set[str]:
     listing = subprocess.run([program, "settings"], capture_output=True, text=True, check=True).stdout
-    return set(re.findall(r"^\| `(\w+)` \|", listing, re.MULTILINE))
+    known = set(re.findall(r"^\| `(\w+)` \|", listing, re.MULTILINE))
+    assert "cache_size" in known, "the listing was not understood, so no drawn setting would apply"
+    return known
 
 
+@functools.cache
 def fault_points(prefix: str = "") -> list[str]:
     sources = "".join(path.read_text() for path in ROOT.glob("src/**/*.cpp"))
     return sorted(set(re.findall(rf'fault_point\("({prefix}[a-z_.]+)"\)', sources)))

@@ -120,8 +120,9 @@ TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime)
   waits.add(dropper);
   must(lock(first_audit, 7, LockMode::kRead));
   const Instant began = now();
-  auto dropping =
-      blocked([&] { return waits.lock_table(dropper, {7, LockMode::kExclusive}, kMostPatience); });
+  auto dropping = blocked([&] {
+    return waits.lock_table(dropper, {7, LockMode::kExclusive}, kMostPatience);
+  });
   must(lock(second_audit, 7, LockMode::kRead));
   first_audit.commit();
   must(lock(payer, 7, LockMode::kWrite));
@@ -132,6 +133,26 @@ TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime)
   EXPECT_GE(now() - began, 5 * kMostPatience);  // One try, and its rest.
   waits.release_tables(dropper, 0);
   waits.remove(dropper);
+}
+
+TEST_F(LocksTest, ALockHoldsANewcomerUpForItsPatienceOnly) {
+  bool passed = false;
+  // A stall spoils one try, and a bar that lasts too long spoils all.
+  for (int tries = 0; tries < 20 && !passed; ++tries) {
+    Client audit(node);
+    Client dropper(node);
+    Client payer(node);
+    must(lock(audit, 7, LockMode::kRead));
+    auto dropping =
+        blocked([&] { return dropper.open().lock_table(7, LockMode::kExclusive, kMostPatience); });
+    payer.txn.set_limits({.lock_timeout = 2 * kMostPatience - 100ms});
+    passed = lock(payer, 7, LockMode::kWrite).has_value();
+    payer.txn.rollback();
+    audit.commit();
+    must(dropping.get());
+    dropper.commit();
+  }
+  EXPECT_TRUE(passed);
 }
 
 TEST_F(LocksTest, ARequestThatCanGiveWayIsTheVictim) {
