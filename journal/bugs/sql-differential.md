@@ -18,7 +18,7 @@
 
 ## Differences that stay in the migrations
 
-101 seeds, of 96,000 statements, differed nine times. None is a wrong row, and the manual lists each kind.
+101 seeds, of 96,000 statements, differed nine times. None is a wrong row, and the manual lists each kind. Each has an expected failure in `tests/known_issues/test_open_migrations.py`.
 
 | Times | What | Why it stays |
 |--:|---|---|

@@ -52,6 +52,15 @@ TEST_F(ViewTest, IsNeverLeftWithoutWhatItNeeds) {
   EXPECT_EQ(creating.get(), "42703");
 }
 
+TEST_F(ViewTest, CannotNameItself) {
+  given("CREATE VIEW v AS SELECT 1 AS n");
+  EXPECT_EQ(sql("CREATE OR REPLACE VIEW v AS SELECT n + 1 AS n FROM v"), "0A000");
+  EXPECT_EQ(sql("CREATE OR REPLACE VIEW v AS SELECT 2 AS n WHERE 'v'::regclass IS NOT NULL"), "0A000");
+  EXPECT_EQ(sql("TABLE v"), "1");
+  given("CREATE OR REPLACE VIEW v AS WITH v AS (SELECT 3 AS n) SELECT n FROM v");
+  EXPECT_EQ(sql("TABLE v"), "3");
+}
+
 // So must its definition, which is what a dump holds.
 TEST_F(ViewTest, GivesWhatItsQueryGaveWhateverIsRenamedOrAdded) {
   const std::string long_name(70, 'x');

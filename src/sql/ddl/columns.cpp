@@ -68,7 +68,7 @@ SqlError not_identity(const Table& table, const Column& column) {
 }
 
 void require_identity_type(const Column& column) {
-  if (is_integer(column.type.id)) return;
+  if (is_integer(column.type.id) && column.domain == 0) return;
   throw SqlError(sqlstate::kInvalidParameterValue,
                  "identity column type must be smallint, integer, or bigint");
 }

@@ -130,6 +130,8 @@ void create(SchemaChange& change, const Node& node) {
     view.owner = change.user().oid;
   }
   view = with_query(change, view, statement);
+  // pg_dump would write it as one statement, which cannot be loaded.
+  if (replaces && view.needs().contains(view.oid)) throw unsupported("a view that names itself");
   if (!replaces) {
     view.oid = change.claim(schema, view.name);
     view.rule_oid = change.new_oid();

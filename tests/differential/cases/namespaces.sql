@@ -105,6 +105,9 @@ SELECT 10::books.fee
 SELECT NULL::books.fee
 SELECT 'void'::live
 SELECT 1::amount(3)
+CREATE DOMAIN number AS int; CREATE TABLE numbered (id number GENERATED ALWAYS AS IDENTITY)
+CREATE DOMAIN number AS int; CREATE TABLE numbered (id number NOT NULL); ALTER TABLE numbered ALTER id ADD GENERATED ALWAYS AS IDENTITY
+CREATE DOMAIN number AS int; CREATE TABLE numbered (id int GENERATED ALWAYS AS IDENTITY); ALTER TABLE numbered ALTER id TYPE number
 CREATE TABLE d (id int PRIMARY KEY, a amount, f books.fee DEFAULT 2, c code UNIQUE)
 INSERT INTO d (id) VALUES (1); INSERT INTO d VALUES (2, NULL, 9.994, 'USD'); SELECT *, a + f FROM d ORDER BY id
 INSERT INTO d (id, a) VALUES (3, -1)
