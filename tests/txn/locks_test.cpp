@@ -120,9 +120,8 @@ TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime)
   waits.add(dropper);
   must(lock(first_audit, 7, LockMode::kRead));
   const Instant began = now();
-  auto dropping = blocked([&] {
-    return waits.lock_table(dropper, {7, LockMode::kExclusive}, kMostPatience);
-  });
+  auto dropping =
+      blocked([&] { return waits.lock_table(dropper, {7, LockMode::kExclusive}, kMostPatience); });
   must(lock(second_audit, 7, LockMode::kRead));
   first_audit.commit();
   must(lock(payer, 7, LockMode::kWrite));
