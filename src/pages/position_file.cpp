@@ -141,6 +141,7 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
     read[each] = TRY(read_chunk(each));
   if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
   PositionSum sum = 0;
+  const std::size_t uneven_before = stripe.uneven.size();
   for (const auto& [each, chunk] : read) {
     if (std::ranges::count(chunk->unstored, true) > 0) stripe.uneven.push_back(each);
     if (const auto changes = stripe.journaled.extract(each)) {
@@ -149,7 +150,7 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
     for (const Lsn note : chunk->positions) sum += position_in(note).bytes_since(Lsn());
   }
   bool& lost = stripe.groups[group];
-  if (is_first) lost = !floors_.admit(group, sum);
+  if (is_first) lost = !floors_.admit(group, sum, stripe.uneven.size() > uneven_before);
   if (lost) lost_ = true;
   for (const auto& [each, chunk] : read) chunk->lost = lost;
   memory_ += read.size() * sizeof(Chunk);

@@ -47,6 +47,22 @@ class LostNotes : public testing::Test {
     EXPECT_TRUE(fails_with(note_of(page), ErrorCode::kCorrupt));
     EXPECT_TRUE(notes_->loss());
   }
+  void expect_no_loss_wherever_a_sync_ends() {
+    std::vector<std::pair<Files, ControlState>> crashes;
+    {
+      const ArmedFault watch("file.sync", [&]() -> Result<> {
+        crashes.emplace_back(files(), control_->state());
+        return {};
+      });
+      sync();
+    }
+    ASSERT_FALSE(crashes.empty());
+    for (const auto& [left, state] : crashes) {
+      must(control_->update([&](ControlState& stored) { stored = state; }));
+      reopen_with(left);
+      EXPECT_TRUE(note_of(3));
+    }
+  }
 
   ScratchDir dir_;
   std::unique_ptr<Control> control_ = must(Control::open(dir_.path()));
@@ -106,21 +122,55 @@ TEST_F(LostNotes, AreNotSuspectedWhereverTheSyncOfALowerOneEnds) {
     note_and_sync({3}, 1000);
     must(notes_->note(PageId{3}, Lsn(10)));
     if (journaled) must(notes_->note(PageId{10'000}, Lsn(10)));
-    std::vector<std::pair<Files, ControlState>> crashes;
-    {
-      const ArmedFault watch("file.sync", [&]() -> Result<> {
-        crashes.emplace_back(files(), control_->state());
-        return {};
-      });
-      sync();
-    }
-    ASSERT_FALSE(crashes.empty());
-    for (const auto& [left, state] : crashes) {
-      must(control_->update([&](ControlState& stored) { stored = state; }));
-      reopen_with(left);
-      EXPECT_TRUE(note_of(3));
-    }
+    expect_no_loss_wherever_a_sync_ends();
   }
+}
+
+TEST_F(LostNotes, AreNoticedThoughTheyWereLowerAsInARewind) {
+  note_and_sync({3}, 1000);
+  const Files older = files();
+  note_and_sync({3}, 10);
+  reopen_with(older);
+  expect_a_loss_at(3);
+  sync();
+  reopen();
+  expect_a_loss_at(3);
+}
+
+TEST_F(LostNotes, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
+  note_and_sync({3}, 100);
+  note_and_sync({1000}, 100);
+  const Files older = files("positions.1");
+  must(notes_->shrink(512));
+  sync();
+  reopen_with(older);
+  EXPECT_EQ(must(note_of(3)), Lsn(100));
+  must(notes_->grow(kPages));
+  must(notes_->sync());
+  reopen();
+  EXPECT_EQ(must(note_of(3)), Lsn(100));
+}
+
+TEST_F(LostNotes, AreNotSuspectedWhereverTheFirstSyncAfterARewindEnds) {
+  for (const bool journaled : {false, true}) {
+    note_and_sync({3, 10'000}, 1000);
+    note_and_sync({3, 10'000}, 10);
+    reopen();
+    must(notes_->note(PageId{3}, Lsn(20)));
+    if (journaled) must(notes_->note(PageId{10'000}, Lsn(20)));
+    expect_no_loss_wherever_a_sync_ends();
+  }
+}
+
+TEST_F(LostNotes, AreNotSuspectedOfOneThatCameDuringTheSyncOfALowerOne) {
+  note_and_sync({3}, 1000);
+  must(notes_->note(PageId{3}, Lsn(10)));
+  must(notes_->sync());
+  must(notes_->note(PageId{4}, Lsn(20)));
+  must(notes_->raise_floors());
+  must(notes_->sync());
+  reopen();
+  EXPECT_EQ(must(note_of(4)), Lsn(20));
 }
 
 TEST_F(LostNotes, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
