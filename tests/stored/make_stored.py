@@ -140,6 +140,8 @@ def play(shard: LocalShard) -> dict[str, dict[str, str]]:
     leave_to_patches(shard, "INSERT INTO notes VALUES ('patched after')", "n2", "n3")
     with psycopg.connect(shard.conninfo()) as unfinished:
         unfinished.execute("UPDATE accounts SET owner = 'never committed' WHERE id = 500")
+        unfinished.execute("UPDATE accounts SET rate = -1 WHERE id = 502")
+        unfinished.execute("SELECT FROM accounts WHERE id = 502 FOR UPDATE")  # A lock above its own change.
         shard.sql(ACCOUNTS.format(601, 650))
         shard.sql("UPDATE receipts SET body = body || 'amended'")
         expected["end"] = answers(shard.conninfo(), QUERIES)
