@@ -14,3 +14,5 @@
 or begin `REPEATABLE READ`.
 
 **What remains.** If replay stands still for two seconds, queries begin anyway, so that a standby which is cut off or full still answers. Those can get `40001`, as can one on a standby that its primary does not hear.
+`test_a_query_on_a_full_standby_outlasts_its_catching_up` shows it. The log that removes the query's rows is saved before the query begins, so only three things can give way: the query waits for as long as
+the disk is full, replay waits for the query while all nodes keep that log, or every node's pages grow without a bound. A retry costs least. Nothing was built.

@@ -13,4 +13,5 @@ standby's page come out wrong.
 standby `test_a_primarys_stale_page_is_not_spread_to_the_standbys`.
 
 **Still open, and not attempted.** Under `pause` a primary is not mended, since a node fetches pages only while another leads.
-`test_a_paused_shards_primary_mends_a_damaged_page` shows it.
+`test_a_paused_shards_primary_mends_a_damaged_page` shows it. `switchover` works under `pause` and lets the node mend itself. Doing that unasked would break what `pause` promises. A primary that
+fetched the page in place would have to order that write against the cache, pending edits and patches, and a mistake there would turn a stop into a loss.

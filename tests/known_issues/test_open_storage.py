@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_file import forget_note_floors
-from harness import connect, eventually, position
+from harness import STEADY, connect, eventually, position
 from known_issues import known_issue, shows_the_bug
 
 MIB = 1 << 20
@@ -84,3 +84,28 @@ def test_a_primary_returns_beside_a_full_standby_and_much_unsaved_log(mount, fol
         shard.run("cluster", "start", node, "--set", "failover_timeout=1s", check=False)
     with shows_the_bug():
         eventually("it leads", lambda: shard.node("n1")["state"] == "primary", patience_s=10)
+
+
+@known_issue("a query that begins while a standby's replay stands still is overtaken when that goes on")
+def test_a_query_on_a_full_standby_outlasts_its_catching_up(mount, folder, new_shard):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=512m", "tmpfs")
+    shard = shard_with_an_account(new_shard, f"n3.data_dir={disk}/data", STEADY)
+    shard.sql("CREATE TABLE hot (id int, note text); INSERT INTO hot SELECT generate_series(1, 5000)")
+    shard.await_replay()
+    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 10 * MIB))
+    for _ in range(20):
+        shard.sql("UPDATE account SET balance = balance + 1")
+        shard.sql("UPDATE hot SET note = repeat(md5(random()::text), 30)")
+    answers = []
+    with (
+        connect(shard.conninfo("n3"), autocommit=True) as session,
+        contextlib.suppress(psycopg.errors.SerializationFailure),
+    ):
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        answers += session.execute(BALANCE).fetchall()
+        (disk / "other").unlink()
+        shard.await_replay()
+        answers += session.execute(BALANCE).fetchall()
+    assert len(set(answers)) <= 1
+    with shows_the_bug():
+        assert len(answers) == 2, "it failed with 40001"
