@@ -65,3 +65,9 @@ One run each. Each row is the work of one change.
 
 A dump still writes twice the log, and needs twice the room until it commits. Avoiding that means holding a `COPY` back until its key
 is known, which was not tried.
+
+## Every disk full
+
+76 runs, each with its own seed, filled every node's disk with the repository away: ext4, XFS, btrfs or tmpfs of 320 to 768 MiB, under payments, large INSERTs, DELETEs and rollbacks.
+Nodes were killed 770 times, alone and together, and 14 shards had only one or two. In each run writes got `53100`, a primary answered reads after each kill, and the shard resumed unaided with every
+acknowledged write. In 20, one standby was below half its reserve and did not serve again until there was room, since a node must catch up first. `test_every_disk_full.py` is a short form.
