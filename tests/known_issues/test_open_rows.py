@@ -1,7 +1,9 @@
 """Open bugs of rows and transactions."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
-from harness import sql
+from harness import connect, eventually, sql
 from known_issues import known_issue, shows_the_bug
 
 
@@ -18,3 +20,19 @@ def test_a_key_that_was_removed_since_the_snapshot_can_be_inserted(lone_node):
             outcome = error.sqlstate
         with shows_the_bug():
             assert outcome == "INSERT 0 1"
+
+
+@known_issue("a write that waited for a row gives its label the name from before the wait")
+def test_a_write_that_waited_sees_a_renamed_label(lone_node):
+    conninfo = lone_node.conninfo()
+    sql(conninfo, "CREATE TYPE state AS ENUM ('held'); CREATE TABLE payments (state state, note text)")
+    sql(conninfo, "INSERT INTO payments VALUES ('held')")
+    waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"
+    with ThreadPoolExecutor() as pool, connect(conninfo) as holder:
+        holder.execute("UPDATE payments SET note = ''; ALTER TYPE state RENAME VALUE 'held' TO 'frozen'")
+        noted = pool.submit(sql, conninfo, "UPDATE payments SET note = state::text RETURNING note")
+        eventually("the write waits", lambda: sql(conninfo, waiters) == [(1,)])
+        holder.commit()
+        assert noted.result() in ([("held",)], [("frozen",)])
+    with shows_the_bug():
+        assert noted.result() == [("frozen",)]

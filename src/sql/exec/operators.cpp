@@ -56,6 +56,7 @@ class Projection final : public Operator {
   Projection(Slots& slots, OperatorPtr input, std::vector<Assignment> assignments)
       : Operator(slots, std::move(input)), assignments_(std::move(assignments)) {}
 
+  void expect_at_most(std::uint64_t rows) override { input().expect_at_most(rows); }
   bool next() override {
     arena_.reset();
     if (!input().next()) return false;

@@ -76,6 +76,21 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
                    "could not serialize access due to a concurrent change to the definition of \"{}\"",
                    table.name);
   }
+  if (seen.types.empty()) return;
+  for (const Oid type : types_used_by(*seen.tables.at(table.oid))) require_same_labels(seen, type);
+}
+
+void Runtime::require_same_labels(const Catalog& seen, Oid type) {
+  const UserType* then = sql::find_user_type(seen, type);
+  const UserType* now = sql::find_user_type(*latest_catalog(), type);
+  if (then == now || then == nullptr || now == nullptr) return;
+  for (const EnumLabel& label : then->labels) {
+    const EnumLabel* kept = now->find_label(label.rank);
+    if (kept != nullptr && kept->text == label.text) continue;
+    throw SqlError(sqlstate::kSerializationFailure,
+                   "could not serialize access due to a concurrent change to the labels of \"{}\"",
+                   then->name);
+  }
 }
 
 void Runtime::require_rows_of_snapshot(const Table& table) const {

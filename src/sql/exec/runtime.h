@@ -68,8 +68,11 @@ class Runtime final : public Environment {
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.
   void catalog_changed() { ++catalog_edits_; }
-  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
+  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
+  // if one of its labels has been renamed.
   void require_unchanged(const Catalog& seen, const Object& table);
+  // Throws 40001 if a label of the type has been renamed since `seen`.
+  void require_same_labels(const Catalog& seen, Oid type);
   // Throws 40001 for one of TransactionMode::newer_tables.
   void require_rows_of_snapshot(const Table& table) const;
 

@@ -145,6 +145,12 @@ class SelectPlanner final : public BoundSelect {
     plan_sort();
     if (sets_come_last) plan_set_calls();
     plan_locks();
+    // The rows that OFFSET skips have their effects too, such as drawing from a sequence.
+    if (offset_) {
+      materialize([&](std::size_t target) {
+        return target < columns_.size() && targets_[target]->volatility == Volatility::kVolatile;
+      });
+    }
     if (offset_ || count_) {
       root_ = explained(make_limit(slots_, std::move(root_), scope_.fold(offset_), scope_.fold(count_)),
                         [&](PlanNode& node) {

@@ -64,6 +64,8 @@ class WritePlanner {
                        column.name);
       }
     }
+    // As in PostgreSQL. It shows where one value reads a sequence that another draws from.
+    std::ranges::sort(assignments, {}, &ColumnAssignment::column);
     return assignments;
   }
 

@@ -1,0 +1,17 @@
+-- When a statement draws from a sequence, or takes an advisory lock.
+CREATE TABLE drawn (id serial PRIMARY KEY, root bigint, a bigint); INSERT INTO drawn (a) SELECT 10 - n FROM generate_series(1, 5) n; CREATE SEQUENCE draws
+UPDATE drawn SET root = currval('drawn_id_seq'), id = DEFAULT WHERE id = 5 RETURNING *
+UPDATE drawn SET (a, root) = (nextval('draws'), nextval('draws')) WHERE id = 1 RETURNING *
+INSERT INTO drawn VALUES (1) ON CONFLICT (id) DO UPDATE SET a = nextval('draws'), root = nextval('draws') RETURNING *
+SELECT nextval('draws') FROM drawn ORDER BY id OFFSET 2 LIMIT 2
+SELECT id, nextval('draws') FROM drawn ORDER BY a, id OFFSET 2 LIMIT 2
+SELECT id, nextval('draws') FROM drawn GROUP BY id ORDER BY id OFFSET 2
+SELECT DISTINCT ON (a) a, nextval('draws') FROM drawn ORDER BY a OFFSET 4
+SELECT id, nextval('draws') FROM drawn ORDER BY id OFFSET 2 LIMIT 1 FOR UPDATE
+SELECT n, n FROM (SELECT nextval('draws') FROM generate_series(1, 5) OFFSET 3) AS later (n)
+SELECT nextval('draws') OFFSET 1
+SELECT nextval('draws') FROM drawn OFFSET 2 LIMIT 0
+SELECT currval('draws')
+SELECT id, pg_try_advisory_lock(id) FROM drawn ORDER BY id OFFSET 2 LIMIT 1
+SELECT pg_advisory_unlock(n) FROM generate_series(1, 5) n
+DROP TABLE drawn; DROP SEQUENCE draws
