@@ -18,7 +18,9 @@ namespace {
 using net::Socket;
 using openssl::Owned;
 
-constexpr std::size_t kRecordBytes = 16 * kKiB;
+// libpq 15 makes room for only this much. The rest of a longer record would stay inside its OpenSSL,
+// while its caller waits on an empty socket.
+constexpr std::size_t kRecordBytes = 8 * kKiB;
 constexpr std::size_t kBatchBytes = 96 * kKiB;  // Of a long write, for one system call.
 
 constexpr std::string_view kPostgresProtocol = "postgresql";
