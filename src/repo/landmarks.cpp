@@ -11,6 +11,9 @@ namespace {
 constexpr const char* kLandmarksFolder = "landmarks";
 constexpr std::uint64_t kRestorePoint = 1;
 constexpr std::uint64_t kClockStep = 2;
+constexpr std::uint64_t kClockFellBehind = 3;
+
+bool is_step(std::uint64_t kind) { return kind == kClockStep || kind == kClockFellBehind; }
 
 std::string key_of(std::string_view name) { return fmt::format("{}/{}", kLandmarksFolder, name); }
 
@@ -23,7 +26,7 @@ std::string key_of(const History& history, Lsn position, std::uint64_t kind, std
 }  // namespace
 
 std::string Landmarks::ClockStep::key(const History& history) const {
-  return key_of(history, start, kClockStep, micros_of(from), micros_of(to));
+  return key_of(history, start, fell_behind ? kClockFellBehind : kClockStep, micros_of(from), micros_of(to));
 }
 
 Result<Landmarks> Landmarks::read(Repository& repository, const History& history,
@@ -43,9 +46,9 @@ void Landmarks::add(std::string_view key, const History& history) {
   if (kind == kRestorePoint) {
     restore_points.insert(std::ranges::upper_bound(restore_points, position, {}, &RestorePoint::start),
                           {position, first});
-  } else if (kind == kClockStep) {
+  } else if (is_step(kind)) {
     clock_steps.insert(std::ranges::upper_bound(clock_steps, position, {}, &ClockStep::start),
-                       {position, time_of(first), time_of(second)});
+                       {position, time_of(first), time_of(second), kind == kClockFellBehind});
   }
 }
 
@@ -56,7 +59,7 @@ Result<> Landmarks::remove_before(Repository& repository, Lsn position, WallTime
     const auto numbers = numbers_in<5>(object.name);
     if (!numbers) continue;
     const auto [offset, timeline_id, kind, first, second] = *numbers;
-    if (Lsn(offset) < position && (kind != kClockStep || time_of(first) + kClockTolerance < time))
+    if (Lsn(offset) < position && (!is_step(kind) || time_of(first) + kClockTolerance < time))
       keys.push_back(key_of(object.name));
   }
   TRY(repository.remove_all(keys, stop));

@@ -265,20 +265,33 @@ Result<> LogSearch::require_no_step_after(WallTime time, Lsn later, WallTime log
 // Whether the step has put the clock right: it was no plain drift or slip of the zone, and no witness says
 // that the time which it left was true. Any one clock may be as far behind as the primary's.
 Result<bool> LogSearch::was_ahead(const Landmarks::ClockStep& step) {
-  if (step.from - step.to <= kGrossError) return false;
+  if (step.fell_behind || step.from - step.to <= kGrossError) return false;
   const WallTime latest = pulse_ ? pulse_->time : TRY(archive_.time_before(end_));
   if (step.from <= std::max(wall_now(), latest) + kClockTolerance) return false;
   // The store dated the step's landmark by a clock of its own.
-  const WallTime midway = step.to + (step.from - step.to) / 2;
   const WallTime stored =
       TRY(repository_->store().stored_at(step.key(history()), stop_)).value_or(WallTime());
-  if (stored > std::max(midway, wall_now() + kGrossError / 2)) return false;
-  // A clock that is put right does not go back behind the times from before it leapt ahead.
+  if (stored > std::max(step.midway(), wall_now() + kGrossError / 2)) return false;
+  return !TRY(goes_behind_earlier_log(step));
+}
+
+// A clock that is put right does not go back behind the times from before it leapt ahead.
+Result<bool> LogSearch::goes_behind_earlier_log(const Landmarks::ClockStep& step) {
   const auto first = TRY(chunk_from(Lsn()));
-  if (!first || first->start >= step.start) return true;
-  const auto earlier = TRY(chunk_from(TRY(bisect(midway, first->start, step.start))));
-  return !earlier || earlier->usable_end > step.start || earlier->latest > midway ||
-         earlier->latest <= step.to + kClockTolerance;
+  if (!first || first->start >= step.start) return false;
+  const auto earlier = TRY(chunk_from(TRY(bisect(step.midway(), first->start, step.start))));
+  return earlier && earlier->usable_end <= step.start && earlier->latest <= step.midway() &&
+         earlier->latest > step.to + kClockTolerance;
+}
+
+Result<> LogSearch::note_clocks_that_fell_behind() {
+  for (Landmarks::ClockStep step : TRY(landmarks())->clock_steps) {
+    if (step.fell_behind || step.from - step.to <= kGrossError || !TRY(goes_behind_earlier_log(step)))
+      continue;
+    step.fell_behind = true;
+    TRY(repository_->put(step.key(history()), {}, stop_));
+  }
+  return {};
 }
 
 // Nor does the last commit's time count if the clock had been much later before it.

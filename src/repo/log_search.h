@@ -39,6 +39,8 @@ class LogSearch {
   // Landmarks may be lost like any object. This reads the names of all chunks, and finds those again that
   // they show. If that takes more than `most_batches` listings, it does nothing and gives false.
   [[nodiscard]] Result<bool> find_lost_landmarks(std::size_t most_batches);
+  // Stores what the log shows about the steps of the clock, for when that log has expired.
+  [[nodiscard]] Result<> note_clocks_that_fell_behind();
 
   // The last record boundary at or before `position`, if the archive has that place.
   [[nodiscard]] Result<Lsn> boundary(Lsn position);
@@ -72,6 +74,7 @@ class LogSearch {
   Result<std::optional<Chunk>> chunk_from(Lsn position);
   Result<const Landmarks*> landmarks();
   Result<bool> was_ahead(const Landmarks::ClockStep& step);
+  Result<bool> goes_behind_earlier_log(const Landmarks::ClockStep& step);
   Result<bool> passed_twice(WallTime time);
   Result<Lsn> back_to(WallTime time, Lsn position);
   Result<Lsn> bisect(WallTime time, Lsn low, Lsn high);

@@ -96,7 +96,7 @@ def test_a_time_after_the_oldest_backup_restores_though_no_earlier_commit_is_lef
 
 
 @known_issue(
-    "`--to-time` restores later commits if every clock is over a week behind, and no earlier log is left"
+    "`--to-time` restores later commits if every clock goes back by over a week that the log does not show"
 )
 def test_a_time_is_refused_though_every_clock_is_over_a_week_behind(lone_node):
     lone_node.sql("CREATE TABLE payments (id int)")

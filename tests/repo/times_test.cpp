@@ -100,6 +100,24 @@ TEST_F(GrossStep, HasNotIfItGoesBackBehindEarlierCommits) {
   EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
 }
 
+TEST_F(GrossStep, HasNotOnceThoseCommitsHaveExpired) {
+  step_back_after({noon + 24h});
+  for (int run = 0; run < 2; ++run) {
+    must(expire(*shard.repository, 1, false, {}));
+    EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
+  }
+  commit_at(shard, {noon + 721h, noon + 722h}, false);
+  shard.back_up();
+  must(expire(*shard.repository, 1, false, {}));
+  EXPECT_THAT(keys_in(shard.root(), "landmarks/"), testing::IsEmpty());
+}
+
+TEST_F(GrossStep, ThatPutTheClockRightStaysExcusedAfterExpiry) {
+  step_back_after({noon});
+  ASSERT_GT(must(expire(*shard.repository, 1, false, {})).log_objects_removed, 0);
+  EXPECT_EQ(refusal(), "none");
+}
+
 bool has_landmark(const Shard& shard) {
   return !must(shard.repository->list("landmarks", {})).objects.empty();
 }
