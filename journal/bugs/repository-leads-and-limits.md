@@ -5,7 +5,7 @@
 | `status` may call a range restorable for four hours after an old object is lost | A store does not tell of a loss, so only a listing finds it, and a week at peak takes 30,000. Until an object is listed again, every answer of the store is the same whether it is there or lost, so any budget leaves a delay. Showing only what has been listed would not help: it can be lost a moment later. A restore lists all that it needs before it writes |
 | `--to-time` is refused before the first commit that 0.3.0's expiry has left | That expiry removed every time that the primary had logged before the backup, and its steps of the clock. The same objects are left whether those commits came before the target or after it. The backup's own time is what once gave wrong restores, and a local store shares that clock |
 | 0.2.1 restores a newer backup into an unusable node | 0.2.1 and 0.3.0 read manifests, plans and pieces with the same code. So whatever makes one refuse shuts the other out, and a mixed shard needs it. Storing free pages again would bring deleted rows back into backups |
-| A dropped column or a deleted key stays in new backups | Not attempted. It takes a rewrite of the table's rows, and of the tree's boundaries |
+| A dropped column stays in new backups | Tried: with `DROP COLUMN` rewriting the table, the values were gone. But the statement then held the table for 2.4 s for each million rows, against 0.1 s in all, and needs room for a second copy. The manual promises that it reads no rows, as in PostgreSQL, so that was undone. Rewriting in the background would be a new mechanism, since clean-up knows nothing of columns |
 
 | Lead | Outcome |
 |---|---|

@@ -164,6 +164,14 @@ std::optional<std::size_t> Node::find(ByteView wanted) const {
   return std::nullopt;
 }
 
+bool Node::has_stale_low() const {
+  const ByteView fence = low();
+  for (std::size_t index = 0, entries = count(); index < entries; ++index) {
+    if (key(index).starts_with(fence)) return false;
+  }
+  return count() > 0;
+}
+
 std::size_t Node::child_index(Target target) const {
   std::size_t first = 0;
   std::size_t past = count();

@@ -110,6 +110,8 @@ class Node {
 
   // Leaves only.
   [[nodiscard]] std::optional<std::size_t> find(ByteView key) const;
+  // Whether it has keys, and none begins with its low fence, which is then what is left of an erased one.
+  [[nodiscard]] bool has_stale_low() const;
 
   // Inner nodes only. The node must cover the target.
   [[nodiscard]] std::size_t child_index(Target target) const;

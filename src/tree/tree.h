@@ -41,6 +41,9 @@ class Tree {
   [[nodiscard]] Result<> make_room(Space& space, ByteView key, std::size_t bytes) const;
   // Merges the leaf of `key` with its neighbours while it is underfull and they fit together.
   [[nodiscard]] Result<> shrink(Space& space, ByteView key) const;
+  // If the leaf of `key` has a stale low fence, moves that up to its first key, so that no backup holds it.
+  // Gives up if another changes the same nodes meanwhile.
+  [[nodiscard]] Result<> move_stale_boundary(ByteView key) const;
   // By the space map. Ask this first if the tree may be gone: a free page can hold anything, even its root.
   [[nodiscard]] Result<bool> exists() const;
   // Frees all that the tree's serial number owns. Nobody may be using the tree. May be repeated.

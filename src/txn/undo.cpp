@@ -7,7 +7,7 @@ Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
     auto leaf = Tree(space_.cache(), tree).find<true>({key}, tree == tree_ ? leaf_ : 0);
     if (!leaf && leaf.error().code == ErrorCode::kNotFound) return WriteNode{};
     if (!leaf) return leaf;
-    if (!underfull_ || (tree == tree_ && leaf->number() == leaf_)) {
+    if (!untidy_ || (tree == tree_ && leaf->number() == leaf_)) {
       tree_ = tree;
       leaf_ = leaf->number();
       return leaf;
@@ -19,8 +19,10 @@ Result<WriteNode> RowRemover::find(TreeId tree, ByteView key) {
 
 Result<> RowRemover::finish() {
   leaf_ = 0;
-  if (!std::exchange(underfull_, false)) return {};
-  return Tree(space_.cache(), tree_).shrink(space_, removed_key_);
+  if (!std::exchange(untidy_, false)) return {};
+  const Tree tree(space_.cache(), tree_);
+  TRY(tree.shrink(space_, removed_key_));
+  return tree.move_stale_boundary(removed_key_);
 }
 
 Result<> RowRemover::take_back(Bytes& stored, std::uint64_t keep, const RowRecord* known,

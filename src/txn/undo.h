@@ -7,7 +7,7 @@
 
 namespace tideline::txn {
 
-// Removes rows, and merges each leaf that it finds or leaves underfull once it has moved on from it.
+// Removes rows. Once it has moved on from a leaf, it merges that if it is underfull, and moves a stale fence.
 class RowRemover {
  public:
   explicit RowRemover(Space& space) : space_(space) {}
@@ -40,14 +40,14 @@ class RowRemover {
     NodeEditor editor(change, leaf.latch);
     edit(editor);
     if (editor.count() != entries) change.commit();
-    underfull_ = editor.underfull();
-    if (underfull_) removed_key_ = key;
+    untidy_ = editor.underfull() || editor.has_stale_low();
+    if (untidy_) removed_key_ = key;
   }
 
   Space& space_;
   TreeId tree_{};
   PageNumber leaf_ = 0;
-  bool underfull_ = false;
+  bool untidy_ = false;
   Bytes removed_key_;  // One of that leaf's.
   Bytes record_;
   Bytes stored_;

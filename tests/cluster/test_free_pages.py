@@ -93,3 +93,21 @@ def test_no_incremental_is_carried_on_past_a_rollback_that_blanked_its_pages(lon
 
     eventually("the turn is taken", lambda: "complete" in scheduled())
     shard.run("backup", "verify", "--work-dir", shard.dir)
+
+
+def test_a_deleted_key_leaves_new_backups(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+
+    def is_backed_up():
+        folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+        return any(b"-CARD-z" in piece.read_bytes() for piece in folder.glob("pages/*"))
+
+    shard.sql("CREATE TABLE cards (number text PRIMARY KEY, note text)")
+    # Each deleted key differs from the one before it only at its end, so no boundary can be shorter.
+    shard.sql(
+        "INSERT INTO cards SELECT md5(n::text) || '-CARD-' || kind, repeat(md5(kind), 10) "
+        "FROM generate_series(1, 500) n, (VALUES ('a'), ('z')) kinds (kind)"
+    )
+    assert is_backed_up()
+    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
+    eventually("it is gone", lambda: not is_backed_up())

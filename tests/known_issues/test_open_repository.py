@@ -61,21 +61,6 @@ def test_a_dropped_column_leaves_new_backups(new_shard):
         eventually("it is gone", lambda: b"CARD-4111" not in pages_of_a_new_backup(shard), patience_s=8)
 
 
-@known_issue("a deleted key stays in new backups as a boundary between pages")
-def test_a_deleted_key_leaves_new_backups(new_shard):
-    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
-    shard.sql("CREATE TABLE cards (number text PRIMARY KEY, note text)")
-    # Each deleted key differs from the one before it only at its end, so no boundary can be shorter.
-    shard.sql(
-        "INSERT INTO cards SELECT md5(n::text) || '-CARD-' || kind, repeat(md5(kind), 10) "
-        "FROM generate_series(1, 500) n, (VALUES ('a'), ('z')) kinds (kind)"
-    )
-    assert b"-CARD-z" in pages_of_a_new_backup(shard)
-    shard.sql("DELETE FROM cards WHERE number LIKE '%z'")
-    with shows_the_bug():
-        eventually("it is gone", lambda: b"-CARD-z" not in pages_of_a_new_backup(shard), patience_s=15)
-
-
 @known_issue("where 0.3.0 has expired a quiet shard's log, a time before the next commit is refused")
 def test_a_time_after_the_oldest_backup_restores_though_no_earlier_commit_is_left(lone_node):
     lone_node.sql("CREATE TABLE payments (id int)")

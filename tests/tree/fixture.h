@@ -88,6 +88,7 @@ class TreeTest : public testing::Test {
     change.commit();
     leaf.latch.release();
     must(tree.shrink(*space, key));
+    must(tree.move_stale_boundary(key));
   }
 
   std::uint64_t used_pages() { return must(space->used_pages()); }

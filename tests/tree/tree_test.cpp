@@ -81,6 +81,29 @@ TEST_F(TreeTest, AQueueStaysSmall) {
   EXPECT_LT(must(tree.find<false>({{}, true})).number(), 2 * Space::kExtentPages);
 }
 
+TEST_F(TreeTest, NoNodeOfAnyLevelKeepsAnErasedKey) {
+  const auto key_of = [](std::size_t row, std::string_view end) {
+    return Bytes(600, 'k') + fmt::format("{:05}-{}", row, end);
+  };
+  const Tree tree = create(100);
+  Contents lasting;
+  for (std::size_t row = 0; row < 1000; ++row) {
+    const std::size_t scattered = row * 7 % 1000;
+    put(tree, key_of(scattered, "gone+a"), "");
+    put(tree, key_of(scattered, "gone+z"), "");
+    lasting[key_of(scattered, "gone+a")];
+  }
+  ASSERT_TRUE(must(tree.find<false>({}, 0, 3)).latch);
+  for (std::size_t row = 0; row < 1000; ++row) erase(tree, key_of(row, "gone+z"));
+  EXPECT_TRUE(must(contents_of(tree)) == lasting);
+  for (const auto& [key, value] : lasting) {
+    for (unsigned level = 0; level <= 3; ++level) {
+      const ReadNode found = must(tree.find<false>({key}, 0, level));
+      ASSERT_TRUE(!found.latch || !ByteView(found.latch.body(), kPageBodyBytes).contains("gone+z")) << level;
+    }
+  }
+}
+
 TEST_F(TreeTest, ADestroyedTreesPagesAreReusedAfterARestart) {
   const auto fill = [&](const Tree& tree) {
     for (std::size_t row = 0; row < 1000; ++row) put(tree, numbered_key(row), Bytes(2000, 'x'));

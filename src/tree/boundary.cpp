@@ -1,0 +1,83 @@
+// Taking an erased key out of the fences. It is one Change, and leaves a whole tree behind.
+#include <algorithm>
+#include <vector>
+
+#include "tree/tree.h"
+
+namespace tideline {
+namespace {
+
+// The nodes that a boundary touches, in the order of their latches: the one in which it parts two children,
+// and then the left and the right node of each level.
+using Seam = std::vector<PagePin>;
+
+// The shortest start of the leaf's first key that lies above its low fence, and so is no longer than that.
+Bytes next_boundary(Node leaf) {
+  ByteView first = leaf.key(0);
+  for (std::size_t index = 1; index < leaf.count(); ++index) first = std::min(first, leaf.key(index));
+  return Bytes(first.substr(0, std::ranges::mismatch(leaf.low(), first).in2 - first.begin() + 1));
+}
+
+// Empty if the boundary has gone, or if one Change cannot hold its nodes.
+Result<Seam> pin_seam(const Tree& tree, ByteView boundary) {
+  Seam seam;
+  for (unsigned level = 0; seam.size() < Change::kMaxPages; ++level) {
+    ReadNode right = TRY(tree.find<false>({boundary}, 0, level));
+    if (!right.latch) break;
+    const bool is_top = right.node().low() != boundary;
+    right.latch.release();
+    seam.push_back(std::move(right.pin));
+    if (is_top) {
+      std::ranges::reverse(seam);
+      return level == 0 ? Seam() : std::move(seam);
+    }
+    ReadNode left = TRY(tree.find<false>({boundary, true}, 0, level));
+    if (!left.latch) break;
+    left.latch.release();
+    seam.push_back(std::move(left.pin));
+  }
+  return Seam();
+}
+
+}  // namespace
+
+Result<> Tree::move_stale_boundary(ByteView key) const {
+  Bytes boundary;
+  {
+    const ReadNode leaf = TRY(find<false>({key}));
+    if (!leaf.node().has_stale_low()) return {};
+    boundary = leaf.node().low();
+  }
+  const Seam seam = TRY(pin_seam(*this, boundary));
+  if (seam.empty()) return {};
+
+  std::vector<WriteLatch> latches;
+  latches.reserve(seam.size());
+  const Node top(latches.emplace_back(seam[0]).body());
+  if (!is_at(top, {boundary}, seam.size() / 2)) return {};
+  const std::size_t parting = top.child_index({boundary});
+  if (parting == 0 || top.key(parting) != boundary) return {};
+  for (std::size_t place = 1; place < seam.size(); ++place) {
+    const bool is_left = place % 2 == 1;
+    const Node parent(latches[place <= 2 ? 0 : place - 2].body());
+    if (page_id(parent.child(parent.child_index({boundary, is_left}))) != seam[place].id()) return {};
+    latches.emplace_back(seam[place]);
+  }
+  const Node leaf(latches.back().body());
+  if (!leaf.has_stale_low()) return {};
+
+  const Bytes moved = next_boundary(leaf);
+  const PageNumber right_child = top.child(parting);
+  Change change(cache_);
+  NodeEditor pointers(change, latches[0]);
+  pointers.erase(parting);
+  pointers.insert(parting, moved, bytes_of(right_child));
+  for (std::size_t place = 1; place < seam.size(); place += 2) {
+    NodeEditor(change, latches[place]).set_high(moved);
+    NodeEditor(change, latches[place + 1]).set_low(moved);
+  }
+  change.commit();
+  return {};
+}
+
+}  // namespace tideline
