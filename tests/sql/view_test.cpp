@@ -52,6 +52,16 @@ TEST_F(ViewTest, IsNeverLeftWithoutWhatItNeeds) {
   EXPECT_EQ(creating.get(), "42703");
 }
 
+TEST_F(ViewTest, IsMadeAnewIfItIsDroppedWhileItsReplacementWaits) {
+  TestSession other(node);
+  given("CREATE VIEW v AS SELECT 1 AS n");
+  given("BEGIN; DROP VIEW v");
+  auto replacing = blocked(other, "CREATE OR REPLACE VIEW v AS SELECT 'new' AS word");
+  given("COMMIT");
+  EXPECT_EQ(replacing.get(), "CREATE VIEW");
+  EXPECT_EQ(sql("TABLE v"), "new");
+}
+
 TEST_F(ViewTest, CannotNameItself) {
   given("CREATE VIEW v AS SELECT 1 AS n");
   EXPECT_EQ(sql("CREATE OR REPLACE VIEW v AS SELECT n + 1 AS n FROM v"), "0A000");

@@ -97,6 +97,9 @@ void set_owning_column(SchemaChange& change, Sequence& sequence, const SequenceO
   if (parts.empty() && column == "none") return;
   const Table table = change.lock_table(QualifiedName(std::move(parts)), txn::LockMode::kRead);
   change.require_owner(table, "table");
+  if (table.owner != sequence.owner)
+    throw SqlError(sqlstate::kNotInPrerequisiteState,
+                   "sequence must have same owner as table it is linked to");
   if (table.schema != sequence.schema)
     throw SqlError(sqlstate::kNotInPrerequisiteState,
                    "sequence must be in same schema as table it is linked to");

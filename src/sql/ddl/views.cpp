@@ -122,7 +122,9 @@ void create(SchemaChange& change, const Node& node) {
   const Oid schema = change.schema_to_create_in(name.schema);
   name.schema = schema_name(change.catalog(), schema);
   (void)change.may_create_in(schema, name.name, false);
-  const bool replaces = statement.replace != 0 && change.catalog().find_name(schema, name.name) != nullptr;
+  // It may be dropped during the wait for its lock.
+  const bool replaces = statement.replace != 0 && change.catalog().find_name(schema, name.name) != nullptr &&
+                        change.lock(name, txn::LockMode::kExclusive).has_value();
   View view = replaces ? lock_view(change, name, false).value_or(View()) : View();
   if (!replaces) {
     view.name = name.name;

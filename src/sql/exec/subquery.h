@@ -33,6 +33,7 @@ class Subquery final : public StatementPart {
 
   double expected_rows = 1;
   double expected_cost = 0;
+  bool has_effects = false;  // It has a volatile expression, or locks rows.
 
  private:
   void run(const Expr& expr, const EvalContext& context);

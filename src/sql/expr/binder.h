@@ -21,13 +21,18 @@ namespace tideline::sql {
 
 struct ParameterTypes {
   void add(NamedType named) {
-    if (named.domain != 0) domains[types.size()] = named.domain;
+    if (named.domain != 0) domains[types.size()] = named;
     types.push_back(named.type.id);
   }
+  // What an argument is converted to. Only a domain gives it a modifier.
+  [[nodiscard]] Type declared(std::size_t index) const {
+    const auto found = domains.find(index);
+    return found == domains.end() ? types[index] : found->second.type;
+  }
 
-  std::vector<TypeId> types;           // kUnknown where the client gave none; binding fills those in.
-  bool may_grow = false;               // True for a Parse message; otherwise a $n past the end is 42P02.
-  std::map<std::size_t, Oid> domains;  // Of those whose type is a domain's base.
+  std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
+  bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
+  std::map<std::size_t, NamedType> domains;  // Of those whose type is a domain's base.
   // If set, what its dates and times meant when the statement was prepared. No later SET changes that.
   std::optional<std::map<std::pair<TypeId, std::string>, OwnedValue>> literals;
 

@@ -20,6 +20,8 @@ class Runtime;
 struct NamedType {
   Type type;
   Oid domain = 0;  // Whose base type that is.
+
+  bool operator==(const NamedType&) const = default;
 };
 
 // Whom long work answers to.

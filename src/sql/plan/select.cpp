@@ -7,6 +7,7 @@
 #include <array>
 
 #include "sql/exec/gather.h"
+#include "sql/exec/subquery.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/explained.h"
@@ -147,9 +148,8 @@ class SelectPlanner final : public BoundSelect {
     plan_locks();
     // The rows that OFFSET skips have their effects too, such as drawing from a sequence.
     if (offset_) {
-      materialize([&](std::size_t target) {
-        return target < columns_.size() && targets_[target]->volatility == Volatility::kVolatile;
-      });
+      materialize(
+          [&](std::size_t target) { return target < columns_.size() && has_effects(*targets_[target]); });
     }
     if (offset_ || count_) {
       root_ = explained(make_limit(slots_, std::move(root_), scope_.fold(offset_), scope_.fold(count_)),
@@ -451,12 +451,19 @@ class SelectPlanner final : public BoundSelect {
     }
   }
 
+  [[nodiscard]] bool has_effects(const Expr& target) const {
+    return target.volatility == Volatility::kVolatile || any_node(target, [&](const Expr& node) {
+             return node.kind == ExprKind::kSubquery &&
+                    scope_.planning.execution.subqueries[node.index]->has_effects;
+           });
+  }
+
   // An output that nobody reads is not computed, and the columns that only it needs are not read.
   void drop_unused(const std::vector<bool>& used) {
     if (std::ranges::count(used, false) == 0 || is_grouped() || distinct_ || !locks_.empty()) return;
     for (std::size_t i = 0; i < used.size(); ++i) {
       const Expr& target = *targets_[i];
-      if (!used[i] && target.volatility != Volatility::kVolatile && !contains(target, ExprKind::kSetCall) &&
+      if (!used[i] && !has_effects(target) && !contains(target, ExprKind::kSetCall) &&
           std::ranges::count(order_, i, &OrderItem::target) == 0) {
         targets_[i] = make_constant(target.type, {});
       }

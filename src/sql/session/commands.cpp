@@ -361,8 +361,8 @@ void Commands::bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statem
   EvalContext context{&runtime_, &portal.arena, nullptr, portal.parameters.data()};
   std::vector<Value> values;
   for (std::size_t i = 0; i < types.size(); ++i) {
-    const ExprPtr argument =
-        binder.assign(binder.bind(*statement.params[i]), types[i], fmt::format("${}", i + 1));
+    const ExprPtr argument = binder.assign(binder.bind(*statement.params[i]), target->parameters.declared(i),
+                                           fmt::format("${}", i + 1));
     values.push_back(argument->evaluate(context).copy_to(portal.arena));
   }
   portal.parameters = std::move(values);

@@ -394,9 +394,9 @@ Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::
   });
 }
 
-Value Connection::read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena) {
+Value Connection::read_parameter(Type type, const BoundParameter& parameter, Arena& arena) {
   if (!parameter.bytes) return {};
-  if (is_read_by_catalog(type)) (void)runtime_.take_snapshot();
+  if (is_read_by_catalog(type.id)) (void)runtime_.take_snapshot();
   const ByteView bytes = arena.copy(*parameter.bytes);
   if (parameter.format == WireFormat::kBinary) return parse_binary(type, bytes, runtime_, arena);
   check_utf8(bytes);
@@ -424,7 +424,8 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
   if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
   portal.formats.assign(result_formats.begin(), result_formats.end());
   for (std::size_t i = 0; i < types.size(); ++i)
-    portal.parameters.push_back(read_parameter(types[i], parameters[i], portal.arena));
+    portal.parameters.push_back(
+        read_parameter(prepared->parameters.declared(i), parameters[i], portal.arena));
   if (prepared->plannable) {
     error_text_ = prepared->script->text();
     portal.bind();

@@ -95,7 +95,7 @@ class Connection final : public Session {
                    const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,
                    std::span<const WireFormat> result_formats);
   void expect(const KnownKeys& known, const Value* parameters);
-  Value read_parameter(TypeId type, const BoundParameter& parameter, Arena& arena);
+  Value read_parameter(Type type, const BoundParameter& parameter, Arena& arena);
 
   // False, having done nothing that shows, if the text must be planned by itself.
   bool run_by_shape(std::shared_ptr<const Shape> shape, std::string_view text);

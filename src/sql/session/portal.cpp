@@ -18,8 +18,8 @@ void Portal::start() {
 void Portal::find_plan() {
   plan_ = prepared->borrow_plan(runtime_);
   lock_and_take_snapshot();
-  for (const auto& [index, domain] : prepared->parameters.domains)
-    check_domain(runtime_.catalog(), domain, parameters[index], {&runtime_, &arena});
+  for (const auto& [index, named] : prepared->parameters.domains)
+    check_domain(runtime_.catalog(), named.domain, parameters[index], {&runtime_, &arena});
 }
 
 void Portal::lock_and_take_snapshot() {

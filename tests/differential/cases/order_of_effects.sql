@@ -12,6 +12,10 @@ SELECT n, n FROM (SELECT nextval('draws') FROM generate_series(1, 5) OFFSET 3) A
 SELECT nextval('draws') OFFSET 1
 SELECT nextval('draws') FROM drawn OFFSET 2 LIMIT 0
 SELECT currval('draws')
+SELECT (SELECT nextval('draws') + id) FROM drawn ORDER BY id OFFSET 3
+SELECT count(*) FROM (SELECT (SELECT nextval('draws') + id) FROM drawn) AS unread
+SELECT 1 FROM (SELECT (SELECT nextval('draws'))) AS unread
+SELECT currval('draws')
 SELECT id, pg_try_advisory_lock(id) FROM drawn ORDER BY id OFFSET 2 LIMIT 1
 SELECT pg_advisory_unlock(n) FROM generate_series(1, 5) n
 DROP TABLE drawn; DROP SEQUENCE draws
