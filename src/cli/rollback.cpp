@@ -116,6 +116,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   record.stopped_at.reset();
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;
+  record.begin_era();
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   if (record.members.size() == 1) Home(config.data_dir).hear(TRY(repo::read_pulses(*repository, {})));

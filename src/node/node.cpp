@@ -169,6 +169,8 @@ class RunningNode final : public Node {
     return change_record([&](ShardRecord& record) -> Result<> {
       const ShardRecord before = record;
       TRY(record.add_member(member));
+      // One that was cut off may hold an old record, whose notices must stay open.
+      if (links_.records.vigil().unbroken(now())) record.begin_era();
       return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
     });
   }

@@ -95,8 +95,7 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
       std::ranges::any_of(reports,
                           [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
   if (etcd_may_be_older && !record.sync_set.empty()) {
-    if (std::ranges::max(reports, {}, &NodeReport::notice).notice >= record.generation)
-      return Doubt::kUntilHeard;
+    if (is_open(std::ranges::max(reports, {}, &NodeReport::notice).notice, record)) return Doubt::kUntilHeard;
     // Writes that needed no notice are on two savers. A process that the record names began before it.
     const Names savers = savers_of(record);
     const auto saves = [&](const std::string& name) { return std::ranges::count(savers, name) > 0; };

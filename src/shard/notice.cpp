@@ -30,6 +30,10 @@ Names savers_of(const ShardRecord& record) {
   return savers;
 }
 
+bool is_open(std::uint64_t notice, const ShardRecord& record) {
+  return notice != 0 && notice >= record.era_start();
+}
+
 bool needs_notice(const ShardRecord& record, const ShardRecord& next, const Names& etcd_hosts) {
   const auto is_member = [&](const std::string& name) { return record.member(name) != nullptr; };
   if (record.sync_set.empty() || std::ranges::none_of(etcd_hosts, is_member)) return false;

@@ -16,6 +16,7 @@
 namespace tideline {
 
 inline constexpr std::size_t kMaxMembers = 16;
+inline constexpr std::uint64_t kGenerationsAnEra = 1'000'000;
 
 struct Member {
   std::string name;
@@ -75,7 +76,7 @@ struct ShardRecord {
   bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
 
-  // Counts swaps, so that a node notices an etcd that was restored from an older snapshot.
+  // Rises with each swap, so that a node notices an etcd that was restored from an older snapshot.
   std::uint64_t generation = 0;
   std::int64_t revision = 0;  // etcd's; not stored in the value.
 
@@ -89,6 +90,11 @@ struct ShardRecord {
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
   [[nodiscard]] bool electing() const { return claimed != timeline; }
+
+  // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
+  // its era, so it cannot make an old record pass for a later one.
+  void begin_era() { generation = era_start() + kGenerationsAnEra; }
+  [[nodiscard]] std::uint64_t era_start() const { return generation - generation % kGenerationsAnEra; }
 
   // The rules for membership. Each changes nothing when it fails.
   [[nodiscard]] Result<> add_member(const Member& added);

@@ -76,6 +76,37 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
     assert machines.sql(PAID) == [(1, 5)]
 
 
+def test_commands_do_not_make_an_old_record_look_current(folder, machines):
+    machines.run("pause")
+    machines.sql(Payments.TABLE)
+    machines.await_archive()
+    machines.await_sync_set("n2", "n3")
+    machines.power_off("n3")
+    machines.await_sync_set("n2")
+    machines.power_off("n2")
+    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
+    copy_frozen(on_n1, machines.home / "n1", folder / "older")
+    machines.start("n3", "serve-etcd", "serve")
+    machines.await_sync_set("n3")
+    machines.await_state("n1", "primary")
+    (folder / "repo").rename(folder / "unmounted")
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node="n1")
+    machines.power_off("n3")
+    machines.destroy("n1")
+    (folder / "unmounted").rename(folder / "repo")
+    (folder / "older").rename(machines.home / "n1")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve-etcd", "serve")
+    for command in ("resume", "pause") * 3 + ("resume",):
+        eventually(command, lambda command=command: machines.run(command, check=False).returncode == 0)
+    machines.refusal("failover", "--to", "n2")
+    assert not machines.status()["primary"]
+    machines.start("n3", "serve")
+    recover_if_need_be(machines)
+    machines.primary()
+    assert machines.sql(PAID) == [(1, 5)]
+
+
 def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, machines):
     machines.sql(Payments.TABLE)
     machines.await_archive()

@@ -20,7 +20,7 @@ History second_from(std::uint64_t start) { return first().branch(kSecond, Lsn(st
 ShardRecord on(Timeline timeline) {
   ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}, {"n4"}});
   record.claimed = record.timeline = timeline;
-  record.generation = 7;
+  record.generation = 7 * kGenerationsAnEra;
   return record;
 }
 
@@ -89,6 +89,20 @@ TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
   reports[2].notice = record.generation;
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
+}
+
+TEST(Losses, OnlyAChangeOfRolesClosesANotice) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  const Names hosts{"n1", "n2", "n3"};
+  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {.name = "n4", .notice = record.generation}};
+  record.generation += 2;
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUntilHeard);
+  must(record_leadership(record, kFirst, {"n1"}, {{"n2"}}));
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
+  record.generation = 57;  // As 0.3.0 left it.
+  reports[2].notice = 0;
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
 }
 
 TEST(Losses, WritesThatNeededNoNoticeMayBeOnAnUnheardSaverAndAnOlderDisk) {

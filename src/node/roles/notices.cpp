@@ -79,8 +79,11 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
   // Without a repository, no election relies on notices.
   if (!links.repository || !needs_notice(record, next, etcd_hosts(links.config))) return {};
   Result<> given = Notice(links, record).give(stop);
-  // Those who did store it would go on doubting this generation.
-  if (!given) (void)links.records.swap(record, TimeLimit(kLongestRetraction, {}).token());
+  if (given) return given;
+  // Those who did store it would go on doubting this era.
+  ShardRecord retracted = record;
+  if (next.era_start() > record.era_start()) retracted.begin_era();
+  (void)links.records.swap(retracted, TimeLimit(kLongestRetraction, {}).token());
   return given;
 }
 

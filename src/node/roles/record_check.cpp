@@ -6,6 +6,7 @@
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
 #include "node/roles/last_lead.h"
+#include "shard/notice.h"
 
 namespace tideline {
 namespace {
@@ -24,7 +25,7 @@ Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const 
 
 Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
                          const std::optional<ArchivedLog>& archive) {
-  if (doubt > Doubt::kSlight && archive && archive->notice >= record.generation) doubt = Doubt::kUntilHeard;
+  if (doubt > Doubt::kSlight && archive && is_open(archive->notice, record)) doubt = Doubt::kUntilHeard;
   if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), archive.has_value())) return {};
   return fail(
       ErrorCode::kUnavailable,
