@@ -87,7 +87,13 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   if (record.timeline == Timeline()) return Doubt::kNone;
   if (record.members.size() == 1) return Doubt::kSlight;  // It may be an older copy of itself.
   const Names unheard = unheard_members(record, reports);
-  const auto hosts_etcd = [&](const std::string& name) { return std::ranges::count(etcd_hosts, name) > 0; };
+  const auto is_member = [&](const std::string& name) { return record.member(name) != nullptr; };
+  // The place in etcd of a node that has left is on a machine that nobody hears, or went to any other node.
+  const bool has_unknown_host =
+      std::ranges::any_of(etcd_hosts, is_member) && !std::ranges::all_of(etcd_hosts, is_member);
+  const auto hosts_etcd = [&](const std::string& name) {
+    return has_unknown_host || std::ranges::count(etcd_hosts, name) > 0;
+  };
   // Following a primary that was itself cut off makes a node trusted, but shows nothing of the record.
   const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_vigil; };
   const bool etcd_may_be_older =

@@ -91,6 +91,19 @@ TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
 }
 
+TEST(Losses, ThePlaceInEtcdOfANodeThatLeftMayBeAnywhere) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  const Names hosts{"left", "n1", "n2"};
+  std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
+  EXPECT_EQ(doubt_about(record, reports, {"e1", "e2", "e3"}), Doubt::kNone);
+  reports = {running("n1"), running("n2"), {"n4"}};
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kUnlessWitnessed);
+  reports.back() = running("n4");
+  EXPECT_EQ(doubt_about(record, reports, hosts), Doubt::kNone);
+}
+
 TEST(Losses, OnlyAChangeOfRolesClosesANotice) {
   ShardRecord record = on(kFirst);
   record.sync_set = {"n2"};
