@@ -27,12 +27,11 @@ A reader who hears all but one of them, of which one may be older, meets a notic
 
 ## A single node on an older folder
 
-It led without archived writes if the repository was away at its start. A snapshot of its disk and a power cut leave the same bytes, so after a reboot it now waits for the repository, as it does in a copied folder.
-A process that only crashed is told apart by the boot's id and the log folder's inode (`last_lead`), and a clean stop by an etcd on another machine.
-Tests: `test_a_single_node_on_an_older_disk...[late]`, `test_a_single_node_needs_the_repository_only_if...`.
+It led without archived writes if the repository was away at its start. A snapshot of its disk and a crash leave the same bytes, so it now waits for the repository, unless an etcd on another machine has witnessed a clean stop.
+Tests: `test_a_single_node_on_an_older_disk...[late]`, `test_a_single_node_on_older_files_waits_for_the_repository`.
 
-**Cost.** A single node that reboots while its repository is away takes no writes until that is back, or until `failover --accept-data-loss --without-repository`.
+**Cost.** A single node that restarts in any other way while its repository is away takes no writes until that is back, or until `failover --accept-data-loss --without-repository`.
 
-**Open.** Files that are overwritten in place, within one boot. Waiting after every crash would close that, at the price of a stop for each crash beside an absent repository.
+**Failed attempt.** At first the boot's id and the log folder's inode excused a process that had only crashed. Files that are overwritten in place keep both, and so does a volume that is rolled back. The files' times of change would catch only the former.
 
 **Not chosen.** Writing the saved position to etcd each second fills an etcd that is not compacted, and still leaves a gap.

@@ -7,7 +7,6 @@
 #include "node/links.h"
 #include "node/repairs.h"
 #include "node/roles/handover.h"
-#include "node/roles/last_lead.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
 #include "node/roles/notices.h"
@@ -181,9 +180,7 @@ class RunningNode final : public Node {
     const auto leader = service_.leader.borrow();
     if (!leader) TRY(check_before_removal(standing_, links_));
     if (!leader || name == config_.name) return remove();
-    TRY(leader->sync_keeper().without(name, remove, leader.recalled()));
-    if (links_.records.known()->members.size() == 1) note_leading(config_.data_dir);
-    return {};
+    return leader->sync_keeper().without(name, remove, leader.recalled());
   }
   Result<ShardRecord> recover_record(const Losses& losses, bool accept_data_loss) override {
     return recover_shard_record(standing_, links_, losses, accept_data_loss);

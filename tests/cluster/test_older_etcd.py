@@ -308,19 +308,36 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     assert lone_node.sql(PAID) == [(1, 5)]
 
 
-@pytest.mark.parametrize("since", ["a crash", "a reboot"])
+def test_a_single_node_on_older_files_waits_for_the_repository(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    lone_node.snapshot("n1", "older")
+    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
+    lone_node.await_archive()
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
+        file.unlink()
+    shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)
+    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
+    lone_node.run("cluster", "start", "n1")
+    assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
+
+
+@pytest.mark.parametrize("since", ["a clean stop", "a crash"])
 def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_back(lone_node, since):
     lone_node.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
-    lone_node.kill("n1")
-    lone_node.await_state("n1", "down")
+    if since == "a crash":
+        lone_node.kill("n1")
+        lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
     (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
-    if since == "a reboot":
-        (lone_node.dir / "n1/last-lead").unlink()
     lone_node.run("cluster", "start", "n1")
-    if since == "a reboot":
+    if since == "a crash":
         assert not leader_or_reason(lone_node, "n1", "waiting for the repository")
         lone_node.run("failover", "--accept-data-loss", "--without-repository")
     lone_node.primary()

@@ -19,26 +19,6 @@ def start(shard, *names):
         shard.run("cluster", "start", name)
 
 
-@known_issue("a single node leads from older files that were put in place, if the repository is away")
-def test_a_single_node_on_older_files_waits_for_the_repository(lone_node):
-    lone_node.sql(Payments.TABLE)
-    lone_node.await_archive()
-    lone_node.snapshot("n1", "older")
-    lone_node.sql(PAY)
-    lone_node.await_archive()
-    lone_node.kill("n1")
-    lone_node.await_state("n1", "down")
-    lone_node.run("cluster", "stop", "n1")
-    for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
-        file.unlink()
-    shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)
-    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
-    start(lone_node, "n1")
-    eventually("a decision", lambda: lone_node.status()["primary"] or "repository" in lone_node.reason("n1"))
-    with shows_the_bug():
-        assert not lone_node.status()["primary"]
-
-
 @known_issue("commits wait after two synchronous machines of the shard's own etcd fail, and one stays off")
 def test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together(machines):
     machines.await_sync_set("n2", "n3")

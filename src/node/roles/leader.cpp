@@ -7,7 +7,6 @@
 #include "node/duties/link_order.h"
 #include "node/duties/standby_backup.h"
 #include "node/roles/identity.h"
-#include "node/roles/last_lead.h"
 #include "node/roles/notices.h"
 #include "node/roles/standbys.h"
 #include "repair/damaged_pages.h"
@@ -83,7 +82,6 @@ Result<> Leader::run(const std::string& why, Order* order) {
 
   const Seats sync_set = TRY(record_timeline(started));
   standing_.became_primary();
-  if (links_.records.known()->members.size() == 1) note_leading(config_.data_dir);
   storage_.enter_timeline();
   storage_.heard_saved({});  // It has that log by now, or the loss was accepted.
   inherited_needs_ = inherit_needs();

@@ -5,7 +5,6 @@
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
-#include "node/roles/last_lead.h"
 #include "shard/notice.h"
 
 namespace tideline {
@@ -38,9 +37,7 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own) {
   const bool stop_is_witnessed = record.stopped_at && !links.config.etcd_peers.contains(own.name);
-  if (!links.repository || !own.knows_archive || stop_is_witnessed ||
-      has_led_since_boot(links.config.data_dir))
-    return {};
+  if (!links.repository || !own.knows_archive || stop_is_witnessed) return {};
   return fail(
       ErrorCode::kUnavailable,
       "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
