@@ -34,6 +34,20 @@ def test_a_barred_node_leads_after_a_rollback_to_it(shard):
     assert shard.sql(PAID, node=shard.primary()) == []
 
 
+def test_a_forced_failover_does_not_undo_a_rollback(shard):
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2", "n1")
+    restore(shard, "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for_each(shard, "start", "n2", "n3")
+    eventually("a refusal", lambda: "rolled back" in shard.refusal("failover", "--accept-data-loss"))
+    for_each(shard, "stop", "n3", "n2")
+    restore(shard, "n2")
+    shard.run("rollback", "n2", "--yes", "--accept-data-loss", "--without", "n1")
+    for_each(shard, "start", "n2", "n3")
+    assert shard.sql(PAID, node=shard.primary()) == []
+
+
 def test_the_shard_goes_on_as_a_refused_rollback_advises(shard):
     shard.run("pause")
     pay_after_a_restore_point(shard)

@@ -179,6 +179,18 @@ Result<> check_could_take(const ArchivedLog& archive, const ShardRecord& record,
       self);
 }
 
+// Accepting a loss does not ask for commits back that were given up on purpose.
+Result<> check_keeps_rollback(const ShardRecord& record, Reports probed, const ArchivedLog& archive) {
+  const auto predates = [&](const NodeReport& node) { return predates_rollback(record, node); };
+  // In the first case, `recover-etcd` was told to undo it.
+  if (record.timeline.number < record.restored_timeline || !std::ranges::all_of(probed, predates)) return {};
+  if (archive.history.timeline_until(archive.end).number >= record.restored_timeline) return {};
+  return fail(ErrorCode::kDenied,
+              "the shard was rolled back, and none of these nodes has that state. Bring back {}, or restore "
+              "into another node's folder and run `tideline rollback` for that one",
+              record.primary);
+}
+
 }  // namespace
 
 std::vector<NodeReport> probe_members(Standing& standing, Links& links, const ShardRecord& record,
@@ -208,6 +220,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
                                 losses, standing.stopping()));
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
+    if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
     TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping()));
   }
