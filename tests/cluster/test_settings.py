@@ -1,6 +1,6 @@
 """Settings that govern the shard belong to the shard, and not to one node's file."""
 
-from harness import eventually
+from harness import STEADY, eventually
 
 SCHEDULE = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1"]
 
@@ -53,6 +53,15 @@ def test_other_settings_wait_for_a_restart(shard):
     assert (connections["running"]["n2"], connections["needs_restart"]) == ("77", ["n1", "n3"])
     assert "only in the nodes' files" in shard.refusal("settings", "set", "repo=/elsewhere")
     assert "did you mean backup_keep" in shard.refusal("settings", "set", "backup_kep=3")
+
+
+def test_a_later_edit_wins_on_its_node_where_the_files_differed(new_shard):
+    shard = new_shard().up(settings=[STEADY, "n3.max_connections=55"])
+    shard.run("settings", "set", "max_connections=77")
+    restart(shard, "n2", "max_connections=99")
+    restart(shard, "n3")
+    running = setting(shard, "max_connections")["running"]
+    assert (running["n2"], running["n3"]) == ("99", "77")
 
 
 def test_the_primary_has_the_shards_settings_after_a_rollback(shard):

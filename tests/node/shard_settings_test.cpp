@@ -68,6 +68,20 @@ TEST(ShardSettings, ACommandOverrulesTheFilesUntilTheyAllChangeOrItIsReset) {
     EXPECT_TRUE(fails_with(with_changes(shard, bad), ErrorCode::kInvalid));
 }
 
+TEST(ShardSettings, ALaterEditWinsOnItsNodeThoughFilesDifferOrAMemberIsSilent) {
+  const auto allowing = [](int count) { return file({{"max_connections", std::to_string(count)}}); };
+  const SettingChanges change{{"max_connections", "77"}};
+  MemberFiles files{.known = {allowing(10), allowing(20)}, .silent = {"n3"}, .owners = {"n1", "n2"}};
+  StoredSettings shard = follow_files(must(with_changes({}, change)), files);
+  EXPECT_TRUE(values_at_start(shard, "n2", allowing(20)).contains("max_connections"));
+  files.known[1] = allowing(30);
+  shard = follow_files(shard, files);
+  EXPECT_FALSE(values_at_start(shard, "n2", allowing(30)).contains("max_connections"));
+  EXPECT_TRUE(values_at_start(shard, "n3", allowing(30)).contains("max_connections"));
+  shard = follow_files(must(with_changes(shard, change)), files);
+  EXPECT_TRUE(values_at_start(shard, "n2", allowing(30)).contains("max_connections"));
+}
+
 TEST(ShardSettings, ValuesSurviveBeingWrittenDown) {
   const SettingValues odd = {
       {"backup_at", "02:05"}, {"backup_interval", "90min"}, {"backup_max_rate", "200MB"}};

@@ -14,6 +14,9 @@ bool has(const SettingValues& values, const std::string& key, const std::string&
   return found != values.end() && found->second == value;
 }
 
+// In `files`: what one node's file said when the shard was given a value. Files need not agree.
+std::string key_for(const std::string& node, const std::string& key) { return node + "." + key; }
+
 }  // namespace
 
 Config with_values(Config config, const SettingValues& values) {
@@ -21,7 +24,25 @@ Config with_values(Config config, const SettingValues& values) {
   return config;
 }
 
+SettingValues values_at_start(const StoredSettings& shard, const std::string& node,
+                              const SettingValues& file) {
+  SettingValues values = shard.values;
+  std::erase_if(values, [&](const auto& entry) {
+    const std::string& key = entry.first;
+    const auto before = shard.files.find(shard.files.contains(key_for(node, key)) ? key_for(node, key) : key);
+    return scope_of(key) == Scope::kAtRestart && before != shard.files.end() &&
+           !has(file, key, before->second);
+  });
+  return values;
+}
+
 StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
+  for (std::size_t index = 0; index < files.owners.size(); ++index) {
+    for (const auto& [key, value] : files.known[index]) {
+      if (shard.values.contains(key) && !is_of_schedule(key))
+        shard.files.try_emplace(key_for(files.owners[index], key), value);
+    }
+  }
   if (!files.silent.empty()) return shard;
   for (const auto& [key, value] : files.known.front()) {
     const auto agrees = [&](const SettingValues& file) { return has(file, key, value); };
@@ -40,8 +61,9 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
     TRY(trial.set_shared(key, value.value_or(trial.shared_values()[key])));
     shard.values.erase(key);
     if (value) shard.values[key] = trial.shared_values().at(key);
-    // Else an earlier edit of one file would pass for a later one; see with_shard_settings().
+    // Else an earlier edit of one file would pass for a later one; see values_at_start().
     if (!value || !is_of_schedule(key)) shard.files.erase(key);
+    std::erase_if(shard.files, [&](const auto& entry) { return entry.first.ends_with(key_for("", key)); });
   }
   return shard;
 }

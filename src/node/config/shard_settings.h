@@ -17,6 +17,7 @@ using repo::StoredSettings;
 struct MemberFiles {
   std::vector<SettingValues> known;
   std::vector<std::string> silent;
+  std::vector<std::string> owners;  // Of `known`, in order.
 };
 
 // A key without a value goes back to what the files say.
@@ -24,6 +25,10 @@ using SettingChanges = std::map<std::string, std::optional<std::string>>;
 
 // Keys and values that this release does not know are left out.
 [[nodiscard]] Config with_values(Config config, const SettingValues& values);
+
+// The shard's values, but for those that take effect at a start and were edited later in this node's `file`.
+[[nodiscard]] SettingValues values_at_start(const StoredSettings& shard, const std::string& node,
+                                            const SettingValues& file);
 
 // These two leave the version as it is.
 [[nodiscard]] StoredSettings follow_files(StoredSettings shard, const MemberFiles& files);

@@ -25,14 +25,8 @@ Result<> write_copy(const Path& data_dir, const StoredSettings& settings) {
 
 Config with_shard_settings(Config from_file) {
   from_file.file_values = from_file.shared_values();
-  const StoredSettings copy = read_copy(from_file.data_dir);
-  SettingValues values = copy.values;
-  // A node that is restarted for an edit of its file must not need a second restart, once all files have it.
-  std::erase_if(values, [&](const auto& entry) {
-    const auto agreed = copy.files.find(entry.first);
-    return scope_of(entry.first) == Scope::kAtRestart && agreed != copy.files.end() &&
-           agreed->second != from_file.file_values[entry.first];
-  });
+  const SettingValues values =
+      values_at_start(read_copy(from_file.data_dir), from_file.name, from_file.file_values);
   return with_values(std::move(from_file), values);
 }
 
@@ -124,7 +118,7 @@ Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(const std::sto
 MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
   const std::vector<Member> members = links_.records.known()->members;
   const SettingsView own = links_.settings.view();
-  MemberFiles files{.known = {own.file}};
+  MemberFiles files{.known = {own.file}, .owners = {links_.config.name}};
   Mutex mutex;
   (void)parallel_for("settings-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
     if (members[index].name == links_.config.name) return {};
@@ -132,7 +126,8 @@ MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
                                           now() + links_.config.failover_timeout, stop);
     const auto theirs = reply ? StoredSettings::from_json(*reply) : fail(reply.error());
     const std::scoped_lock lock(mutex);
-    theirs ? files.known.push_back(theirs->files) : files.silent.push_back(members[index].name);
+    if (theirs) files.known.push_back(theirs->files);
+    (theirs ? files.owners : files.silent).push_back(members[index].name);
     return {};
   });
   return files;
