@@ -64,9 +64,22 @@ class Membership {
       }
       TRY(survey.nodes.size() == 2 ? confirm_one_copy() : confirm_one_zone());
     }
+    if (goes_first && works && others_lack_pages(survey, old)) {
+      return fail(
+          ErrorCode::kConflict,
+          "{} would have to go first, and no other standby has all the data yet. Wait until one serves, "
+          "or give the new node another name and address",
+          flags_.old_name);
+    }
+    const bool barred = survey.record && survey.record->is_barred(flags_.old_name);
     if (goes_first) TRY(release(flags_.old_name));
-    const std::string name = TRY(admit(place));
-    if (survey.record && survey.record->is_barred(flags_.old_name)) TRY(set_barred(name, true));
+    const Result<std::string> admitted = admit(place, barred);
+    if (!admitted && goes_first) {
+      note(fmt::format("{} is removed, so carry on with `tideline node add`{}.", flags_.old_name,
+                       barred ? ", and then `tideline node bar`" : ""));
+    }
+    const std::string name = TRY(admitted);
+    if (barred) TRY(set_barred(name, true));  // A primary of 0.3.0 has not done that.
     if (!goes_first && (works || is_last)) {
       TRY(await(name));
       return retire();
@@ -80,6 +93,13 @@ class Membership {
     return survey.record && std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
              return may_be_sync(*survey.record, survey.record->primary, each.member.name) == (&each == &node);
            });
+  }
+
+  static bool others_lack_pages(const Survey& survey, const NodeView& node) {
+    return std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
+      return &each == &node || &each == survey.primary() || each.state() == "resyncing" ||
+             each.state() == "unusable";
+    });
   }
 
   // A node that is too slow to answer this command may well save writes.
@@ -169,7 +189,7 @@ class Membership {
     return member_of(TRY(local->node_config(place.name)));
   }
 
-  Result<std::string> admit(const NodePlace& place) {
+  Result<std::string> admit(const NodePlace& place, bool barred = false) {
     const File lock = link_.local() ? TRY(link_.local()->lock()) : File();
     const Survey survey = link_.survey();
     const Member primary = TRY(survey.require_primary())->member;
@@ -180,7 +200,9 @@ class Membership {
                   place.name);
     }
     const Member member = TRY(prepare(place));
-    TRY(link_.call_with_progress(primary, "member.add", admin::json_of(member)));
+    Json arguments = admin::json_of(member);
+    arguments["barred"] = barred;
+    TRY(link_.call_with_progress(primary, "member.add", arguments));
     TRY(remember_members());
     if (link_.local()) {
       TRY(link_.local()->start_node(member.name));

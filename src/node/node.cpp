@@ -164,10 +164,11 @@ class RunningNode final : public Node {
   Result<> set_barred(const std::string& name, bool bar) override {
     return change_record([&](ShardRecord& record) { return record.set_barred(name, bar); });
   }
-  Result<> add_member(const Member& member) override {
+  Result<> add_member(const Member& member, bool barred) override {
     return change_record([&](ShardRecord& record) -> Result<> {
       const ShardRecord before = record;
       TRY(record.add_member(member));
+      if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
       // One that was cut off may hold an old record, whose notices must stay open.
       if (links_.records.vigil().unbroken(now())) record.begin_era();
       return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();

@@ -83,7 +83,7 @@ class Node {
   // On any node. Removing a member of the sync set needs the primary.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;
   [[nodiscard]] virtual Result<> set_barred(const std::string& name, bool bar) = 0;
-  [[nodiscard]] virtual Result<> add_member(const Member& member) = 0;
+  [[nodiscard]] virtual Result<> add_member(const Member& member, bool barred) = 0;
   [[nodiscard]] virtual Result<> remove_member(const std::string& name) = 0;
   // After etcd lost or rolled back its data: writes the shard record anew from what the nodes know.
   // The members in `losses` leave the shard.

@@ -49,6 +49,26 @@ def test_the_last_working_standby_is_not_replaced_in_place(new_shard):
     assert shard.status()["sync_set"] == ["n2"]
 
 
+def test_the_last_standby_that_has_pages_is_not_replaced_in_place(steady_shard, spawn):
+    steady_shard.run("cluster", "stop", "n3")
+    steady_shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "resync.marked=sleep:600000"})
+    steady_shard.await_state("n3", "standby")
+    spawn("resync", harness.PROGRAM, "resync", "n3", *steady_shard.flags)
+    try:
+        steady_shard.await_state("n3", "resyncing")
+        assert "all the data" in steady_shard.refusal("node", "replace", "n2", "n2")
+    finally:
+        steady_shard.kill("n3")
+
+
+def test_a_replacement_that_fails_midway_keeps_the_bar(steady_shard):
+    steady_shard.run("node", "bar", "n3")
+    (steady_shard.dir / "n4.log").mkdir()  # So it is registered, but cannot be started.
+    steady_shard.refusal("node", "replace", "n3", "n4")
+    (steady_shard.dir / "n4.log").rmdir()
+    assert steady_shard.node("n4")["barred"]
+
+
 def test_the_only_standby_of_the_second_zone_is_not_replaced_in_place(new_shard):
     shard = new_shard().up(settings=["n1.zone=a", "n2.zone=a", "n3.zone=b"])
     shard.run("pause")

@@ -28,7 +28,7 @@ Result<Json> add_member(Node& node, const Json& given, Stop /*stop*/) {
   member.client = TRY(Address::parse(given.at("client_address").get<std::string>()));
   member.peer = TRY(Address::parse(given.at("peer_address").get<std::string>()));
   member.admin = TRY(Address::parse(given.at("admin_address").get<std::string>()));
-  return nothing(node.add_member(member));
+  return nothing(node.add_member(member, given.value("barred", false)));
 }
 
 Result<Json> plan_failover(Node& node, const Json& /*given*/, Stop /*stop*/) {
