@@ -10,3 +10,11 @@
 | A primary with a twentieth of its processor keeps its role | Not tried: the machine was too busy to measure that |
 | A primary whose link drops only large packets keeps its role | Real, and open; found by the tester of the core. Probes are small. A rule on flushes that do not move would also fire on a busy machine, and was not tried |
 | Under `pause`, a primary does not fetch a damaged page | Open. Pages are fetched by a rewind, which needs another primary, and `pause` forbids that. Fetching in place is another mechanism, and was not tried |
+| `require_no_sole_holder` with only absent seats | Not by reading: leaving out the primary is then refused, and leaving out any other drops no sole copy. `Losses.ASeatThatStandsInHoldsNoSecondCopy` |
+| `recover-etcd --without` with three nodes | Nothing found by reading: both that remain are fenced, so no pair saves, and one of them has each saved write |
+| `admin_seeds` still names a node after `--without` | True by reading, until the next `node add` or `node remove`. The next `recover-etcd` asks for that name again, which loses nothing. Left |
+| A forced failover undoes a rollback | [Real, and fixed](forced-failover-undid-a-rollback.md) |
+| `node replace` drops a bar, or the last standby that has pages | [Real, and fixed](replace-and-the-last-partner.md) |
+| `node replace` fails after the removal | Real by reading: a second run finds no such member. The first now says to go on with `node add`, and `node bar` if need be |
+| A `settings set` is too large for etcd | Not by reading: settings are in the repository, and each is stored as a parsed value |
+| A later edit of a shard-wide setting does not win | [Real, and fixed](later-edit-of-a-setting-lost.md) |

@@ -8,3 +8,6 @@
 | A member of etcd lost its place after two silent seconds | Reading; not reproduced | One time-out | It takes fifteen | None |
 
 **Cost.** After the first, writes are saved on one disk, or in one zone, until the new node serves. The command says so, and asks on a terminal.
+
+Two more came from following leads, and are tested in `test_sync_set.py`. In place, it dropped the last standby that had pages while the others were being copied; it now refuses.
+And a run that failed after registering the successor left that one unbarred; the bar is now part of the registration.

@@ -19,9 +19,9 @@ namespace {
 constexpr std::string_view kUnfinished = "a restore into this folder did not finish; run it again";
 constexpr const char* kScratchFolder = "replay";
 // All that a node keeps about its shard, besides its control state, pages and log.
-constexpr std::array kNodeFiles = {"patches",      "temporary",        "archive-begun",
-                                   "members-need", "repository-tally", "shard-settings",
-                                   "shard.json",   "damaged-pages",    "home"};
+constexpr std::array kNodeFiles = {
+    "patches",        "temporary",  "archive-begun", "members-need", "repository-tally",
+    "shard-settings", "shard.json", "damaged-pages", "home",         "notice"};
 
 constexpr std::size_t kMaxThreads = 16;
 constexpr std::uint64_t kProgramBytes = 32 * kMiB;

@@ -40,7 +40,9 @@ def test_a_mistake_is_found_mended_from_a_copy_and_rolled_back(new_shard, shard)
         shard.run("cluster", "stop", node)
     assert "just restored" in shard.refusal("rollback", "n2", "--yes")
     assert "--reuse" in shard.refusal("restore", *target, "--into", shard.dir / "n2")
+    (shard.dir / "n2/notice").touch()
     shard.run("restore", "--reuse", *target, "--into", shard.dir / "n2")
+    assert not (shard.dir / "n2/notice").exists()  # A new shard would take it for one of its own.
     for point in ("before_record", "after_record"):
         cut_short = shard.run(
             "rollback", "n2", "--yes", env={"TIDELINE_FAULTS": f"rollback.{point}=fail"}, check=False
