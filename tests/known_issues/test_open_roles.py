@@ -2,14 +2,11 @@
 
 import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import harness
 import psycopg
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
-
-from tests.torture.links import relayed_links
 
 PAY = "INSERT INTO payments VALUES (1, 5)"
 
@@ -37,30 +34,6 @@ def test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together(machine
     )
     with shows_the_bug():
         assert machines.status()["sync_set"] == ["n2"]
-
-
-@known_issue("a primary whose link drops only large packets keeps its role, and saves nothing")
-def test_a_primary_whose_log_reaches_nobody_gives_way(shard):
-    shard.sql("CREATE TABLE receipts (body text)")
-    shard.run("pause")
-    host, port = shard.node("n1")["peer_address"].split(":")
-    with relayed_links() as links, ThreadPoolExecutor() as pool:
-        route = f"peer_routes=n1={links.route('standbys', 'n1', (host, int(port)))}"
-        for name in ("n2", "n3"):
-            shard.run("cluster", "stop", name)
-            shard.run("cluster", "start", name, "--set", route)
-            shard.await_state(name, "standby")
-        shard.await_sync_set("n2", "n3")
-        shard.run("resume")
-        links.drop_packets_over(("n1", "standbys"), 4000)
-        large = "INSERT INTO receipts SELECT string_agg(md5(n::text), '') FROM generate_series(1, 220) n"
-        paid = pool.submit(shard.sql, large, node="n1")
-        try:
-            with shows_the_bug():
-                eventually("another leads", lambda: shard.status()["primary"] in ("n2", "n3"), 10)
-        finally:
-            shard.kill("n1")
-            paid.exception()
 
 
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")

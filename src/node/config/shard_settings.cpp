@@ -63,7 +63,8 @@ Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& 
     if (value) shard.values[key] = trial.shared_values().at(key);
     // Else an earlier edit of one file would pass for a later one; see values_at_start().
     if (!value || !is_of_schedule(key)) shard.files.erase(key);
-    std::erase_if(shard.files, [&](const auto& entry) { return entry.first.ends_with(key_for("", key)); });
+    const std::string of_any_node = key_for("", key);
+    std::erase_if(shard.files, [&](const auto& entry) { return entry.first.ends_with(of_any_node); });
   }
   return shard;
 }

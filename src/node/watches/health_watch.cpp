@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/watches/disk_trial.h"
+#include "node/watches/packet_trial.h"
 
 namespace tideline {
 namespace {
@@ -37,6 +38,8 @@ void HealthWatch::watch(const std::stop_token& stop) {
   Chart chart(timeout);
   bool on_probation = true;
   Duration patience = timeout;  // Of the last claim.
+  Lsn unsaved;
+  Instant unsaved_since = now();
   for (Spell well; !stop.stop_requested();) {
     const ShardRecord record = *records_.known();
     const std::vector<Member>& members = record.members;
@@ -54,19 +57,33 @@ void HealthWatch::watch(const std::stop_token& stop) {
         load_trial_.observe(report.vitals.load,
                             std::ranges::find(members, config_.name, &Member::name) - members.begin());
     }
-    const std::optional<Symptom> symptom = chart.judge(peers);
+    std::optional<Symptom> symptom = chart.judge(peers);
+    if (const Lsn before = std::exchange(unsaved, unsaved_from()); before != unsaved) unsaved_since = now();
+    const bool stuck = unsaved != Lsn() && now() > unsaved_since + timeout;
+    stuck_at_ = stuck ? unsaved : Lsn();
+    if (stuck && choked_at_.load() == unsaved)
+      symptom = Symptom{.resource = Resource::kNetwork, .delay = now() - unsaved_since, .hung = true};
     publish(chart, symptom);
 
     const bool primary = standing_.view().state == NodeState::kPrimary;
     const bool proved = well.observe(primary && !symptom) > std::min<Duration>(timeout, 1s) * kProbation;
     on_probation = !primary || (on_probation && !proved);
     inherited_ = on_probation && ((primary && inherited_) || std::ranges::any_of(peers, &Vitals::gave_way));
-    if (symptom && primary) verdict_.ring();
+    if ((symptom || stuck) && primary) verdict_.ring();
     // A claim must not be held by a node that cannot get on with it. Beside peers that have nothing to write,
     // a disk that is as slow as theirs seems to hang too.
     const bool hung = symptom && symptom->hung && symptom->delay >= patience;
     if ((hung && !primary) || standing_.campaign_overdue()) standing_.give_up_claim();
   }
+}
+
+Lsn HealthWatch::unsaved_from() {
+  if (standing_.view().state != NodeState::kPrimary) return {};
+  const auto log = storage_.borrow_log();
+  if (!log) return {};
+  const Lsn flushed = log->flushed().get();
+  const Lsn saved = log->saved().get();
+  return saved < flushed ? saved : Lsn();
 }
 
 void HealthWatch::publish(const Chart& chart, const std::optional<Symptom>& symptom) {
@@ -92,6 +109,13 @@ void HealthWatch::relieve(const std::stop_token& stop) {
   std::string held_by;
   for (bool limped = false; !stop.stop_requested();) {
     if (!verdict_.sleep(1h, stop)) continue;
+    if (const Lsn stuck_at = stuck_at_; stuck_at != Lsn() && stuck_at != choked_at_.load() &&
+                                        !standing_.vitals().hung() &&
+                                        drops_large_packets(peers_, records_.known()->members, stop)) {
+      choked_at_ = stuck_at;
+      report_warning("health.large_packets",
+                     "its link drops large packets and passes small ones; check the MTU");
+    }
     const Vitals vitals = standing_.vitals();
     const bool leads = vitals.symptom && standing_.view().state == NodeState::kPrimary;
     const Result<> outcome = leads ? give_way(*vitals.symptom, stop) : Result<>();

@@ -17,6 +17,8 @@ class HealthWatch {
 
  private:
   void watch(const std::stop_token& stop);
+  // The saved position of a primary that has flushed more, or zero.
+  [[nodiscard]] Lsn unsaved_from();
   void publish(const Chart& chart, const std::optional<Symptom>& symptom);
   void relieve(const std::stop_token& stop);
   // Gives the reason why the role stays, if it does.
@@ -38,6 +40,8 @@ class HealthWatch {
   std::atomic<Instant> gave_way_at_{};
   std::atomic<int> times_given_way_ = 0;
   std::atomic<bool> inherited_ = false;  // It took over from a limping primary, and has not been well since.
+  std::atomic<Lsn> stuck_at_{};          // Saving has stood still there for a timeout.
+  std::atomic<Lsn> choked_at_{};         // And its link was then found to drop large packets.
   Instant well_enough_at_;               // The first task's.
   Instant next_trial_;                   // This and the next are the second's.
   Instant next_processor_trial_;
