@@ -174,6 +174,8 @@ def test_a_young_shard_that_restarts_without_its_repository_begins_no_other(new_
     repo, messages = shard.dir / "repo", shard.dir / "n1.log"
     repo.rename(shard.dir / "away")
     shard.run("cluster", "start", "n1")
+    eventually("it waits", lambda: "waiting for the repository" in shard.reason("n1"))
+    shard.run("failover", "--accept-data-loss", "--without-repository")
     shard.await_state("n1", "primary")
     shard.sql("DELETE FROM filler WHERE id > 3")
     eventually("the archiver has looked", lambda: repo.exists() or "archive.stuck" in messages.read_text())

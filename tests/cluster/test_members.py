@@ -176,6 +176,8 @@ def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, sp
     spawn("copy", harness.PROGRAM, "serve", "--config", lone_node.dir / "n1.toml", *flags)
     eventually("status names the stray", lambda: names_a_stray(lone_node, "n1"))
     lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    (lone_node.dir / "disk").rename(lone_node.dir / "repo")  # It shows nothing that the copy lacks.
     time.sleep(2)  # Time enough to claim, were it allowed to.
     lone_node.run("cluster", "start", "n1")
     lone_node.await_state("n1", "primary")
