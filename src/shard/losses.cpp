@@ -84,8 +84,8 @@ Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& arch
 }
 
 Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts) {
-  if (record.timeline == Timeline()) return Doubt::kNone;
-  if (record.members.size() == 1) return Doubt::kSlight;  // It may be an older copy of itself.
+  const bool is_new = record.timeline == Timeline();
+  if (record.members.size() == 1 && !is_new) return Doubt::kSlight;  // It may be an older copy of itself.
   const Names unheard = unheard_members(record, reports);
   const auto is_member = [&](const std::string& name) { return record.member(name) != nullptr; };
   // The place in etcd of a node that has left is on a machine that nobody hears, or went to any other node.
@@ -100,7 +100,9 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
       std::ranges::any_of(reports,
                           [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
-  if (etcd_may_be_older && !record.sync_set.empty()) {
+  // A new shard must start on two of three machines, so only its archive can speak against that.
+  if (is_new) return etcd_may_be_older ? Doubt::kSlight : Doubt::kNone;
+  if (etcd_may_be_older) {
     if (is_open(std::ranges::max(reports, {}, &NodeReport::notice).notice, record)) return Doubt::kUntilHeard;
     // Writes that needed no notice are on two savers. A process that the record names began before it.
     const Names savers = savers_of(record);

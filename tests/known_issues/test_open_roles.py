@@ -5,8 +5,10 @@ import time
 
 import harness
 import psycopg
+import pytest
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
+from real_shard import Machines
 
 PAY = "INSERT INTO payments VALUES (1, 5)"
 
@@ -77,3 +79,34 @@ def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(shard):
             failure = error
     with shows_the_bug():
         assert failure is None
+
+
+UNSEEN = known_issue("a disk from before the first election starts the shard anew, if the repository is away")
+
+
+@pytest.mark.parametrize("repository", ["there", pytest.param("away", marks=UNSEEN)])
+def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(folder, spawn, repository):
+    shard = Machines(folder, spawn, "ledger", ["failover_timeout=10s"])
+    harness.tideline(*shard.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+        shard.start(node, "serve-etcd")
+    harness.tideline("init", "--out", shard.kit, "--register")
+    for node in ("n1", "n2", "n3"):
+        eventually("etcd is whole", lambda node=node: shard.started_in_etcd(node) == 3)
+    shard.power_off("n2", "n1")
+    shutil.copytree(shard.home / "n1", folder / "older")
+    shard.start("n1", "serve-etcd", "serve")
+    shard.start("n3", "serve")
+    shard.sql(f"{Payments.TABLE}; {PAY}", node=shard.primary())
+    shard.await_archive()
+    shard.power_off("n3")
+    shard.destroy("n1")
+    if repository == "away":
+        (folder / "repo").rename(folder / "unmounted")
+    (folder / "older").rename(shard.home / "n1")
+    for node in ("n1", "n2"):
+        shard.start(node, "serve-etcd", "serve")
+    eventually("a decision", lambda: shard.status()["primary"] or "n3" in shard.reason("n1"))
+    with shows_the_bug():
+        assert not shard.status()["primary"]

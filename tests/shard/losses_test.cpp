@@ -141,7 +141,15 @@ TEST(Losses, TwoUnheardMembersAndAnOlderDiskMayBeAllTheWitnessesOfANotice) {
 TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {
   std::vector reports{running("n2"), running("n3"), running("n4")};
   reports[0].awaits_vigil = true;
-  EXPECT_EQ(doubt_about(on(kFirst), reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n3"};
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
+}
+
+TEST(Losses, AnyMemberMayHaveJoinedAnEmptySyncSetWithoutANotice) {
+  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
+  EXPECT_EQ(doubt_about(on(kFirst), reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(on(kFirst), reports, {}), Doubt::kNone);
 }
 
 TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
