@@ -51,6 +51,14 @@ Result<History> archived_history(Repository& repository, Duration patience, cons
   return history;
 }
 
+// Once earlier copies are stale: the manifest may have gone into one of them.
+Result<> confirm_manifest(Repository& repository, const BackupFolder& folder, const std::stop_token& stop) {
+  TRY(repository.confirm_current(stop));
+  const bool is_missing = !TRY(folder.outcome()) && TRY(folder.plan());
+  if (is_missing) return fail(ErrorCode::kUnavailable, "an older copy has taken the repository's place");
+  return repository.confirm_current(stop);
+}
+
 }  // namespace
 
 BackupJob::BackupJob(std::shared_ptr<Repository> repository, BackupSource source,
@@ -113,8 +121,8 @@ void BackupJob::run(const std::stop_token& shutdown) {
 
   if (outcome && outcome->complete() && source_.outdate_copies) {
     source_.outdate_copies(shutdown);
-    if (const auto found = folder.outcome(); found && !*found && folder.plan().value_or(std::nullopt))
-      outcome = fail(ErrorCode::kUnavailable, "an older copy has taken the repository's place");
+    if (const Result<> stands = confirm_manifest(*repository_, folder, shutdown); !stands)
+      outcome = fail(stands.error());
   }
 
   if (!outcome) {

@@ -31,6 +31,7 @@ struct Repository::Shared {
   const std::shared_ptr<Tally> tally;
   std::atomic<bool> objects_stay = false;
   std::atomic<bool> keeps_removed = false;
+  std::atomic<std::uint64_t> refusals_as_stale = 0;
   Mutex mutex;
   // Both are set once, and guarded by the mutex.
   Bytes identity;
@@ -119,6 +120,8 @@ Result<> Repository::advance_tally(const std::stop_token& stop) {
 Result<> Repository::outdate_copies(const std::stop_token& stop) {
   return shared_->tally->known() == 0 ? Result<>() : advance_tally(stop);
 }
+
+std::uint64_t Repository::refusals_as_stale() const { return shared_->refusals_as_stale; }
 
 Result<> Repository::connect(const std::stop_token& stop) {
   return patiently(stop, [&] { return read_identity(stop); });
@@ -228,6 +231,7 @@ Result<> Repository::confirm_current(const std::stop_token& stop) {
 
 Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
   TRY(confirm_present(stop));
+  ++shared_->refusals_as_stale;
   return fail(
       ErrorCode::kUnavailable,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount or "

@@ -50,6 +50,10 @@ class Repository {
   [[nodiscard]] Result<> advance_tally(const std::stop_token& stop);
   // The same between pulses, once a pulse has begun the tally.
   [[nodiscard]] Result<> outdate_copies(const std::stop_token& stop);
+  // kUnavailable if the place is an old copy.
+  [[nodiscard]] Result<> confirm_current(const std::stop_token& stop);
+  // How often the place has turned out to be an old copy.
+  [[nodiscard]] std::uint64_t refusals_as_stale() const;
   // kNotFound if there is no repository; kDenied for a wrong key or another shard.
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
   // The same, and makes the store ready for put().
@@ -91,7 +95,6 @@ class Repository {
   Result<const Codec*> codec(const std::stop_token& stop);
   Result<> accept_identity(ByteView identity);
   Result<> confirm_present(const std::stop_token& stop);
-  Result<> confirm_current(const std::stop_token& stop);
   Result<> refuse_as_stale(const std::stop_token& stop);
   Result<> store_object(const std::string& key, const Blob& contents, const std::stop_token& stop, Pace pace);
 

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kPause = 250ms;
 // A standby may archive while this node cannot reach the repository. That must not fill its disk.
 constexpr Duration kLongestLook = 30s;
-// Inspections come at least each minute, and put back all that some restore needs.
-constexpr Duration kPatienceForRefill = 3min;
 
 Retention::Hold hold_from(Log& log, Lsn from) {
   Retention::Hold hold = log.retention().hold_all("archive");
@@ -21,20 +19,35 @@ Retention::Hold hold_from(Log& log, Lsn from) {
 }  // namespace
 
 SecondLook::SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from,
-                       std::function<Lsn()> archived)
+                       std::function<Lsn()> archived, Duration patience)
     : repository_(std::move(repository)),
       history_(log.history()),
       archived_(std::move(archived)),
+      patience_(patience),
       hold_(hold_from(log, from)),
       task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
 
 void SecondLook::run(const std::stop_token& stop) {
+  std::uint64_t refusals_settled = repository_->refusals_as_stale();
+  Duration archiving_elsewhere{};
+  Lsn archived;
   for (Instant keep_until; sleep_for(kPause, stop);) {
-    const Lsn archived = archived_();
+    const Lsn archived_before = std::exchange(archived, archived_());
     if (archived <= hold_.position()) continue;
+    const std::uint64_t refusals = repository_->refusals_as_stale();
     const Result<Lsn> whole_to = look(archived, stop);
+    if (whole_to) {
+      refusals_settled = refusals;
+      archiving_elsewhere = {};
+    } else if (repository_->refusals_as_stale() != refusals_settled) {
+      // A standby may have stored this log in the copy before it heard the count. But if one archives on and
+      // on, only this node has the wrong place.
+      keep_until = {};
+      if (archived > archived_before) archiving_elsewhere += kPause;
+      if (archiving_elsewhere <= patience_) continue;
+    }
     const bool has_gap = whole_to ? *whole_to < archived : keep_until != Instant();
-    if (has_gap && keep_until == Instant()) keep_until = now() + kPatienceForRefill;
+    if (has_gap && keep_until == Instant()) keep_until = now() + patience_;
     if (!has_gap || now() > keep_until) {
       keep_until = {};
       hold_.move_to(archived);

@@ -13,7 +13,9 @@ namespace tideline::repo {
 class SecondLook {
  public:
   // `archived` gives how much counts as archived, and `from` is how much did before.
-  SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from, std::function<Lsn()> archived);
+  // Inspections come at least each minute, and put back all that some restore needs within `patience`.
+  SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from, std::function<Lsn()> archived,
+             Duration patience = 3min);
 
  private:
   void run(const std::stop_token& stop);
@@ -23,6 +25,7 @@ class SecondLook {
   const std::shared_ptr<Repository> repository_;
   const History history_;
   const std::function<Lsn()> archived_;
+  const Duration patience_;
   Retention::Hold hold_;
   Task task_;
 };

@@ -58,6 +58,43 @@ TEST_F(FreshCopy, ThatIsInPlaceAlreadyKeepsThatLogUntilItIsPutBack) {
   EXPECT_TRUE(shard.restores({}, end));
 }
 
+TEST_F(FreshCopy, ThatIsKnownToBeStaleKeepsTheLogThatWentThere) {
+  const Path real = shard.dir.path() / "real";
+  must(shard.repository->advance_tally({}));
+  put_copy_in_place();
+  start_looking();
+  ASSERT_TRUE(eventually([&] { return looks > 2; }));
+  EXPECT_EQ(kept_from(), copied);
+
+  std::filesystem::rename(shard.root(), copy);
+  ASSERT_TRUE(eventually([&, before = looks.load()] { return looks > before + 2; }));
+  EXPECT_EQ(kept_from(), copied);
+  std::filesystem::rename(real, shard.root());
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+}
+
+TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsNoLogForGood) {
+  must(shard.repository->advance_tally({}));
+  put_copy_in_place();
+  const auto archived_elsewhere = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
+  look = std::make_unique<SecondLook>(shard.repository, *shard.first.log, copied, archived_elsewhere, 1s);
+  EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
+}
+
+TEST_F(FreshCopy, ThatTookTheManifestLetsNoBackupPassForComplete) {
+  const auto leave_behind = [&](const std::stop_token&) {
+    std::filesystem::create_directories(copy / "backups/b");
+    std::filesystem::rename(shard.root() / "backups/b/outcome", copy / "backups/b/outcome");
+    must(shard.repository->advance_tally({}));
+    put_copy_in_place();
+  };
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.first.cache->source(), .outdate_copies = leave_behind},
+      kSmallPieces);
+  must(runner->start({.id = "b"}));
+  EXPECT_EQ(must(runner->wait("b", {})).phase, Phase::kInterrupted);
+}
+
 TEST_F(FreshCopy, ThatLacksTheManifestLetsNoBackupPassForComplete) {
   const auto swap = [&](const std::stop_token&) {
     std::filesystem::remove(shard.root() / "backups/b/outcome");

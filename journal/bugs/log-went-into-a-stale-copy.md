@@ -1,0 +1,15 @@
+# A standby stored log and a manifest in a copy that the primary knew to be stale
+
+**Found by** the tester of the operator's tools. A copy under a second old took the repository's place, and the operator put the true one back, as `status` advised.
+That had a gap for good, and lacked a backup that had been reported as complete.
+
+**Cause.** A standby hears the primary's count up to a second late, and meanwhile writes to the copy. [The second look](a-fresh-copy-of-the-repository.md) was to catch that, but took its own failure for a pass.
+The primary let the log go when it could not look. A backup read its manifest from the copy, since a read that finds its object checks no count.
+
+**Fix.** Once the primary has found the place stale, it keeps the log until a look succeeds. A backup checks the count on both sides of reading its manifest, and is interrupted by any failure.
+
+**Tests.** `FreshCopy.ThatIsKnownToBeStale...`, `ThatTookTheManifest...` and `ThatOnlyThePrimarySees...`. The tester's scripts each passed eight swaps.
+
+**Cost.** If only the primary has the stale mount, it keeps log for three to twelve minutes of archiving by a standby. If its disk fills before that, writes are refused until the mount is put right.
+
+**Not tried.** The tester suspected `restore-point` and a clean stop of trusting such a copy too.
