@@ -54,7 +54,9 @@ class Membership {
     const bool works = old.serves() || streams(survey, old);
     const bool is_last = survey.nodes.size() == 2 || is_sole_partner(survey, old);
     // The last standby leaves the sync set only for another, which on a real machine has yet to be installed.
-    const bool goes_first = takes_its_place || (is_last && !works && !link_.local());
+    // It must stay for that one all the same if only barred standbys would be left.
+    const bool goes_first =
+        takes_its_place || (is_last && !works && !link_.local() && !leaves_only_barred(survey, old));
     if (goes_first && is_last) {
       if (works) {
         return fail(ErrorCode::kConflict,
@@ -92,6 +94,13 @@ class Membership {
   static bool is_sole_partner(const Survey& survey, const NodeView& node) {
     return survey.record && std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
              return may_be_sync(*survey.record, survey.record->primary, each.member.name) == (&each == &node);
+           });
+  }
+
+  static bool leaves_only_barred(const Survey& survey, const NodeView& node) {
+    return survey.record && survey.nodes.size() > 2 &&
+           std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
+             return &each == &node || &each == survey.primary() || survey.record->is_barred(each.member.name);
            });
   }
 

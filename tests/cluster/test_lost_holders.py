@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from harness import Payments, eventually
+from harness import PROGRAM, Payments, eventually
 
 PAY = "INSERT INTO payments VALUES (%s, 5)"
 PAID = "SELECT id FROM payments ORDER BY id"
@@ -57,6 +57,29 @@ def test_the_dead_standby_of_two_machines_is_replaced(machines):
     machines.processes["n2", "serve"].kill()
     machines.await_state("n2", "down")
     machines.add("n4", "replace", "n2")
+    machines.await_sync_set("n4")
+    machines.sql(PAY, [1])
+
+
+def test_a_dead_standby_is_replaced_beside_a_barred_one(machines, spawn):
+    machines.run("pause")
+    machines.sql(Payments.TABLE)
+    machines.run("node", "bar", "n3")
+    machines.await_sync_set("n2")
+    machines.processes["n2", "serve"].kill()
+    machines.await_state("n2", "down")
+    new = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
+    command = spawn(
+        "replace", PROGRAM, "node", "replace", "n2", *new, "--config", machines.kit / "shard.toml"
+    )
+    said = machines.kit.parent / "replace.log"
+    eventually(
+        "it waits for n4", lambda: "It may then lead" in said.read_text() or command.poll() is not None
+    )
+    assert command.poll() is None, said.read_text()
+    machines.install("n4")
+    machines.start("n4", *(["serve-etcd"] if "tideline-etcd" in said.read_text() else []), "serve")
+    assert command.wait(120) == 0
     machines.await_sync_set("n4")
     machines.sql(PAY, [1])
 
