@@ -3,6 +3,7 @@
 Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../README.md#known-issues) are those still open.
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
+- [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
@@ -41,22 +42,29 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Waiting DDL held payments up for longer and longer](ddl-patience-had-no-cap.md)
 - [DDL that waited for its second lock stopped payments](ddl-waited-with-a-lock.md)
 - [A dead node's hold on the log passed to another](dead-nodes-hold-passed-on.md)
+- [A deleted key stayed in new backups](deleted-key-stayed-as-a-fence.md)
 - [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
 - [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
 - [Following a deposed primary cleared a machine on an older disk](deposed-primary-cleared-an-older-disk.md)
 - [Describe took the transaction's snapshot](describe-took-the-snapshot.md)
 - [A crash in detaching a thread](detached-threads.md)
+- [A parameter that was declared as a domain was not rounded](domain-parameter-was-not-rounded.md)
 - [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
 - [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
 - [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
+- [Definitions that gave a dump that does not load](dumps-that-did-not-load.md)
+- [Sequences were drawn from in another order than in PostgreSQL](effects-in-another-order.md)
 - [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
 - [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
 - [Two empty members of etcd waited for each other](empty-etcd-waited-for-its-newcomer.md)
+- [An older disk took etcd back to an empty sync set, and writes were passed over](empty-sync-set-needed-no-notice.md)
 - [A standby whose certificate had ended stayed synchronous](ended-certificate-saved-writes.md)
 - [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
+- [An older disk lost archived writes where a machine of etcd was no member](etcd-host-that-was-no-member.md)
 - [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
 - [EXCLUSIVE mode did not keep a key's check out](exclusive-mode-let-key-checks-pass.md)
+- [Expiry made a clock that had fallen behind pass for one that was put right](expiry-excused-a-step-of-the-clock.md)
 - [Expiry deleted a backup after one bad answer](expiry-on-one-bad-answer.md)
 - [Expiry deleted whatever lay under `backups/`](expiry-took-others-files.md)
 - [Expiry took a missing pulse for no replica](expiry-without-a-pulse.md)
@@ -68,6 +76,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A synchronous standby 230 ms away blocked every election](far-standby-blocked-elections.md)
 - [A saved payment was answered with 57P01](farewell-passed-for-a-refusal.md)
 - [A forced failover read the wrong history of the archive, or too little of it](forced-failover-read-the-wrong-archive.md)
+- [A forced failover undid a rollback](forced-failover-undid-a-rollback.md)
 - [A former owner kept its rights](former-owner-kept-rights.md)
 - [A free page came back alive](free-pages.md)
 - [A nearly full disk refused to drop a table with a foreign key](full-disk-refused-drop-of-child.md)
@@ -88,8 +97,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
 - [A late volume for `log/` or `pages/` hid saved writes](late-volume-for-log-or-pages.md)
+- [A later edit of a node's file did not win over `settings set`](later-edit-of-a-setting-lost.md)
 - [Leads on answers and rights](leads-on-answers.md)
 - [Leads on roles](leads-on-roles.md)
+- [A primary whose link dropped large packets kept its role](link-dropped-large-packets.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
 - [A lock request that lets others pass could deadlock with them](lock-that-lets-pass-deadlocks.md)
@@ -97,6 +108,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
 - [FOR UPDATE of very many updated rows held up children of other rows](locks-after-updates-share-the-table.md)
 - [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
+- [A standby stored log and a manifest in a copy that the primary knew to be stale](log-went-into-a-stale-copy.md)
 - [A login that could not allocate the catalog ended the node](login-without-memory.md)
 - [A long lpad held its worker](long-padding-held-its-worker.md)
 - [One lost or older disk took the shard's own etcd back](lost-disk-took-etcd-back.md)
@@ -147,6 +159,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`node replace` mishandled the last standby that could save writes](replace-and-the-last-partner.md)
 - [`node replace` under the same name dropped the last standby](replace-in-place-dropped-the-last-standby.md)
 - [`node replace` tried to take a living member out of etcd](replace-picks-the-wrong-etcd-member.md)
+- [`CREATE OR REPLACE VIEW` failed behind a `DROP VIEW`](replaced-view-was-dropped.md)
 - [Tests of replication failed when the machine stalled](replication-tests-and-stalls.md)
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
 - [The repository: what stays open, and leads that came to nothing](repository-leads-and-limits.md)
@@ -155,7 +168,9 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
+- [A reused folder kept the old shard's notice](reused-folder-kept-a-notice.md)
 - [Bugs found by a review](review.md)
+- [A rewind's write that was lost with all its notes went unnoticed](rewind-lost-with-its-notes.md)
 - [A rewrite at REPEATABLE READ lost its snapshot, and then an update](rewrite-lost-the-snapshot.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
@@ -165,6 +180,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
+- [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
@@ -181,6 +197,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The torture run's relays cut every link by themselves](stalling-relays.md)
 - [On a standby, a described query failed beside a migration](standby-described-then-bound.md)
 - [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
+- [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
 - [Leads on storage that cost no data](storage-leads.md)
 - [Clients that never log in, or vanish](strangers.md)
@@ -189,9 +206,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
 - [A test's etcd could lose its port](test-etcd-lost-its-port.md)
 - [A test read a standby's position before that had stopped moving](test-read-a-need-too-early.md)
+- [A test took log from before a swap of the repository for log from after it](test-took-older-log-for-newer.md)
 - [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
 - [A listing's last name passed for the archive's end](the-archives-end-had-one-witness.md)
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
+- [Over TLS, psycopg waited for ever for the end of some answers](tls-answer-hung-drivers.md)
 - [Bugs found by the torture run](torture.md)
 - [Two clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
@@ -210,6 +229,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
 - [A statement took no lock on a view](view-was-never-locked.md)
 - [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
+- [DDL that had waited took the old meaning of labels, types and sequences](waiting-ddl-took-old-names.md)
 - [A statement that had waited skipped rows, or wrote another row](waiting-writer-lost-its-row.md)
 - [A row was built outside `query_memory`](wide-row-was-not-counted.md)
 - [What the last check of 0.3.0 found](witness.md)

@@ -33,3 +33,12 @@ two earlier backups show there, and that another node's count rises.
 | Expected failures that were removed or narrowed | Each has a passing successor with the same fault. That of an older disk gained a wait of 6 s, past the five that the manual assumes; without it, three runs took 7 s and passed |
 
 The `mount` fixture still skips where it cannot mount, even under `TIDELINE_REQUIRE_TOOLS`.
+
+## Later changes, up to `9d3c356`
+
+| Change | Verdict |
+|---|---|
+| `keys_in` passes over a folder that goes; the scripted S3 server closes after a GET (`12d58ef`) | As strict. Any other error, or a missing root, still ends the test |
+| Three tests of a single node, and one of a young shard, expect a wait | They follow fixes that put a wait in place of a loss. Each still checks the rows afterwards |
+| `test_a_primary_whose_log_reaches_nobody_gives_way` drops large packets on all of the primary's connections | That is what a link does. A fault of only those that standbys open is no longer shown, and is not mended |
+| `losses_test.cpp` has another generation, and a sync set | An empty set has a stricter test of its own |
