@@ -12,4 +12,4 @@ The primary let the log go when it could not look. A backup read its manifest fr
 
 **Cost.** If only the primary has the stale mount, it keeps log for three to twelve minutes of archiving by a standby. If its disk fills before that, writes are refused until the mount is put right.
 
-**Not tried.** The tester suspected `restore-point` and a clean stop of trusting such a copy too.
+**Siblings.** [`restore-point`](a-restore-point-in-a-stale-copy.md) trusted such a copy too. A clean stop of the whole shard waits for no second look; that was not tried.

@@ -217,7 +217,7 @@ class RunningNode final : public Node {
     TRY(log.admit());
     const Lsn point = log.append(RecordKind::kRestorePoint, name);
     if (!log.saved().wait(point, deadline, either.token()) ||
-        !leader->drain_archive(deadline, either.token())) {
+        !leader->confirm_archived(point, deadline, either.token())) {
       return fail(ErrorCode::kTimeout,
                   "the restore point at {} is not archived yet, and may never be; see `tideline status`",
                   point);

@@ -36,6 +36,11 @@ class Presence {
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
 
+  // See SecondLook::wait().
+  [[nodiscard]] bool wait_for_second_look(Lsn to, Instant deadline, const std::stop_token& stop) {
+    return !second_look_ || second_look_->wait(to, deadline, stop);
+  }
+
  private:
   // An earlier primary of this shard, or else the original of which this one is a copy.
   struct Watched {

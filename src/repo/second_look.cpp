@@ -51,6 +51,7 @@ void SecondLook::run(const std::stop_token& stop) {
     if (!has_gap || now() > keep_until) {
       keep_until = {};
       hold_.move_to(archived);
+      done_.raise(archived);
     }
   }
 }

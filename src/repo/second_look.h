@@ -5,6 +5,7 @@
 #include "log/log.h"
 #include "repo/repository.h"
 #include "runtime/task.h"
+#include "runtime/watermark.h"
 
 namespace tideline::repo {
 
@@ -17,6 +18,11 @@ class SecondLook {
   SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from, std::function<Lsn()> archived,
              Duration patience = 3min);
 
+  // Whether it was done with the log before `to` in time.
+  [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
+    return done_.wait(to, deadline, stop);
+  }
+
  private:
   void run(const std::stop_token& stop);
   // Where the first gap begins, or else `to`.
@@ -27,6 +33,7 @@ class SecondLook {
   const std::function<Lsn()> archived_;
   const Duration patience_;
   Retention::Hold hold_;
+  Watermark done_;
   Task task_;
 };
 

@@ -73,6 +73,18 @@ TEST_F(FreshCopy, ThatIsKnownToBeStaleKeepsTheLogThatWentThere) {
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
 }
 
+TEST_F(FreshCopy, ThatIsStaleConfirmsNoLog) {
+  must(shard.repository->advance_tally({}));
+  put_copy_in_place();
+  start_looking();
+  ASSERT_TRUE(eventually([&] { return looks > 2; }));
+  EXPECT_FALSE(look->wait(end, now(), {}));
+
+  std::filesystem::rename(shard.root(), copy);
+  std::filesystem::rename(shard.dir.path() / "real", shard.root());
+  EXPECT_TRUE(eventually([&] { return look->wait(end, now(), {}); }));
+}
+
 TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsNoLogForGood) {
   must(shard.repository->advance_tally({}));
   put_copy_in_place();

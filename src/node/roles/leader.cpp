@@ -406,6 +406,10 @@ bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {
   return !archiver_ || archiver_->drain(deadline, stop);
 }
 
+bool Leader::confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop) {
+  return drain_archive(deadline, stop) && (!presence_ || presence_->wait_for_second_look(to, deadline, stop));
+}
+
 Result<Lsn> Leader::confirmed_saved(Instant deadline, const std::stop_token& stop) {
   if (!sender_->confirm_leadership(sender_->ask_leadership(), deadline, stop))
     return fail(ErrorCode::kUnavailable, "no synchronous standby answers {}", config_.name);

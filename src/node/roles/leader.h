@@ -45,6 +45,8 @@ class Leader {
   [[nodiscard]] SyncKeeper& sync_keeper() const { return *sync_keeper_; }
   // Whether all that is saved now was archived in time.
   [[nodiscard]] bool drain_archive(Instant deadline, const std::stop_token& stop);
+  // The same for the log before `to`, which must not have gone only into a stale copy of the repository.
+  [[nodiscard]] bool confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop);
   // At least all that the shard had saved when the call began. A deposed primary fails.
   [[nodiscard]] Result<Lsn> confirmed_saved(Instant deadline, const std::stop_token& stop);
   void describe(NodeStatus& status) const;
