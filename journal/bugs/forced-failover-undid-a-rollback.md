@@ -9,3 +9,6 @@
 **Test.** `test_a_forced_failover_does_not_undo_a_rollback`.
 
 **Cost.** A second restore, if the restored node is lost before it has archived anything.
+
+**Sibling.** Where it does go on, the restored node came back by replay alone, with the free pages that its restore had left blank, and `compare` failed. The tester of the operator's tools found that.
+It now resyncs: `Planning.ARestoredNodeResyncsIfItsRollbackWasUndone`.

@@ -25,10 +25,18 @@ std::uint64_t skippable_bytes(const RepairFacts& facts) {
   return std::min(primary.saved, primary.needed_by_others).bytes_since(fork_of(facts));
 }
 
+// A restore leaves free pages blank, and the old history's log and notes of pages know nothing of that.
+bool holds_undone_rollback(const RepairFacts& facts) {
+  const Timeline own = facts.state.history.newest();
+  const auto& entries = facts.primary.history.entries();
+  return facts.restored_timeline != 0 && own.number == facts.restored_timeline &&
+         std::ranges::find(entries, own, &History::Entry::timeline) == entries.end();
+}
+
 bool needs_resync(const RepairFacts& facts) {
   const ControlState& state = facts.state;
   const PrimaryFacts& primary = facts.primary;
-  if (facts.resync != ResyncCause::kNone || !facts.log_end) return true;
+  if (facts.resync != ResyncCause::kNone || !facts.log_end || holds_undone_rollback(facts)) return true;
   if (state.condition == Condition::kResyncing || state.condition == Condition::kUnusable) return true;
   if (*facts.log_end == Lsn() && (primary.log_start > Lsn() || primary.log_end > kLongestReplayFromNothing))
     return true;

@@ -44,6 +44,15 @@ TEST_F(Planning, ANodeFromBeforeARollbackResyncsThoughItsLogHasNotDiverged) {
   EXPECT_EQ(with_log_to(200).pages, kNone);
 }
 
+TEST_F(Planning, ARestoredNodeResyncsIfItsRollbackWasUndone) {
+  const Timeline restored{kSecond.number + 1, 77};
+  state_.history = primary_.history.branch(restored, Lsn(200));
+  primary_.history = primary_.history.branch({restored.number + 1, 78}, Lsn(300));
+  EXPECT_EQ(with_log_to(200).pages, kNone);
+  facts_.restored_timeline = restored.number;
+  EXPECT_EQ(with_log_to(200).pages, kDiffering);
+}
+
 TEST_F(Planning, AnEmptyFolderClonesOnceTheFirstLogIsGone) {
   state_ = {};
   EXPECT_EQ(with_log_to(0).pages, kNone);
