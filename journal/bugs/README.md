@@ -8,6 +8,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
+- [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
@@ -164,6 +165,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
 - [The repository: what stays open, and leads that came to nothing](repository-leads-and-limits.md)
 - [Bugs in the repository](repository.md)
+- [With two members and the repository away, a restart of the others stops the shard](restart-waited-for-a-witness.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)

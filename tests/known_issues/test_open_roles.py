@@ -38,6 +38,28 @@ def test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together(machine
         assert machines.status()["sync_set"] == ["n2"]
 
 
+@known_issue("with two members and the repository away, an election after a restart of the others waits")
+def test_three_of_five_restart_without_the_repository(new_shard):
+    shard = new_shard().up(standbys=4, settings=[harness.STEADY])
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    for name in ("n4", "n5"):
+        shard.run("cluster", "stop", name)
+    shard.await_sync_set("n2", "n3")
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.kill("n1", "n2", "n3")
+    for name in ("n1", "n2", "n3"):
+        shard.await_state(name, "down")
+    start(shard, "n2", "n3", "n1")
+
+    def waits():
+        return any("or for the repository" in node["reason"] for node in shard.status()["nodes"])
+
+    eventually("a decision", lambda: shard.status()["primary"] or waits())
+    with shows_the_bug():
+        assert shard.status()["primary"]
+
+
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")
 def test_nodes_rewind_after_a_rollback(shard):
     shard.sql(Payments.TABLE)
