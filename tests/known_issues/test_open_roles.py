@@ -79,7 +79,7 @@ def test_nodes_rewind_after_a_rollback(shard):
         assert method != "resync"
 
 
-@known_issue("a query that begins on a standby over ten seconds behind can fail within the hold limits")
+@known_issue("a query fails if it begins while replay stands still, which here takes an unlucky moment")
 def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(shard):
     shard.sql("CREATE TABLE pad (id int PRIMARY KEY, body bytea)")
     shard.sql("INSERT INTO pad SELECT generate_series(1, 1000), ''")
