@@ -120,6 +120,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Losses and stops that 0.2.1 shipped with](members.md)
 - [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
+- [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
 - [A new primary doubted its own streams](new-primary-doubted-its-streams.md)
 - [A node without a zone passed for another zone](no-zone-passed-for-another.md)
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)

@@ -12,3 +12,4 @@
 
 **Sibling.** Where it does go on, the restored node came back by replay alone, with the free pages that its restore had left blank, and `compare` failed. The tester of the operator's tools found that.
 It now resyncs: `Planning.ARestoredNodeResyncsIfItsRollbackWasUndone`.
+The tester of this fix found that the command then said nothing of the rollback. It now does, before it asks: `test_a_failover_without_the_repository_says...`.

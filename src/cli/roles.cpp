@@ -93,6 +93,11 @@ Result<> failover(const Flags& flags) {
                       "lost too.",
                       fmt::join(lost, ", ")));
     }
+    if (const auto& record = survey.record; flags.losses.repository && record &&
+                                            record->restored_timeline != 0 &&
+                                            record->restored_timeline == record->timeline.number) {
+      note("The shard was rolled back. If none of these nodes has that state, this undoes the rollback.");
+    }
     if (!flags.accept_data_loss) {
       return fail(ErrorCode::kConflict, "nothing was changed; bring back {}, or add --accept-data-loss",
                   silent);

@@ -54,7 +54,12 @@ void CommitRowFinder::note(PageId id) {
   const char* page = pages_(id);
   if (page == nullptr || kind_of(body_of(page)) != PageKind::kNode) return;
   const Node node(body_of(page));
-  if (node.level() == 0) leaves_[{node.header().tree_serial, Bytes(node.low())}] = id;
+  if (node.level() != 0) return;
+  Place& place = places_[id];
+  if (const auto former = leaves_.find(place); former != leaves_.end() && former->second == id)
+    leaves_.erase(former);
+  place = {node.header().tree_serial, Bytes(node.low())};
+  leaves_[place] = id;
 }
 
 const char* CommitRowFinder::version_page(PageNumber page) const {

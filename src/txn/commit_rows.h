@@ -30,24 +30,27 @@ class CommitRowFinder {
 
   // For each page at first, and again when it changes.
   void note(PageId id);
+  // The noted page that covers the key, or null.
+  [[nodiscard]] const char* leaf_of(TreeId tree, ByteView key) const;
   // Of the commit that was just logged at `position`, with these edits. Nothing if its records are gone.
   [[nodiscard]] std::optional<std::vector<CommitRow>> rows_of(Lsn position, ByteView edits) const;
 
  private:
+  using Place = std::pair<std::uint32_t, Bytes>;  // A tree and a low fence.
   struct Version {
     VersionRef at;
     RowRecord record;
   };
 
   [[nodiscard]] const char* version_page(PageNumber page) const;
-  [[nodiscard]] const char* leaf_of(TreeId tree, ByteView key) const;
   [[nodiscard]] std::optional<VersionRef> status_stamped(Lsn position, ByteView edits) const;
   [[nodiscard]] std::optional<std::vector<Version>> versions_from(VersionRef status, Lsn position) const;
   [[nodiscard]] std::optional<CommitRow> net_change(std::span<const Version> versions, TransactionId writer,
                                                     Lsn position) const;
 
   Pages pages_;
-  std::map<std::pair<std::uint32_t, Bytes>, PageId> leaves_;  // By tree and low fence; some are stale.
+  std::map<Place, PageId> leaves_;  // Some have left their tree.
+  std::map<PageId, Place> places_;  // Where each leaf was last noted.
 };
 
 }  // namespace tideline::txn

@@ -48,6 +48,17 @@ def test_a_forced_failover_does_not_undo_a_rollback(shard):
     assert shard.sql(PAID, node=shard.primary()) == []
 
 
+def test_a_failover_without_the_repository_says_that_it_may_undo_a_rollback(shard):
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2", "n1")
+    restore(shard, "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for_each(shard, "start", "n2", "n3")
+    eventually(
+        "a warning", lambda: "undoes the rollback" in shard.refusal("failover", "--without-repository")
+    )
+
+
 def test_the_shard_goes_on_as_a_refused_rollback_advises(shard):
     shard.run("pause")
     pay_after_a_restore_point(shard)

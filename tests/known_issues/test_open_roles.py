@@ -60,6 +60,21 @@ def test_three_of_five_restart_without_the_repository(new_shard):
         assert shard.status()["primary"]
 
 
+@known_issue("with its own etcd, a primary without a sync set that restarts waits for every member")
+def test_a_lone_primary_restarts_before_its_new_standby_is_installed(machines):
+    machines.sql(Payments.TABLE)
+    machines.run("node", "remove", "n3")
+    machines.processes["n2", "serve"].kill()
+    machines.await_state("n2", "down")
+    machines.run("node", "replace", "n2", machines.place("n4"))
+    machines.processes["n1", "serve"].kill()
+    machines.processes["n1", "serve"].wait()
+    machines.start("n1", "serve")
+    eventually("a decision", lambda: machines.status()["primary"] or "for n4" in machines.reason("n1"))
+    with shows_the_bug():
+        assert machines.status()["primary"]
+
+
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")
 def test_nodes_rewind_after_a_rollback(shard):
     shard.sql(Payments.TABLE)

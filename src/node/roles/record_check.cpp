@@ -41,7 +41,8 @@ Result<> require_archive(Links& links, const ShardRecord& record, const NodeRepo
   return fail(
       ErrorCode::kUnavailable,
       "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
-      "that is lost for good, run `tideline failover --accept-data-loss --without-repository`");
+      "that is lost for good, run `tideline backup init` for a new one, or "
+      "`tideline failover --accept-data-loss --without-repository`");
 }
 
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.
