@@ -73,7 +73,7 @@ Three runs each, alternated. The gap also holds the speed work that came before 
 
 ## Fault runs
 
-After `414d4ab` only what `status` and the metrics say has changed, and the order of a restore's last two steps. Torture runs are several shards side by side on a crowded machine, with their seconds summed.
+Torture runs are several shards side by side on a crowded machine, with their seconds summed.
 
 | Check | Commit | Seeds | Size | Failed |
 |---|---|---|---|---|
@@ -84,7 +84,13 @@ After `414d4ab` only what `status` and the metrics say has changed, and the orde
 | The same | `49c2b4a` | 9 | | 9 |
 | The same | `414d4ab` | 13 | 15 faults, 24,385 writes, 16 restores | None |
 | The same and `tideline-load`, on five machines | `bd4c1e3`, `49c2b4a`, `e0587a8` | | 6 cuts, 19 power losses, 5.7 million payments | None |
+| Torture | `83e8d13` | 27100 to 27111 | 4,207 s, 2,240 faults, 629,896 writes | 27105 |
+| Simulation | `83e8d13` | 600, from 2701000 | 185,249 writes | None |
+| The outside check from a record | `b5b637f` | 270101 to 270103 | 900 s of ordinary episodes | None |
+| The same, with damage and losses | `b5b637f` | 270104 | | Not judged |
 
+- **Seed 27105** met [a known wait](bugs/restart-waited-for-a-witness.md), and lost nothing.
+- **Seed 270104** stuck where a killed node never logged a restart, and its judge then crashed. The machine's load was 150, and that harness gives a start 3 s; the cause is not proven.
 - **Seed 8** reported deleted log, with `standby_log_limit` set. That is the manual's stated exception.
 - **Seed 9:** a restore that reused a folder left a page that counted as damaged. `b30489f` mends it; see [kept pages](bugs/kept-pages.md).
 - The short form of that check failed once on `d6416c5`. A restore was killed after it had finished, but before it had removed its note of progress, and the next run refused

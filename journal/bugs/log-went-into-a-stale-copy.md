@@ -12,4 +12,7 @@ The primary let the log go when it could not look. A backup read its manifest fr
 
 **Cost.** If only the primary has the stale mount, it keeps log for three to twelve minutes of archiving by a standby. If its disk fills before that, writes are refused until the mount is put right.
 
-**Siblings.** [`restore-point`](a-restore-point-in-a-stale-copy.md) trusted such a copy too. A clean stop of the whole shard waits for no second look; that was not tried.
+**Siblings.** [`restore-point`](a-restore-point-in-a-stale-copy.md) trusted such a copy too.
+
+**Open.** The tester of this fix showed that a clean stop or a switchover, while the copy is in place, still leaves the gap: 2 of 2 runs each, within six swaps. Only the primary's memory holds how far it has looked,
+and the next term starts from all that counts as archived. That position would have to be stored, and given to the standbys. It was not tried, and has no test yet.
