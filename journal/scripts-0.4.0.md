@@ -1,17 +1,18 @@
 # The outside scripts on 0.4.0
 
-The outside checks of 0.3.0 left a script for each fault. 204 of them ran in their default forms shortly before 0660cae, nine at a time at a
+The outside checks of 0.3.0 left a script for each fault. 204 of them ran in their default forms on 1382e1a, ten at a time at a
 load of over 100, and 192 gave the right outcome. The others:
 
 | Script | Outcome | Why |
 |---|---|---|
-| `long_calls_never_yield`, `scans_never_yield`, `table_lock_queue_cubic` | Wrong | They time payments, and ask for a quiet machine. One at a time on 45bfcf8, all three were right |
-| `slow_standby_bloats_all` | Wrong | A sound standby holds clean-up for up to 10 s of lag, so that [its queries survive](bugs/standby-queries-lost-their-snapshots.md). The pages grew by 183 MiB, where the script allows 128. A known issue |
+| `long_calls_never_yield`, `scans_never_yield`, `drop_many_tables` | Wrong | They time payments, and ask for a quiet machine. One at a time on d3b7cc4, all three were right |
+| `table_lock_queue_cubic` | Wrong | It allows the slowest payment 250 ms. On a quiet machine, four runs of d3b7cc4 gave **484**, 11, 163 and 92 ms. The queue emptied in under 2 s each time. The cause of the spread was not found; a known issue |
+| `grown_shard_still_saves_on_one_disk` | Wrong | Nothing was lost, and both standbys were synchronous. One payment was acknowledged 0.1 s after they froze, over a link that delays answers by 0.135 s |
 | `old_release_cannot_run_new_backup` | Wrong | With 0.2.1 as the old release. A known issue; 0.3.0 restores rightly |
-| `upgrade_check_locks_out_old_nodes`, `upgrade_gives_two_constraints_one_name` | Set-up failed | They mix 0.2.1 with this version, which refuses it. Carried over, they are right |
-| `older_page_with_same_crc32c`, `page_and_note_lost` | Set-up failed | Pages are written later, and notes kept elsewhere. Carried over, they are wrong on 0235989 and right now |
-| `full_old_primary_never_rejoins` | Set-up failed | The full primary no longer hangs, and so does not give way. Carried over, it is right |
-| `pulses_clog_locked_bucket` | Timed out | It piles a week of pulses into one folder, which the present layout never does. Carried over, it is right |
-| `failed_sync_spoils_incremental` | Set-up failed | The block that it aims at was not written. It had been right on ext4 earlier; on XFS it has shown nothing. `test_bad_disks.py` has the fault |
+| `upgrade_check_locks_out_old_nodes`, `upgrade_gives_two_constraints_one_name` | Set-up failed | They mix 0.2.1 with this version, which refuses it. Carried over, they were right |
+| `older_page_with_same_crc32c`, `page_and_note_lost` | Set-up failed | Pages are written later, and notes kept elsewhere. Carried over, they were wrong on 0235989, and right after their fixes |
+| `pulses_clog_locked_bucket` | Wrong | It piles a week of pulses into one folder, which the present layout never does. Carried over, it was right |
+| `failed_sync_spoils_incremental` | Set-up failed | The block that it aims at was not written. `test_notes_that_only_the_kernels_cache_holds_are_not_taken_for_stored` has the fault |
 
-The script for the limit on timelines takes half an hour, and was replaced by a run with padded control files.
+Those that were carried over ran shortly before 0660cae. The script for the limit on timelines takes half an hour, and was replaced by a run with padded control files.
+The `.sql` files ran by hand on cfca4df. Each gave PostgreSQL's answer or `0A000`, except that `crash-pushed-down-condition` gives the right rows where PostgreSQL gives `54001`.

@@ -36,3 +36,42 @@ def test_a_write_that_waited_sees_a_renamed_label(lone_node):
         assert noted.result() in ([("held",)], [("frozen",)])
     with shows_the_bug():
         assert noted.result() == [("frozen",)]
+
+
+@known_issue("at REPEATABLE READ, a renamed label is copied as text under its old name")
+def test_an_old_snapshot_copies_a_label_under_its_new_name(lone_node, postgres):
+    def copied(conninfo):
+        sql(conninfo, "CREATE TYPE state AS ENUM ('held'); CREATE TABLE payments (state state)")
+        sql(conninfo, "INSERT INTO payments VALUES ('held'); CREATE TABLE notes (note text)")
+        with connect(conninfo, autocommit=True) as old:
+            old.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            sql(conninfo, "ALTER TYPE state RENAME VALUE 'held' TO 'frozen'")
+            return old.execute("INSERT INTO notes SELECT state::text FROM payments RETURNING note").fetchall()
+
+    ours, theirs = copied(lone_node.conninfo()), copied(postgres)
+    with shows_the_bug():
+        assert ours == theirs
+
+
+@known_issue("a parameter whose domain is inferred from a cast is cut to its length, and not refused")
+def test_a_parameter_that_is_too_long_for_its_inferred_domain_is_refused(lone_node, postgres):
+    def outcome(conninfo):
+        with connect(conninfo, autocommit=True) as session:
+            session.execute("CREATE DOMAIN code AS varchar(3)")
+            result = session.pgconn.exec_params(b"SELECT $1::code", [b"abcd"])
+            return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+
+    ours, theirs = outcome(lone_node.conninfo()), outcome(postgres)
+    with shows_the_bug():
+        assert ours == theirs
+
+
+@known_issue("a correlated subquery under ORDER BY and OFFSET draws other values than in PostgreSQL")
+def test_a_subquery_draws_from_a_sequence_in_postgresqls_order(lone_node, postgres):
+    def drawn(conninfo):
+        sql(conninfo, "CREATE SEQUENCE s; CREATE TABLE t (n int); INSERT INTO t VALUES (3), (1), (2)")
+        return sql(conninfo, "SELECT n, (SELECT nextval('s') + 0 * n) FROM t ORDER BY n OFFSET 1")
+
+    ours, theirs = drawn(lone_node.conninfo()), drawn(postgres)
+    with shows_the_bug():
+        assert ours == theirs
