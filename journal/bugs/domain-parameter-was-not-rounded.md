@@ -8,4 +8,4 @@
 
 **Test.** `tests/differential/test_domain_parameters.py`.
 
-**Cost.** None. An inferred parameter still has the base type, as the manual says.
+**Cost.** None. Inferred parameters were [fixed later](inferred-domain-was-ignored.md).

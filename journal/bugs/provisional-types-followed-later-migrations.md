@@ -12,6 +12,6 @@ Its Describe took the snapshot of a later transaction.
 **Still open.** If the migration changed the result, or types that the client was told, later transactions get `0A000`, on which drivers prepare again. No one description fits both schemas.
 Telling the new types at once was rejected: a query would then read `'00:00-05'` differently in two runs within one snapshot.
 
-**Test.** `PortalTest.AStatementUnderAnOldSnapshotGetsTheTypesThatWereNewestWhenItWasPrepared`. What is open: `test_a_statement_prepared_under_an_old_snapshot_outlasts_it`.
+**Test.** `PortalTest.AStatementUnderAnOldSnapshotGetsTheTypesThatWereNewestWhenItWasPrepared`. For the result's columns, see [old-snapshot-prepared-old-columns.md](old-snapshot-prepared-old-columns.md).
 
 **Cost.** A statement whose parameters are inferred under an outdated snapshot is planned twice.

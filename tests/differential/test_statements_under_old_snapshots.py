@@ -1,4 +1,4 @@
-"""Which DDL since a REPEATABLE READ snapshot makes a statement infer its parameters again."""
+"""Which DDL since a REPEATABLE READ snapshot makes a statement infer its parameters and columns again."""
 
 import pytest
 from harness import connect, sql
@@ -61,3 +61,40 @@ def test_a_statement_whose_relation_was_replaced_gets_the_new_types(lone_node, m
         assert session.pgconn.prepare(b"count", b"SELECT count(*) FROM shown WHERE id < $1").status == 1
         session.execute("COMMIT")
         assert answer(session.pgconn.exec_prepared(b"count", [b"5000000000"])) == b"1"
+
+
+def columns_of(result):
+    return result.error_field(pq.DiagnosticField.SQLSTATE) or [result.fname(i) for i in range(result.nfields)]
+
+
+def prepare_beside_a_new_column(session, conninfo):
+    sql(conninfo, "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
+    session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    sql(conninfo, "ALTER TABLE accounts ADD note text")
+    assert session.pgconn.prepare(b"parsed", b"SELECT * FROM accounts").status == 1
+    session.execute("PREPARE named AS SELECT * FROM accounts; EXECUTE named")
+
+
+def test_a_statement_prepared_under_an_old_snapshot_outlasts_it(lone_node, postgres):
+    for conninfo in (lone_node.conninfo(), postgres):
+        with connect(conninfo, autocommit=True) as session:
+            prepare_beside_a_new_column(session, conninfo)
+            session.execute("COMMIT")
+            assert columns_of(session.pgconn.exec_params(b"EXECUTE named", [])) == [b"id", b"note"]
+            assert columns_of(session.pgconn.exec_prepared(b"parsed", [])) == [b"id", b"note"]
+            sql(conninfo, "ALTER TABLE accounts ADD later text")
+            assert columns_of(session.pgconn.exec_prepared(b"parsed", [])) == b"0A000"
+
+
+@pytest.mark.parametrize("learns_by", ["describing", "running"])
+def test_columns_that_a_client_knows_do_not_change_under_it(lone_node, learns_by):
+    with connect(lone_node.conninfo(), autocommit=True) as session:
+        prepare_beside_a_new_column(session, lone_node.conninfo())
+        libpq = session.pgconn
+        told = (
+            libpq.exec_prepared(b"parsed", [])
+            if learns_by == "running"
+            else libpq.describe_prepared(b"parsed")
+        )
+        session.execute("COMMIT")
+        assert columns_of(libpq.exec_prepared(b"parsed", [])) in (columns_of(told), b"0A000")

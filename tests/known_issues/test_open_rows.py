@@ -53,19 +53,6 @@ def test_an_old_snapshot_copies_a_label_under_its_new_name(lone_node, postgres):
         assert ours == theirs
 
 
-@known_issue("a parameter whose domain is inferred from a cast is cut to its length, and not refused")
-def test_a_parameter_that_is_too_long_for_its_inferred_domain_is_refused(lone_node, postgres):
-    def outcome(conninfo):
-        with connect(conninfo, autocommit=True) as session:
-            session.execute("CREATE DOMAIN code AS varchar(3)")
-            result = session.pgconn.exec_params(b"SELECT $1::code", [b"abcd"])
-            return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
-
-    ours, theirs = outcome(lone_node.conninfo()), outcome(postgres)
-    with shows_the_bug():
-        assert ours == theirs
-
-
 @known_issue("a correlated subquery under ORDER BY and OFFSET draws other values than in PostgreSQL")
 def test_a_subquery_draws_from_a_sequence_in_postgresqls_order(lone_node, postgres):
     def drawn(conninfo):

@@ -29,6 +29,9 @@ struct ParameterTypes {
     const auto found = domains.find(index);
     return found == domains.end() ? types[index] : found->second.type;
   }
+  [[nodiscard]] bool are_read_like(const ParameterTypes& other) const {
+    return types == other.types && domains == other.domains;
+  }
 
   std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
   bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
@@ -82,6 +85,9 @@ class ExprBinder {
   }
   // For INSERT, UPDATE and DEFAULT. Applies the modifier too.
   ExprPtr assign(const ExprPtr& expr, Type type, std::string_view column);
+  // A parameter without a type takes the domain that it is cast or assigned to, so that its argument is read
+  // and checked as one. Call this before the coercion.
+  void infer_domain(const Expr& expr, NamedType target);
   // Null if there is no such cast.
   ExprPtr try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
   // Coerces all to their common type, as for VALUES, UNION or CASE, which `construct` names.

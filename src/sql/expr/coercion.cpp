@@ -115,6 +115,12 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
   }
 }
 
+void ExprBinder::infer_domain(const Expr& expr, NamedType target) {
+  // A lifted literal stays a literal, which is read as the base type and then cast.
+  if (target.domain == 0 || expr.kind != ExprKind::kParameter || !parameters_.lifted.empty()) return;
+  if (parameters_.types[expr.index] == kUnknown) parameters_.domains[expr.index] = target;
+}
+
 ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion) {
   if (type.id == kUnknown) return expr->type.id == kUnknown ? expr : nullptr;
   ExprPtr source = expr->type.id == kUnknown ? coerce_unknown(*expr, type) : expr;

@@ -42,6 +42,7 @@ class WritePlanner {
   }
 
   ExprPtr assign(const ExprPtr& value, const Column& column) {
+    scope.binder.infer_domain(*value, {column.type, column.domain});
     return scope.fold(scope.binder.assign(value, column.type, column.name));
   }
 

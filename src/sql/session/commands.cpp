@@ -132,9 +132,15 @@ void Commands::describe(Prepared& prepared, Locks locks) {
     query.parameters = prepared.parameters;
     describe(query, locks);
     prepared.parameters = query.parameters;
-    prepared.provisional = std::move(query.provisional);
+    const bool types_differ = query.provisional && !query.provisional->later.are_read_like(query.parameters);
+    if (types_differ) {
+      prepared.provisional = std::move(query.provisional);
+      prepared.provisional->later_columns.reset();  // DECLARE gives no rows.
+    }
   } else if (node != nullptr && NODE_IS(*node, EXECUTE_STMT)) {
-    prepared.columns = find_statement(node->execute_stmt->name)->columns;
+    std::shared_ptr<Prepared>& named = find_statement(node->execute_stmt->name);
+    if (named->provisional) renew(named);
+    prepared.columns = named->columns;
   } else if (node != nullptr) {
     plan = plan_session_query(*node);
   }
@@ -147,7 +153,8 @@ void Commands::describe(Prepared& prepared, Locks locks) {
   if (plan && plan->statement.returns_rows) prepared.columns = plan->statement.query->columns;
   if (prepared.plannable) prepared.keep_plan(std::move(plan));
   prepared.described = true;
-  if (prepared.plannable && types != given.types && runtime_.newer_rights() && locks == Locks::kTaken)
+  const bool may_differ = prepared.plannable && (types != given.types || prepared.columns);
+  if (may_differ && runtime_.newer_rights() && locks == Locks::kTaken)
     compare_with_newest(prepared, std::move(given));
 }
 
@@ -158,10 +165,9 @@ void Commands::compare_with_newest(Prepared& prepared, ParameterTypes given) {
   try {
     const Runtime::AsOf present(runtime_, must(runtime_.transaction.latest_snapshot()));
     describe(newest, Locks::kLeftToPortal);
-    if (newest.parameters.types != prepared.parameters.types ||
-        newest.parameters.domains != prepared.parameters.domains) {
-      prepared.provisional =
-          std::make_unique<Prepared::Provisional>(std::move(newest.parameters), runtime_.catalog().version);
+    if (!newest.parameters.are_read_like(prepared.parameters) || !newest.has_result_of(prepared)) {
+      prepared.provisional = std::make_unique<Prepared::Provisional>(
+          std::move(newest.parameters), std::move(newest.columns), runtime_.catalog().version);
     }
   } catch (const SqlError& error) {
     // A statement that no longer fits has no later types. A cancel or a failure of the node tells nothing.
@@ -181,7 +187,7 @@ void Commands::renew(std::shared_ptr<Prepared>& prepared) {
   if (provisional.were_told) throw ResultChanged();
   auto fresh = std::make_shared<Prepared>(prepared->script, prepared->node);
   fresh->parameters = provisional.later;
-  fresh->columns = prepared->columns;
+  fresh->columns = provisional.columns_are_known ? prepared->columns : provisional.later_columns;
   fresh->described = true;
   prepared = std::move(fresh);
 }

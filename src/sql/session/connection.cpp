@@ -420,6 +420,7 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
   }
   begin_preparing(*prepared);
   Portal& portal = portals_.create(name, prepared);
+  if (prepared->provisional) prepared->provisional->columns_are_known = true;
   if (!prepared->plannable) commands_.describe_again(portal);
   if (!name.empty()) portal.memory.add(types.size() * sizeof(Value) + result_formats.size_bytes());
   portal.formats.assign(result_formats.begin(), result_formats.end());

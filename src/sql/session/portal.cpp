@@ -19,7 +19,16 @@ void Portal::find_plan() {
   plan_ = prepared->borrow_plan(runtime_);
   lock_and_take_snapshot();
   for (const auto& [index, named] : prepared->parameters.domains)
-    check_domain(runtime_.catalog(), named.domain, parameters[index], {&runtime_, &arena});
+    check_argument(named.domain, parameters[index]);
+}
+
+// By the newest constraints, as a row is. An old snapshot may still use a domain that has been dropped.
+void Portal::check_argument(Oid domain, Value value) {
+  for (const CatalogPtr& catalog : {runtime_.latest_catalog(), runtime_.shared_catalog()}) {
+    if (find_user_type(*catalog, domain) != nullptr)
+      return check_domain(*catalog, domain, value, {&runtime_, &arena});
+  }
+  throw ResultChanged();
 }
 
 void Portal::lock_and_take_snapshot() {

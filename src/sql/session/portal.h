@@ -54,6 +54,7 @@ class Portal {
 
  private:
   void find_plan();
+  void check_argument(Oid domain, Value value);
   void lock_and_take_snapshot();
   void open();
   void spool();

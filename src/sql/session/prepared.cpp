@@ -161,6 +161,10 @@ bool Prepared::lock_as_described(Runtime& runtime) const {
   return true;
 }
 
+bool Prepared::has_result_of(const Prepared& other) const {
+  return columns && other.columns ? are_same_result(*columns, *other.columns) : !columns && !other.columns;
+}
+
 void Prepared::require_same_result(const Plan& plan) const {
   if (!described || (!columns && !plan.statement.returns_rows)) return;
   if (!columns || !are_same_result(*columns, plan.statement.query->columns)) throw ResultChanged();

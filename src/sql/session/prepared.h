@@ -103,6 +103,8 @@ class Prepared {
   // Locks its tables, so that its description holds until the transaction ends. False if that is out of date,
   // perhaps by the DDL that it waited for.
   [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
+  // Whether a client would read the rows of both alike.
+  [[nodiscard]] bool has_result_of(const Prepared& other) const;
   // Throws ResultChanged unless the plan gives the columns that the client was told of.
   void require_same_result(const Plan& plan) const;
 
@@ -118,12 +120,14 @@ class Prepared {
   const void* shelf = nullptr;     // Where it is shared.
   ParameterTypes parameters;
   std::optional<std::vector<OutputColumn>> columns;
-  // Set if it was prepared under an old snapshot, and the newest definitions give its parameters other types.
-  // Its own are right only for that transaction, so it is never shared.
+  // Set if it was prepared under an old snapshot, and the newest definitions give it other parameters or
+  // columns. Its own are right only for that transaction, so it is never shared.
   struct Provisional {
     ParameterTypes later;
-    std::uint64_t catalog_version;  // From which on `later` holds.
+    std::optional<std::vector<OutputColumn>> later_columns;
+    std::uint64_t catalog_version;  // From which on those hold.
     bool were_told = false;
+    bool columns_are_known = false;  // Some drivers keep those of its first run.
   };
   std::unique_ptr<Provisional> provisional;
 

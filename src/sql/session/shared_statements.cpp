@@ -36,8 +36,7 @@ bool have_same_description(const Prepared& left, const Prepared& right) {
     return a.name == b.name && a.type == b.type && a.table == b.table && a.column_number == b.column_number &&
            a.domain == b.domain;
   };
-  return left.parameters.types == right.parameters.types &&
-         left.parameters.domains == right.parameters.domains &&
+  return left.parameters.are_read_like(right.parameters) &&
          (left.columns && right.columns ? std::ranges::equal(*left.columns, *right.columns, same_column)
                                         : !left.columns && !right.columns);
 }
