@@ -14,5 +14,17 @@ The primary let the log go when it could not look. A backup read its manifest fr
 
 **Siblings.** [`restore-point`](a-restore-point-in-a-stale-copy.md) trusted such a copy too.
 
-**Open.** The tester of this fix showed that a clean stop or a switchover, while the copy is in place, still leaves the gap: 2 of 2 runs each, within six swaps. Only the primary's memory holds how far it has looked,
-and the next term starts from all that counts as archived. That position would have to be stored, and given to the standbys. It was not tried, and has no test yet.
+## The log went all the same when the primary's term ended
+
+**Found by** the tester of that fix. A clean stop or a switchover, while the copy was in place, still left the gap, within six swaps. So did a crash.
+
+**Cause.** Only the primary held the log, and only in memory. Standbys deleted it at once, the primary at its last checkpoint, and the next term took all that counted as archived for seen.
+
+**Fix.** The hold is gone. On every node, the rule that deletes log now takes the position that the primary has seen. Standbys get it with the count, and each node uses it only once that count is on its disk.
+Otherwise a crash could make it accept a copy that lacks log which it has deleted. The next primary looks on from that position, or after a restart from its log's start.
+
+**Test.** `test_log_that_went_into_a_stale_copy_outlives_its_primarys_term`, with a stop, a switchover and a crash. All three failed before.
+
+**Cost.** Every node keeps log about a second longer, and as long as the primary did where that cannot look. A reply has 24 more bytes. Under a primary of 0.3.0, and on its standbys, log goes as before.
+
+**Rejected.** Announcing only the seen position as archived: a forced failover needs the true one as a witness against a short archive, and so does the refill.

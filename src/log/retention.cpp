@@ -60,12 +60,7 @@ void Retention::cut_archived(Lsn fork) {
 std::vector<Retention::Need> Retention::needs() const {
   const std::lock_guard lock(mutex_);
   std::vector<Need> needs(holds_.begin(), holds_.end());
-  // A primary holds archived log under that name until it has seen it in the repository.
-  if (const auto held = std::ranges::find(needs, "archive", &Need::owner); held != needs.end()) {
-    held->from = std::min(held->from, archived_);
-  } else if (archived_ != Lsn::max()) {
-    needs.push_back({"archive", archived_});
-  }
+  if (archived_ != Lsn::max()) needs.push_back({"archive", archived_});
   needs.push_back({"checkpoint", redo_});
   std::ranges::sort(needs, {}, &Need::from);
   return needs;

@@ -78,7 +78,7 @@ Result<> Storage::reshaping(const std::function<Result<>()>& work) {
   return outcome;
 }
 
-void Storage::set_archived(Lsn archived) {
+void Storage::set_archived(Lsn archived, Lsn seen) {
   if (!archive_marked_ && !config_.repo.empty() && archived > Lsn()) {
     const Path mark = control_->data_dir() / kArchiveMark;
     const Result<> marked = examine(mark) ? Result<>() : replace_file(mark, {});
@@ -86,7 +86,9 @@ void Storage::set_archived(Lsn archived) {
     archive_marked_ = marked.has_value();
   }
   archived_ = std::max(archived_.load(), archived);
-  log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : archived);
+  const Lsn released = std::min(archived, seen);
+  released_ = std::max(released_.load(), released);
+  log_->retention().set_archived(config_.repo.empty() ? Lsn::max() : released);
 }
 
 void Storage::enter_timeline() {
@@ -95,6 +97,7 @@ void Storage::enter_timeline() {
   archived_under_ = std::move(history);
   if (archived() <= fork) return;
   archived_ = fork;
+  released_ = std::min(released(), fork);
   log_->retention().cut_archived(fork);
 }
 

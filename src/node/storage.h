@@ -46,8 +46,9 @@ class Storage final : public DataFolder {
   void make_room(Lsn unneeded_before);
   // Whether a member that needs log from there is so far behind that the archive alone keeps it.
   [[nodiscard]] bool leaves_to_archive(Lsn needed) const;
-  // It is of the history that the log had at the last enter_timeline().
-  void set_archived(Lsn archived);
+  // It is of the history that the log had at the last enter_timeline(). Log is let go only as far as it
+  // has also been `seen`; see TallyKeeper::seen_in().
+  void set_archived(Lsn archived, Lsn seen);
   // Once the log has a new history. After an accepted loss, that may part from the old before what is
   // archived.
   void enter_timeline();
@@ -65,6 +66,8 @@ class Storage final : public DataFolder {
   // The primary said that so much is saved; see NodeReport::owed.
   void heard_saved(Lsn saved) { heard_saved_ = saved; }
   [[nodiscard]] Lsn archived() const { return archived_; }
+  // How much of that has been seen.
+  [[nodiscard]] Lsn released() const { return released_; }
   [[nodiscard]] Lender<Log>::Loan borrow_log() { return log_lender_.borrow(); }
 
  private:
@@ -76,6 +79,7 @@ class Storage final : public DataFolder {
   Retention::Hold shard_hold_;
   Lender<Log> log_lender_;
   std::atomic<Lsn> archived_{};
+  std::atomic<Lsn> released_{};
   History archived_under_;
   std::atomic<Lsn> needed_by_members_{};
   Lsn stored_need_;

@@ -14,10 +14,10 @@ Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
       primary_(std::move(primary)),
       pulse_{.history = primary_.history, .interval = primary_.interval, .place = primary_.place},
       clock_(primary_.history, primary_.log_end ? primary_.log_end : primary_.saved, primary_.wall_clock),
-      second_look_(primary_.log == nullptr
-                       ? nullptr
-                       : std::make_unique<SecondLook>(repository_, *primary_.log, primary_.archived_before,
-                                                      primary_.archived)),
+      second_look_(primary_.seen_before
+                       ? std::make_unique<SecondLook>(repository_, primary_.history, *primary_.seen_before,
+                                                      primary_.archived)
+                       : nullptr),
       tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
 

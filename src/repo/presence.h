@@ -28,15 +28,14 @@ class Presence {
     // Both are optional. Whether no node is where it was, and the word that this is the shard all the same.
     std::function<bool(const std::stop_token&)> all_have_moved;
     std::function<void()> settle;
-    FolderIdentity place;  // See Pulse.
-    // With `archived`, these give it a SecondLook.
-    Log* log = nullptr;
-    Lsn archived_before;
+    FolderIdentity place;            // See Pulse.
+    std::optional<Lsn> seen_before;  // With `archived`, this gives it a SecondLook.
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
 
-  // See SecondLook::wait().
+  // See SecondLook.
+  [[nodiscard]] Lsn seen() const { return second_look_ ? second_look_->seen() : Lsn(); }
   [[nodiscard]] bool wait_for_second_look(Lsn to, Instant deadline, const std::stop_token& stop) {
     return !second_look_ || second_look_->wait(to, deadline, stop);
   }

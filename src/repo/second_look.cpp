@@ -7,24 +7,18 @@ namespace tideline::repo {
 namespace {
 
 constexpr Duration kPause = 250ms;
-// A standby may archive while this node cannot reach the repository. That must not fill its disk.
+// A standby may archive while this node cannot reach the repository. That must not fill the disks.
 constexpr Duration kLongestLook = 30s;
-
-Retention::Hold hold_from(Log& log, Lsn from) {
-  Retention::Hold hold = log.retention().hold_all("archive");
-  hold.move_to(from);
-  return hold;
-}
 
 }  // namespace
 
-SecondLook::SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from,
+SecondLook::SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from,
                        std::function<Lsn()> archived, Duration patience)
     : repository_(std::move(repository)),
-      history_(log.history()),
+      history_(std::move(history)),
       archived_(std::move(archived)),
       patience_(patience),
-      hold_(hold_from(log, from)),
+      seen_(from),
       task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
 
 void SecondLook::run(const std::stop_token& stop) {
@@ -33,7 +27,7 @@ void SecondLook::run(const std::stop_token& stop) {
   Lsn archived;
   for (Instant keep_until; sleep_for(kPause, stop);) {
     const Lsn archived_before = std::exchange(archived, archived_());
-    if (archived <= hold_.position()) continue;
+    if (archived <= seen()) continue;
     const std::uint64_t refusals = repository_->refusals_as_stale();
     const Result<Lsn> whole_to = look(archived, stop);
     if (whole_to) {
@@ -50,8 +44,7 @@ void SecondLook::run(const std::stop_token& stop) {
     if (has_gap && keep_until == Instant()) keep_until = now() + patience_;
     if (!has_gap || now() > keep_until) {
       keep_until = {};
-      hold_.move_to(archived);
-      done_.raise(archived);
+      seen_.raise(archived);
     }
   }
 }
@@ -63,7 +56,7 @@ Result<Lsn> SecondLook::look(Lsn to, const std::stop_token& stop) {
   // Without room for a count, a gap still shows.
   (void)repository_->outdate_copies(over.get_token());
   ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, over.get_token()));
-  const std::vector<Gap> gaps = TRY(lost_between(archive, hold_.position(), to));
+  const std::vector<Gap> gaps = TRY(lost_between(archive, seen(), to));
   return gaps.empty() ? to : gaps.front().from;
 }
 

@@ -2,25 +2,26 @@
 // archived.
 #pragma once
 
-#include "log/log.h"
+#include "log/history.h"
 #include "repo/repository.h"
 #include "runtime/task.h"
 #include "runtime/watermark.h"
 
 namespace tideline::repo {
 
-// For the primary. It keeps archived log until it has made all earlier copies stale, and has then seen that
-// log in the place that is left. What is missing stays until it has been put back. Destruction is prompt.
+// For the primary. Archived log may go only once this has made all earlier copies stale, and has then seen
+// that log in the place that is left. It waits for what is missing to be put back. Destruction is prompt.
 class SecondLook {
  public:
-  // `archived` gives how much counts as archived, and `from` is how much did before.
+  // `archived` gives how much counts as archived, and the log before `from` has been seen already.
   // Inspections come at least each minute, and put back all that some restore needs within `patience`.
-  SecondLook(std::shared_ptr<Repository> repository, Log& log, Lsn from, std::function<Lsn()> archived,
+  SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from, std::function<Lsn()> archived,
              Duration patience = 3min);
 
+  [[nodiscard]] Lsn seen() const { return seen_.get(); }
   // Whether it was done with the log before `to` in time.
   [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
-    return done_.wait(to, deadline, stop);
+    return seen_.wait(to, deadline, stop);
   }
 
  private:
@@ -32,8 +33,7 @@ class SecondLook {
   const History history_;
   const std::function<Lsn()> archived_;
   const Duration patience_;
-  Retention::Hold hold_;
-  Watermark done_;
+  Watermark seen_;
   Task task_;
 };
 

@@ -5,12 +5,21 @@ import re
 import shutil
 
 import pytest
-from harness import PROGRAM, STEADY, Payments, eventually
+from harness import PROGRAM, STEADY, Payments, eventually, position
 
 from tests.torture.disk import Disk
 from tests.torture.machines import SHIM
 
 DAY_S = 24 * 3600
+
+
+def snapshot(repo, copy):
+    def copied():
+        shutil.rmtree(copy, ignore_errors=True)
+        with contextlib.suppress(shutil.Error):  # An object that was being stored got its name meanwhile.
+            return shutil.copytree(repo, copy)
+
+    return eventually("it is copied", copied)
 
 
 @pytest.mark.parametrize("runner", ["n1", "n2"])
@@ -20,13 +29,7 @@ def test_a_copy_of_the_repository_that_lacks_a_backup_is_stale_at_once(new_shard
     shard.sql(Payments.TABLE)
     shard.run("backup", "create")
     eventually("the primary has counted", lambda: list(repo.glob("tally/0*")))
-
-    def copied():
-        shutil.rmtree(folder / "older", ignore_errors=True)
-        with contextlib.suppress(shutil.Error):  # An object that was being stored got its name meanwhile.
-            return shutil.copytree(repo, folder / "older")
-
-    eventually("it is copied", copied)
+    snapshot(repo, folder / "older")
     shard.run("backup", "create", "--from", runner)
     repo.rename(folder / "real")
     (folder / "older").rename(repo)
@@ -68,3 +71,49 @@ def test_a_time_is_refused_though_primary_and_restore_are_over_a_week_behind(lon
     assert "clock was stepped" in control.stderr
     done = lone_node.run(*restore, lone_node.dir / "restored", check=False)
     assert "clock was stepped" in done.stderr
+
+
+@pytest.mark.parametrize("ending", ["stop", "switchover", "crash"])
+def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, folder, ending):
+    shard = new_shard().up(settings=[STEADY, "redo_time=1s"])
+    repo, stale = shard.dir / "repo", shard.dir / "repo.decoy"
+    shard.sql("CREATE TABLE ballast (body bytea)")
+    shard.run("backup", "create")
+    stale.mkdir()
+    shutil.copy(repo / "repository", stale)
+    shard.run("cluster", "stop", "n2")
+    with contextlib.closing(Disk(shard.dir / "n2", str(repo), SHIM)) as machine:
+        shard.run("cluster", "start", "n2", env=machine.environment)
+        shard.await_state("n2", "standby")
+        shard.run("switchover", "--to", "n2")
+        shard.await_archive()
+
+        # This draws out the moment in which only the primary knows that the place is stale.
+        machine["repository_elsewhere"] = 1
+        eventually("it knows", lambda: any("an old copy" in each for each in shard.status()["problems"]))
+        real = snapshot(repo, folder / "real")
+        shard.sql("INSERT INTO ballast SELECT gen_random_bytes(1000) FROM generate_series(1, 12000)")
+        shard.await_archive()
+        shard.await_replay()
+        goal = position(shard.status()["saved_lsn"])
+        repo.rename(folder / "copy")
+        shutil.copytree(stale, repo)
+
+        if ending == "stop":
+            shard.run("cluster", "down")
+        else:
+            shard.run("switchover", "--to", "n1") if ending == "switchover" else shard.kill("n2")
+            primary = shard.primary(other_than="n2")
+            eventually("a checkpoint", lambda: position(shard.node(primary)["redo_lsn"] or "0/0") >= goal)
+        repo.rename(folder / "stale")
+        real.rename(repo)
+        machine["repository_elsewhere"] = 0
+        shard.run("cluster", "up")
+
+        def restorable_to():
+            return position((shard.status()["restorable"] or {}).get("to_lsn", "0/0"))
+
+        eventually("the log is back", lambda: restorable_to() >= goal)
+        shard.down()
+    restored = new_shard("restored").up("--from-repo", repo, standbys=0)
+    assert restored.sql("SELECT count(*) FROM ballast") == [(12000,)]

@@ -15,22 +15,17 @@ class FreshCopy : public testing::Test {
     shard.commit_many(5);
     end = shard.archive_all();
     shard.archiver.reset();
-    shard.first.log->retention().set_archived(end);
   }
 
   void start_looking() {
-    look = std::make_unique<SecondLook>(shard.repository, *shard.first.log, copied,
+    look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied,
                                         [this] { return ++looks, end; });
   }
   void put_copy_in_place() const {
     std::filesystem::rename(shard.root(), shard.dir.path() / "real");
     std::filesystem::rename(copy, shard.root());
   }
-  [[nodiscard]] Lsn kept_from() const {
-    const auto needs = shard.first.log->retention().needs();
-    EXPECT_EQ(std::ranges::count(needs, "archive", &Retention::Need::owner), 1);
-    return std::ranges::find(needs, "archive", &Retention::Need::owner)->from;
-  }
+  [[nodiscard]] Lsn kept_from() const { return look->seen(); }
 
   Shard shard;
   const Path copy = shard.dir.path() / "copy";
@@ -89,7 +84,8 @@ TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsNoLogForGood) {
   must(shard.repository->advance_tally({}));
   put_copy_in_place();
   const auto archived_elsewhere = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
-  look = std::make_unique<SecondLook>(shard.repository, *shard.first.log, copied, archived_elsewhere, 1s);
+  look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied,
+                                      archived_elsewhere, 1s);
   EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
 }
 

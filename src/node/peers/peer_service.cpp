@@ -86,11 +86,14 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
       if (!message.payload.empty() && links.repository) (void)links.repository->outdate_copies(stop);
       const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
                           links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
+      const TallyKeeper::Seen seen = links.tally_keeper->heard_seen();  // Before the count that it rests on.
       Bytes reply;
       Encoder(reply)
           .put(links.tally_keeper->tally()->known())
           .put(static_cast<std::uint8_t>(is_new))
-          .put(links.tally_keeper->home().state());
+          .put(links.tally_keeper->home().state())
+          .put(seen.timeline)
+          .put(seen.before);
       return reply;
     }
     case Request::kWhoAnswers:

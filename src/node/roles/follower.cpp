@@ -100,7 +100,7 @@ class Follower {
         TRY(links_.peers->ask(leader_, {.request = Request::kAwaitLeader, .patience = patience}, turn_.stop));
     if (!report.leading) return fail(ErrorCode::kUnavailable, "{} does not lead", leader_.name);
     const Duration handshakes = std::min(now() - asked_at, patience / 2) * kRoundTripsToStream;
-    TRY(links_.tally_keeper->hear_from(leader_, turn_.stop));
+    TRY(links_.tally_keeper->hear_from(leader_, turn_.timeline, turn_.stop));
     parting_.last_heard = now();
 
     // The rest of the timeout is for asking the others.
@@ -363,7 +363,8 @@ class Follower {
                                  links_.records.vigil().heard_partner(primary.last_heard);
                                heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
-                               storage_.set_archived(primary.archived);
+                               storage_.set_archived(primary.archived,
+                                                     links_.tally_keeper->seen_in(turn_.timeline));
                              },
                          .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); }});
   }

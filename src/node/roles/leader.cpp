@@ -366,10 +366,12 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   std::erase_if(member_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
   std::erase_if(inherited_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
   const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
+  if (presence_) links_.tally_keeper->hear_seen({turn_.timeline, presence_->seen()});
+  const Lsn seen = links_.tally_keeper->seen_in(turn_.timeline);
   const Lsn saved = storage_.log().saved().get();
   Lsn floor = saved;
   LogNeeds by_member{{config_.name, saved}};
-  std::map<std::string, Lsn> needs{{"", archiver_ ? archived : floor}};
+  std::map<std::string, Lsn> needs{{"", archiver_ ? std::min(archived, seen) : floor}};
   for (const Member& member : record.members) {
     if (member.name == config_.name) continue;
     MemberNeed& need = member_needs_[member.name];
@@ -392,7 +394,7 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   sender_->set_needs(std::move(needs));
   storage_.set_needs(std::move(by_member));
   storage_.keep_for_shard(floor, Lsn::max());  // The holds above say who needs it.
-  storage_.set_archived(archived);
+  storage_.set_archived(archived, seen);
   sender_->announce(storage_.archived(), floor);
   const Member* uploader = archiver_ ? record.member(archiver_->holder()) : nullptr;
   sender_->set_archiver(uploader != nullptr ? stream_name(uploader->name, uploader->peer) : "");

@@ -24,10 +24,29 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
 void TallyKeeper::run(const std::stop_token& stop) {
   for (std::uint64_t stored = tally_->known(); !stop.stop_requested();) {
     if (!heard_.sleep(kGap, stop)) ask_shard(stop);
+    const Seen seen = heard_seen();
     const std::uint64_t count = tally_->known();
     if (count > stored && replace_file(config_.data_dir / kFile, kFormat.seal(bytes_of(count))))
       stored = count;
+    // Also if that failed, since a full disk must be able to free its log.
+    const std::scoped_lock lock(mutex_);
+    stored_seen_ = seen;
   }
+}
+
+void TallyKeeper::hear_seen(Seen seen) {
+  const std::scoped_lock lock(mutex_);
+  heard_seen_ = std::max(heard_seen_, seen);
+}
+
+TallyKeeper::Seen TallyKeeper::heard_seen() const {
+  const std::scoped_lock lock(mutex_);
+  return heard_seen_;
+}
+
+Lsn TallyKeeper::seen_in(Timeline timeline) const {
+  const std::scoped_lock lock(mutex_);
+  return stored_seen_.timeline == timeline ? stored_seen_.before : Lsn();
 }
 
 Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
@@ -36,6 +55,7 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   tally_->learn(in.get<std::uint64_t>());
   if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
   if (!in.finished()) home_.hear(in.get<Home::State>());
+  if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
   return {};
 }
 
@@ -44,7 +64,12 @@ void TallyKeeper::ask_to_count_up(const Member& primary, const std::stop_token& 
     tally_->learn(Decoder(*reply).get<std::uint64_t>());
 }
 
-Result<> TallyKeeper::hear_from(const Member& leader, const std::stop_token& stop) {
+Result<> TallyKeeper::hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop) {
+  {
+    const std::scoped_lock lock(mutex_);
+    leader_ = leader;
+    leaders_timeline_ = timeline;
+  }
   if (has_followed_) return {};
   if (auto asked = ask(leader, stop); !asked && asked.error().code != ErrorCode::kUnsupported) return asked;
   has_followed_ = true;
@@ -54,16 +79,25 @@ Result<> TallyKeeper::hear_from(const Member& leader, const std::stop_token& sto
 
 void TallyKeeper::ask_shard(const std::stop_token& stop) {
   const ShardRecord record = *records_.known();
+  std::unique_lock lock(mutex_);
+  const Member leader = leader_;
+  const Timeline followed = leaders_timeline_;
+  lock.unlock();
+  if (followed > record.timeline) return ask_primary(leader, followed, stop);
   if (record.primary != config_.name) {
-    const Member* primary = record.member(record.primary);
-    if (primary == nullptr || record.timeline.number == unaware_timeline_) return;
-    if (const auto asked = ask(*primary, stop); !asked && asked.error().code == ErrorCode::kUnsupported)
-      unaware_timeline_ = record.timeline.number;
+    if (const Member* primary = record.member(record.primary)) ask_primary(*primary, record.timeline, stop);
     return;
   }
   // A node that leads straight after its start may have an old folder, and so asks all the others.
   if ((has_followed_ || has_canvassed_) && tally_->known() != 0) return;
   canvass(record, stop);
+}
+
+void TallyKeeper::ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop) {
+  if (timeline.number == unaware_timeline_) return;
+  if (const auto asked = ask(primary, stop); asked || asked.error().code != ErrorCode::kUnsupported) return;
+  unaware_timeline_ = timeline.number;
+  hear_seen({timeline, Lsn::max()});  // It takes no second look.
 }
 
 bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
