@@ -12,6 +12,4 @@ standby's page come out wrong.
 **Tests.** `test_one_of_two_nodes_fetches_a_page_that_a_query_meets`, `test_one_of_two_nodes_fetches_a_page_that_nobody_reads`, and with one
 standby `test_a_primarys_stale_page_is_not_spread_to_the_standbys`.
 
-**Still open, and not attempted.** Under `pause` a primary is not mended, since a node fetches pages only while another leads.
-`test_a_paused_shards_primary_mends_a_damaged_page` shows it. `switchover` works under `pause` and lets the node mend itself. Doing that unasked would break what `pause` promises. A primary that
-fetched the page in place would have to order that write against the cache, pending edits and patches, and a mistake there would turn a stop into a loss.
+A primary under `pause` [is mended in place](paused-primary-was-not-mended.md).

@@ -82,6 +82,17 @@ bool Loader::torn(PageId id) const {
   return torn_.contains(id);
 }
 
+void Loader::adopt(const PagePin& pin, const char* copy) {
+  Frame& frame = pin.frame();
+  while (!claim(frame)) {
+    if (frame.loaded()) return;
+    frame.await_loading();
+  }
+  std::memcpy(frame.page, copy, kPageBytes);
+  set_torn(frame, false);
+  futex_wake(&frame.state);
+}
+
 // Its pending edits stay until it is written, since the record that clears it may yet be lost.
 void Loader::clear(Frame& frame) {
   while (!frame.loaded() && !claim(frame)) frame.await_loading();

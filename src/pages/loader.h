@@ -19,6 +19,8 @@ class Loader {
 
   // Returns once all these frames are loaded, by this thread or another. Sort them by page.
   [[nodiscard]] Result<> load(std::span<const PagePin> pins);
+  // Loads it from a copy that has every change, unless it is loaded already.
+  void adopt(const PagePin& pin, const char* copy);
   // Zeroes the page without reading it. The caller holds its latch.
   void clear(Frame& frame);
 

@@ -6,7 +6,7 @@ import os
 import psycopg
 import pytest
 from control_file import forget_note_floors
-from harness import Payments, eventually, position
+from harness import STEADY, Payments, eventually, position
 from prometheus import Prometheus
 
 PAGE = 8192
@@ -62,6 +62,30 @@ def test_a_primarys_bad_page_that_nobody_reads_is_found_and_fetched(new_shard, f
     payments.check(shard.conninfo())
     eventually("the alert fires", lambda: monitor.fires("PagesDiffer"))
     eventually("status is content", lambda: not monitor.said("On the disk"))
+
+
+@pytest.mark.parametrize("page", ["in memory", "on disk only"])
+def test_a_paused_shards_primary_mends_a_damaged_page(new_shard, page):
+    shard = shard_with_a_note(new_shard, STEADY)
+    file, place = place_of(shard, "n1", b"first words")
+    shard.run("pause")
+    if page == "on disk only":
+        shard.sql("UPDATE notes SET note = 'later words'")  # This stays a pending edit.
+        goal = position(shard.status()["saved_lsn"])
+        eventually("a checkpoint has passed it", lambda: position(shard.node("n1")["redo_lsn"]) >= goal)
+        shard.sql("CREATE TABLE filler (id int PRIMARY KEY, body text)")
+        shard.sql("INSERT INTO filler SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 100000) n")
+        for _ in range(3):
+            shard.sql("SELECT max(body) FROM filler")
+    overwrite(file, place + 4000, b"!")
+    with Payments(shard.conninfo()) as payments:
+        assert "n1" in shard.refusal("compare")
+        eventually("it writes the page", lambda: "pages.mending" in (shard.dir / "n1.log").read_text())
+        payments.await_more()
+    payments.check(shard.conninfo())
+    shard.run("compare")
+    assert shard.primary() == "n1"
+    assert shard.sql(NOTE) == [("first words" if page == "in memory" else "later words",)]
 
 
 def test_a_bad_page_that_compare_meets_is_fetched(new_shard):

@@ -53,17 +53,6 @@ def test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on(n
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
 
 
-@known_issue("under `pause`, a primary does not mend a damaged page")
-def test_a_paused_shards_primary_mends_a_damaged_page(new_shard):
-    shard = shard_with_an_account(new_shard, "page_check_interval=500ms")
-    file, place = write_pages(shard, "n1")
-    shard.run("pause")
-    overwrite(file, place + 4000, b"!")
-    eventually("it finds the damage", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
-    with shows_the_bug():
-        eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0, patience_s=5)
-
-
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")
 def test_a_primary_returns_beside_a_full_standby_and_much_unsaved_log(mount, folder, new_shard):
     disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=256m", "tmpfs")

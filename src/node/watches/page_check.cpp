@@ -1,13 +1,14 @@
 #include "node/watches/page_check.h"
 
 #include <list>
-#include <set>
 
 #include "base/logging.h"
 #include "node/duties/mending.h"
 #include "pages/parts.h"
 #include "repair/damaged_pages.h"
+#include "repair/in_place.h"
 #include "repair/page_comparison.h"
+#include "runtime/either_stop.h"
 
 namespace tideline {
 namespace {
@@ -115,6 +116,27 @@ void PageCheck::run(const std::stop_token& stop) {
   }
 }
 
+// A page that is whole but differs is left alone, since writes may have built on it.
+Result<> PageCheck::mend_as_primary(PageRange range, const std::set<std::string>& suspects,
+                                    const std::stop_token& stop) {
+  const ShardRecord record = *links_.records.known();
+  std::vector<PageId> pages = unreadable_pages(service_, range);
+  const auto instance = service_.serving.borrow();
+  if (!instance || !instance->promoted()) return {};
+  const EitherStop ended(stop, instance.recalled());
+  for (const Member& member : record.members) {
+    if (suspects.contains(member.name) || pages.empty()) continue;
+    const MemberPages source(links_, member, ended.token());
+    std::erase_if(pages, [&](PageId page) {
+      if (!mend_in_place(instance->cache(), page, *source, ended.token())) return false;
+      report_warning("pages.mending", "wrote page {} anew, since it was damaged; check this node's disk",
+                     number_of(page));
+      return true;
+    });
+  }
+  return {};
+}
+
 Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
   std::size_t nodes = 0;
   PageComparison comparison = TRY(compare_with(links_, 1, range, nodes, stop));
@@ -145,7 +167,8 @@ Result<> PageCheck::check(PageRange range, const std::stop_token& stop) {
       std::ranges::none_of(comparison.differences, [](const auto& each) { return each.page.has_value(); });
   if (pages.empty() || nodes < suspects.size() + (pair_suffices ? 1 : 2)) return {};
   if (standing_.view().state == NodeState::kPrimary) {
-    if (!links_.records.known()->paused) step_down_();
+    if (links_.records.known()->paused) return mend_as_primary(range, suspects, stop);
+    step_down_();
   } else if (const auto instance = service_.serving.borrow()) {
     pages.resize(std::min(pages.size(), kMostPagesMended + 1));
     instance->note_damage(std::move(pages));

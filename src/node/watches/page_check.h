@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "node/links.h"
 #include "node/service.h"
 #include "node/standing.h"
@@ -12,7 +14,7 @@ namespace tideline {
 // `page_check_interval`. A standby that stands out among three has its pages mended.
 class PageCheck {
  public:
-  // A primary calls `step_down` first, which spares its clients a failover.
+  // A primary calls `step_down` first, which spares its clients a failover. Under `pause` it mends in place.
   PageCheck(Storage& storage, Standing& standing, Links& links, Service& service,
             std::function<void()> step_down);
 
@@ -22,6 +24,8 @@ class PageCheck {
   void run(const std::stop_token& stop);
   bool rest(Duration time, const std::stop_token& stop);  // False once stopped.
   Result<> check(PageRange range, const std::stop_token& stop);
+  Result<> mend_as_primary(PageRange range, const std::set<std::string>& suspects,
+                           const std::stop_token& stop);
 
   const Config& config_;
   Storage& storage_;

@@ -1,0 +1,14 @@
+# Under `pause`, a primary did not mend a damaged page
+
+**Found by** a reading of the manual, which admitted it. The page stayed bad until `resume`, and a query that needed it from the disk ended the primary.
+
+**Cause.** A node fetched pages only while another led, and `pause` forbids handing the role over unasked.
+
+**Fix.** The primary writes the page anew while it serves, through the cache's usual writer. It takes it from its frame, or else from a standby that has replayed its whole log. The copy
+must be of its own history, and no older than the page's note.
+
+**Test.** `test_a_paused_shards_primary_mends_a_damaged_page`, with the page in memory, and on disk with a pending edit.
+
+**Cost.** None.
+
+**Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query that meets the damage first still ends the primary, and under `pause` nobody takes over unasked.
