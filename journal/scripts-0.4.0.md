@@ -18,4 +18,4 @@ Those that were carried over ran shortly before 0660cae. The script for the limi
 The `.sql` files ran by hand on cfca4df. Each gave PostgreSQL's answer or `0A000`, except that `crash-pushed-down-condition` gives the right rows where PostgreSQL gives `54001`.
 
 On 4e35859, as crowded, 193 were right. Of the above, `scans_never_yield`, `drop_many_tables` and `grown_shard_still_saves_on_one_disk` were. Two others were not.
-`blocked-payments-are-healthy` failed its set-up, and was right on a quiet machine. `slow_standby_bloats_all` is wrong there too: the pages grow by 143 MiB, where it allows 128. That is a known issue.
+`blocked-payments-are-healthy` failed its set-up, and was right on a quiet machine. `slow_standby_bloats_all` is wrong there too: the pages grow by 143 MiB, where it allows 128. That [is fixed](bugs/starved-standby-grew-all-pages.md).

@@ -13,6 +13,7 @@
 **A wrong first step.** Every snapshot waited, a login's too. A client that tried a lagging standby on its way to the primary would have been held up, so only those wait that follow a table's lock
 or begin `REPEATABLE READ`.
 
-**What remains.** If replay stands still for two seconds, queries begin anyway, so that a standby which is cut off or full still answers. Those can get `40001`, as can one on a standby that its primary does not hear.
+**What remains.** If replay stands still for two seconds [and lacks log or room](stalled-replay-let-queries-begin.md), queries begin anyway, so that a standby which is cut off or full still answers. Those can get `40001`, as can one on a standby that its primary does not hear.
 `test_a_query_on_a_full_standby_outlasts_its_catching_up` shows it. The log that removes the query's rows is saved before the query begins, so only three things can give way: the query waits for as long as
-the disk is full, replay waits for the query while all nodes keep that log, or every node's pages grow without a bound. A retry costs least. Nothing was built.
+the disk is full, replay waits for the query while all nodes keep that log, or every node's pages grow without a bound. A retry costs least. Having replay wait was worked through: every later query there would wait behind
+the oldest one, or read ever staler rows, and a failover to that node would have all that log to replay. With a short limit on the wait, it would save only the few queries that run at the moment when replay goes on. Nothing was built.

@@ -32,6 +32,7 @@ struct StandbyProgress {
   Lsn oldest_snapshot;
   LogRoom room;  // Without limit until it says otherwise, which 0.3.0 never does.
   bool serving = false;
+  bool unread = false;  // It serves, but has no snapshot and has had none lately. 0.3.0 never says so.
 
   // What ProgressTable makes of that.
   bool present = false;  // It was heard within half of the limit. If not, both lags are far.

@@ -101,6 +101,7 @@ void Quorum::record(Standby& standby, const stream::Ack& ack) {
   progress.replayed = ack.replayed;
   progress.oldest_snapshot = ack.oldest_snapshot;
   progress.serving = ack.serving != 0;
+  progress.unread = ack.serving == stream::Ack::kServesUnread;
   heard_.notify_all();
   if (confirmed_.closed() || !contains(counted_, standby.seat)) return;
   raise_saved();

@@ -127,7 +127,7 @@ class Receiver final : public LogReceiver, LogObserver {
     const std::lock_guard lock(mutex_);
     ack_.replayed = state.replayed;
     ack_.oldest_snapshot = state.oldest_snapshot;
-    ack_.serving = static_cast<std::uint64_t>(state.serving);
+    ack_.serving = state.unread ? stream::Ack::kServesUnread : static_cast<std::uint64_t>(state.serving);
     acknowledge();
     if (!fenced_ && control_->both_have(Feature::kRoom)) report_room(state);
   }
@@ -156,6 +156,7 @@ class Receiver final : public LogReceiver, LogObserver {
         continue;
       }
       const auto tip = TRY(stream::decode<stream::Tip>(message));
+      TRY(fault_point("stream.tip"));
       intake_->note(tip);
       const PrimaryProgress progress{now(), tip.saved, tip.archived, tip.retention_floor};
       {

@@ -31,6 +31,7 @@ struct StandbyReport {
   Lsn replayed;
   Lsn oldest_snapshot;
   bool serving = false;
+  bool unread = false;  // It serves, but has no snapshot and has had none lately.
 };
 
 // All run on the receiver's threads, must be quick, and must not destroy or fence it.

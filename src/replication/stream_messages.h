@@ -45,7 +45,9 @@ struct Ack {
   Lsn replayed;
   Lsn oldest_snapshot;
   std::uint64_t probe;
-  std::uint64_t serving;
+  std::uint64_t serving;  // Not zero if it serves.
+
+  static constexpr std::uint64_t kServesUnread = 2;
 };
 
 struct JoinEcho {

@@ -44,6 +44,8 @@ Lsn Database::let_go_until(Lsn if_read, Lsn if_unread) {
   return parts_->snapshot_gate.let_go_until(if_read, if_unread);
 }
 
+bool Database::unread() const { return parts_->snapshot_gate.unread(); }
+
 void Database::set_standby_horizon(Lsn oldest) { parts_->standby_horizon.store(oldest); }
 
 void Database::limit_log_rate(double bytes_per_second) {

@@ -79,6 +79,8 @@ class Database {
   // The same, but where no snapshot forbids it, as late as one of these: the first if snapshots were taken
   // lately. New ones then wait until replay is there. One caller at a time.
   [[nodiscard]] Lsn let_go_until(Lsn if_read, Lsn if_unread);
+  // For that caller: whether no snapshot is held, and none was taken lately.
+  [[nodiscard]] bool unread() const;
   // The least of what the serving standbys told; Lsn::max(), as at first, when there are none.
   // Space is reused only behind it, so pass it on every few milliseconds under load.
   void set_standby_horizon(Lsn oldest);

@@ -27,13 +27,22 @@ Lsn SnapshotGate::let_go_until(Lsn if_read, Lsn if_unread) {
   return oldest;
 }
 
-// Replay that stands still, as without a primary or on a full disk, must not hold reads up.
+bool SnapshotGate::unread() const {
+  return !passed_ && now() >= unread_from_ && waits_.oldest_snapshot(Lsn::max()) == Lsn::max();
+}
+
+bool SnapshotGate::can_reach(Lsn goal, Lsn applied) const {
+  Log& log = cache_.log();
+  return log.saved().get() >= std::min(goal, applied + kMaxRecordBytes) && log.admit();
+}
+
+// Replay that stands still for lack of log or of room may do so for good, and must not hold reads up.
 Result<> SnapshotGate::pass(const Waiter& waiter) {
   if (!passed_.load(std::memory_order_relaxed)) passed_ = true;
   const Lsn goal = let_go_;
   int polls = 0;
-  for (Lsn applied = cache_.applied();
-       applied < std::min(goal, let_go_.load()) && applied != stuck_at_.load();) {
+  for (Lsn applied = cache_.applied(); applied < std::min(goal, let_go_.load());) {
+    if (applied == stuck_at_.load() && !can_reach(goal, applied)) break;
     TRY(waits_.check_interrupt(waiter));
     sleep_for(kPollGap);
     const Lsn before = std::exchange(applied, cache_.applied());

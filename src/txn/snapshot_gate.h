@@ -15,10 +15,14 @@ class SnapshotGate {
 
   // See Database::let_go_until(). One caller at a time.
   [[nodiscard]] Lsn let_go_until(Lsn if_read, Lsn if_unread);
+  // For the same caller.
+  [[nodiscard]] bool unread() const;
   // For a waiter that has published its oldest snapshot, and is about to take it.
   [[nodiscard]] Result<> pass(const Waiter& waiter);
 
  private:
+  [[nodiscard]] bool can_reach(Lsn goal, Lsn applied) const;
+
   PageCache& cache_;
   Waits& waits_;
   std::atomic<Lsn> let_go_{};

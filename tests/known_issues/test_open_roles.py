@@ -4,7 +4,6 @@ import shutil
 import time
 
 import harness
-import psycopg
 import pytest
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
@@ -92,30 +91,6 @@ def test_nodes_rewind_after_a_rollback(shard):
     method = shard.node("n2")["last_rejoin"]["method"]
     with shows_the_bug():
         assert method != "resync"
-
-
-@known_issue("a query fails if it begins while replay stands still, which here takes an unlucky moment")
-def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(shard):
-    shard.sql("CREATE TABLE pad (id int PRIMARY KEY, body bytea)")
-    shard.sql("INSERT INTO pad SELECT generate_series(1, 1000), ''")
-    shard.run("cluster", "stop", "n3")
-    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": "replay.batch=sleep:15000@20"})
-    shard.await_state("n3", "standby")
-    with harness.connect(shard.conninfo("n1"), autocommit=True) as writer:
-        for _ in range(120):
-            writer.execute("UPDATE pad SET body = gen_random_bytes(1024)")
-            time.sleep(0.1)
-        goal = harness.position(shard.status()["saved_lsn"])
-    with harness.connect(shard.conninfo("n3"), autocommit=True) as reader:
-        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pad LIMIT 1")
-        eventually("n3 has caught up", lambda: harness.position(shard.node("n3")["replayed_lsn"]) >= goal)
-        failure = None
-        try:
-            reader.execute("SELECT sum(length(body)) FROM pad")
-        except psycopg.errors.SerializationFailure as error:
-            failure = error
-    with shows_the_bug():
-        assert failure is None
 
 
 UNSEEN = known_issue("a disk from before the first election starts the shard anew, if the repository is away")

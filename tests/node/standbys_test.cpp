@@ -38,6 +38,17 @@ TEST(StandbysHold, OneThatServesIsTakenAtItsWord) {
   EXPECT_EQ(held(standby, 300 * kMiB), behind(kGiB));
 }
 
+TEST(StandbysHold, TheStaleWordOfOneThatNobodyReadsKeepsLittle) {
+  StandbyProgress standby{.replayed = behind(kGiB),
+                          .oldest_snapshot = behind(kGiB),
+                          .serving = true,
+                          .unread = true,
+                          .present = true};
+  EXPECT_EQ(held(standby), behind(48 * kMiB));
+  standby.oldest_snapshot = behind(40 * kMiB);
+  EXPECT_EQ(held(standby), behind(40 * kMiB));
+}
+
 TEST(StandbysHold, OneThatIsAboutToServeCounts) {
   EXPECT_EQ(held({.replayed = behind(kMiB), .oldest_snapshot = behind(kMiB)}), behind(kMiB));
   EXPECT_EQ(held({.oldest_snapshot = kRebuilding}), Lsn::max());

@@ -69,6 +69,14 @@ TEST_F(StandbyTest, ASnapshotWaitsForWhatWasLetGoWhileReplayMoves) {
   EXPECT_TRUE(reader.txn.snapshot());
 }
 
+TEST_F(StandbyTest, IsUnreadOnlyWithoutASnapshot) {
+  follow();
+  EXPECT_TRUE(standby.database->unread());
+  Client reader(standby, Isolation::kRepeatableRead);
+  EXPECT_EQ(reader.get(table, "a"), "1");
+  EXPECT_FALSE(standby.database->unread());
+}
+
 TEST_F(StandbyTest, OnlyAStatementThatReadsATableWaits) {
   follow();
   (void)standby.database->let_go_until(Lsn(), node.storage.log->end() + kGiB);

@@ -131,6 +131,7 @@ class Follower {
     links_.address_confirmed = true;
     hear(report);
     storage_.heard_saved(receiver_->greeting().saved);
+    heard_saved_ = receiver_->greeting().saved;
     return {};
   }
 
@@ -316,9 +317,11 @@ class Follower {
     Result<> outcome = start_stream(ended, [this, redo = at_start.state.redo] {
       const auto instance = service_.replaying.borrow();
       if (!instance) return StandbyReport{.replayed = redo, .oldest_snapshot = redo};
+      const bool serving = serving_;
       return StandbyReport{.replayed = instance->replayer().replayed().get(),
                            .oldest_snapshot = oldest_snapshot(instance->database()),
-                           .serving = serving_};
+                           .serving = serving,
+                           .unread = serving && instance->database().unread()};
     });
     if (outcome) outcome = or_give_up(service_.open_instance());
     parting_.streamed = outcome.has_value();
@@ -427,7 +430,7 @@ class Follower {
   Member leader_;
   PrimaryFacts primary_;  // As of the connection.
   std::atomic<bool> serving_ = false;
-  Lsn heard_saved_;  // This and the next are for the receiver's threads.
+  Lsn heard_saved_;  // This and the next are for the receiver's threads, once those run.
   PositionTrail saved_trail_{kLongestUsualLag};
   std::atomic<bool> primary_in_doubt_ = false;
   bool cache_is_cold_ = service_.instance() == nullptr;  // A warm one is worth more than a copy saves.

@@ -329,8 +329,10 @@ Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
   const Instant time = now();
   saved_trail_.note(time, storage_.log().saved().get());
   for (const StandbyProgress& standby : standbys) {
-    if (standby.connected)
-      snapshot_reports_[standby.name] = {held_back_to(standby, saved_trail_, time), time};
+    const Lsn held = held_back_to(standby, saved_trail_, time);
+    if (standby.connected) snapshot_reports_[standby.name] = {held, time};
+    const auto last = snapshot_reports_.find(standby.name);
+    if (standby.unread && last != snapshot_reports_.end()) last->second.first = held;
   }
   if (time < elected_at_ + std::max(config_.failover_timeout * kTimeoutsToReconnect, kReconnectGrace)) {
     const ShardRecord record = *links_.records.known();

@@ -58,19 +58,25 @@ inline constexpr Lsn kRebuilding{1};
 // Well above the lag that flow control allows a standby.
 inline constexpr Duration kLongestUsualLag = 10s;
 inline constexpr Duration kLagWithoutReaders = 1s;
+inline constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
 
 // The oldest position that is kept for the sake of lag alone, or every node's pages would grow as fast as a
 // standby falls behind.
-[[nodiscard]] inline Lsn kept_for_lag(const PositionTrail& saved, Instant at, Duration lag) {
-  constexpr std::uint64_t kUsualLagBytes = 32 * kMiB;
-  return std::min(Lsn(saved.since(at).bytes_since(Lsn(kUsualLagBytes))), saved.since(at - lag));
+[[nodiscard]] inline Lsn kept_for_lag(const PositionTrail& saved, Instant at, Duration lag,
+                                      std::uint64_t bytes = kUsualLagBytes) {
+  return std::min(Lsn(saved.since(at).bytes_since(Lsn(bytes))), saved.since(at - lag));
 }
 
 // How far back a standby holds clean-up. One that serves limits its hold itself, and has its queries wait
-// where it has let go.
+// where it has let go. But one that is starved learns late what is saved. So if nobody reads it, the primary
+// has a limit too, which is wider by half so that only a stale word meets it.
 [[nodiscard]] inline Lsn held_back_to(const StandbyProgress& standby, const PositionTrail& saved,
                                       Instant at) {
   if (rebuilding(standby)) return Lsn::max();
+  if (standby.unread) {
+    return std::max(standby.oldest_snapshot,
+                    kept_for_lag(saved, at, kLagWithoutReaders * 3 / 2, kUsualLagBytes * 3 / 2));
+  }
   if (standby.serving && (standby.present || standby.oldest_snapshot < standby.replayed))
     return standby.oldest_snapshot;
   return std::max(standby.oldest_snapshot, kept_for_lag(saved, at, kLagWithoutReaders));

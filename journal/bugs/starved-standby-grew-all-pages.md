@@ -1,0 +1,15 @@
+# A starved standby still grew every node's pages
+
+**Found by** the outside check of load, after [the first fix](lag-cost-pages-or-queries.md). A standby that nobody read ran for 1 ms in every 100, and the primary's pages grew by 143 MiB.
+
+**Cause.** The standby limits its own hold on clean-up, by what it has heard to be saved. A trace showed two ways in which that word was old:
+
+- A starved standby hears late, while its flushes keep repeating its last word. It held 60 to 90 MiB of log in place of 32.
+- After a reconnection it began by noting that nothing was saved. For a second it then held all that it lagged, 230 MiB, and new queries did not wait for what it had let go of before.
+
+**Fix.** A stream begins with the saved position of the greeting. A standby also says that nobody reads it, and the primary then stops at 48 MiB or 1.5 s by its own clock. That is half as much again
+as the standby's limit, so that a first query on one that hears in time is still safe.
+
+**Tests.** `test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages`, `StandbysHold.TheStaleWordOfOneThatNobodyReadsKeepsLittle`. The reconnection has no test of its own.
+
+**Cost.** The first query in ten seconds, on a standby that hears over half a second late, can get `40001`. The new word is a further value of an old field, which 0.3.0 reads as before.

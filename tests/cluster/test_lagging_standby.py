@@ -1,0 +1,44 @@
+"""What a standby that lags costs the other nodes, and its own queries."""
+
+import time
+
+from harness import STEADY, connect, eventually, position
+
+MIB = 1 << 20
+ROWS = "INSERT INTO {} SELECT repeat(md5(n::text), 200) FROM generate_series(1, {}) n"
+
+
+def restart(shard, name, faults):
+    shard.run("cluster", "stop", name)
+    shard.run("cluster", "start", name, env={"TIDELINE_FAULTS": faults})
+    shard.await_state(name, "standby")
+
+
+def test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages(new_shard):
+    shard = new_shard().up(settings=[STEADY, "redo_time=200ms"])
+    shard.sql("CREATE TABLE old (note text); CREATE TABLE new (note text)")
+    shard.sql(ROWS.format("old", 10000))
+    shard.await_replay()
+    restart(shard, "n3", "stream.tip=sleep:2000")  # It answers, but learns ever later what is saved.
+    time.sleep(5)  # Only its next report says that it serves. Until then it would keep nothing anyway.
+    shard.sql("DROP TABLE old")
+    shard.sql(ROWS.format("new", 10000))
+    pages = shard.dir / "n1/pages/000000.pages"
+    eventually("only one table takes room", lambda: pages.stat().st_blocks * 512 < 120 * MIB)
+    shard.kill("n3")  # Or the primary would wait for it as it stops.
+
+
+def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(steady_shard):
+    shard = steady_shard
+    shard.sql("CREATE TABLE pad (id int PRIMARY KEY, body bytea)")
+    shard.sql("INSERT INTO pad SELECT generate_series(1, 1000), ''")
+    restart(shard, "n3", "replay.batch=sleep:15000@20")
+    with connect(shard.conninfo("n1"), autocommit=True) as writer:
+        for _ in range(100):
+            writer.execute("UPDATE pad SET body = gen_random_bytes(1024)")
+        time.sleep(2)  # A shorter lag would keep its old rows.
+        goal = position(shard.status()["saved_lsn"])
+    with connect(shard.conninfo("n3"), autocommit=True) as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pad LIMIT 1")
+        eventually("n3 has caught up", lambda: position(shard.node("n3")["replayed_lsn"]) >= goal)
+        assert reader.execute("SELECT sum(length(body)) FROM pad").fetchone() == (1000 * 1024,)
