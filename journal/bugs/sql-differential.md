@@ -28,11 +28,6 @@
 
 A long run of schedules once lost its place, probably because PostgreSQL's set-up waited for autovacuum. Only a wait for the other session counts now.
 
-## A lock that stays weaker
-
-An upsert that sets a key to the value that it has passes holders of `FOR KEY SHARE`. PostgreSQL goes by the `SET` list there, and by the values in a plain `UPDATE`.
-The key stays, so no child loses its parent. It is open: `test_an_upsert_that_sets_its_key_waits_for_a_key_sharer`.
-
 ## Differences that were tolerated
 
 The schedules once ended early at five kinds of difference, in 19 of 1,000. Four were choices of when to wait, and are gone:

@@ -12,7 +12,4 @@ depends on has been renamed. A new label is no conflict.
 
 **Tests.** `tests/differential/test_changed_names.py`.
 
-**Cost.** `RENAME VALUE` fails the open `REPEATABLE READ` transactions that go on to write or lock rows of the enum's tables.
-
-**Still open.** A write that waits for a *row* keeps the labels of its start, as it keeps its plan: `test_a_write_that_waited_sees_a_renamed_label`.
-Failing it with `40001` was weighed and not built, since plain payments at `READ COMMITTED` would then fail beside a rename.
+**Cost.** The `40001` was [replaced later](label-kept-its-old-name.md): every statement now takes the newest labels.

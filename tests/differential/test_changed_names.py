@@ -9,10 +9,8 @@ TABLES = """
     CREATE TABLE payments (id int PRIMARY KEY, state state, amount numeric, number int);
     CREATE TABLE notes (state text); CREATE SEQUENCE numbers;
     INSERT INTO payments VALUES (1, 'held', 10.25); INSERT INTO notes VALUES ('held')"""
-SWAP = (
-    "ALTER TYPE state RENAME VALUE 'held' TO 'frozen'; ALTER TYPE state RENAME VALUE 'open' TO 'held';"
-    " INSERT INTO payments VALUES (2, 'held')"
-)
+RENAMES = "ALTER TYPE state RENAME VALUE 'held' TO 'frozen'; ALTER TYPE state RENAME VALUE 'open' TO 'held'"
+SWAP = f"{RENAMES}; INSERT INTO payments VALUES (2, 'held')"
 TO_TEXT = "ALTER TABLE payments ALTER state TYPE text"
 NUMBERED = "ALTER TABLE payments ALTER number SET DEFAULT nextval('numbers')"
 AFTERWARDS = "INSERT INTO payments (id, state) VALUES (9, 'held'); SELECT * FROM payments ORDER BY id"
@@ -31,7 +29,7 @@ def behind(conninfo, first, second):
     waiter.send(statement)
     await_wait(waiter, Peer(conninfo))
     holder.run("COMMIT")
-    return waiter.receive(statement).state, holder.run(AFTERWARDS)
+    return waiter.receive(statement), holder.run(AFTERWARDS)
 
 
 def test_ddl_that_waited_takes_the_newest_names(lone_node, postgres):
@@ -49,30 +47,68 @@ def test_ddl_that_waited_takes_the_newest_names(lone_node, postgres):
         ("ALTER TYPE state ADD VALUE 'new'", "ALTER TABLE payments ALTER state SET DEFAULT 'new'"),
     ]:
         theirs = behind(postgres, *case)
-        assert theirs[0] == "00000", case
+        assert theirs[0].state == "00000", case
         assert behind(lone_node.conninfo(), *case) == theirs, case
 
 
-def under_an_old_snapshot(conninfo, meanwhile, statement):
+def under_an_old_snapshot(conninfo, meanwhile, statement, access="READ WRITE"):
     other, old = sessions(conninfo)
-    old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    old.run(f"BEGIN ISOLATION LEVEL REPEATABLE READ {access}; SELECT 1")
     assert other.run(meanwhile).state == "00000"
-    state = old.run(statement).state
-    old.run("ROLLBACK")
-    return state
+    answer = old.run(statement)
+    old.run("COMMIT")
+    return answer, other.run(f"{AFTERWARDS}; SELECT * FROM notes ORDER BY 1")
 
 
-def test_an_old_snapshot_stores_no_label_that_has_been_renamed(lone_node):
-    for write in [
-        "INSERT INTO payments VALUES (3, 'held')",
-        "UPDATE payments SET state = 'open'",
-        TO_TEXT,
-        "ALTER TABLE notes ALTER state TYPE state USING state::state",
-        "CREATE TABLE refunds (state state DEFAULT 'held')",
+def test_an_old_snapshot_takes_the_newest_labels(lone_node, postgres):
+    for meanwhile in (RENAMES, "ALTER TYPE state ADD VALUE 'frozen' BEFORE 'held'"):
+        for statement in [
+            "TABLE payments",
+            "SELECT id FROM payments WHERE state = 'frozen'",
+            Statement("SELECT id FROM payments WHERE state = $1", parameters=["held"]),
+            "SELECT enum_range(NULL::state)::text, 'open'::state",
+            "SELECT enum_range(NULL::state)::text, enum_last(NULL::state)",
+            "INSERT INTO notes SELECT state::text FROM payments",
+            "INSERT INTO payments VALUES (3, 'held'), (4, 'frozen')",
+            "UPDATE payments SET state = state::text::state",
+            TO_TEXT,
+            "ALTER TABLE notes ALTER state TYPE state USING state::state",
+            "ALTER TABLE payments ADD next state DEFAULT 'frozen'; TABLE payments",
+            "ALTER TABLE payments ADD CHECK (state <> 'frozen' OR id = 1)",
+            "ALTER TYPE state RENAME VALUE 'held' TO 'mine'; TABLE payments; ROLLBACK",
+        ]:
+            case = meanwhile, statement
+            ours, theirs = (under_an_old_snapshot(each, *case) for each in (lone_node.conninfo(), postgres))
+            assert ours == theirs, case
+
+
+def test_a_read_only_snapshot_keeps_labels_that_fit_its_catalog(lone_node):
+    """As pg_dump needs. PostgreSQL mixes the two."""
+    read = "SELECT enumlabel FROM pg_enum ORDER BY 1; SELECT state FROM payments WHERE state = 'held'"
+    answer, _ = under_an_old_snapshot(lone_node.conninfo(), SWAP, read, "READ ONLY")
+    assert answer.rows == [[b"held"], [b"open"], [b"held"]]
+
+
+def test_a_statement_that_waited_for_a_row_takes_the_newest_labels(lone_node):
+    """PostgreSQL gives the same, unless the session has the old name in its cache."""
+    for statement in [
+        "UPDATE payments SET number = length(state::text) RETURNING number, state",
+        "DELETE FROM payments RETURNING length(state::text), state",
+        "SELECT length(state::text), state FROM payments FOR UPDATE",
+        "INSERT INTO payments AS p VALUES (1) ON CONFLICT (id) DO UPDATE SET number = length(p.state::text)"
+        " RETURNING number, state",
+        "UPDATE payments SET state = state::text::state RETURNING 6, state",
     ]:
-        assert under_an_old_snapshot(lone_node.conninfo(), SWAP, write) == "40001", write
-        added = "ALTER TYPE state ADD VALUE 'new' BEFORE 'held'"
-        assert under_an_old_snapshot(lone_node.conninfo(), added, write) == "00000", write
-    assert under_an_old_snapshot(lone_node.conninfo(), SWAP, "TABLE payments") == "00000"
-    own = "ALTER TYPE state RENAME VALUE 'held' TO 'mine'; INSERT INTO payments VALUES (3, 'mine')"
-    assert under_an_old_snapshot(lone_node.conninfo(), "CREATE TABLE unrelated ()", own) == "00000"
+        assert behind(lone_node.conninfo(), RENAMES, statement)[0].rows == [[b"6", b"frozen"]], statement
+
+
+def test_an_open_cursor_takes_the_newest_labels(lone_node, postgres):
+    def fetched(conninfo, level):
+        other, reader = sessions(conninfo)
+        reader.run(f"BEGIN ISOLATION LEVEL {level}")
+        reader.run("DECLARE c CURSOR FOR SELECT state, state::text FROM payments")
+        assert other.run(RENAMES).state == "00000"
+        return reader.run("FETCH c; COMMIT").rows
+
+    for level in ("READ COMMITTED", "REPEATABLE READ"):
+        assert fetched(lone_node.conninfo(), level) == fetched(postgres, level) == [[b"frozen", b"frozen"]]

@@ -167,3 +167,22 @@ def test_a_writer_of_a_parent_adds_a_child_ahead_of_a_waiting_exclusive_lock(lon
         await_wait(job, watcher)
         assert payer.run("INSERT INTO waited_lines VALUES (2, 1); COMMIT").state == "00000"
         assert job.receive(lock).state == "00000"
+
+
+def test_an_upsert_that_names_a_key_waits_for_those_who_share_it(lone_node, postgres):
+    upsert = "INSERT INTO waited_lines VALUES (1, 1) ON CONFLICT (invoice, line) DO UPDATE SET "
+    share = "SELECT FROM waited_lines FOR KEY SHARE"
+    for conninfo in (postgres, lone_node.conninfo()):
+        holder, other = Peer(conninfo), Peer(conninfo)
+        holder.run(TABLES)
+        for action, state in [
+            ("invoice = excluded.invoice", "55P03"),
+            ("place = waited_lines.place", "55P03"),
+            ("line = 1 WHERE false", "55P03"),
+            ("amount = 0", "00000"),
+        ]:
+            other.run(f"SET lock_timeout = '{'60s' if state == '00000' else '10ms'}'")
+            for first, second in ((share, upsert + action), (upsert + action, share)):
+                assert holder.run(f"BEGIN; {first}").state == "00000"
+                assert other.run(second).state == state, (first, second)
+                holder.run("ROLLBACK")

@@ -50,19 +50,3 @@ def test_giving_way_makes_no_deadlock(lone_node):
     outcomes = pay_beside(lone_node.conninfo(), "LOCK accounts, history")
     with shows_the_bug():
         assert outcomes == ("done", "done")
-
-
-@known_issue("an upsert that sets a key to the same value passes FOR KEY SHARE, for which PostgreSQL waits")
-def test_an_upsert_that_sets_its_key_waits_for_a_key_sharer(lone_node):
-    conninfo = lone_node.conninfo()
-    sql(conninfo, "CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
-    upsert = "INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.id"
-    with connect(conninfo) as sharer:
-        sharer.execute("SELECT FROM accounts FOR KEY SHARE")
-        waited = False
-        try:
-            sql(conninfo, f"SET lock_timeout = '10ms'; {upsert}")
-        except psycopg.errors.LockNotAvailable:
-            waited = True
-    with shows_the_bug():
-        assert waited

@@ -182,9 +182,7 @@ void SchemaChange::rely_on(Oid schema_or_type) {
   const UserType* type = find_user_type(catalog(), schema_or_type);
   if (type == nullptr && !catalog().schemas.contains(schema_or_type))
     throw SqlError(sqlstate::kUndefinedObject, "a schema or a type that this needs was dropped concurrently");
-  if (type == nullptr) return;
-  if (runtime.mode.repeatable()) runtime.require_same_labels(runtime.catalog(), schema_or_type);
-  rely_on(type->base_domain);
+  if (type != nullptr) rely_on(type->base_domain);
 }
 
 void SchemaChange::rely_on_others(const Object& object, std::set<Oid> relations) {
@@ -266,9 +264,11 @@ void SchemaChange::lock(Oid relation, txn::LockMode mode) {
   acquire(kLongWorkLock | relation, txn::LockMode::kRead);
   acquire(relation, mode);
   acquire(kDefinitionLock | relation, txn::LockMode::kExclusive);
-  // Types, labels and sequences are named as of the snapshot, which must be as new as the locked rows.
+  // Types and sequences are named as of the snapshot, which must be as new as the locked rows. So must
+  // labels.
   if (!runtime.mode.repeatable() && catalog().version != runtime.catalog().version)
     (void)runtime.take_snapshot();
+  runtime.take_newest_labels();
   const Table* table = catalog().find_table(relation);
   // Later, the change may be this statement's own.
   const bool first = locked_.insert(relation).second;

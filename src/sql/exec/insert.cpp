@@ -110,13 +110,16 @@ class Insert final : public Operator {
                 "Ensure that no rows proposed for insertion within the same command have duplicate "
                 "constrained values.");
       }
-      // The update must be judged and computed on what the row's holder leaves.
-      if (action.updates && existing_.may_be_locked && !lock_existing()) continue;
+      // The update must be judged and computed on what the row's holder leaves. As in PostgreSQL, it is
+      // enough that SET names a key, whatever the value, for it to wait for those who share that key.
+      if (action.updates && (existing_.may_be_locked || writer_.may_change_keys()) && !lock_existing())
+        continue;
       if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
         throw SqlError(sqlstate::kSerializationFailure,
                        "could not serialize access due to concurrent update");
       }
       if (!decoder_ || !updater_) return false;
+      if (existing_.committed_since_snapshot) runtime().take_newest_labels();
       decoder_->decode(existing_, slots().from(plan_.first), arena_);
       const bool wanted = slots().passes(action.condition);
       if (wanted ? updater_->update(existing_) == txn::Outcome::kDone : lock_existing()) return wanted;

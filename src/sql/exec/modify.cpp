@@ -80,6 +80,7 @@ class TargetOperator : public Operator {
   }
 
   bool still_qualifies(const txn::Row& row) {
+    runtime().take_newest_labels();
     arena_.reset();
     decoder_.decode(row, values(), arena_);
     return slots().passes(target_.condition);

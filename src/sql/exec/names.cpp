@@ -9,9 +9,8 @@
 namespace tideline::sql {
 namespace {
 
-const EnumLabel* find_label(const Catalog& catalog, TypeId type, auto rank_or_text) {
-  const UserType* found = find_user_type(catalog, static_cast<Oid>(type));
-  return found == nullptr ? nullptr : found->find_label(rank_or_text);
+const EnumLabel* find_label(const UserType* type, auto rank_or_text) {
+  return type == nullptr ? nullptr : type->find_label(rank_or_text);
 }
 
 }  // namespace
@@ -130,21 +129,38 @@ std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) cons
   return name.empty() ? std::nullopt : std::optional(quote_identifier(name));
 }
 
+void Runtime::take_labels_of(const CatalogPtr& newer) {
+  // pg_dump reads pg_enum as of its snapshot, and the rows that it writes must fit that.
+  if (mode.repeatable() && mode.read_only) return;
+  if (newer->types == (label_catalogs_.empty() ? catalog() : *label_catalogs_.back()).types) return;
+  newer_labels_ = label_catalogs_.emplace_back(newer).get();
+}
+
+void Runtime::take_newest_labels() {
+  if (statement_view_.catalog && !catalog().types.empty()) take_labels_of(latest_catalog());
+}
+
+const UserType* Runtime::find_enum(TypeId type) const {
+  const Catalog* newer = newer_labels_;
+  const UserType* found = newer != nullptr ? sql::find_user_type(*newer, static_cast<Oid>(type)) : nullptr;
+  return found != nullptr ? found : sql::find_user_type(*statement_view_.catalog, static_cast<Oid>(type));
+}
+
 std::int64_t Runtime::read_label(TypeId type, std::string_view label) const {
-  if (const EnumLabel* found = find_label(*statement_view_.catalog, type, label)) return found->rank;
+  if (const EnumLabel* found = find_label(find_enum(type), label)) return found->rank;
   throw SqlError(sqlstate::kInvalidTextRepresentation, "invalid input value for enum {}: \"{}\"",
                  type_name(type, this), label);
 }
 
 void Runtime::write_label(TypeId type, std::int64_t rank, Bytes& out) const {
   CatalogPtr newer;
-  const EnumLabel* label = find_label(*statement_view_.catalog, type, rank);
+  const EnumLabel* label = find_label(find_enum(type), rank);
   if (label == nullptr) [[unlikely]] {
-    // A write that waited acts on a row that is newer than its snapshot. This may be a helper's thread.
+    // A row or a constraint may be newer than the labels. This may be a helper's thread.
     txn::Transaction reader(services.database);
     reader.begin();
     newer = services.catalogs.get(reader, must(reader.snapshot()));
-    label = find_label(*newer, type, rank);
+    label = find_label(sql::find_user_type(*newer, static_cast<Oid>(type)), rank);
   }
   if (label == nullptr) {
     throw SqlError(sqlstate::kInvalidBinaryRepresentation, "invalid internal value for enum {}: {}",

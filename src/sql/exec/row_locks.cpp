@@ -78,6 +78,7 @@ class RowLocks final : public Operator {
   }
 
   bool evaluate_again() {
+    runtime().take_newest_labels();
     if (!still_joins(plan_.rejoin)) return false;
     for (const auto& [slot, value] : plan_.computed) slots()[slot] = slots().evaluate(*value, arena_);
     return true;

@@ -50,8 +50,13 @@ txn::Snapshot Runtime::take_snapshot() {
   mode.has_queried = true;
   if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
     refresh(statement_view_, snapshot);
+  if (!label_catalogs_.empty()) [[unlikely]] {
+    newer_labels_ = nullptr;
+    label_catalogs_.clear();
+  }
   if (mode.repeatable() && latest_catalog()->version > snapshot.catalog_version()) [[unlikely]] {
     if (newer_rights_ != latest_view_.catalog) newer_rights_ = latest_view_.catalog;
+    take_labels_of(newer_rights_);
   } else if (newer_rights_) {
     newer_rights_.reset();
   }
@@ -75,21 +80,6 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
     throw SqlError(sqlstate::kSerializationFailure,
                    "could not serialize access due to a concurrent change to the definition of \"{}\"",
                    table.name);
-  }
-  if (seen.types.empty()) return;
-  for (const Oid type : types_used_by(*seen.tables.at(table.oid))) require_same_labels(seen, type);
-}
-
-void Runtime::require_same_labels(const Catalog& seen, Oid type) {
-  const UserType* then = sql::find_user_type(seen, type);
-  const UserType* now = sql::find_user_type(*latest_catalog(), type);
-  if (then == now || then == nullptr || now == nullptr) return;
-  for (const EnumLabel& label : then->labels) {
-    const EnumLabel* kept = now->find_label(label.rank);
-    if (kept != nullptr && kept->text == label.text) continue;
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to a concurrent change to the labels of \"{}\"",
-                   then->name);
   }
 }
 

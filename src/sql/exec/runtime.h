@@ -1,6 +1,7 @@
 // What statements see of their session: its transaction, settings, catalog and role.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <stop_token>
 
@@ -68,13 +69,16 @@ class Runtime final : public Environment {
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.
   void catalog_changed() { ++catalog_edits_; }
-  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
-  // if one of its labels has been renamed.
+  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
   void require_unchanged(const Catalog& seen, const Object& table);
-  // Throws 40001 if a label of the type has been renamed since `seen`.
-  void require_same_labels(const Catalog& seen, Oid type);
   // Throws 40001 for one of TransactionMode::newer_tables.
   void require_rows_of_snapshot(const Table& table) const;
+
+  // Labels are read and written by their newest names, however old the snapshot. take_snapshot() sees to
+  // that; a statement calls this when it goes on after a wait or a pause.
+  void take_newest_labels();
+  // The enum with those names. Null when absent. Helpers may ask too.
+  [[nodiscard]] const UserType* find_enum(TypeId type) const;
 
   // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its
@@ -159,6 +163,7 @@ class Runtime final : public Environment {
 
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
+  void take_labels_of(const CatalogPtr& newer);
   [[nodiscard]] std::vector<Oid> schemas_meant(const Catalog& in, std::string_view schema) const;
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
   [[nodiscard]] const Object* with_rights(const Catalog& in,
@@ -175,6 +180,8 @@ class Runtime final : public Environment {
   CatalogView statement_view_;
   CatalogView latest_view_;
   CatalogPtr newer_rights_;
+  std::atomic<const Catalog*> newer_labels_ = nullptr;  // Null while those of catalog() serve.
+  std::vector<CatalogPtr> label_catalogs_;  // All that it has been in this statement, for a helper may lag.
   std::uint64_t catalog_edits_ = 1;
   std::map<Oid, std::int64_t> sequence_values_;
   Oid last_sequence_ = 0;

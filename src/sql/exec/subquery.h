@@ -34,6 +34,7 @@ class Subquery final : public StatementPart {
   double expected_rows = 1;
   double expected_cost = 0;
   bool has_effects = false;  // It has a volatile expression, or locks rows.
+  bool reads_relations = false;
 
  private:
   void run(const Expr& expr, const EvalContext& context);

@@ -305,11 +305,13 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
 BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {
   Execution& execution = planning.execution;
   const std::uint64_t effects = execution.effects;
+  const std::size_t relations_before = execution.relations;
   const BoundSelectPtr bound = bind_select(planning.inside_expression(), *select.select_stmt, this);
   // The values of one that is run just once may be what a table is searched for.
   BoundSubquery added =
       add_subquery(bound->plan({.precision = bound->outer().any() ? Precision::kChoice : Precision::kRows}));
   execution.subqueries[added.index]->has_effects = execution.effects != effects;
+  execution.subqueries[added.index]->reads_relations = execution.relations != relations_before;
   return added;
 }
 

@@ -620,10 +620,47 @@ class SelectPlanner final : public BoundSelect {
     root_ = grouping.plan(std::move(root_));
   }
 
+  // What PostgreSQL's planner reckons that it costs for each row, in operators.
+  [[nodiscard]] std::size_t operators_in(const Expr& target) const {
+    constexpr std::size_t kOfRow = 4;
+    constexpr std::size_t kOfScan = 100;
+    std::size_t total = 0;
+    (void)any_node(target, [&](const Expr& node) {
+      if (node.kind == ExprKind::kCall || node.kind == ExprKind::kCompare || node.converter != nullptr)
+        ++total;
+      if (node.kind != ExprKind::kSubquery) return false;
+      const Subquery& subquery = *scope_.planning.execution.subqueries[node.index];
+      if (!subquery.references().any()) return false;
+      total += subquery.reads_relations ? kOfScan : kOfRow;
+      for (const ExprPtr& output : subquery.query().outputs) total += operators_in(*output);
+      return false;
+    });
+    return total;
+  }
+
+  // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such
+  // an output comes after the sort only if it is costly, and either LIMIT may spare it or others come after
+  // too.
+  [[nodiscard]] std::vector<bool> targets_before_sort() const {
+    constexpr std::size_t kMostCheapOperators = 10;
+    std::vector<bool> before(targets_.size());
+    for (const OrderItem& item : order_) before[item.target] = true;
+    bool postpones = count_ || has_set_calls();
+    for (std::size_t i = 0; i < targets_.size(); ++i)
+      postpones = postpones || (!before[i] && targets_[i]->volatility == Volatility::kVolatile);
+    for (std::size_t i = 0; i < targets_.size(); ++i) {
+      const Expr& target = *targets_[i];
+      if (target.volatility == Volatility::kVolatile || !has_effects(target) ||
+          contains(target, ExprKind::kSetCall))
+        continue;
+      if (!postpones || operators_in(target) <= kMostCheapOperators) before[i] = true;
+    }
+    return before;
+  }
+
   void plan_sort() {
     if (!order_.empty()) {
-      materialize(
-          [&](std::size_t target) { return std::ranges::count(order_, target, &OrderItem::target) > 0; });
+      materialize([before = targets_before_sort()](std::size_t target) { return before[target]; });
       SlotList kept = locks_.empty() ? SlotList() : scope_.used_slots(from_.relations());
       for (std::size_t i = 0; i < targets_.size(); ++i) {
         if (i < columns_.size() || !distinct_on_.empty()) scope_.collect_slots(*targets_[i], kept);

@@ -16,7 +16,10 @@ class CursorRows final : public Operator {
   CursorRows(Slots& slots, Portals& portals, std::string name, std::uint64_t count)
       : Operator(slots), portals_(portals), name_(std::move(name)), left_(count) {}
 
-  void open() override { cursor_ = &portals_.find(name_, "cursor"); }
+  void open() override {
+    cursor_ = &portals_.find(name_, "cursor");
+    runtime().take_newest_labels();
+  }
   bool next() override try {
     Portal& cursor = *cursor_;
     if (cursor.state() == Portal::State::kReady) {

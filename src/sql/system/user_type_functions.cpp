@@ -10,7 +10,7 @@ using enum TypeId;
 
 const std::vector<EnumLabel>& labels_of(const Call& call) {
   const TypeId type = call.type_of(0);
-  const UserType* found = find_user_type(call.environment().catalog(), static_cast<Oid>(type));
+  const UserType* found = call.environment().session().find_enum(type);
   if (found == nullptr) throw_unknown_type(type_name(type));
   return found->labels;
 }

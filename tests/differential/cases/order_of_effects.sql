@@ -16,6 +16,19 @@ SELECT (SELECT nextval('draws') + id) FROM drawn ORDER BY id OFFSET 3
 SELECT count(*) FROM (SELECT (SELECT nextval('draws') + id) FROM drawn) AS unread
 SELECT 1 FROM (SELECT (SELECT nextval('draws'))) AS unread
 SELECT currval('draws')
+CREATE TABLE unsorted (id int PRIMARY KEY, a int); INSERT INTO unsorted SELECT n, n * 3 % 5 FROM generate_series(1, 5) n
+SELECT id, (SELECT nextval('draws') + 0 * id) FROM unsorted ORDER BY a OFFSET 1
+SELECT id, (SELECT nextval('draws') + 0 * id) FROM unsorted ORDER BY a
+SELECT id, (SELECT nextval('draws') + 0 * id) FROM unsorted ORDER BY a LIMIT 2
+SELECT id, nextval('draws'), (SELECT nextval('draws') + 0 * id), (SELECT nextval('draws')) FROM unsorted ORDER BY a
+SELECT id, (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a OFFSET 1
+SELECT id, (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a OFFSET 1 LIMIT 2
+SELECT id, nextval('draws'), (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a
+SELECT id, (SELECT nextval('draws') + id + id + id + id + id + id + id + id) FROM unsorted ORDER BY a LIMIT 2
+SELECT id, (SELECT nextval('draws') + id), generate_series(1, 2) FROM unsorted ORDER BY a
+SELECT DISTINCT ON (id % 2) id, (SELECT nextval('draws') + id) FROM unsorted ORDER BY id % 2, a
+SELECT id, (SELECT nextval('draws') + id) FROM unsorted ORDER BY a LIMIT 2 FOR UPDATE
+SELECT currval('draws')
 SELECT id, pg_try_advisory_lock(id) FROM drawn ORDER BY id OFFSET 2 LIMIT 1
 SELECT pg_advisory_unlock(n) FROM generate_series(1, 5) n
-DROP TABLE drawn; DROP SEQUENCE draws
+DROP TABLE drawn, unsorted; DROP SEQUENCE draws
