@@ -12,4 +12,4 @@
 
 **Cost.** Catalogs that have one still open, but their dumps may not load until the definition is changed. The changelog says how.
 
-**Not refused.** A foreign key on a domain over an enum, since the manual of 0.3.0 offers it. It [stays open](leads-on-answers.md).
+[Domains over enums, and the sequences of older catalogs](dump-of-a-domain-over-an-enum.md), came later.

@@ -7,7 +7,7 @@ Each was seen once on 0.3.0, or suspected from reading.
 | A cached plan ignores `extra_float_digits` | [Real, and fixed](literal-ignored-the-session.md) |
 | `DEFAULT nextval('s')` commits after `s` was dropped | No longer happens: `42704`, in `WaitingDdlTest.AChangeThatDoesNotFitAnOldSnapshotIsAConflict` |
 | `pg_dump --create` omits a grant | [Real, and fixed](dump-omitted-database-grant.md) |
-| A foreign key on a domain over an enum does not load | Real, and open; so is a view that compares such a column. PostgreSQL has no such key, and 0.3.0's manual offers it, so it can be neither dumped nor refused. `test_a_dump_with_a_domain_over_an_enum_loads` |
+| A foreign key on a domain over an enum does not load | [Real, and fixed](dump-of-a-domain-over-an-enum.md) |
 | `COMMENT ON CONSTRAINT ... ON DOMAIN` is refused | It is unsupported, and refused by name with `0A000` |
 | `back_up_on_standby` trusts a deposed primary | [Fixed with `backup create`](backup-trusted-a-deposed-primary.md): the node that runs any backup asks for a confirmed position |
 | `last_verification` skips a report | [Real, and fixed](damaged-report-was-skipped.md) |

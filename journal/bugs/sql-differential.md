@@ -16,15 +16,7 @@
 | A transaction's isolation level could be changed inside a savepoint | Generated statements | `25001` |
 | A `BETWEEN` whose second bound failed to bind touched a temporary out of scope, under GCC 12 | Generated expressions, with AddressSanitizer | No braced list inside that conditional |
 
-## Differences that stay in the migrations
-
-101 seeds, of 96,000 statements, differed nine times. None is a wrong row, and the manual lists each kind. Each has an expected failure in `tests/known_issues/test_open_migrations.py`.
-
-| Times | What | Why it stays |
-|--:|---|---|
-| 3 | A change of type breaks two things, and each server names another | Both refuse it |
-| 3 | A write breaks two foreign keys, and each server names another | PostgreSQL makes a key anew when its column changes type, which moves it last |
-| 3 | PostgreSQL refuses DDL for pending trigger events, and we have none | It queues a check even for a `NULL` key. Refusing would protect nothing |
+Three more kinds, from the migrations, were [fixed later](migrations-differed.md).
 
 A long run of schedules once lost its place, probably because PostgreSQL's set-up waited for autovacuum. Only a wait for the other session counts now.
 

@@ -3,8 +3,10 @@
 import re
 from pathlib import Path
 
+import harness
+import psycopg
 import pytest
-from harness import eventually, sql
+from harness import RELEASED, eventually, sql
 from postgres import postgres_program
 from test_postgres_tools import LEDGER, psql, run
 
@@ -102,3 +104,71 @@ def test_roles_move_out_with_their_passwords_and_settings(folder, lone_node, pos
 def test_a_dump_that_creates_the_database_has_its_grants(lone_node):
     sql(lone_node.conninfo(), "CREATE ROLE builder; GRANT CREATE ON DATABASE tideline TO builder")
     assert "GRANT CREATE ON DATABASE tideline TO builder;" in dump(lone_node.conninfo(), "--create")
+
+
+SIDES = """
+    CREATE TYPE way AS ENUM ('in', 'out'); CREATE DOMAIN side AS way;
+    CREATE TABLE sides (side side PRIMARY KEY, other side, way way CHECK (way <> 'in'::side));
+    INSERT INTO sides VALUES ('in', 'out', 'out'), ('out', 'out', NULL)"""
+
+
+def load_into(postgres, conninfo, folder):
+    sql(postgres, "CREATE ROLE tideline")
+    (folder / "dump.sql").write_text(dump(conninfo))
+    psql(postgres_program("psql").parent, postgres, file=folder / "dump.sql")
+
+
+def test_views_that_use_a_domain_as_its_enum_load(folder, lone_node, postgres):
+    queries = [
+        "SELECT side = 'in' AS a, 'out'=s.side AS b, side::way<other AS c FROM sides s",
+        "SELECT side FROM sides WHERE public.sides.side IN ('in', other) AND side BETWEEN 'in' AND\"other\"",
+        "SELECT CASE side WHEN 'in' THEN 1 END, nullif(side, other), side IS DISTINCT FROM way FROM sides",
+        "SELECT min(side), max(other), array_agg(side ORDER BY side) = '{in,out}' AS a FROM sides",
+        "SELECT side = 'in' AS a, max(side) OVER () FROM sides GROUP BY side = 'in', side",
+        "SELECT side IN (SELECT other FROM sides) FROM sides",
+        "SELECT (SELECT other FROM sides LIMIT 1) = way AS b FROM sides",
+        "SELECT enum_first(side), way = ANY (ARRAY[side]) AS a, (side, other) < (way, way) FROM sides",
+        "SELECT column1 = 'in' AS a FROM (VALUES ('in'::side)) v",
+        "SELECT a.other FROM sides a JOIN (SELECT * FROM sides) b ON a.side = b.other",
+    ]
+    lone_node.sql(SIDES)
+    for number, query in enumerate(queries):
+        lone_node.sql(f"CREATE VIEW v{number} AS {query}")
+        assert lone_node.sql(f"TABLE v{number}") == lone_node.sql(query), query
+    for query in ("SELECT FROM sides JOIN sides b USING (side)", "SELECT way = 'in'::side FROM sides"):
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            lone_node.sql(f"CREATE VIEW refused AS {query}")
+    lone_node.sql("ALTER TYPE way RENAME TO direction")
+    load_into(postgres, lone_node.conninfo(), folder)
+    for number, query in enumerate(queries):
+        read = f"SELECT * FROM v{number} ORDER BY 1"
+        assert lone_node.sql(read) == sql(postgres, read), query
+
+
+@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
+def test_definitions_that_only_the_old_version_allowed_can_be_dumped(
+    folder, new_shard, postgres, monkeypatch
+):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "PROGRAM", RELEASED)
+        shard = new_shard().up(standbys=0)
+        shard.sql(
+            f"""{SIDES}; CREATE ROLE clerk; CREATE SEQUENCE numbers; ALTER SEQUENCE numbers OWNER TO clerk;
+            CREATE TABLE entries (id int DEFAULT nextval('numbers'), side side REFERENCES sides);
+            ALTER SEQUENCE numbers OWNED BY entries.id; INSERT INTO entries (side) VALUES ('in')"""
+        )
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1")
+    shard.run("status", "--wait", "90s")
+    # The key stays in force, and can be mended one side at a time, as the changelog says.
+    shard.sql("ALTER TABLE entries ALTER id TYPE bigint, ALTER side TYPE way")
+    with pytest.raises(psycopg.errors.ForeignKeyViolation):
+        shard.sql("DELETE FROM sides")
+    shard.sql("ALTER TABLE sides ALTER side TYPE way")
+
+    sql(postgres, "CREATE ROLE clerk")
+    load_into(postgres, shard.conninfo(), folder)
+    assert sql(postgres, "INSERT INTO entries DEFAULT VALUES RETURNING id > 1") == [(True,)]
+    assert sql(postgres, "SELECT relowner::regrole::text FROM pg_class WHERE relname = 'numbers'") == [
+        ("clerk",)
+    ]

@@ -1,7 +1,6 @@
 """Replacing the program's file, and a rolling upgrade from the release that scripts/released.sh builds."""
 
 import fcntl
-import os
 import random
 import shutil
 import subprocess
@@ -14,10 +13,8 @@ from pathlib import Path
 import harness
 import psycopg
 import pytest
-from harness import Payments, connect, eventually, sql
+from harness import RELEASED, Payments, connect, eventually, sql
 
-BUILT_FROM_HISTORY = Path(__file__).resolve().parents[2] / ".cache/released/tideline"
-RELEASED = Path(os.environ.get("TIDELINE_RELEASED_PROGRAM", BUILT_FROM_HISTORY))
 ACCOUNTS = f"""
 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
 INSERT INTO accounts SELECT n, 0 FROM generate_series(0, 19999) AS n;

@@ -18,6 +18,7 @@ from bench.tools import free_ports
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELINE_PROGRAM", ROOT / "build/bin/tideline"))
+RELEASED = Path(os.environ.get("TIDELINE_RELEASED_PROGRAM", ROOT / ".cache/released/tideline"))
 SMALL = ("cache_size=64MiB", "log_buffer=8MiB", "archive_interval=100ms")
 STEADY = "failover_timeout=30s"  # No stall of the machine then moves a role. A crash still does, at once.
 PATIENCE_S = 90  # Only a hang takes this long.

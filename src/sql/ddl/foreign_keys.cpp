@@ -57,25 +57,38 @@ void refer_to(ForeignKey& key, const Table& parent, const std::vector<std::strin
   }
 }
 
-void check_types(const ForeignKey& key, const Table& child, const Table& parent) {
+SqlError cannot_implement(const ForeignKey& key) {
+  return {sqlstate::kDatatypeMismatch, "foreign key constraint \"{}\" cannot be implemented", key.name};
+}
+
+// Release 0.3.0 allowed a key on a domain over an enum, which PostgreSQL cannot load. So only a column that
+// `is_new` in the key is refused for that.
+void check_types(const ForeignKey& key, const Table& child, const Table& parent,
+                 const std::function<bool(const Table&, const Column&)>& is_new) {
+  const auto hides_enum = [&](const Table& table, const Column& column) {
+    return column.domain != 0 && is_enum(column.type.id) && is_new(table, column);
+  };
   const std::vector<std::uint16_t> referenced = parent_columns(parent, key);
   for (std::size_t i = 0; i < referenced.size(); ++i) {
     const Column& own = child.columns[key.columns[i]];
     const Column& theirs = parent.columns[referenced[i]];
     const TypeInfo& from = info_of(own.type.id);
     const TypeInfo& to = info_of(theirs.type.id);
+    if (hides_enum(child, own) || hides_enum(parent, theirs)) {
+      throw cannot_implement(key)
+          .with_detail("A domain over an enum cannot be in a foreign key.")
+          .with_hint("Give both columns the enum itself.");
+    }
     if (from.id == to.id) continue;
     if (from.category == 'D' && to.category == 'D')
       throw unsupported("a foreign key between different types of date or time");
     const bool of_one_family =
         from.category == 'N' && to.category == 'N' && from.representation == to.representation;
     if (of_one_family || (!is_array(from.id) && can_cast(from.id, to.id, Coercion::kImplicit))) continue;
-    throw SqlError(sqlstate::kDatatypeMismatch, "foreign key constraint \"{}\" cannot be implemented",
-                   key.name)
-        .with_detail(fmt::format(
-            "Key columns \"{}\" of the referencing table and \"{}\" of the referenced table are of "
-            "incompatible types: {} and {}.",
-            own.name, theirs.name, type_name(from.id), type_name(to.id)));
+    throw cannot_implement(key).with_detail(
+        fmt::format("Key columns \"{}\" of the referencing table and \"{}\" of the referenced table are of "
+                    "incompatible types: {} and {}.",
+                    own.name, theirs.name, type_name(from.id), type_name(to.id)));
   }
 }
 
@@ -182,7 +195,7 @@ void TableEditor::add_foreign_key(const WrittenKey& written) {
     if (std::ranges::count(key.cleared_on_delete, column) == 0) key.cleared_on_delete.push_back(column);
   }
   refer_to(key, parent, strings_of(NODES(constraint, pk_attrs)));
-  check_types(key, table_, parent);
+  check_types(key, table_, parent, [](const Table&, const Column&) { return true; });
   // A new column that holds only NULL needs no look at the rows.
   const auto is_empty = [&](std::uint16_t column) {
     return sources_[column]->kind == ExprKind::kConstant && sources_[column]->constant.get().is_null();
@@ -241,6 +254,7 @@ void TableEditor::drop_keys_to(const Index& index, bool cascade) {
 void TableEditor::retype_foreign_keys(std::uint16_t column, bool keeps_values) {
   const auto note = [&](const ForeignKey& key, Oid child, Oid other) {
     (void)lock_related(other, txn::LockMode::kRead);
+    retyped_keys_[key.oid] = child;
     if (!keeps_values && !key.not_valid) unverified_keys_.emplace(child, key.oid);
   };
   for (const ForeignKey& key : table_.foreign_keys) {
@@ -261,10 +275,58 @@ void TableEditor::for_each_key_to_here(const std::function<void(const Table&, co
   }
 }
 
-void TableEditor::check_key_types() {
-  for (const ForeignKey& key : table_.foreign_keys)
-    check_types(key, table_, key.parent == table_.oid ? table_ : *change_.catalog().tables.at(key.parent));
-  for_each_key_to_here([&](const Table& child, const ForeignKey& key) { check_types(key, child, table_); });
+const Table& TableEditor::related(const Catalog& catalog, Oid table) const {
+  return table == table_.oid ? table_ : *catalog.tables.at(table);
+}
+
+void TableEditor::check_retyped_key(Oid oid) {
+  const Catalog& catalog = change_.catalog();
+  const Table& child = related(catalog, retyped_keys_.at(oid));
+  const auto key = std::ranges::find(child.foreign_keys, oid, &ForeignKey::oid);
+  if (key == child.foreign_keys.end()) return;
+  check_types(*key, child, related(catalog, key->parent), [&](const Table& table, const Column& column) {
+    return &table == &table_ && retyped_.contains(column.name);
+  });
+}
+
+// Whether any of those keys acts before another key to its parent, which keeps its type.
+bool TableEditor::retyped_keys_are_overtaken() {
+  const Catalog& catalog = change_.catalog();
+  for (const auto& [oid, child] : retyped_keys_) {
+    const std::vector<ForeignKey>& keys = related(catalog, child).foreign_keys;
+    const auto key = std::ranges::find(keys, oid, &ForeignKey::oid);
+    if (key == keys.end()) continue;
+    for (const Oid sibling : related(catalog, key->parent).children) {
+      for (const ForeignKey& other : related(catalog, sibling).foreign_keys) {
+        if (other.parent == key->parent && other.oid > oid && !retyped_keys_.contains(other.oid)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+// PostgreSQL makes them anew, so they act last. A check that is put off names its key by oid, so neither
+// table may have one, in any session.
+void TableEditor::renew_retyped_keys() {
+  if (!retyped_keys_are_overtaken()) return;
+  const auto stop_writes = [&](Oid table) -> const Table& {
+    const Table& locked = lock_related(table, txn::LockMode::kBlockWrites);
+    change_.runtime.key_checks.require_none_deferred(locked, "ALTER TABLE");
+    return locked;
+  };
+  for (const auto& [oid, child] : retyped_keys_) {
+    std::optional<Table> other = child == table_.oid ? std::nullopt : std::optional(stop_writes(child));
+    std::vector<ForeignKey>& keys = other ? other->foreign_keys : table_.foreign_keys;
+    const auto key = std::ranges::find(keys, oid, &ForeignKey::oid);
+    if (key == keys.end()) continue;
+    (void)stop_writes(key->parent);
+    std::rotate(key, key + 1, keys.end());
+    keys.back().oid = change_.new_oid();
+    if (unverified_keys_.erase({child, oid}) > 0) unverified_keys_.emplace(child, keys.back().oid);
+    if (!other) continue;
+    list_child(table_, child, keys.back().oid);
+    change_.save(*other);
+  }
 }
 
 void TableEditor::update_parents() {

@@ -110,10 +110,33 @@ StoredExpr TableEditor::bind_condition(const Node& expression, std::string_view 
   });
 }
 
-// After columns have moved, or changed their types.
+void TableEditor::bind_again(Check& check) {
+  check.condition = bind_condition(ParsedExpression(check.condition.text).node(), "check constraints");
+}
+
+// After columns have moved.
 void TableEditor::bind_again() {
-  for (Check& check : table_.checks)
-    check.condition = bind_condition(ParsedExpression(check.condition.text).node(), "check constraints");
+  bind_indexes_again();
+  for (Check& check : table_.checks) bind_again(check);
+}
+
+// After they have changed their types. Of two faults, PostgreSQL names that of an index, and else that of the
+// older constraint.
+void TableEditor::check_retyped() {
+  bind_indexes_again();
+  std::map<Oid, Check*> constraints;
+  for (Check& check : table_.checks) constraints[check.oid] = &check;
+  for (const auto& [key, child] : retyped_keys_) constraints[key] = nullptr;
+  for (const auto& [oid, check] : constraints) {
+    if (check != nullptr) {
+      bind_again(*check);
+    } else {
+      check_retyped_key(oid);
+    }
+  }
+}
+
+void TableEditor::bind_indexes_again() {
   for (Index& index : table_.indexes) {
     if (index.predicate)
       index.predicate = bind_condition(ParsedExpression(index.predicate.text).node(), "index predicates");
@@ -253,8 +276,8 @@ void TableEditor::update_trees() {
 
 void TableEditor::save() {
   if (!retyped_.empty()) {
-    bind_again();
-    check_key_types();
+    check_retyped();
+    renew_retyped_keys();
   }
   for (Column& column : table_.columns) {
     if (column.not_null && column.not_null_name.empty())

@@ -49,7 +49,10 @@ class TableEditor {
   StoredExpr bind(const Node& expression, const Table* columns, std::string_view construct,
                   const std::function<ExprPtr(ExprBinder&, const ExprPtr&)>& coerce);
   StoredExpr bind_condition(const Node& expression, std::string_view construct);
+  void bind_indexes_again();
+  void bind_again(Check& check);
   void bind_again();
+  void check_retyped();
   // `column` is null for a table constraint.
   void add_constraint(const PgQuery__Constraint& constraint, const char* column);
   void add_check(const PgQuery__Constraint& constraint);
@@ -82,12 +85,15 @@ class TableEditor {
   void add_foreign_key(const WrittenKey& written);
   // This table itself, as edited so far, or else the newest version of another.
   const Table& lock_related(Oid table, txn::LockMode mode);
+  [[nodiscard]] const Table& related(const Catalog& catalog, Oid table) const;  // The same, with no lock.
   const Table& lock_parent(const PgQuery__RangeVar& name);
   void for_each_key_to_here(const std::function<void(const Table& child, const ForeignKey&)>& visit);
   void drop_foreign_keys(const std::function<bool(const ForeignKey&)>& doomed);
   void drop_keys_to(const Index& index, bool cascade);
   void retype_foreign_keys(std::uint16_t column, bool keeps_values);
-  void check_key_types();
+  void check_retyped_key(Oid key);
+  [[nodiscard]] bool retyped_keys_are_overtaken();
+  void renew_retyped_keys();
   void update_parents();
   void verify_foreign_keys();
 
@@ -100,6 +106,7 @@ class TableEditor {
   std::set<std::pair<Oid, Oid>> unverified_keys_;  // Each child, and its foreign key.
   std::set<std::string> named_keys_;               // By the user.
   std::set<std::string> retyped_;
+  std::map<Oid, Oid> retyped_keys_;  // The foreign keys of those columns, each with its child.
   bool rewrites_ = false;
 };
 

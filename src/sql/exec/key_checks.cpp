@@ -34,13 +34,17 @@ void KeyChecks::add(const ForeignKey& key, const KeyEvent& event) {
   used_ = true;
   // Only checks can be put off, not actions.
   if (!is_deferred(key) || action_for(key, event.head.kind) != KeyAction::kNone) return immediate_.add(event);
-  const Oid written = event.head.kind == KeyEvent::kChildWritten ? event.head.child : key.parent;
+  open_backlog(key, event.head.kind == KeyEvent::kChildWritten ? event.head.child : key.parent);
+  deferred_.add(event);
+}
+
+void KeyChecks::open_backlog(const ForeignKey& key, Oid written) {
+  used_ = true;
   const auto same = [&](const Backlog& backlog) {
     return backlog.key == key.oid && backlog.written == written;
   };
   if (std::ranges::none_of(deferral_.backlogs, same))
     deferral_.backlogs.push_back({key.oid, written, deferred_.size()});
-  deferred_.add(event);
 }
 
 // What an action's own writes cause comes after all that was already waiting, as in PostgreSQL.

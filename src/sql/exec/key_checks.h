@@ -40,6 +40,10 @@ class KeyChecks {
   ~KeyChecks();
 
   void add(const ForeignKey& key, const KeyEvent& event);
+  // For a write that may leave the key nothing to check. PostgreSQL queues a check anyway, which bars DDL.
+  void note_write(const ForeignKey& key, Oid child) {
+    if (is_deferred(key)) open_backlog(key, child);
+  }
   void end_statement() {
     if (immediate_.size() > 0) [[unlikely]]
       run_immediate();
@@ -63,6 +67,7 @@ class KeyChecks {
 
  private:
   [[nodiscard]] bool is_deferred(const ForeignKey& key) const;
+  void open_backlog(const ForeignKey& key, Oid written);
   void run_immediate();
   void run_all();
   void run_deferred(const std::vector<Backlog>& due);

@@ -40,10 +40,16 @@ void KeyWatcher::pack(const Watch& watch, const Value* row) {
   for (const std::uint16_t column : watch.columns) pack_value(row[column], values_);
 }
 
+std::size_t KeyWatcher::Watch::nulls_in(const Value* row) const {
+  return std::ranges::count_if(columns, [&](std::uint16_t column) { return row[column].is_null(); });
+}
+
+bool KeyWatcher::Watch::needs_parent(const Value* row) const {
+  return key->match_full ? nulls_in(row) < columns.size() : nulls_in(row) == 0;
+}
+
 void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView row_key) {
-  const auto nulls =
-      std::ranges::count_if(watch.columns, [&](std::uint16_t column) { return row[column].is_null(); });
-  if (watch.key->match_full ? nulls == std::ssize(watch.columns) : nulls > 0) return;
+  if (!watch.needs_parent(row)) return;
   values_.clear();
   pack(watch, row);
   execution_.runtime().key_checks.add(
@@ -51,6 +57,7 @@ void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView ro
 }
 
 void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const Value* after) {
+  if (watch.nulls_in(before) > 0) return;
   values_.clear();
   pack(watch, before);
   if (after != nullptr) pack(watch, after);
@@ -59,7 +66,10 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
 }
 
 void KeyWatcher::inserted(const Value* row, ByteView row_key) {
-  for (const Watch& watch : as_child_) add_for_child(watch, row, row_key);
+  for (const Watch& watch : as_child_) {
+    execution_.runtime().key_checks.note_write(*watch.key, watch.child);
+    add_for_child(watch, row, row_key);
+  }
 }
 
 void KeyWatcher::erased(const Value* row) {
@@ -77,6 +87,7 @@ void KeyWatcher::updated(const Value* before, const Value* after, ByteView row_k
       add_for_parent(watch, before, after);
   }
   for (const Watch& watch : as_child_) {
+    if (own && watch.needs_parent(after)) execution_.runtime().key_checks.note_write(*watch.key, watch.child);
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
     if ((own && (moved || watch.key->not_valid)) ||

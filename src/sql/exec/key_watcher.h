@@ -19,6 +19,9 @@ class KeyWatcher {
 
  private:
   struct Watch {
+    [[nodiscard]] std::size_t nulls_in(const Value* row) const;
+    [[nodiscard]] bool needs_parent(const Value* row) const;
+
     const ForeignKey* key;
     Oid child;
     std::vector<std::uint16_t> columns;  // Of this table.

@@ -48,6 +48,13 @@ ExprPtr numbered_constant(const Expr& written, Type type, const FormatContext& c
   return make_constant(type, value, written.location);
 }
 
+ExprPtr without_domain(const ExprPtr& value) {
+  if (value->kind == ExprKind::kConstant || value->kind == ExprKind::kParameter) return value;
+  Expr plain = *value;
+  plain.without_domain = true;
+  return finish(std::move(plain));
+}
+
 [[noreturn]] void refuse(const PgQuery__Node& node) {
   if (node.node_case == PG_QUERY__NODE__NODE_SET_TO_DEFAULT) {
     throw SqlError(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context")
@@ -208,7 +215,7 @@ ExprPtr NodeBinder::cast(const PgQuery__TypeCast& node) {
   }
   binder_.infer_domain(*source, {type, domain});
   ExprPtr value = of_array ? source : explicit_cast(source, type, node.location);
-  if (domain == 0) return value;
+  if (domain == 0) return value == source ? without_domain(value) : value;
   Expr checked = *binder_.bind_function(kDomainCheck, {value, make_constant(kOid, Value::integer(domain))},
                                         node.location);
   checked.type = type;

@@ -76,7 +76,8 @@ struct Expr {
   Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
   bool distinct = false;                           // kAggregate
   bool explicit_cast = false;                      // kCast
-  bool saturating = false;  // kCast between dates and times for a comparison, which cannot overflow.
+  bool saturating = false;      // kCast between dates and times for a comparison, which cannot overflow.
+  bool without_domain = false;  // It was cast to its own type, which takes only a domain away.
   std::uint16_t levels_up = 0;
   std::uint16_t depth = 1;  // Of the whole subtree.
   std::uint32_t index = 0;

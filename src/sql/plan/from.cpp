@@ -264,6 +264,7 @@ class FromBinder {
       const VisibleColumn from_right = take_column(right, name, "right");
       std::array sides{scope_.reference(from_left), scope_.reference(from_right)};
       other.conditions.push_back(scope_.binder.bind_operator("=", sides[0], sides[1]));
+      scope_.note_enum_operands(*other.conditions.back());
       VisibleColumn& merged = names.columns.emplace_back(right_join ? from_right : from_left);
       merged.merged = scope_.binder.unify(sides, "JOIN/USING");
     }

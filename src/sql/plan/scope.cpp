@@ -40,6 +40,19 @@ bool names_clash(const Relation& one, const Relation& other) {
   return one.name == other.name && (one.schema == 0 || other.schema == 0 || one.schema == other.schema);
 }
 
+// The arguments in which PostgreSQL takes no domain for its enum, or would make an array of the domain.
+std::span<const ExprPtr> enum_operands(const Expr& node) {
+  using enum ExprKind;
+  const std::span<const ExprPtr> all = node.args;
+  if (node.kind == kCompare || node.kind == kIsDistinct || node.kind == kArray) return all;
+  if (all.empty() || function_name(node) == kDomainCheck) return {};
+  if (node.kind == kCall || node.kind == kAggregate)
+    return is_user_type(node.type.id) ? all.first(all.size() - node.order.size()) : all.first(0);
+  const bool compares_first = node.kind == kAny || node.kind == kAll || node.kind == kCaseOf ||
+                              node.kind == kNullIf || node.kind == kSubquery;
+  return all.first(compares_first ? 1 : 0);
+}
+
 }  // namespace
 
 void Names::add(Relation& relation) {
@@ -120,6 +133,7 @@ void QueryScope::make_target(Relation& relation) const { relation.key = slots().
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {
   clause_ = clause;
   ExprPtr bound = binder.bind(node);
+  note_enum_operands(*bound);
   if (bound->volatility == Volatility::kVolatile) {
     planning.execution.is_volatile = true;
     ++planning.execution.effects;
@@ -163,6 +177,7 @@ std::string QueryScope::heading_of(const Node& written, const Expr& bound) const
 // As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
 Oid QueryScope::domain_of(const Expr& expr) const {
   using enum ExprKind;
+  if (expr.without_domain) return 0;
   if (expr.kind == kColumn) {
     const QueryScope* level = this;
     for (std::uint16_t up = 0; up < expr.levels_up; ++up) level = level->parent_;
@@ -180,6 +195,29 @@ Oid QueryScope::domain_of(const Expr& expr) const {
     if (domain_of(*expr.args[i]) != domain) return 0;
   }
   return domain;
+}
+
+void QueryScope::note_enum_operands(const Expr& root) const {
+  if (planning.view_notes == nullptr) return;
+  const auto note_output = [&](const Expr& subquery) {
+    const Query& query = planning.execution.subqueries[subquery.index]->query();
+    if (query.columns[0].domain != 0 && is_enum(query.columns[0].type.id))
+      planning.view_notes->note_enum_operand(*query.outputs[0]);
+  };
+  (void)any_node(root, [&](const Expr& node) {
+    if (node.kind == ExprKind::kSubquery && node.subquery != SubqueryKind::kScalar &&
+        node.subquery != SubqueryKind::kExists)
+      note_output(node);
+    for (const ExprPtr& operand : enum_operands(node)) {
+      if (!is_enum(operand->type.id) || domain_of(*operand) == 0) continue;
+      if (operand->kind == ExprKind::kSubquery) {
+        note_output(*operand);
+      } else {
+        planning.view_notes->note_enum_operand(*operand);
+      }
+    }
+    return false;
+  });
 }
 
 void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<ExprPtr>& exprs,
@@ -359,6 +397,7 @@ ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {
   const Clause enclosing = clause_;
   Window& window = windows.emplace_back(bind_window(*this, call));
   clause_ = enclosing;
+  note_enum_operands(*window.aggregate);
   window.slot = add_slot(window.aggregate);
   return make_column(window.aggregate->type, window.slot, 0, call.location);
 }

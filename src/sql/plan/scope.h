@@ -124,6 +124,10 @@ class QueryScope final : public Scope {
   // While it is planned: the level whose row is one up. It differs for a view or an inlined WITH query.
   [[nodiscard]] const QueryScope* reader() const { return read_by != nullptr ? read_by : parent_; }
 
+  [[nodiscard]] Oid domain_of(const Expr& expr) const;
+  // For a new view: tells its notes where a domain stands for its enum.
+  void note_enum_operands(const Expr& root) const;
+
   ExprPtr column(std::span<const std::string_view> parts, int location) override;
   BoundSubquery subquery(const Node& select, int location) override;
   void note_literal(const Expr& constant, std::string_view written) override;
@@ -147,7 +151,6 @@ class QueryScope final : public Scope {
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);
   [[nodiscard]] std::string heading_of(const Node& written, const Expr& bound) const;
-  [[nodiscard]] Oid domain_of(const Expr& expr) const;
   // The columns, and how many levels out they are.
   std::pair<std::vector<VisibleColumn>, std::uint16_t> expand_star(const PgQuery__ColumnRef& star);
 

@@ -223,7 +223,11 @@ class SelectPlanner final : public BoundSelect {
     std::vector<ExprPtr> cells(rows.size());
     for (std::size_t i = 0; i < rows[0].size(); ++i) {
       for (std::size_t row = 0; row < rows.size(); ++row) cells[row] = rows[row][i];
+      const Oid domain = scope_.domain_of(*cells[0]);
+      const bool of_domain =
+          std::ranges::all_of(cells, [&](const ExprPtr& cell) { return scope_.domain_of(*cell) == domain; });
       columns.push_back({fmt::format("column{}", i + 1), scope_.binder.unify(cells, "VALUES")});
+      columns.back().domain = of_domain ? domain : 0;
       for (std::size_t row = 0; row < rows.size(); ++row) rows[row][i] = scope_.fold(cells[row]);
     }
     Relation& relation = scope_.add_relation("*VALUES*", std::move(columns));

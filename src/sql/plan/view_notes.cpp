@@ -167,6 +167,14 @@ void ViewNotes::note_literal(const Expr& constant, std::string_view written) {
   literal.values[constant.type.id] = constant.constant;
 }
 
+void ViewNotes::note_enum_operand(const Expr& operand) {
+  if (operand.kind != ExprKind::kColumn || operand.location < 0 || stars_.contains(operand.location)) {
+    throw unsupported("in a view, using this value of a domain as its enum", operand.location)
+        .with_hint("Cast it to the enum.");
+  }
+  enum_operands_[operand.location] = operand.type.id;
+}
+
 // A schema cannot tell two tables apart for good, since either may be renamed or moved.
 void ViewNotes::make_aliases_unique() {
   for (const int location : unaliased_) {
@@ -222,6 +230,15 @@ void ViewNotes::fix_value(int location, const Literal& literal) {
   edit.text = quote_literal(*fitting);
 }
 
+void ViewNotes::cast_column(int location, TypeId type) {
+  std::size_t last = token_at(location);
+  while (last + 2 < tokens_.size() && tokens_[last + 1] == ".") last += 2;
+  Edit& name = replace(static_cast<int>(tokens_.at(last).data() - statement_.data()), 1);
+  name.text = fmt::format("{}::", tokens_[last]);
+  edits_[static_cast<int>(name.end)] = {name.end, "",
+                                        Mention{.kind = Mention::Kind::kType, .oid = static_cast<Oid>(type)}};
+}
+
 void ViewNotes::fix_type(const Node& node) {
   if (!NODE_IS(node, TYPE_CAST)) return;
   const PgQuery__TypeName& written = *node.type_cast->type_name;
@@ -269,6 +286,7 @@ void ViewNotes::fill(View& view, const Node& query) {
   }
   for (const auto& [location, star] : stars_) spell_out(location, star);
   for (const auto& [location, literal] : literals_) fix_value(location, literal);
+  for (const auto& [location, type] : enum_operands_) cast_column(location, type);
   for_each_node(query.base, [this](const Node& node) { fix_type(node); });
   for_each_node(query.base, [this](const Node& node) { fix_name(node); });
 
@@ -296,7 +314,8 @@ bool ViewNotes::means_the_same(const ViewNotes& other) const {
   const auto same_values = [&](const Literal& one, const Literal& another) {
     return std::ranges::equal(one.values, another.values, same_value);
   };
-  return std::ranges::equal(std::views::join(std::views::values(bindings_)),
+  return enum_operands_.empty() &&
+         std::ranges::equal(std::views::join(std::views::values(bindings_)),
                             std::views::join(std::views::values(other.bindings_))) &&
          std::ranges::equal(std::views::values(literals_), std::views::values(other.literals_), same_values);
 }

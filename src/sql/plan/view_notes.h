@@ -19,11 +19,15 @@ class ViewNotes {
   void note_use(const VisibleColumn& column, std::uint16_t levels_up, int location);
   void note_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns);
   void note_literal(const Expr& constant, std::string_view written);
+  // A value of a domain over an enum, where PostgreSQL needs the enum. A column gets a cast; all else is
+  // refused.
+  void note_enum_operand(const Expr& operand);
   void note_grouping_key(const Index& key) { grouping_keys_.insert(key.constraint_oid); }
 
   // Sets the text, the mentions and the grouping keys.
   void fill(View& view, const Node& query);
   // Whether each name of the two texts is bound to the same thing, and each literal has the same values.
+  // This is the stored text, so it must need no further cast.
   [[nodiscard]] bool means_the_same(const ViewNotes& other) const;
 
  private:
@@ -66,6 +70,7 @@ class ViewNotes {
   [[nodiscard]] const std::string& alias_of(const Qualifier& qualifier) const;
   void spell_out(int location, const Star& star);
   void fix_value(int location, const Literal& literal);
+  void cast_column(int location, TypeId type);
   void fix_type(const Node& node);
   void fix_name(const Node& node);
   [[nodiscard]] int end_of_target(int location) const;
@@ -81,6 +86,7 @@ class ViewNotes {
   std::map<int, Star> stars_;
   std::map<int, Literal> literals_;
   std::map<int, std::vector<Binding>> bindings_;
+  std::map<int, TypeId> enum_operands_;
   std::set<Oid> grouping_keys_;
 };
 

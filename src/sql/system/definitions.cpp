@@ -37,9 +37,20 @@ ExprPtr with_domains_cast(const ExprPtr& root,
     using enum ExprKind;
     const bool takes_any = node->kind == kCast || node->kind == kIsNull || node->kind == kIsNotNull;
     if (takes_any && node->args[0]->kind == kColumn) return node;
+    if (takes_any && function_name(*node->args[0]) == kDomainCheck) {
+      Expr outer = *node;
+      outer.args[0] = with_domains_cast(node->args[0], is_of_domain);
+      return finish(std::move(outer));
+    }
+    const auto to_base = [&](ExprPtr value) {
+      return finish(
+          {.kind = kCast, .explicit_cast = true, .type = node->type.id, .args = {std::move(value)}});
+    };
+    if (node != root && function_name(*node) == kDomainCheck && is_enum(node->type.id))
+      return to_base(with_domains_cast(node, is_of_domain));
     if (node->kind != kColumn || !is_of_domain(node->index) || node->type.id == TypeId::kVarchar)
       return nullptr;
-    return finish({.kind = kCast, .explicit_cast = true, .type = node->type.id, .args = {node}});
+    return to_base(node);
   });
 }
 

@@ -89,7 +89,9 @@ class Lister {
   void add_sequence(const Sequence& sequence) {
     ListedRelation& relation = add_relation(sequence, 'S');
     relation.sequence = &sequence;
-    if (const Table* table = catalog_.find_table(sequence.owning_table))
+    // Release 0.3.0 let a table own the sequence of another role. No server loads a dump that says so.
+    const Table* table = catalog_.find_table(sequence.owning_table);
+    if (table != nullptr && (sequence.for_identity || sequence.owner == table->owner))
       relation.owning_attribute = table->number_of(sequence.owning_column) + 1;
   }
 
