@@ -6,7 +6,7 @@ load of over 100, and 192 gave the right outcome. The others:
 | Script | Outcome | Why |
 |---|---|---|
 | `long_calls_never_yield`, `scans_never_yield`, `drop_many_tables` | Wrong | They time payments, and ask for a quiet machine. One at a time on d3b7cc4, all three were right |
-| `table_lock_queue_cubic` | Wrong | It allows the slowest payment 250 ms. On a quiet machine, four runs of d3b7cc4 gave **484**, 11, 163 and 92 ms. The queue emptied in under 2 s each time. The cause of the spread was not found; a known issue |
+| `table_lock_queue_cubic` | Wrong | It allows the slowest payment 250 ms. On a quiet machine, four runs of d3b7cc4 gave **484**, 11, 163 and 92 ms. The queue emptied in under 2 s each time. The cause was [found later](bugs/lock-queue-woke-all-at-once.md) |
 | `grown_shard_still_saves_on_one_disk` | Wrong | Nothing was lost, and both standbys were synchronous. One payment was acknowledged 0.1 s after they froze, over a link that delays answers by 0.135 s |
 | `old_release_cannot_run_new_backup` | Wrong | With 0.2.1 as the old release. A known issue; 0.3.0 restores rightly |
 | `upgrade_check_locks_out_old_nodes`, `upgrade_gives_two_constraints_one_name` | Set-up failed | They mix 0.2.1 with this version, which refuses it. Carried over, they were right |

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kFewLocks = 32;
 // While nobody bars a table, its holders are known only by a search, which a look for deadlocks repeats.
 constexpr Duration kSearchInterval = 10ms;
+constexpr Duration kReviewInterval = 2ms;
 constexpr Duration kRest = 4 * kMostPatience;
 
 bool conflict(TableLock one, TableLock other) {
@@ -109,18 +110,20 @@ Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock, Duration patience
   };
   // Letting earlier waiters go first keeps a strong lock from starving, but must not deadlock.
   auto granted = sleep_until(guard, waiter, [&](bool overdue) {
-    bar_again_if_rested(waiter);
+    if (now() >= table.review_at) review_queue(lock.table);
+    waiter.alarm = table.queue.front() == &waiter ? table.review_at : kNever;
     if (waiter.stands_aside) return false;
     if (!blocked(Courtesy::kToNearest)) return true;
-    if (overdue && !blocked(Courtesy::kNone) && waits_for_itself(waiter, Courtesy::kToNearest)) return true;
-    if (now() >= waiter.bars_until) stand_aside(waiter);
-    return false;
+    return overdue && !blocked(Courtesy::kNone) && waits_for_itself(waiter, Courtesy::kToNearest);
   });
   while (!waiter.stands_aside_for.empty()) stop_standing_aside_for(waiter, *waiter.stands_aside_for.back());
   if (waiter.stands_aside) bar_newcomers(waiter, waiter.patience);
-  waiter.bars_until = kNever;
+  waiter.alarm = waiter.changes_at = kNever;
   waiter.wanted.reset();
+  const bool was_first = table.queue.front() == &waiter;
   table.queue.erase(waiter.place);
+  if (table.queue.empty()) table.review_at = kNever;
+  if (was_first && table.review_at != kNever) table.queue.front()->wake.notify_one();
   if (!granted) {
     if (is_strong(lock.mode)) count_strong(lock.table, -1);
     after_table_release(lock);
@@ -151,7 +154,29 @@ void Waits::bar_newcomers(Waiter& waiter, Duration patience) {
   count_strong(waiter.wanted->table, 1);
   waiter.stands_aside = false;
   waiter.patience = patience;
-  waiter.bars_until = now() + patience;
+  set_next_change(waiter, now() + patience);
+}
+
+void Waits::set_next_change(Waiter& waiter, Instant time) {
+  waiter.changes_at = time;
+  ContendedTable& table = tables_.at(waiter.wanted->table);
+  if (time >= table.review_at) return;
+  table.review_at = time;
+  table.queue.front()->wake.notify_one();
+}
+
+void Waits::review_queue(std::uint64_t number) {
+  ContendedTable& table = tables_.at(number);
+  const Instant time = now();
+  Instant next = kNever;
+  for (Waiter* waiter : table.queue) {
+    if (time >= waiter->changes_at)
+      waiter->stands_aside ? bar_again_if_rested(*waiter) : stand_aside(*waiter);
+    next = std::min(next, waiter->changes_at);
+  }
+  table.review_at = std::max(next, now() + kReviewInterval);
+  table.queue.front()->wake.notify_one();  // Another may have been awake first.
+  after_table_release({number, LockMode::kExclusive});
 }
 
 // Behind an audit that runs for an hour, a queued DROP INDEX would stop all payments for that hour. So it
@@ -169,23 +194,21 @@ void Waits::stand_aside(Waiter& waiter) {
     }
   }
   if (waiter.stands_aside_for.empty()) {
-    waiter.bars_until = now() + waiter.patience;  // Only earlier waiters are in the way.
+    set_next_change(waiter, now() + waiter.patience);  // Only earlier waiters are in the way.
     return;
   }
   waiter.stands_aside = true;
   waiter.rests_until = now() + (waiter.patience >= kMostPatience ? kRest : Duration());
-  waiter.bars_until = kNever;
+  waiter.changes_at = kNever;
   count_strong(waiter.wanted->table, -1);
-  after_table_release(*waiter.wanted);
 }
 
 void Waits::stop_standing_aside_for(Waiter& waiter, Waiter& holder) {
   if (std::erase(waiter.stands_aside_for, &holder) == 0) return;
   --holder.stood_aside_for;
   if (!waiter.stands_aside_for.empty()) return;
-  waiter.bars_until = waiter.rests_until;  // It wakes then.
   bar_again_if_rested(waiter);
-  waiter.wake.notify_one();
+  if (waiter.stands_aside) set_next_change(waiter, waiter.rests_until);
 }
 
 void Waits::bar_again_if_rested(Waiter& waiter) {
@@ -213,18 +236,25 @@ void Waits::release_tables(Waiter& waiter, std::size_t keep) {
   }
 }
 
-// Wakes none that an earlier waiter bars: that one's release, failure or standing aside comes here too.
+// Wakes none that a holder or an earlier waiter keeps out: that one's release, failure or standing aside
+// comes here too.
 void Waits::after_table_release(TableLock released) {
   const ContendedTable& table = tables_.at(released.table);
   std::set<TableLock> earlier;
+  std::map<LockMode, bool> held_against;
+  const auto must_wait = [&](const Waiter& waiter) {
+    if (waiter.holds_wanted_table) return false;
+    const TableLock wanted = *waiter.wanted;
+    if (std::ranges::any_of(earlier, [&](TableLock first) { return conflict(first, wanted); })) return true;
+    const auto [known, is_new] = held_against.try_emplace(wanted.mode);
+    if (is_new)
+      known->second = any_table_blocker(waiter, Courtesy::kNone, [](const Waiter*) { return true; });
+    return known->second;
+  };
   for (Waiter* waiter : table.queue) {
     if (waiter->stands_aside) continue;
-    const TableLock wanted = *waiter->wanted;
-    const bool barred = !waiter->holds_wanted_table && std::ranges::any_of(earlier, [&](TableLock first) {
-      return conflict(first, wanted);
-    });
-    if (!barred && conflict(wanted, released)) waiter->wake.notify_one();
-    earlier.insert(wanted);
+    if (conflict(*waiter->wanted, released) && !must_wait(*waiter)) waiter->wake.notify_one();
+    earlier.insert(*waiter->wanted);
   }
   if (table.strong == 0 && table.queue.empty()) tables_.erase(released.table);
 }

@@ -56,9 +56,12 @@ Result<> Waits::sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const
       next_check = now() + std::max(interval.next(), std::min(2 * if_all_search, kLongestRespite));
     }
     if (now() >= gives_up) return fail(ErrorCode::kLockTimeout, "canceling statement due to lock timeout");
-    waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.bars_until}));
+    waiter.wake.wait_until(lock, std::min({next_check, gives_up, waiter.limits.deadline, waiter.alarm}));
     overdue = std::exchange(waiter.asked_to_search, false) || now() >= next_check;
-    if (!overdue) continue;
+    if (!overdue) {
+      ++waiter.wakings;
+      continue;
+    }
     if (waiter.on_delay) {
       lock.unlock();
       waiter.on_delay();

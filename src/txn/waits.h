@@ -87,11 +87,13 @@ struct Waiter {
   std::optional<AdvisoryLock> wanted_advisory;
   mutable CondVar wake;
   mutable bool asked_to_search = false;  // By one that has left a possible deadlock to it. Under the mutex.
+  Instant alarm = kNever;                // Its own thread's, as is the next.
+  std::uint64_t wakings = 0;             // Other than to search for a deadlock.
 
   // While it wants a strong table lock, it either bars newcomers for a time, or stands aside until some
   // holders have gone and its rest is over. Under the mutex of Waits.
   Duration patience{};
-  Instant bars_until = kNever;
+  Instant changes_at = kNever;  // When its patience or its rest ends.
   bool stands_aside = false;
   Instant rests_until;
   std::vector<Waiter*> stands_aside_for;
@@ -105,6 +107,9 @@ struct ContendedTable {
   std::vector<Waiter*> holders;
   std::size_t strong = 0;  // Held or barring.
   Instant searched_at;
+  // When the first in the queue looks at the `changes_at` of all. If each woke for its own, a payment that
+  // needs the mutex would wait behind them all.
+  Instant review_at = kNever;
 };
 
 class Waits {
@@ -155,6 +160,8 @@ class Waits {
   Result<> sleep_until(std::unique_lock<Mutex>& lock, Waiter& waiter, const Ready& ready);
   Result<> wait_for_table(Waiter& waiter, TableLock lock, Duration patience);
   void bar_newcomers(Waiter& waiter, Duration patience);
+  void set_next_change(Waiter& waiter, Instant time);
+  void review_queue(std::uint64_t table);
   void stand_aside(Waiter& waiter);
   void stop_standing_aside_for(Waiter& waiter, Waiter& holder);
   void bar_again_if_rested(Waiter& waiter);

@@ -111,6 +111,62 @@ TEST_F(ImpatientLocksTest, OverlappingHoldersNeitherStarveALockNorShareIt) {
   }
 }
 
+// Each waiter that wakes goes before any payment that then needs the mutex of all waits.
+class LockQueueTest : public ImpatientLocksTest {
+ protected:
+  static constexpr std::size_t kQueued = 40;
+
+  void queue_up(LockMode mode, Duration patience) {
+    for (Waiter& waiter : queued_) {
+      waits_.add(waiter);
+      outcomes_.push_back(
+          blocked([=, this, &waiter] { return waits_.lock_table(waiter, {7, mode}, patience); }));
+    }
+  }
+
+  // Cancels all that still wait. Gives how often those behind the first two were woken before.
+  std::uint64_t needless_wakings() {
+    std::uint64_t wakings = 0;
+    for (std::size_t place = kQueued; place-- > 0;) {
+      waits_.cancel(queued_[place]);
+      outcomes_[place].wait();
+      if (place >= 2) wakings += std::max<std::uint64_t>(queued_[place].wakings, 1) - 1;
+      waits_.release_tables(queued_[place], 0);
+      waits_.remove(queued_[place]);
+    }
+    return wakings;
+  }
+
+  void await_first() const { outcomes_.front().wait(); }
+
+ private:
+  Waits& waits_ = node.database->parts().waits;
+  std::array<Waiter, kQueued> queued_;
+  std::vector<std::future<Result<>>> outcomes_;
+};
+
+TEST_F(LockQueueTest, ALongQueueStandsAsideAndBarsAgainInItsSleep) {
+  Client audit(node);
+  Client payer(node);
+  must(lock(audit, 7, LockMode::kRead));
+  queue_up(LockMode::kExclusive, 1ms);
+  must(lock(payer, 7, LockMode::kWrite));
+  payer.commit();
+  audit.commit();
+  await_first();
+  EXPECT_LT(needless_wakings(), kQueued / 4);
+}
+
+TEST_F(LockQueueTest, AReleaseWakesNobodyWhomAnotherHolderStillKeepsOut) {
+  Client leaving(node);
+  Client staying(node);
+  must(lock(leaving, 7, LockMode::kWrite));
+  must(lock(staying, 7, LockMode::kWrite));
+  queue_up(LockMode::kBlockWrites, 24h);
+  leaving.commit();
+  EXPECT_LT(needless_wakings(), kQueued / 4);
+}
+
 TEST_F(LocksTest, ALockBehindOverlappingLongReadersHoldsOthersUpForABoundedTime) {
   Client first_audit(node);
   Client second_audit(node);
