@@ -13,6 +13,7 @@ constexpr int kForgetting = 3600;
 constexpr int kMostDoublings = 6;
 constexpr int kGaveWayNews = 15;
 constexpr int kProbation = 5;
+constexpr int kSettling = 3;  // Twice the chart's window.
 constexpr int kLongestTrialGap = 30;
 
 constexpr Duration kLongestProcessorTrial = 3s;
@@ -66,6 +67,7 @@ void HealthWatch::watch(const std::stop_token& stop) {
     publish(chart, symptom);
 
     const bool primary = standing_.view().state == NodeState::kPrimary;
+    leads_since_ = primary ? std::min(leads_since_.load(), now()) : kNever;
     const bool proved = well.observe(primary && !symptom) > std::min<Duration>(timeout, 1s) * kProbation;
     on_probation = !primary || (on_probation && !proved);
     inherited_ = on_probation && ((primary && inherited_) || std::ranges::any_of(peers, &Vitals::gave_way));
@@ -133,6 +135,9 @@ Result<> HealthWatch::give_way(const Symptom& symptom, const std::stop_token& st
   const Duration timeout = config_.failover_timeout;
   // For a disk, the trial tells overload apart better.
   if (symptom.overloaded && !is_disk(symptom.resource)) return fail(ErrorCode::kDenied, "it is overloaded");
+  // What the chart has from its time as a standby did not keep an operator or an election from choosing it.
+  if (now() - timeout * (symptom.hung ? 1 : kSettling) < leads_since_.load())
+    return fail(ErrorCode::kDenied, "it has only just taken over");
   if (inherited_ && !symptom.hung)
     return fail(ErrorCode::kDenied, "the last primary was slow too, so the load is the likely cause");
   if (!records_.error().empty())

@@ -38,6 +38,7 @@ class HealthWatch {
   PeerWatch& others_;
 
   std::atomic<Instant> gave_way_at_{};
+  std::atomic<Instant> leads_since_ = kNever;
   std::atomic<int> times_given_way_ = 0;
   std::atomic<bool> inherited_ = false;  // It took over from a limping primary, and has not been well since.
   std::atomic<Lsn> stuck_at_{};          // Saving has stood still there for a timeout.
