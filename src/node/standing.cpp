@@ -130,6 +130,7 @@ NodeReport Standing::report() {
       .led_generation = led_generation_};
   report.preparing = preparing_ && in_turn;
   report.withdrawn = withdrawn_;
+  report.inheritance = allegiance_.inheritance();
   describe_log_(report);
   if (closed_) report.sound = false;  // Nobody should wait for it to lead.
   return report;
@@ -146,11 +147,11 @@ void Standing::set_activity_locked(Activity activity) {
   changed_.notify_all();
 }
 
-void Standing::set_following(const Watermark& flushed, Lsn primary_log_end) {
+void Standing::set_following(const Watermark& flushed, Lsn primary_log_end, Inheritance offered) {
   const std::scoped_lock lock(mutex_);
   set_activity_locked(Activity::kFollowing);
   flushed_ = &flushed;
-  allegiance_.connected(primary_log_end);
+  allegiance_.connected(primary_log_end, std::move(offered));
 }
 
 void Standing::set_activity(Activity activity) {

@@ -98,7 +98,7 @@ class Standing {
   [[nodiscard]] NodeReport report();
 
   // `flushed` must live until the next set_activity().
-  void set_following(const Watermark& flushed, Lsn primary_log_end);
+  void set_following(const Watermark& flushed, Lsn primary_log_end, Inheritance offered = {});
   // Whatever would notice the primary's silence may itself be stuck on the disk.
   void hears_primary_until(Instant until) { hears_until_ = until; }
   void set_activity(Activity activity);

@@ -17,8 +17,8 @@ inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 
 // What a version can do. Each end names its own in the handshake, and uses one only if both have it. An end
 // without kFeeds is older than 0.3.0, and is refused.
-enum class Feature : std::uint64_t { kFeeds = 1, kRoom = 2, kShares = 4 };
-inline constexpr std::uint64_t kAllFeatures = 7;
+enum class Feature : std::uint64_t { kFeeds = 1, kRoom = 2, kShares = 4, kLineage = 8 };
+inline constexpr std::uint64_t kAllFeatures = 15;
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
 struct PeerIdentity {

@@ -5,6 +5,8 @@
 namespace tideline {
 namespace {
 
+constexpr std::ptrdiff_t kLongestToldLineage = 32;
+
 bool contains(const std::vector<std::string>& names, const std::string& name) {
   return std::ranges::find(names, name) != names.end();
 }
@@ -39,16 +41,32 @@ void Quorum::close() {
   heard_.notify_all();
 }
 
-void Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_t stream_id,
+Lineage Quorum::admit(const std::string& name, Incarnation process) {
+  const std::lock_guard lock(mutex_);
+  auto& [last, lineage] = admissions_[name];
+  if (std::exchange(last, process) != process || lineage.empty()) {
+    const bool returns = process != Incarnation::kNone && std::ranges::count(lineage, process) > 0;
+    lineage.push_back(returns ? Incarnation{random_id() | 1} : process);
+    if (const auto displaced = standbys_.find(name); displaced != standbys_.end()) {
+      displaced->second.stream_id = 0;
+      displaced->second.progress.connected = false;
+    }
+  }
+  return {lineage.end() - std::min(std::ssize(lineage), kLongestToldLineage), lineage.end()};
+}
+
+bool Quorum::join(const std::string& name, Incarnation incarnation, std::uint64_t stream_id,
                   const stream::Ack& first) {
   const std::lock_guard lock(mutex_);
+  if (admissions_.at(name).lineage.back() != incarnation) return false;
   Standby& standby = standbys_[name];
-  if (stream_id < standby.stream_id) return;
+  if (stream_id < standby.stream_id) return false;
   standby = {
       {.name = name, .incarnation = incarnation, .connected = true}, stream_id, seat_of(name, incarnation)};
   standby.progress.joined_at = log_.written().get();
   record(standby, first);
   limit_log();
+  return true;
 }
 
 bool Quorum::hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack) {

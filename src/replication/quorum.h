@@ -22,9 +22,13 @@ class Quorum {
   void close();
   [[nodiscard]] bool closed() const { return confirmed_.closed(); }
 
-  // A standby's newest stream displaces its older ones, whose word no longer counts.
-  void join(const std::string& name, Incarnation incarnation, std::uint64_t stream_id,
-            const stream::Ack& first);
+  // From now on no other process counts under that name. Gives the end of its lineage. A process that comes
+  // back after another had its place gets a new incarnation there.
+  [[nodiscard]] Lineage admit(const std::string& name, Incarnation process);
+  // A standby's newest stream displaces its older ones, whose word no longer counts. False if that has
+  // happened to this one, or `incarnation` no longer ends the lineage.
+  [[nodiscard]] bool join(const std::string& name, Incarnation incarnation, std::uint64_t stream_id,
+                          const stream::Ack& first);
   // False once a newer stream has joined under that name.
   [[nodiscard]] bool hear(const std::string& name, std::uint64_t stream_id, const stream::Ack& ack);
   void hear_room(const std::string& name, std::uint64_t stream_id, LogRoom room);
@@ -55,6 +59,11 @@ class Quorum {
     std::string seat;
   };
 
+  struct Admissions {
+    Incarnation process{};  // The last one's own.
+    Lineage lineage;
+  };
+
   void record(Standby& standby, const stream::Ack& ack);
   [[nodiscard]] Lsn best_flush(const std::vector<std::string>& members) const;
   [[nodiscard]] bool is_counted(const std::string& name, std::uint64_t stream_id) const;
@@ -70,6 +79,7 @@ class Quorum {
   mutable Mutex mutex_;  // Guards all below, and is held while saved or confirmed_ rises.
   CondVar heard_;
   std::map<std::string, Standby> standbys_;
+  std::map<std::string, Admissions> admissions_;
   std::vector<std::string> counted_;
   std::vector<std::string> ruled_out_;
 };

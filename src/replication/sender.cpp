@@ -22,18 +22,24 @@ constexpr Duration kBystanderNewsGap = 10ms;
 constexpr Duration kPlanGap = 100ms;
 constexpr std::size_t kMostProbesInFlight = 8;
 
+std::unexpected<Error> displaced() {
+  return fail(ErrorCode::kConflict, "a newer stream has taken its place");
+}
+
 // One standby's stream.
 struct Subscriber {
-  Subscriber(std::uint64_t id, PeerConnection& connection)
+  Subscriber(std::uint64_t id, PeerConnection& connection, Lineage admitted)
       : id(id),
         name(connection.peer_name()),
-        seat(seat_of(name, connection.peer_incarnation())),
+        lineage(std::move(admitted)),
+        seat(seat_of(name, lineage.back())),
         takes_shares(connection.both_have(Feature::kShares)),
         round_trip(connection.round_trip()),
         control(&connection) {}
 
   const std::uint64_t id;
   const std::string name;
+  const Lineage lineage;
   const std::string seat;
   const bool takes_shares;
   const Duration round_trip;
@@ -199,10 +205,13 @@ class Sender final : public LogSender, LogObserver {
   }
 
   Result<> serve_stream(PeerConnection& connection) {
+    // First, so that the greeting's log end covers all that an earlier incarnation has saved.
+    Lineage lineage = quorum_.admit(connection.peer_name(), connection.peer_incarnation());
     std::shared_ptr<Subscriber> subscriber;
     {
       const std::lock_guard lock(subscribers_latch_);
-      subscriber = subscribers_.emplace_back(std::make_shared<Subscriber>(++last_id_, connection));
+      subscriber =
+          subscribers_.emplace_back(std::make_shared<Subscriber>(++last_id_, connection, std::move(lineage)));
       subscriber->verified_until = damage_before_[subscriber->name];
     }
     Result<> outcome = converse(*subscriber, connection);
@@ -228,6 +237,11 @@ class Sender final : public LogSender, LogObserver {
                               needed_by_all_but(subscriber.name)})
         .put_raw(log_.history().encode());
     TRY(connection.send(stream::kGreetingType, greeting, now() + options_.silence_limit));
+    if (connection.both_have(Feature::kLineage)) {
+      Bytes lineage;
+      for (const Incarnation each : subscriber.lineage) Encoder(lineage).put(each);
+      TRY(connection.send(stream::kLineageType, lineage, now() + options_.silence_limit));
+    }
     Message zone = TRY(connection.receive(now() + kStartTime));
     if (zone.type != stream::kZoneType) return fail(ErrorCode::kCorrupt, "{} named no zone", subscriber.name);
     subscriber.zone = std::move(zone.payload);
@@ -236,9 +250,9 @@ class Sender final : public LogSender, LogObserver {
       return fail(ErrorCode::kInvalid, "{} has log up to {}, past the primary's; resync it", subscriber.name,
                   start.from);
     }
-    quorum_.join(
-        subscriber.name, connection.peer_incarnation(), subscriber.id,
-        TRY(decode_ack(connection, TRY(stream::receive_unless_silent(connection, options_.silence_limit)))));
+    const stream::Ack first =
+        TRY(decode_ack(connection, TRY(stream::receive_unless_silent(connection, options_.silence_limit))));
+    if (!quorum_.join(subscriber.name, subscriber.lineage.back(), subscriber.id, first)) return displaced();
     {
       const std::lock_guard lock(subscriber.mutex);
       subscriber.verified_until = std::max(subscriber.verified_until, log_.start());
@@ -279,8 +293,7 @@ class Sender final : public LogSender, LogObserver {
       const stream::Ack ack = TRY(decode_ack(connection, message));
       subscriber.flushed = ack.flushed;
       // Left open, it would never count again, even after the newer one has ended.
-      if (!quorum_.hear(subscriber.name, subscriber.id, ack))
-        return fail(ErrorCode::kConflict, "a newer stream has taken its place");
+      if (!quorum_.hear(subscriber.name, subscriber.id, ack)) return displaced();
       if (std::exchange(answered, ack.probe) != ack.probe) probe(subscriber, answered);
     }
   }

@@ -115,6 +115,9 @@ struct Subscribe {
   std::uint64_t awaited;  // By commits, so nothing is held back to make larger chunks.
 };
 
+// Follows the greeting, between ends that have Feature::kLineage: an array of Incarnation. See Lineage.
+inline constexpr MessageType kLineageType = 14;
+
 template <class Body>
 Result<> send(PeerConnection& connection, const Body& body, Instant deadline, ByteView bulk = {}) {
   static_assert(std::has_unique_object_representations_v<Body>);  // No padding leaves the process.

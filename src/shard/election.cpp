@@ -28,11 +28,13 @@ bool reaches(const History& history, Lsn end, const LogTip& tip) {
   return tip.end == Lsn() || (end >= tip.end && history.timeline_until(tip.end) == tip.timeline);
 }
 
-// Fencing any other incarnation does not stop the one that the primary counts.
+// Fencing any other incarnation does not stop the one that the primary counts, unless it has replaced that.
 bool vouches_alone(const ShardRecord& record, const NodeReport* report) {
   if (report == nullptr || !report->trusted) return false;
   const Incarnation recorded = record.seat(report->name).incarnation;
-  return recorded == Incarnation::kNone || recorded == report->incarnation;
+  const auto& [timeline, lineage] = report->inheritance;
+  return recorded == Incarnation::kNone || recorded == report->incarnation ||
+         (timeline == record.timeline && std::ranges::count(lineage, recorded) > 0);
 }
 
 // A node that was rebuilt has left older log to the archive.
@@ -262,8 +264,7 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (const Names needed = still_needed(record, reports);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
-    if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
-        record.sync_set.empty()) {
+    if (record.just_rolled_back() && record.sync_set.empty()) {
       return wait_because(fmt::format(
           "the shard was rolled back; waiting for {} to start on the folder that was restored for that",
           record.primary));

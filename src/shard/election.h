@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "shard/allegiance.h"
 #include "shard/health.h"
 #include "shard/record.h"
 
@@ -52,6 +53,7 @@ struct NodeReport {
   std::uint64_t record_generation = 0;  // Of the newest shard record that it has read.
   std::uint64_t led_generation = 0;     // Of the newest that a primary of its had read.
   std::uint64_t notice = 0;             // The newest that it has stored. See notice.h.
+  Inheritance inheritance;
 
   bool operator==(const NodeReport&) const = default;
 };

@@ -33,6 +33,7 @@ Bytes bytes_in(const Json& entry, const char* field) {
 // waiting, and every request here is safe to repeat. But giving up costs etcd a new handshake, so patience
 // follows how slow it has lately been.
 constexpr Duration kLeastPatience = 300ms;
+constexpr Duration kPatienceForMetrics = 2s;
 
 // One request to one endpoint.
 struct Attempt {
@@ -65,7 +66,7 @@ class Connection {
     if (!token.empty()) headers.push_back("Authorization: " + token);
     curl_.set(CURLOPT_TIMEOUT_MS, static_cast<long>(attempt.patience / 1ms));
     curl_.set(CURLOPT_URL, url.c_str());
-    if (!body.empty()) curl_.set(CURLOPT_POSTFIELDS, body.c_str());
+    body.empty() ? curl_.set(CURLOPT_HTTPGET, 1L) : curl_.set(CURLOPT_POSTFIELDS, body.c_str());
     curl_.set(CURLOPT_WRITEDATA, &answer);
     const CURLcode outcome = curl_.perform(headers, stop);
     if (outcome == CURLE_OK) return answer;
@@ -131,6 +132,14 @@ std::vector<EtcdEntry> entries_of(const Json& range) {
                        std::stoll(entry.at("mod_revision").get<std::string>())});
   }
   return entries;
+}
+
+// What follows the name in the first sample of that metric.
+std::string_view sample_of(std::string_view metrics, std::string_view name) {
+  const std::size_t line = metrics.find(fmt::format("\n{}", name));
+  if (line == std::string_view::npos) return {};
+  metrics.remove_prefix(line + 1 + name.size());
+  return metrics.substr(0, metrics.find('\n'));
 }
 
 class Gateway final : public Etcd {
@@ -201,6 +210,21 @@ class Gateway final : public Etcd {
       if (refusal == ErrorCode::kDenied) found.insert(fmt::format("it does not let this user write {}", key));
     }
     return {found.begin(), found.end()};
+  }
+
+  EtcdProcesses processes(const std::stop_token& stop) override {
+    const auto listed = call("cluster/member/list", Json::object(), stop);
+    if (!listed) return {};
+    std::set<std::string> running;
+    for (std::size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
+      const std::string metrics =
+          send("/metrics", "", "", {endpoint, kPatienceForMetrics, stop}).value_or("");
+      const std::string_view id = sample_of(metrics, "etcd_server_id{server_id=\"");
+      const std::string_view started = sample_of(metrics, "process_start_time_seconds ");
+      if (!id.empty() && !started.empty() && sample_of(metrics, "etcd_server_is_learner ") != "1")
+        running.insert(fmt::format("{} since {}", id.substr(0, id.find('"')), started));
+    }
+    return {listed->value("members", Json::array()).size(), {running.begin(), running.end()}};
   }
 
   Result<std::vector<EtcdMember>> members() override {
@@ -295,14 +319,19 @@ class Gateway final : public Etcd {
 
   Result<Json> post(const std::string& method, const std::string& token, const Json& request,
                     const Attempt& attempt) {
+    const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
+    return parse_answer(TRY(send("/v3/" + method, token, body, attempt)));
+  }
+
+  Result<std::string> send(const std::string& path, const std::string& token, const std::string& body,
+                           const Attempt& attempt) {
     std::unique_ptr<Connection> connection = take_connection();
     std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
-    const std::string body = request.dump(-1, ' ', false, Json::error_handler_t::replace);
-    const std::string answer = TRY(connection->send(url + "/v3/" + method, token, body, attempt));
+    std::string answer = TRY(connection->send(url + path, token, body, attempt));
     const std::scoped_lock lock(mutex_);
     idle_.push_back(std::move(connection));
-    return parse_answer(answer);
+    return answer;
   }
 
   std::unique_ptr<Connection> take_connection() {

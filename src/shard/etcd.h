@@ -34,6 +34,15 @@ struct EtcdMember {
   bool started = false;
 };
 
+// Which processes run etcd's members.
+struct EtcdProcesses {
+  std::size_t members = 0;
+  std::vector<std::string>
+      running;  // Of the voters that answer, sorted. No two processes have the same name.
+
+  [[nodiscard]] bool are_majority() const { return running.size() * 2 > members; }
+};
+
 // Thread-safe. Reads are linearizable. A stop request ends a call at once, with kStopped.
 class Etcd {
  public:
@@ -70,6 +79,8 @@ class Etcd {
   // `key` that cannot take effect.
   [[nodiscard]] virtual std::vector<std::string> troubles(const std::string& key,
                                                           const std::stop_token& stop = {}) = 0;
+
+  [[nodiscard]] virtual EtcdProcesses processes(const std::stop_token& stop) = 0;
 
   [[nodiscard]] virtual Result<std::vector<EtcdMember>> members() = 0;
   // After an error the change may still have happened.

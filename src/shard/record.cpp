@@ -12,6 +12,7 @@ using Json = nlohmann::json;
 
 constexpr int kRecordVersion = 1;
 constexpr int kUpdateTries = 20;
+constexpr int kNoteTries = 3;
 
 // Ids use all 64 bits, which other readers of JSON would round, so they are written as text.
 Json to_json(Timeline timeline) { return {{"number", timeline.number}, {"id", std::to_string(timeline.id)}}; }
@@ -218,13 +219,22 @@ std::string ShardStore::key_of(std::string_view name) const {
   return fmt::format("{}/shards/{}", prefix_, name);
 }
 
+Continuity ShardStore::continuity_of(std::string_view name) const {
+  return {*etcd_, fmt::format("{}/processes/{}", prefix_, name)};
+}
+
 Result<ShardRecord> ShardStore::create(ShardRecord record) {
   record.revision = 0;
   auto created = swap(record);
-  if (created || created.error().code != ErrorCode::kConflict) return created;
-  ShardRecord present = TRY(read(record.name));
-  if (present.id == record.id) return present;  // An earlier try of this call got through.
-  return fail(ErrorCode::kExists, "etcd already has a shard named {}; choose another name", record.name);
+  // An earlier try of this call may have got through.
+  if (!created && created.error().code == ErrorCode::kConflict) created = read(record.name);
+  if (!created) return created;
+  if (created->id != record.id)
+    return fail(ErrorCode::kExists, "etcd already has a shard named {}; choose another name", record.name);
+  // Without the note, the first election may wait for every member.
+  for (int tries = 0; tries < kNoteTries && !continuity_of(record.name).note(etcd_->processes({}), {});)
+    ++tries;
+  return created;
 }
 
 Result<ShardRecord> ShardStore::read(const std::string& name, const std::stop_token& stop) {

@@ -11,6 +11,7 @@
 
 #include "log/history.h"
 #include "log/incarnation.h"
+#include "shard/continuity.h"
 #include "shard/etcd.h"
 
 namespace tideline {
@@ -90,6 +91,10 @@ struct ShardRecord {
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
   [[nodiscard]] bool electing() const { return claimed != timeline; }
+  // The newest timeline is that of a rollback.
+  [[nodiscard]] bool just_rolled_back() const {
+    return restored_timeline != 0 && restored_timeline == timeline.number;
+  }
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
   // its era, so it cannot make an old record pass for a later one.
@@ -128,6 +133,7 @@ class ShardStore {
 
   [[nodiscard]] Etcd& etcd() const { return *etcd_; }
   [[nodiscard]] std::string key_of(std::string_view name) const;
+  [[nodiscard]] Continuity continuity_of(std::string_view name) const;
 
  private:
   std::unique_ptr<Etcd> etcd_;

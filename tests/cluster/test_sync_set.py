@@ -144,3 +144,20 @@ def test_a_change_that_a_full_etcd_refused_leaves_the_old_set_counted(shard):
         shard.signal("n2", signal.SIGCONT)
         shard.kill("n3")
         payments.await_more()
+
+
+def test_a_restarted_standby_stands_in_for_the_process_that_the_record_still_names(steady_shard):
+    shard = steady_shard
+    shard.sql(Payments.TABLE)
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": "sync_set.before_swap=fail"})
+    shard.await_state("n2", "standby")
+    shard.run("switchover", "--to", "n2")
+    shard.sql("INSERT INTO payments VALUES (1, 5)", node="n2")
+    for name in ("n1", "n3"):
+        shard.run("cluster", "stop", name)
+        shard.run("cluster", "start", name)
+        shard.await_state(name, "standby")
+        eventually(f"{name} has caught up", lambda name=name: shard.node(name)["trusted"])
+    shard.kill("n2")
+    assert shard.sql("SELECT * FROM payments", node=shard.primary(other_than="n2")) == [(1, 5)]

@@ -34,6 +34,29 @@ TEST(Stream, SavesOnlyWhatACountedMemberHasFlushed) {
   EXPECT_TRUE(primary.log->saved().wait(later, generously()));
 }
 
+TEST(Stream, AnIncarnationThatWasReplacedNeverCountsAgain) {
+  Primary primary;
+  Standby former("n2");
+  former.self.incarnation = Incarnation{1};
+  former.follow(primary.server->address());
+  primary.sender->count({seat_of("n2", Incarnation{1})});
+  ASSERT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
+
+  PeerIdentity heir = member("n2");
+  heir.incarnation = Incarnation{3};
+  const auto greeted = must(LogReceiver::connect(heir, primary.server->address(), {}, generously()));
+  EXPECT_EQ(greeted->greeting().lineage, (Lineage{Incarnation{1}, Incarnation{3}}));
+  const Lsn later = primary.commit();
+  EXPECT_FALSE(saved_soon(*primary.log, later));
+
+  former.follow(primary.server->address());
+  const std::string new_seat = seat_of("n2", former.receiver->greeting().lineage.back());
+  ASSERT_TRUE(primary.sender->wait_for_flush({new_seat}, later, generously()));
+  EXPECT_FALSE(saved_soon(*primary.log, later));
+  primary.sender->count({new_seat});
+  EXPECT_TRUE(primary.log->saved().wait(later, generously()));
+}
+
 TEST(Stream, DoesNotSaveBeforeTheLocalFlush) {
   Primary primary;
   Standby standby("n2");
@@ -321,7 +344,8 @@ TEST(Stream, IgnoresAStandbyThatAcknowledgesWhatWasNeverSent) {
   primary.sender->count({"n2"});
   const auto peer =
       must(PeerConnection::connect(member("n2"), primary.server->address(), Purpose::kStream, generously()));
-  must(peer->receive(generously()));
+  ASSERT_EQ(must(peer->receive(generously())).type, stream::kGreetingType);
+  ASSERT_EQ(must(peer->receive(generously())).type, stream::kLineageType);
   must(peer->send(stream::kZoneType, ""));
   must(stream::send(*peer, stream::Start{}, generously()));
   must(stream::send(*peer, stream::Ack{.flushed = Lsn(kGiB)}, generously()));

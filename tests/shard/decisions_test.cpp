@@ -74,6 +74,30 @@ TEST(Election, OnlyTheRecordedIncarnationVouchesAlone) {
   EXPECT_THAT(still_needed(record, reports), IsEmpty());
 }
 
+TEST(Election, AnIncarnationThatHasReplacedTheRecordedOneVouchesForItOnceItHasCaughtUp) {
+  ShardRecord record = five_nodes();
+  record.incarnations["n3"] = Incarnation{1};
+  std::vector<NodeReport> reports = {standby("n2", 90), standby("n3", 80)};
+  reports[1].incarnation = Incarnation{2};
+  Allegiance allegiance;
+  const auto needed_after_flush = [&](Lsn position) {
+    allegiance.flushed(position);
+    reports[1].inheritance = allegiance.inheritance();
+    return still_needed(record, reports);
+  };
+  allegiance.connected(Lsn(80), {record.timeline, {Incarnation{1}, Incarnation{2}}});
+  EXPECT_THAT(needed_after_flush(Lsn(79)), ElementsAre("n1"));
+  EXPECT_THAT(needed_after_flush(Lsn(80)), IsEmpty());
+  allegiance.connected(Lsn(80), {{9, 99}, {Incarnation{2}}});
+  EXPECT_THAT(needed_after_flush(Lsn(80)), IsEmpty());
+
+  record.incarnations["n3"] = Incarnation{3};
+  EXPECT_THAT(still_needed(record, reports), ElementsAre("n1"));
+  record.incarnations["n3"] = Incarnation{1};
+  ++reports[1].inheritance.timeline.id;
+  EXPECT_THAT(still_needed(record, reports), ElementsAre("n1"));
+}
+
 TEST(Election, DoesNotCountARebuiltNodeForLogThatItStillLacks) {
   std::vector<NodeReport> reports = {restarted("n1", 0, {}), standby("n2", 70), restarted("n3", 50)};
   reports[2].owed = Lsn(80);

@@ -23,7 +23,7 @@ void Disasters::lose_the_last_two() {
   shard_.ledger.give_up_all_but(losses.repository ? Reach() : archived);
   if (!dice().one_in(3)) hide_repository();
   const bool etcd_too = dice().one_in(2);
-  if (etcd_too) shard_.etcd.entries.clear();
+  if (etcd_too) shard_.etcd.go_back_to({});
   predicaments_.bring_all_back();
   if (etcd_too) {
     insist("recover-etcd --accept-data-loss", survivors, [losses](Node& node) -> Result<> {

@@ -28,6 +28,8 @@ class Client final : public Etcd {
       const EtcdEntry present = found != server->entries.end() ? found->second : EtcdEntry();
       const Error no_space{ErrorCode::kDiskFull, "database space exceeded"};
       if (server->full) return fail(no_space);
+      if (present.revision == expected && !key.contains("/shards/"))
+        return (server->entries[key] = {key, value, ++server->revision}).revision;
       if (present.revision == expected) {
         const ShardRecord record = *ShardRecord::decode(value);
         server->newest_records[record.name] = record;
@@ -45,6 +47,10 @@ class Client final : public Etcd {
 
   std::vector<std::string> troubles(const std::string& /*key*/, const std::stop_token& /*stop*/) override {
     return {};
+  }
+  EtcdProcesses processes(const std::stop_token& stop) override {
+    const auto serve = [] { return EtcdProcesses{1, {std::to_string(server->restarts)}}; };
+    return call<EtcdProcesses>(stop, serve).value_or(EtcdProcesses());
   }
   Result<std::vector<EtcdEntry>> list(const std::string& /*prefix*/) override { return unsupported(); }
   Result<std::vector<EtcdMember>> members() override { return unsupported(); }

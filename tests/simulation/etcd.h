@@ -10,6 +10,12 @@ struct EtcdServer {
   // From then on, Etcd::connect() leads here.
   static EtcdServer& start();
 
+  // It restarts on other data.
+  void go_back_to(std::map<std::string, EtcdEntry> older) {
+    entries = std::move(older);
+    ++restarts;
+  }
+
   Machine& machine;
   Process& process;
   Time away_until{};
@@ -17,6 +23,7 @@ struct EtcdServer {
   bool fills_up = false;  // It stores the next write, and refuses that too.
   std::map<std::string, EtcdEntry> entries;
   std::int64_t revision = 0;
+  int restarts = 0;
   std::map<std::string, ShardRecord> newest_records;  // By shard, even if it has lost them since.
 };
 

@@ -205,9 +205,9 @@ void Predicaments::lose_etcd() {
   pass(dice().spread(100ms, 2s));
   tell("ETCD loses its data");
   if (dice().one_in(2)) {
-    shard_.etcd.entries.clear();
+    shard_.etcd.go_back_to({});
   } else {
-    shard_.etcd.entries = snapshot;
+    shard_.etcd.go_back_to(snapshot);
   }
   for (std::uint64_t left = dice().below(3); left > 0; --left) {
     pass(dice().spread(10ms, 1s));
@@ -232,7 +232,7 @@ void Predicaments::lose_etcd_and_hide_a_newcomer() {
   tell("ETCD loses its data, and {} its disk", primary.machine.name);
   primary.cut_power(1000h);
   added->kill(dice().between(1s, 4s));
-  shard_.etcd.entries.clear();
+  shard_.etcd.go_back_to({});
   if (dice().one_in(2)) faults_.take_repository_away(dice().between(1s, 4s));
   bring_all_back();
   recover_etcd({{primary.config.name}});
@@ -265,7 +265,7 @@ void Predicaments::turn_etcd_back_behind_its_witnesses() {
     away_.push_back(host);
   }
   pass(100ms);
-  shard_.etcd.entries = snapshot;
+  shard_.etcd.go_back_to(snapshot);
   if (dice().one_in(2)) faults_.take_repository_away(kCut + 6s);
   pass(healed - true_time() + dice().between(1s, 6s));
   bring_all_back();

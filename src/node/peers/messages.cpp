@@ -78,6 +78,9 @@ Bytes encode(const NodeReport& report) {
   out_later.put(static_cast<std::uint8_t>(report.needs.size()));
   for (const auto& [name, from] : report.needs) out_later.put_sized(name).put(from);
   out_later.put(report.notice).put(report.led_generation);
+  out_later.put(report.inheritance.timeline)
+      .put(static_cast<std::uint8_t>(report.inheritance.lineage.size()));
+  for (const Incarnation each : report.inheritance.lineage) out_later.put(each);
   out.put_sized(later);
   return bytes;
 }
@@ -112,6 +115,9 @@ Result<NodeReport> decode_report(ByteView bytes) {
   }
   report.notice = later.get<std::uint64_t>();
   report.led_generation = later.get<std::uint64_t>();
+  report.inheritance.timeline = later.get<Timeline>();
+  for (auto left = later.get<std::uint8_t>(); left > 0 && later.ok(); --left)
+    report.inheritance.lineage.push_back(later.get<Incarnation>());
   TRY(finish(in));
   return report;
 }

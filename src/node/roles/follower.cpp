@@ -356,7 +356,8 @@ class Follower {
   Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report) {
     storage_.enter_timeline();
     standing_.hears_primary_until(now() + config_.failover_timeout);
-    standing_.set_following(storage_.log().flushed(), primary_.log_end);
+    standing_.set_following(storage_.log().flushed(), primary_.log_end,
+                            {turn_.timeline, receiver_->greeting().lineage});
     return receiver_->start(
         storage_.log(), {.report = std::move(report),
                          .on_progress =
