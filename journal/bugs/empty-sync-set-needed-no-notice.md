@@ -12,8 +12,4 @@
 
 **Not chosen.** A notice before the first standby joins, which would make every new shard, rollback and forced failover need a third witness.
 
-**Open.** A copy from before the shard's first election, beside a machine that has been off since then. It is the same as a first start on two of three machines, which must work.
-The first election now looks at the archive in that state, which saves what was archived if the repository answers (`test_a_disk_from_before_the_first_election...`). For the rest, a first start would have to wait for all three machines.
-
-**What its tester found.** Two plain states now wait: a lone primary that restarts before its new standby is installed, and a shard that starts after `rollback` with one machine off. An older disk would look the same
-in both, and the old bug lost writes, so the fix stays. `test_a_lone_primary_restarts_before_its_new_standby_is_installed` is expected to fail.
+**Later.** A copy from before the shard's first election still lost writes, and this fix made two plain states wait. [A note of etcd's processes](restart-waited-for-a-witness.md) ended the first and most of the second.

@@ -64,6 +64,12 @@ class Membership {
                     "saved {}. Give the new node another name and address, or add one more first",
                     flags_.old_name, survey.nodes.size() == 2 ? "on one disk" : "in one zone");
       }
+      if (leaves_only_barred(survey, old)) {
+        return fail(ErrorCode::kConflict,
+                    "{} would have to go first, and the other standbys are barred from saving writes. Run "
+                    "`tideline node unbar` for one meanwhile, or give the new node another name and address",
+                    flags_.old_name);
+      }
       TRY(survey.nodes.size() == 2 ? confirm_one_copy() : confirm_one_zone());
     }
     if (goes_first && works && others_lack_pages(survey, old)) {
@@ -91,23 +97,27 @@ class Membership {
   }
 
  private:
+  static bool all_other_standbys(const Survey& survey, const NodeView& node, const auto& holds) {
+    return std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
+      return &each == &node || &each == survey.primary() || holds(each);
+    });
+  }
+
   static bool is_sole_partner(const Survey& survey, const NodeView& node) {
-    return survey.record && std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
-             return may_be_sync(*survey.record, survey.record->primary, each.member.name) == (&each == &node);
-           });
+    const auto may_save = [&](const NodeView& each) {
+      return may_be_sync(*survey.record, survey.record->primary, each.member.name);
+    };
+    return survey.record && may_save(node) && all_other_standbys(survey, node, std::not_fn(may_save));
   }
 
   static bool leaves_only_barred(const Survey& survey, const NodeView& node) {
-    return survey.record && survey.nodes.size() > 2 &&
-           std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
-             return &each == &node || &each == survey.primary() || survey.record->is_barred(each.member.name);
-           });
+    const auto is_barred = [&](const NodeView& each) { return survey.record->is_barred(each.member.name); };
+    return survey.record && survey.nodes.size() > 2 && all_other_standbys(survey, node, is_barred);
   }
 
   static bool others_lack_pages(const Survey& survey, const NodeView& node) {
-    return std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
-      return &each == &node || &each == survey.primary() || each.state() == "resyncing" ||
-             each.state() == "unusable";
+    return all_other_standbys(survey, node, [](const NodeView& each) {
+      return each.state() == "resyncing" || each.state() == "unusable";
     });
   }
 

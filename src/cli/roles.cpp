@@ -93,9 +93,7 @@ Result<> failover(const Flags& flags) {
                       "lost too.",
                       fmt::join(lost, ", ")));
     }
-    if (const auto& record = survey.record; flags.losses.repository && record &&
-                                            record->restored_timeline != 0 &&
-                                            record->restored_timeline == record->timeline.number) {
+    if (flags.losses.repository && survey.record && survey.record->just_rolled_back()) {
       note("The shard was rolled back. If none of these nodes has that state, this undoes the rollback.");
     }
     if (!flags.accept_data_loss) {

@@ -100,8 +100,8 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
       std::ranges::any_of(reports,
                           [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
-  // A new shard must start on two of three machines, so only its archive can speak against that.
-  if (is_new) return etcd_may_be_older ? Doubt::kSlight : Doubt::kNone;
+  // Its first election gives no notice, and nobody has kept watch.
+  if (is_new) return etcd_may_be_older ? Doubt::kUntilHeard : Doubt::kNone;
   if (etcd_may_be_older) {
     if (is_open(std::ranges::max(reports, {}, &NodeReport::notice).notice, record)) return Doubt::kUntilHeard;
     // Writes that needed no notice are on two savers. A process that the record names began before it.
@@ -127,6 +127,12 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   if (unheard_pair && !would_know) return Doubt::kUnlessWatched;
   if (unheard_pair || etcd_may_be_older) return Doubt::kUnlessWitnessed;
   return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
+}
+
+Doubt doubt_if_etcd_ran_on(const ShardRecord& record, Reports reports) {
+  // A machine that is put back with its memory keeps its processes, so the gravest doubt still needs a watch.
+  const Doubt doubt = doubt_about(record, reports, {});
+  return doubt == Doubt::kUnlessWatched ? doubt : Doubt::kSlight;
 }
 
 bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository) {

@@ -7,7 +7,8 @@ import signal
 import time
 
 import pytest
-from harness import Payments, eventually, sql
+from harness import Payments, eventually, sql, tideline
+from real_shard import Machines
 
 PAID = "SELECT * FROM payments"
 
@@ -28,25 +29,25 @@ def recover_if_need_be(shard):
     )
 
 
-def copy_frozen(processes, source, target):
+def copy_machine(machines, node, target):
+    processes = [process for (name, _), process in machines.processes.items() if name == node]
     for process in processes:
         process.send_signal(signal.SIGSTOP)
         os.waitpid(process.pid, os.WUNTRACED)
-    shutil.copytree(source, target)
+    shutil.copytree(machines.home / node, target)
     for process in processes:
         process.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.parametrize("disk", ["empty", "older"])
-def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, disk):
+def pay_with_n3_after_a_copy_of_n1(folder, machines):
+    """Leaves all machines off, and n1's destroyed. Only n3 has the payment."""
     machines.sql(Payments.TABLE)
     machines.await_archive()
     machines.await_sync_set("n2", "n3")
     machines.power_off("n3")
     machines.await_sync_set("n2")
     machines.power_off("n2")
-    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
-    copy_frozen(on_n1, machines.home / "n1", folder / "older")
+    copy_machine(machines, "n1", folder / "older")
     machines.start("n3", "serve-etcd", "serve")
     machines.await_sync_set("n3")
     machines.await_state("n1", "primary")
@@ -55,6 +56,11 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
     machines.power_off("n3")
     machines.destroy("n1")
     (folder / "unmounted").rename(folder / "repo")
+
+
+@pytest.mark.parametrize("disk", ["empty", "older"])
+def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, disk):
+    pay_with_n3_after_a_copy_of_n1(folder, machines)
 
     machines.install("n1") if disk == "empty" else (folder / "older").rename(machines.home / "n1")
     machines.start("n1", "serve-etcd", "serve")
@@ -78,22 +84,7 @@ def test_one_lost_disk_does_not_take_the_shards_own_etcd_back(folder, machines, 
 
 def test_commands_do_not_make_an_old_record_look_current(folder, machines):
     machines.run("pause")
-    machines.sql(Payments.TABLE)
-    machines.await_archive()
-    machines.await_sync_set("n2", "n3")
-    machines.power_off("n3")
-    machines.await_sync_set("n2")
-    machines.power_off("n2")
-    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
-    copy_frozen(on_n1, machines.home / "n1", folder / "older")
-    machines.start("n3", "serve-etcd", "serve")
-    machines.await_sync_set("n3")
-    machines.await_state("n1", "primary")
-    (folder / "repo").rename(folder / "unmounted")
-    machines.sql("INSERT INTO payments VALUES (1, 5)", node="n1")
-    machines.power_off("n3")
-    machines.destroy("n1")
-    (folder / "unmounted").rename(folder / "repo")
+    pay_with_n3_after_a_copy_of_n1(folder, machines)
     (folder / "older").rename(machines.home / "n1")
     for node in ("n1", "n2"):
         machines.start(node, "serve-etcd", "serve")
@@ -117,8 +108,7 @@ def test_an_older_disk_passes_over_no_write_that_the_repository_missed(folder, m
     machines.processes["n2", "serve"].send_signal(signal.SIGSTOP)
     frozen_at = time.monotonic()
     machines.processes["n2", "serve-etcd"].kill()
-    on_n1 = [machines.processes["n1", command] for command in ("serve", "serve-etcd")]
-    copy_frozen(on_n1, machines.home / "n1", folder / "older")
+    copy_machine(machines, "n1", folder / "older")
     machines.start("n3", "serve-etcd", "serve")
     machines.await_sync_set("n3")
     machines.await_state("n1", "primary")
@@ -160,8 +150,7 @@ def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(fold
     machines.await_archive()
     machines.await_sync_set("n2", "n3")
     machines.await_replay()
-    on_n2 = [machines.processes["n2", command] for command in ("serve", "serve-etcd")]
-    copy_frozen(on_n2, machines.home / "n2", folder / "older")
+    copy_machine(machines, "n2", folder / "older")
     machines.await_sync_set("n2", "n3")
     if not archived:
         (folder / "repo").rename(folder / "unmounted")
@@ -257,6 +246,87 @@ def test_a_snapshot_passes_over_no_write_that_the_archive_missed(new_shard, repo
     payments.check(shard.conninfo())
 
 
+@pytest.mark.parametrize("repository", ["there", "away"])
+def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(folder, spawn, repository):
+    shard = Machines(folder, spawn, "ledger", ["failover_timeout=10s"])
+    tideline(*shard.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+        shard.start(node, "serve-etcd")
+    for node in ("n1", "n2", "n3"):
+        eventually("etcd is whole", lambda node=node: shard.started_in_etcd(node) == 3)
+    shard.power_off("n2")
+    tideline("init", "--out", shard.kit, "--register")
+    copy_machine(shard, "n1", folder / "older")
+    for node in ("n1", "n3"):
+        shard.start(node, "serve")
+    shard.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)", node=shard.primary())
+    shard.await_archive()
+    shard.power_off("n3")
+    shard.destroy("n1")
+    if repository == "away":
+        (folder / "repo").rename(folder / "unmounted")
+    (folder / "older").rename(shard.home / "n1")
+    for node in ("n1", "n2"):
+        shard.start(node, "serve-etcd", "serve")
+    assert not leader_or_reason(shard, "n1", "waiting for n3, since", "Bring back n3")
+
+    shard.start("n3", "serve")
+    recover_if_need_be(shard)
+    assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
+
+
+def test_three_of_five_restart_without_the_repository_while_etcd_runs_on(new_shard):
+    shard = new_shard().up(standbys=4, settings=["failover_timeout=10s"])
+    shard.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
+    shard.await_archive()
+    primary = shard.primary()
+    *partners, one_away, other_away = shard.standbys()
+    for name in (one_away, other_away):
+        shard.run("cluster", "stop", name)
+    shard.await_sync_set(*partners)
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.kill(*partners, primary)
+    for name in (*partners, primary):
+        shard.await_state(name, "down")
+    shutil.rmtree(shard.dir / primary)
+    for name in (*partners, primary):
+        shard.run("cluster", "start", name)
+    assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
+
+
+def test_a_lone_primary_restarts_before_its_new_standby_is_installed(machines):
+    machines.sql(Payments.TABLE)
+    machines.await_noted_etcd()
+    machines.run("node", "remove", "n3")
+    machines.processes["n2", "serve"].kill()
+    machines.await_state("n2", "down")
+    machines.run("node", "replace", "n2", machines.place("n4"))
+    machines.processes["n1", "serve"].kill()
+    machines.processes["n1", "serve"].wait()
+    machines.start("n1", "serve")
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary())
+
+
+def test_a_shard_starts_after_a_rollback_with_one_machine_off(machines):
+    machines.sql(Payments.TABLE)
+    machines.run("backup", "create")
+    machines.run("restore-point", "good")
+    machines.sql("INSERT INTO payments VALUES (1, 5)")
+    machines.await_noted_etcd()
+    machines.power_off("n3")
+    for node in ("n2", "n1"):
+        machines.processes[node, "serve"].terminate()
+        machines.processes[node, "serve"].wait()
+    shutil.rmtree(machines.data("n1"))
+    machines.run("restore", "--to-name", "good", "--into", machines.data("n1"))
+    rollback = ("rollback", "n1", "--yes", "--accept-data-loss")
+    tideline(*rollback, "--config", machines.home / "n1/etc/node.toml")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve")
+    assert machines.sql(PAID, node=machines.primary()) == []
+
+
 def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
     shard = new_shard().up(standbys=4)
     shard.run("pause")
@@ -284,8 +354,7 @@ def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
     assert "newer shard record" in shard.refusal("failover", "--to", "n2")
 
 
-@pytest.mark.parametrize("repository", ["there", "late"])
-def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, repository):
+def crash_after_a_copy_and_a_payment(lone_node):
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
@@ -295,6 +364,11 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     lone_node.kill("n1")  # A clean stop would leave its position in etcd.
     lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
+
+
+@pytest.mark.parametrize("repository", ["there", "late"])
+def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, repository):
+    crash_after_a_copy_and_a_payment(lone_node)
     shutil.rmtree(lone_node.dir / "n1")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
     if repository == "late":
@@ -309,15 +383,7 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
 
 
 def test_a_single_node_on_older_files_waits_for_the_repository(lone_node):
-    lone_node.sql(Payments.TABLE)
-    lone_node.await_archive()
-    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
-    lone_node.snapshot("n1", "older")
-    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
-    lone_node.await_archive()
-    lone_node.kill("n1")
-    lone_node.await_state("n1", "down")
-    lone_node.run("cluster", "stop", "n1")
+    crash_after_a_copy_and_a_payment(lone_node)
     for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
         file.unlink()
     shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)

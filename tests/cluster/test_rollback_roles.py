@@ -24,6 +24,14 @@ def for_each(shard, action, *names):
         shard.run("cluster", action, name)
 
 
+def roll_back_to_a_node_that_stays_away(shard):
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n3", "n2", "n1")
+    restore(shard, "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for_each(shard, "start", "n2", "n3")
+
+
 def test_a_barred_node_leads_after_a_rollback_to_it(shard):
     shard.run("node", "bar", "n3")
     pay_after_a_restore_point(shard)
@@ -35,11 +43,7 @@ def test_a_barred_node_leads_after_a_rollback_to_it(shard):
 
 
 def test_a_forced_failover_does_not_undo_a_rollback(shard):
-    pay_after_a_restore_point(shard)
-    for_each(shard, "stop", "n3", "n2", "n1")
-    restore(shard, "n1")
-    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
-    for_each(shard, "start", "n2", "n3")
+    roll_back_to_a_node_that_stays_away(shard)
     eventually("a refusal", lambda: "rolled back" in shard.refusal("failover", "--accept-data-loss"))
     for_each(shard, "stop", "n3", "n2")
     restore(shard, "n2")
@@ -49,11 +53,7 @@ def test_a_forced_failover_does_not_undo_a_rollback(shard):
 
 
 def test_a_failover_without_the_repository_says_that_it_may_undo_a_rollback(shard):
-    pay_after_a_restore_point(shard)
-    for_each(shard, "stop", "n3", "n2", "n1")
-    restore(shard, "n1")
-    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
-    for_each(shard, "start", "n2", "n3")
+    roll_back_to_a_node_that_stays_away(shard)
     eventually(
         "a warning", lambda: "undoes the rollback" in shard.refusal("failover", "--without-repository")
     )

@@ -152,6 +152,22 @@ TEST(Losses, AnyMemberMayHaveJoinedAnEmptySyncSetWithoutANotice) {
   EXPECT_EQ(doubt_about(on(kFirst), reports, {}), Doubt::kNone);
 }
 
+TEST(Losses, AFirstElectionMayHaveBeenUndoneByAnOlderDisk) {
+  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
+  EXPECT_EQ(doubt_about(on({}), reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_if_etcd_ran_on(on({}), reports), Doubt::kSlight);
+}
+
+TEST(Continuity, NeedsTheSameProcessesForMostMembersOfBothTimes) {
+  const EtcdProcesses noted{3, {"a1", "b1", "c1"}};
+  EXPECT_TRUE(have_run_on(noted, {3, {"a2", "b1", "c1"}}));
+  EXPECT_TRUE(have_run_on(noted, {3, {"a1", "c1"}}));
+  EXPECT_FALSE(have_run_on(noted, {3, {"a2", "b1"}}));
+  EXPECT_FALSE(have_run_on(noted, {1, {"a1"}}));
+  EXPECT_FALSE(have_run_on({1, {"a1"}}, noted));
+  EXPECT_FALSE(have_run_on({}, {}));
+}
+
 TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   const Instant start = Instant() + 1h;
   Vigil vigil([] { return Duration(); });

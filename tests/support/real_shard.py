@@ -1,5 +1,6 @@
 """A shard from `tideline init`, with each machine played by a folder and five ports."""
 
+import base64
 import contextlib
 import http.client
 import json
@@ -12,6 +13,8 @@ import harness
 from harness import SMALL, Shard, eventually, set_flags, tideline
 
 from bench.tools import free_ports
+
+ETCD_CLIENT_PORT, ETCD_PEER_PORT = 3, 4  # Past a machine's first.
 
 
 class Machines(Shard):
@@ -57,14 +60,28 @@ class Machines(Shard):
 
     def started_in_etcd(self, node):
         """How many members of etcd have started, as far as this node's knows."""
+        return sum("clientURLs" in member for member in self.ask_etcd(node, ETCD_PEER_PORT, "/members") or [])
+
+    def await_noted_etcd(self):
+        """Until etcd holds a note of all three of its processes."""
+        key = base64.b64encode(f"/tideline/processes/{self.home.name}".encode()).decode()
+
+        def noted():
+            answer = self.ask_etcd("n1", ETCD_CLIENT_PORT, "/v3/kv/range", json.dumps({"key": key})) or {}
+            notes = [json.loads(base64.b64decode(entry["value"])) for entry in answer.get("kvs", [])]
+            return any(len(note["running"]) == 3 for note in notes)
+
+        eventually("etcd's processes are noted", noted)
+
+    def ask_etcd(self, node, port_offset, path, body=None):
         secrets, host = self.kit / "secrets", self.place(node).split("=")[1].split(":")[0]
         trust = ssl.create_default_context(cafile=secrets / "ca.crt")
         trust.load_cert_chain(secrets / "tls.crt", secrets / "tls.key")
-        etcd = http.client.HTTPSConnection(host, self.port(node) + 4, timeout=5, context=trust)
+        etcd = http.client.HTTPSConnection(host, self.port(node) + port_offset, timeout=5, context=trust)
         with contextlib.closing(etcd), contextlib.suppress(OSError):
-            etcd.request("GET", "/members")
-            return sum("clientURLs" in member for member in json.load(etcd.getresponse()))
-        return 0
+            etcd.request("POST" if body else "GET", path, body)
+            return json.load(etcd.getresponse())
+        return None
 
     def add(self, node, *command):
         said = self.run(

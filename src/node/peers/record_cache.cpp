@@ -89,6 +89,11 @@ Result<ShardRecord> RecordCache::update(const std::function<Result<>(ShardRecord
   return note(store_.update(shard_, checked_change, stop));
 }
 
+void RecordCache::note_etcd_processes(const std::stop_token& stop) {
+  const EtcdProcesses seen = store_.etcd().processes(stop);
+  if (refresh(stop) && vigil_.unbroken(now())) (void)store_.continuity_of(shard_).note(seen, stop);
+}
+
 std::optional<ShardRecord> RecordCache::known() const {
   const std::scoped_lock lock(mutex_);
   return known_;

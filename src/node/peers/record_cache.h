@@ -36,6 +36,11 @@ class RecordCache {
   [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop) {
     return store_.etcd().troubles(store_.key_of(shard_), stop);
   }
+  // See Continuity. The first is for the primary, and does nothing unless it has kept its Vigil.
+  void note_etcd_processes(const std::stop_token& stop);
+  [[nodiscard]] bool etcd_has_run_on(const std::stop_token& stop) const {
+    return store_.continuity_of(shard_).holds(stop);
+  }
 
   void set_etcd_password(std::string password) { store_.etcd().set_password(std::move(password)); }
 

@@ -15,10 +15,11 @@ constexpr Duration kWaitForSoleWitness = 15s;
 Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
   const Names hosts = etcd_hosts(links.config);
   const Doubt doubt = doubt_about(record, probed, hosts);
+  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), false)) return doubt;
+  if (links.records.etcd_has_run_on(stop)) return doubt_if_etcd_ran_on(record, probed);
   // A node that is down may have left its member of etcd running.
   const Doubt if_outvoted = std::max(doubt_about(record, probed, {}), Doubt::kUnlessWitnessed);
-  const bool vigilant = std::ranges::any_of(probed, &NodeReport::vigilant);
-  const bool worth_asking = doubt > if_outvoted && hosts.size() > 1 && !is_dispelled(doubt, vigilant, false);
+  const bool worth_asking = doubt > if_outvoted && hosts.size() > 1 && record.timeline != Timeline();
   return worth_asking && links.records.etcd_troubles(stop).empty() ? if_outvoted : doubt;
 }
 
