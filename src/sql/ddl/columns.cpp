@@ -121,11 +121,12 @@ void TableEditor::apply_column_options(std::uint16_t column, const PgQuery__Colu
   };
   if (serial) draw_from_sequence(column, {}, false);
   bool nullable = false;
+  bool has_default = serial;
   for (const Node* node : NODES(definition, constraints)) {
     const PgQuery__Constraint& constraint = *node->constraint;
     const bool is_default = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT;
     const bool is_identity = constraint.contype == PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY;
-    if ((is_default || is_identity) && table_.columns[column].default_value)
+    if ((is_default || is_identity) && std::exchange(has_default, true))
       throw conflict("multiple default values specified");
     if (is_default) set_default(column, constraint.raw_expr);
     if (is_identity) set_not_null(column, true);
@@ -186,11 +187,14 @@ void TableEditor::set_default(std::uint16_t index, const Node* expression) {
     throw SqlError(sqlstate::kSyntaxError, "column \"{}\" of relation \"{}\" is an identity column",
                    column.name, table_.name);
   }
-  const auto assign = [&](ExprBinder& binder, const ExprPtr& value) {
+  column.default_value = expression != nullptr ? bind_default(column, *expression) : StoredExpr();
+  drop_if_null(column.default_value, column.domain);
+}
+
+StoredExpr TableEditor::bind_default(const Column& column, const Node& expression) {
+  return bind(expression, nullptr, "DEFAULT expressions", [&](ExprBinder& binder, const ExprPtr& value) {
     return binder.assign(value, column.type, column.name);
-  };
-  column.default_value =
-      expression != nullptr ? bind(*expression, nullptr, "DEFAULT expressions", assign) : StoredExpr();
+  });
 }
 
 void TableEditor::set_not_null(std::uint16_t index, bool required) {
@@ -330,11 +334,8 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
     Sequence sequence = identity_sequence(index);
     retype_sequence(change_, sequence, column.type.id);
   }
-  if (column.default_value) {
-    const Identity identity = std::exchange(column.identity, Identity::kNone);
-    set_default(index, &ParsedExpression(column.default_value.text).node());
-    column.identity = identity;
-  }
+  if (column.default_value)
+    column.default_value = bind_default(column, ParsedExpression(column.default_value.text).node());
   retype_dependents(index, old_type, keeps_values);
 }
 

@@ -29,6 +29,7 @@ class DomainEditor {
 
   void set_default(const Node* expression) {
     domain_.default_value = expression != nullptr ? bind(*expression, false) : StoredExpr();
+    drop_if_null(domain_.default_value, domain_.base_domain);
   }
 
   void set_not_null(const std::string& name) {

@@ -78,6 +78,12 @@ StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
   return {deparse(*bound, columns), bound, bound};
 }
 
+void drop_if_null(StoredExpr& default_value, Oid domain) {
+  const ExprPtr& value = default_value.bound;
+  if (domain == 0 && value && value->kind == ExprKind::kConstant && value->constant.get().is_null())
+    default_value = {};
+}
+
 void limit_expressions(const std::vector<const StoredExpr*>& now,
                        const std::vector<const StoredExpr*>& before) {
   const auto bytes = [](const std::vector<const StoredExpr*>& all) {

@@ -62,6 +62,7 @@ class TableEditor {
 
   void give_type(Column& column, const PgQuery__TypeName& name);
   void apply_column_options(std::uint16_t column, const PgQuery__ColumnDef& definition, bool serial);
+  StoredExpr bind_default(const Column& column, const Node& expression);
   void name_not_null(Column& column, const std::string& name);
   void draw_from_sequence(std::uint16_t column, NodeList options, bool for_identity);
   void fill_existing_rows(Column& column);
@@ -112,6 +113,8 @@ class TableEditor {
 
 [[nodiscard]] StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
                                    Runtime& runtime);
+// As in PostgreSQL, a bare NULL is no default, unless it overrides that of a domain.
+void drop_if_null(StoredExpr& default_value, Oid domain);
 // Every node binds them while all its sessions wait, so their text is limited. What is larger already may
 // stay.
 void limit_expressions(const std::vector<const StoredExpr*>& now,
