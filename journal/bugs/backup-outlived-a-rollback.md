@@ -19,3 +19,10 @@ That trial found a case that the check missed: on an idle shard, the incremental
 They are free, and the restore's rows were right, but the backup failed verification. It now fails too. A full backup with that start is sound, and goes on.
 
 **Tests.** `test_no_incremental_is_carried_on_past_a_rollback_that_blanked_its_pages`, `Backup.IsCarriedOnPastARollbackToItsOwnStartOnlyIfItIsFull`.
+
+## After a later rollback was undone
+
+**Found by** following a lead; shown by a unit test only. The record names just the last rollback. If that was undone, its timeline is in no history, and the check missed the rollback before it.
+Now any change of timeline up to the last rollback's ends a backup that began earlier. A backup that meets only an undone rollback goes on, since the old nodes' pages are whole.
+
+**Test.** `Backup.IsNotCarriedOnPastARollbackThoughALaterOneWasUndone`. **Cost.** A backup that met a failover and then an undone rollback is taken again.

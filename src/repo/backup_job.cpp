@@ -236,10 +236,11 @@ Result<Outcome> BackupJob::copy(const BackupPlan& plan) {
   if (!plan.start.lies_on(first_history)) return abandoned();
   // Its restore left pages blank that were free by then, and the log from an earlier start may edit them.
   // An incremental would take them from its parent, even if it starts at the rollback's very target.
+  // Only the last rollback is recorded, and that may have been undone. So any earlier timeline may be one.
   const std::uint64_t restored = source_.restored_timeline ? source_.restored_timeline() : 0;
   for (const auto& [timeline, start] : first_history.entries()) {
     const bool outlived = plan.parent.empty() ? start > plan.start.position : start >= plan.start.position;
-    if (timeline.number == restored && outlived)
+    if (timeline.number <= restored && outlived)
       return fail(ErrorCode::kConflict, "the shard was rolled back while it ran; take a new backup");
   }
 

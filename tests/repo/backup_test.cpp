@@ -189,7 +189,7 @@ TEST(Backup, DropsPiecesThatAForcedFailoverDiscarded) {
   EXPECT_THAT(shard.run_backup({.id = "wholly-past-the-fork"}).failure, HasSubstr("forced failover"));
 }
 
-TEST(Backup, IsNotCarriedOnPastARollback) {
+void expect_no_backup_past_timeline_2(std::uint64_t restored_timeline) {
   Shard shard;
   shard.second.follow(shard.first);
   shard.commit_many(20);
@@ -201,13 +201,18 @@ TEST(Backup, IsNotCarriedOnPastARollback) {
   shard.second.catch_up_with(shard.first);
   shard.lead(shard.second);
   const auto runner = BackupRunner::create(
-      shard.repository, {.pages = &shard.second.cache->source(), .restored_timeline = [] { return 2; }},
+      shard.repository,
+      {.pages = &shard.second.cache->source(), .restored_timeline = [=] { return restored_timeline; }},
       kSmallPieces);
   for (const char* id : {"earlier", "later"})
     must(runner->start({.id = id, .at_least = shard.archive_all()}));
   EXPECT_THAT(must(runner->wait("earlier", {})).failure, HasSubstr("rolled back"));
   EXPECT_EQ(must(runner->wait("later", {})).phase, Phase::kComplete);
 }
+
+TEST(Backup, IsNotCarriedOnPastARollback) { expect_no_backup_past_timeline_2(2); }
+
+TEST(Backup, IsNotCarriedOnPastARollbackThoughALaterOneWasUndone) { expect_no_backup_past_timeline_2(3); }
 
 TEST(Backup, IsCarriedOnPastARollbackToItsOwnStartOnlyIfItIsFull) {
   Shard shard;
