@@ -10,6 +10,7 @@
 #include "cli/shard_link.h"
 #include "repo/abandoned.h"
 #include "repo/commit_list.h"
+#include "sql/catalog/store.h"
 #include "sql/engine.h"
 #include "txn/summary.h"
 
@@ -38,7 +39,9 @@ struct LogFlags {
 // The log holds tables' numbers, so their names and keys come from a node's catalog where there is one.
 class Describer {
  public:
-  explicit Describer(const RepoChoice& choice) {
+  // `sought` is the table for touches().
+  Describer(const RepoChoice& choice, std::string_view sought)
+      : sought_(sought.substr(sought.starts_with(kDefaultSchema) ? kDefaultSchema.size() : 0)) {
     auto link = ShardLink::open(choice.shard);
     if (!link || (!choice.url.empty() && choice.url != link->config().repo)) return;
     const Survey survey = link->survey();
@@ -61,7 +64,7 @@ class Describer {
     Json writes = Json::array();
     std::vector<Write> named = summary.writes;
     std::erase_if(named, [&](const Write& write) { return distrusted_.contains(write.tree_serial); });
-    if (link_ && !named.empty()) writes = TRY(ask(named));
+    if (link_ && !named.empty()) writes = TRY(ask(named)).at("writes");
     for (const Write& write : all_of(summary)) {
       const auto same_kind = [&](const Write& first) {
         return first.tree_serial == write.tree_serial && first.operation == write.operation;
@@ -84,27 +87,29 @@ class Describer {
     return writes;
   }
 
-  // Commits come newest first, so a dropped table's name is known before its rows are met.
-  void learn_names(const CommitSummary& summary) {
+  // Commits come newest first, so the name that a table lost is known before its rows are met.
+  Result<> learn_names(const CommitSummary& summary) {
     for (const Write& write : all_of(summary)) {
       if (write.operation == Operation::kDropTree && !write.key.empty())
         tables_[write.tree_serial] = write.key;
     }
+    if (!frees_sought_name(summary)) return {};
+    for (const std::optional<std::string>& name : TRY(redefined_by(summary))) {
+      if (name) renamed_.insert(*name);
+    }
+    return {};
   }
 
-  Result<Match> touches(const CommitSummary& summary, std::string_view table) {
-    if (table.starts_with(kDefaultSchema)) table.remove_prefix(kDefaultSchema.size());
-    Match match = summary.names_every_tree ? Match::kNo : Match::kPerhaps;
+  Result<Match> touches(const CommitSummary& summary) {
+    Match match = summary.names_every_tree && !frees_sought_name(summary) ? Match::kNo : Match::kPerhaps;
     for (const Write& write : all_of(summary)) {
-      if (table == fmt::format("#{}", write.tree_serial)) return Match::kYes;
+      if (sought_ == fmt::format("#{}", write.tree_serial)) return Match::kYes;
       if (write.operation == Operation::kCreateTree ||
           (write.operation == Operation::kDropTree && write.key.empty()))
         continue;
-      const std::optional<std::string> name = TRY(table_of(write));
-      if (name == table) return Match::kYes;
-      // A drop records no schema.
-      if (name ? table.ends_with('.' + *name) : !table.starts_with('#')) match = Match::kPerhaps;
+      match = std::max(match, match_of(TRY(table_of(write))));
     }
+    for (const auto& name : TRY(redefined_by(summary))) match = std::max(match, match_of(name));
     return match;
   }
 
@@ -117,24 +122,66 @@ class Describer {
     return all;
   }
 
+  static bool in_catalog(const Write& write, Operation operation) {
+    return write.tree_serial == serial_of(sql::kObjectTree) && write.operation == operation;
+  }
+
+  [[nodiscard]] Match match_of(const std::optional<std::string>& name) const {
+    if (name == sought_) return Match::kYes;
+    // A drop records no schema.
+    const bool may_be =
+        name ? sought_.ends_with('.' + *name) || renamed_.contains(*name) : !sought_.starts_with('#');
+    return may_be ? Match::kPerhaps : Match::kNo;
+  }
+
+  [[nodiscard]] bool frees_sought_name(const CommitSummary& summary) const {
+    return std::ranges::any_of(summary.writes, [&](const Write& write) {
+      const auto name = in_catalog(write, Operation::kErase) ? sql::name_in_key(write.key) : std::nullopt;
+      return name && match_of(std::string(*name)) != Match::kNo;
+    });
+  }
+
+  // The tables whose definitions it changed, other than by making them. Nothing for one that is not known.
+  Result<std::vector<std::optional<std::string>>> redefined_by(const CommitSummary& summary) {
+    std::vector<std::optional<std::string>> names;
+    for (const Write& write : all_of(summary)) {
+      if (!in_catalog(write, Operation::kUpdate) || (!write.key.empty() && !sql::table_in_key(write.key)) ||
+          std::ranges::count(summary.writes, Write{write.tree_serial, Operation::kInsert, write.key}) > 0) {
+        continue;
+      }
+      const auto [known, is_new] = definitions_.try_emplace(write.key);
+      // The shard may have given a table's number anew too, and a node of 0.3.0 does not say.
+      if (is_new && link_ && distrusted_.empty()) {
+        const Json said = TRY(ask(std::array{write})).value("redefined", Json::array());
+        if (!said.empty() && said.at(0) != "") known->second = said.at(0);
+      }
+      names.push_back(known->second);
+    }
+    return names;
+  }
+
   [[nodiscard]] Result<Json> ask(std::span<const Write> writes) const {
     const std::string summary = to_base64(CommitSummary::encode(writes));
-    return TRY(link_->call(member_, "describe", {{"summary", summary}})).at("writes");
+    return link_->call(member_, "describe", {{"summary", summary}});
   }
 
   // Empty for an index, and nothing for a tree whose name is not known.
   Result<std::optional<std::string>> table_of(const Write& write) {
     const auto [known, is_new] = tables_.try_emplace(write.tree_serial);
     if (!is_new || !link_) return known->second;
-    const Json described = TRY(ask(std::array{Write{write.tree_serial, Operation::kUpdate, {}}}));
+    const Json described =
+        TRY(ask(std::array{Write{write.tree_serial, Operation::kUpdate, {}}})).at("writes");
     const std::string name = described.empty() ? "" : described.at(0).at("table");
     if (name != sql::kVanishedTable) known->second = name;
     return known->second;
   }
 
+  const std::string sought_;
   std::optional<ShardLink> link_;
   Member member_;
   std::map<std::uint32_t, std::optional<std::string>> tables_;
+  std::map<Bytes, std::optional<std::string>> definitions_;
+  std::set<std::string> renamed_;  // Today's names of tables that may once have had the one sought.
   std::set<std::uint32_t> distrusted_;
 };
 
@@ -157,6 +204,24 @@ Result<std::set<std::uint32_t>> trees_given_up(repo::Repository& repository, rep
                          {.from = fork, .limit = 1, .wanted = note_trees, .on_progress = [](auto, auto) {}},
                          {}));
   return serials;
+}
+
+// A table may have lost its name after the range that is searched.
+Result<> learn_later_names(repo::Repository& repository, repo::LogSearch& log, const LogFlags& flags,
+                           Describer& describer) {
+  const Lsn end = std::min(flags.to.value_or(Lsn::max()),
+                           flags.until ? TRY(log.shortly_before(*flags.until)) : Lsn::max());
+  const auto learn = [&](const repo::ArchivedCommit& commit) -> Result<bool> {
+    const bool is_later =
+        commit.position > flags.to.value_or(Lsn::max()) || commit.time > flags.until.value_or(commit.time);
+    if (is_later && CommitSummary::is_large(commit.summary))
+      TRY(describer.learn_names(TRY(CommitSummary::decode(commit.summary))));
+    return false;
+  };
+  TRY(repo::list_commits(
+      repository, log,
+      {.from = end, .only_large = true, .limit = 1, .wanted = learn, .on_progress = [](auto, auto) {}}, {}));
+  return {};
 }
 
 // Such as "delete orders (id)=(7) ...; insert audit".
@@ -188,13 +253,15 @@ void print_commits(const Json& commits, std::uint64_t limit) {
   fmt::print("{}", table.to_string());
   if (std::ranges::any_of(commits, [](const Json& commit) { return commit.at("certain") == false; }))
     note(
-        "\"(perhaps)\" marks a commit that changed a table whose name is no longer known, or is not "
-        "recorded.");
+        "\"(perhaps)\" marks a commit that changed a table whose name has changed, is no longer known, or is "
+        "not recorded.");
   if (commits.size() == limit) note(fmt::format("These are the newest {}; see --limit and --until.", limit));
 }
 
 // What the search could not see.
 Result<> note_limits(repo::Repository& repository, repo::LogSearch& log, const LogFlags& flags, bool none) {
+  if (none && !flags.table.empty())
+    note("A table is named as SCHEMA.NAME, without quotes, unless it is in `public`.");
   if (none) {
     const auto first = TRY(log.archive().at_or_after(Lsn()));
     note(fmt::format("The archive reaches from {} to {}, whose last time is {}.",
@@ -214,10 +281,11 @@ Result<> list_log(const LogFlags& flags) {
   const auto repository = TRY(open_repository(TRY(flags.repo.load())));
   TRY(repository->connect({}));
   repo::LogSearch log = TRY(repo::LogSearch::open(*repository, TRY(parse_timeline(flags.timeline)), {}));
-  Describer describer(flags.repo);
+  Describer describer(flags.repo, flags.table);
   if (!describer.knows_names()) note("No node of the shard serves, so tables are shown by number, as #N.");
   if (describer.knows_names() && !flags.timeline.empty())
     describer.distrust(TRY(trees_given_up(*repository, log)));
+  if (!flags.table.empty()) TRY(learn_later_names(*repository, log, flags, describer));
 
   std::set<Lsn> uncertain;
   std::vector<repo::Gap> gaps;
@@ -225,13 +293,13 @@ Result<> list_log(const LogFlags& flags) {
     if (flags.min_rows >= CommitSummary::kManyWrites && !CommitSummary::is_large(commit.summary))
       return false;
     const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
-    describer.learn_names(summary);
+    TRY(describer.learn_names(summary));
     const auto drops = [](const Write& write) { return write.operation == Operation::kDropTree; };
     if (summary.total_writes < flags.min_rows && std::ranges::none_of(summary.writes, drops) &&
         std::ranges::none_of(summary.later_kinds, drops)) {
       return false;
     }
-    const Match match = flags.table.empty() ? Match::kYes : TRY(describer.touches(summary, flags.table));
+    const Match match = flags.table.empty() ? Match::kYes : TRY(describer.touches(summary));
     if (match == Match::kPerhaps) uncertain.insert(commit.position);
     return match != Match::kNo;
   };

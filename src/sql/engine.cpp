@@ -237,7 +237,12 @@ class SqlEngine final : public Engine {
     std::string action = write.operation == txn::Operation::kInsert ? "insert" : "update";
     if (write.operation == txn::Operation::kErase) action = "delete";
     if (!row.certain) action = "touch";
-    if (write.tree_serial == serial_of(kObjectTree)) return {{action, "(the catalog)", ""}};
+    if (write.tree_serial == serial_of(kObjectTree)) {
+      const auto table = catalog.tables.find(table_in_key(write.key).value_or(0));
+      return {{.action = action,
+               .table = "(the catalog)",
+               .redefined = table == catalog.tables.end() ? "" : describe_table(catalog, *table->second)}};
+    }
     const auto written = [&](const auto& object) { return serial_of(object.tree) == write.tree_serial; };
     for (const auto& [oid, table] : catalog.tables) {
       if (written(*table)) {

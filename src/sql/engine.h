@@ -92,6 +92,7 @@ struct DescribedWrite {
   std::string key;     // "(id)=(42)"
   std::string before;  // "(id, amount)=(42, 5)". Empty where there is no row, or its values are not known.
   std::string after;
+  std::string redefined;  // For a write to the catalog, the table whose definition it holds, if that is left.
 };
 
 // Thread-safe. Works on a standby and on a primary, and follows the database through a promotion.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "txn/database.h"
+
 namespace tideline::txn {
 namespace {
 
@@ -19,9 +21,10 @@ CommitSummary::Write get_write(Decoder& in) {
 }
 
 bool skip_and_see_drop(Decoder& in) {
-  const bool drops = static_cast<Operation>(in.get_varint() & 7) == Operation::kDropTree;
+  const std::uint64_t head = in.get_varint();
   in.get_sized();
-  return drops;
+  return static_cast<Operation>(head & 7) == Operation::kDropTree ||
+         head == head_of(serial_of(catalog_tree(0)), Operation::kErase);
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ struct CommitSummary {
   // That of a commit with just these writes, at most kMaxWrites.
   static Bytes encode(std::span<const Write> writes);
   static Result<CommitSummary> decode(ByteView summary);
-  // Whether it has kManyWrites, or drops a tree. Cheap enough to ask of every commit.
+  // Whether it has kManyWrites, drops a tree, or erases from the catalog, as a rename does. Cheap enough to
+  // ask of every commit.
   static bool is_large(ByteView summary);
 };
 

@@ -99,6 +99,31 @@ def test_the_log_lists_commits_by_time_table_and_size(lone_node):
     assert "drop accounts" in shard.run("log").stdout
 
 
+def test_the_log_finds_changes_of_a_tables_definition_and_a_table_by_its_former_name(lone_node):
+    def commit(statement):
+        lone_node.sql(statement)
+        lone_node.await_archive()
+        return lone_node.json("log", "--limit", 1)[0]["lsn"]
+
+    def found(table, *words):
+        return [each["lsn"] for each in lone_node.json("log", "--table", table, *words)]
+
+    commit("CREATE TABLE accounts (id int PRIMARY KEY, balance numeric(12, 2), iban text)")
+    commit("CREATE TABLE other (id int PRIMARY KEY)")
+    filled = commit("INSERT INTO accounts SELECT n, 10.49, 'x' FROM generate_series(1, 2000) n")
+    dropped = commit("ALTER TABLE accounts DROP COLUMN iban")
+    rounded = commit("ALTER TABLE accounts ALTER balance TYPE numeric(12, 0)")
+    commit("ALTER TABLE other ADD note text")
+    deleted = commit("DELETE FROM accounts")
+    assert found("accounts") == [filled, dropped, rounded, deleted]
+
+    renamed = commit("ALTER TABLE accounts RENAME TO former")
+    commit("CREATE TABLE accounts (id int); INSERT INTO other VALUES (1)")
+    assert found("accounts") == found("former") == [filled, dropped, rounded, deleted, renamed]
+    for bound in ([], ["--to-lsn", deleted]):
+        assert found("accounts", "--min-rows", 1000, *bound) == [filled, rounded, deleted]
+
+
 def test_the_log_names_a_table_by_its_schema_and_an_enum_by_its_label(lone_node):
     lone_node.sql("CREATE SCHEMA books; CREATE TYPE state AS ENUM ('open', 'held')")
     lone_node.sql("CREATE TABLE books.totals (state state PRIMARY KEY)")

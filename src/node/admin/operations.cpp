@@ -60,7 +60,7 @@ Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
 
 Json json_of_writes(const std::vector<sql::DescribedWrite>& writes) {
   Json all = Json::array();
-  for (const auto& [action, table, key, before, after] : writes) {
+  for (const auto& [action, table, key, before, after, redefined] : writes) {
     all.push_back({{"action", action}, {"table", table}, {"key", key}});
     if (!before.empty()) all.back()["before"] = before;
     if (!after.empty()) all.back()["after"] = after;
@@ -70,7 +70,10 @@ Json json_of_writes(const std::vector<sql::DescribedWrite>& writes) {
 
 Result<Json> describe(Node& node, const Json& given, Stop /*stop*/) {
   const Bytes summary = from_base64(given.at("summary").get<std::string>()).value_or(Bytes());
-  return Json{{"writes", json_of_writes(TRY(node.describe_commit(summary)))}};
+  const std::vector<sql::DescribedWrite> writes = TRY(node.describe_commit(summary));
+  Json redefined = Json::array();
+  for (const sql::DescribedWrite& write : writes) redefined.push_back(write.redefined);
+  return Json{{"writes", json_of_writes(writes)}, {"redefined", redefined}};
 }
 
 Result<Json> discarded(Node& node, const Json& /*given*/, Stop /*stop*/) {

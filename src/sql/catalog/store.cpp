@@ -68,6 +68,16 @@ std::shared_ptr<const Table> unchanged_table(const Catalog& catalog, const Catal
 
 }  // namespace
 
+std::optional<Oid> table_in_key(ByteView key) {
+  if (!key.starts_with(key_of(ObjectKind::kTable)) || key.size() != 1 + sizeof(Oid)) return std::nullopt;
+  return load<Oid>(&key[1]);
+}
+
+std::optional<std::string_view> name_in_key(ByteView key) {
+  if (!key.starts_with(key_of(ObjectKind::kName))) return std::nullopt;
+  return key.substr(0, key.find('\0')).substr(1);
+}
+
 CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                         const Catalog* previous) {
   auto catalog = std::make_shared<Catalog>();

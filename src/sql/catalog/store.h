@@ -17,6 +17,10 @@ inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
 inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
 inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);
 
+// What a key of kObjectTree stands for, if that is a table's definition, or a relation's name in some schema.
+[[nodiscard]] std::optional<Oid> table_in_key(ByteView key);
+[[nodiscard]] std::optional<std::string_view> name_in_key(ByteView key);
+
 // What `snapshot` sees. Shares unchanged tables with `previous`, which may be null.
 [[nodiscard]] CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                       const Catalog* previous);
