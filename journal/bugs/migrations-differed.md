@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| After a key's column had changed type, one server refused a `DELETE` that the other cascaded | PostgreSQL makes the key anew, so it acts last. Ours kept its oid, and so its turn | It gets a new oid, if any other key to its parent is newer |
+| After a key's column had changed type, one server refused a `DELETE` that the other cascaded | PostgreSQL makes the key anew, so it acts last. Ours kept its oid, and so its turn | It gets a new oid, if that changes the order. Several are made child by child, the altered table first, which a further 30,000 statements showed |
 | DDL ran where PostgreSQL gives `55006` | PostgreSQL queues a deferred check for every inserted child, even with a `NULL` key, and for a second write to a row | Such a write marks its table as awaiting checks. A parent whose key was `NULL` no longer does |
 | A change of type that broke two things named the other one | We tested checks, then indexes, then keys | Indexes first, and then constraints by age |
 

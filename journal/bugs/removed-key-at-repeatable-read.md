@@ -11,6 +11,7 @@ PostgreSQL lets it, and from then on shows it two rows under that key. We answer
 |---|---|
 | Let the new row hide the old one | This was the behaviour before the check. The old row's entries in other indexes still lead to the key, so an index gave the new row twice (`sql-differential.md`) |
 | Also hide the old row's entries | Plans agree again, but a row that the transaction has read vanishes from its snapshot, and its sums change. That is a wrong answer in place of a retry |
+| Allow the insert, and give `40001` at the next use of the table | Only a transaction that ends there gains. The same statement's upserts and key checks, and every open cursor, would meet the hidden row first, so each would need a guard against a wrong answer |
 | Show both | Every read by key, every cursor and every plan that relies on a unique key giving one row would have to cope with two, and an index entry would have to name a version as well as a key: a new format |
 
 `40001` is what clients of this level must retry anyway, and nothing is lost.

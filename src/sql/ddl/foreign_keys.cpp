@@ -101,6 +101,18 @@ Oid key_to(const Table& child, Oid parent) {
   return newest;
 }
 
+// Child by child, beginning with the table that is altered.
+std::vector<Oid> in_order_of_renewal(const std::map<Oid, Oid>& child_of_key, Oid altered) {
+  std::map<Oid, Oid> oldest_key{{altered, 0}};
+  std::vector<Oid> keys;
+  for (const auto& [key, child] : child_of_key) {
+    oldest_key.try_emplace(child, key);
+    keys.push_back(key);
+  }
+  std::ranges::stable_sort(keys, {}, [&](Oid key) { return oldest_key.at(child_of_key.at(key)); });
+  return keys;
+}
+
 void list_child(Table& parent, Oid child, Oid newest_key) {
   std::erase(parent.children, child);
   if (newest_key != 0) parent.children.push_back(child);
@@ -308,13 +320,15 @@ bool TableEditor::retyped_keys_are_overtaken() {
 // PostgreSQL makes them anew, so they act last. A check that is put off names its key by oid, so neither
 // table may have one, in any session.
 void TableEditor::renew_retyped_keys() {
-  if (!retyped_keys_are_overtaken()) return;
+  const std::vector<Oid> turns = in_order_of_renewal(retyped_keys_, table_.oid);
+  if (std::ranges::is_sorted(turns) && !retyped_keys_are_overtaken()) return;
   const auto stop_writes = [&](Oid table) -> const Table& {
     const Table& locked = lock_related(table, txn::LockMode::kBlockWrites);
     change_.runtime.key_checks.require_none_deferred(locked, "ALTER TABLE");
     return locked;
   };
-  for (const auto& [oid, child] : retyped_keys_) {
+  for (const Oid oid : turns) {
+    const Oid child = retyped_keys_.at(oid);
     std::optional<Table> other = child == table_.oid ? std::nullopt : std::optional(stop_writes(child));
     std::vector<ForeignKey>& keys = other ? other->foreign_keys : table_.foreign_keys;
     const auto key = std::ranges::find(keys, oid, &ForeignKey::oid);

@@ -27,7 +27,11 @@ CREATE TABLE chained (id int PRIMARY KEY, a int REFERENCES chained, b int REFERE
 DELETE FROM chained WHERE id = 1
 ALTER TABLE chained ALTER a TYPE bigint
 DELETE FROM chained WHERE id = 1
-DROP TABLE chained, barred, coded, moves, payers
+CREATE TABLE linked (id int REFERENCES chained ON DELETE RESTRICT); ALTER TABLE chained ADD c int REFERENCES chained; INSERT INTO chained VALUES (1, NULL, NULL, NULL), (2, NULL, NULL, 1); INSERT INTO linked VALUES (1)
+DELETE FROM chained WHERE id = 1
+ALTER TABLE chained ALTER id TYPE bigint
+DELETE FROM chained WHERE id = 1
+DROP TABLE linked, chained, barred, coded, moves, payers
 -- Of two faults, that of an index is named, and else that of the older constraint.
 CREATE TABLE tariffs (rate numeric PRIMARY KEY); CREATE TABLE tolls (rate numeric REFERENCES tariffs); ALTER TABLE tolls ADD CHECK (rate < 1.5)
 ALTER TABLE tolls ALTER rate TYPE text
