@@ -8,4 +8,4 @@
 
 **Test.** `test_a_later_edit_wins_on_its_node_where_the_files_differed`, `ShardSettings.ALaterEditWins...`.
 
-**Cost.** An entry for each node and such setting. **Left:** `settings show` still lists that node as waiting for a restart.
+**Cost.** An entry for each node and such setting. `settings show` was [mended later](setting-too-large-for-any-node.md).

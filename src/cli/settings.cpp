@@ -40,19 +40,22 @@ Result<Json> gather(const ShardLink& link) {
       report["version"] = view->at("version");
       shard = view->at("shard");
     }
-    for (const char* part : {"running", "file"}) {
-      for (const auto& [key, value] : view->at(part).items())
-        report["settings"][key][part][node.member.name] = value;
+    for (const char* part : {"running", "file", "at_next_start"}) {
+      const Json values = view->value(part, Json::object());
+      for (const auto& [key, value] : values.items()) report["settings"][key][part][node.member.name] = value;
     }
   }
   if (report["settings"].empty())
     return fail(ErrorCode::kUnavailable, "no node tells its settings; see `tideline status`");
   for (const auto& [key, setting] : report["settings"].items()) {
     setting["shard"] = shard.value(key, Json());
-    setting["needs_restart"] = Json::array();
+    setting["needs_restart"] = setting["keeps_its_own"] = Json::array();
+    if (scope_of(key) != Scope::kAtRestart) continue;
     for (const auto& [name, value] : setting["running"].items()) {
-      if (scope_of(key) == Scope::kAtRestart && value != shard.value(key, setting["file"][name]))
-        setting["needs_restart"].push_back(name);
+      const Json wanted = shard.value(key, setting["file"][name]);
+      const Json next = setting.value("at_next_start", Json::object()).value(name, wanted);
+      if (value != next) setting["needs_restart"].push_back(name);
+      if (next != wanted) setting["keeps_its_own"].push_back(name);
     }
   }
   return report;
@@ -78,6 +81,10 @@ Result<> show(const ShardLink& link, bool json, const Json& keys = {}) {
                by_value("file")});
     if (const Names nodes = setting.at("needs_restart"); !nodes.empty())
       restarts += fmt::format("{} takes effect as you restart {}, in turn.\n", key, fmt::join(nodes, ", "));
+    if (const Names nodes = setting.at("keeps_its_own"); !nodes.empty()) {
+      restarts += fmt::format("{} follows the file on {}: it was edited later, or the memory is too small.\n",
+                              key, fmt::join(nodes, ", "));
+    }
   }
   fmt::print("{}{}", table.to_string(), restarts);
   if (const Names silent = report.at("silent"); !silent.empty())

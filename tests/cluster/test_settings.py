@@ -1,6 +1,9 @@
 """Settings that govern the shard belong to the shard, and not to one node's file."""
 
-from harness import STEADY, eventually
+import subprocess
+
+import pytest
+from harness import PROGRAM, STEADY, eventually
 
 SCHEDULE = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1"]
 
@@ -60,8 +63,28 @@ def test_a_later_edit_wins_on_its_node_where_the_files_differed(new_shard):
     shard.run("settings", "set", "max_connections=77")
     restart(shard, "n2", "max_connections=99")
     restart(shard, "n3")
-    running = setting(shard, "max_connections")["running"]
-    assert (running["n2"], running["n3"]) == ("99", "77")
+    connections = setting(shard, "max_connections")
+    assert (connections["running"]["n2"], connections["running"]["n3"]) == ("99", "77")
+    assert (connections["needs_restart"], connections["keeps_its_own"]) == (["n1"], ["n2"])
+
+
+@pytest.mark.parametrize("key", ["cache_size", "log_buffer"])
+def test_a_size_that_the_primary_has_no_memory_for_is_refused(shard, key):
+    assert "of memory, but has" in shard.refusal("settings", "set", f"{key}=100TiB")
+    assert setting(shard, key)["shard"] is None
+
+
+def test_a_node_with_too_little_memory_for_the_shards_cache_keeps_its_own(new_shard):
+    shard = new_shard().up(settings=[STEADY])
+    own = setting(shard, "cache_size")["file"]["n2"]
+    shard.run("settings", "set", "cache_size=2GiB")
+    shard.run("cluster", "stop", "n2")
+    start = [PROGRAM, "cluster", "start", "n2", "--dir", shard.dir]
+    subprocess.run(["prlimit", f"--data={2 << 30}", *start], check=True)
+    shard.await_state("n2", "standby")
+    cache = setting(shard, "cache_size")
+    assert cache["running"]["n2"] == own
+    assert (cache["needs_restart"], cache["keeps_its_own"]) == (["n1", "n3"], ["n2"])
 
 
 def test_the_primary_has_the_shards_settings_after_a_rollback(shard):

@@ -137,7 +137,8 @@ Result<Json> show_settings(Node& node, const Json& /*given*/, Stop /*stop*/) {
   return Json{{"version", view.shard.version},
               {"shard", view.shard.values},
               {"file", view.file},
-              {"running", view.running}};
+              {"running", view.running},
+              {"at_next_start", view.at_next_start}};
 }
 
 Result<Json> change_settings(Node& node, const Json& given, Stop stop) {

@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <bit>
+
+#include "node/config/units.h"
 
 namespace tideline {
 namespace {
@@ -16,6 +19,12 @@ bool has(const SettingValues& values, const std::string& key, const std::string&
 
 // In `files`: what one node's file said when the shard was given a value. Files need not agree.
 std::string key_for(const std::string& node, const std::string& key) { return node + "." + key; }
+
+// The log's buffer is rounded up. The rest of a node takes some too.
+std::uint64_t memory_needed(const Config& config) {
+  constexpr std::uint64_t kSpareBytes = 512 * kMiB;
+  return config.cache_size + std::bit_ceil(config.log_buffer) + kSpareBytes;
+}
 
 }  // namespace
 
@@ -33,6 +42,22 @@ SettingValues values_at_start(const StoredSettings& shard, const std::string& no
     return scope_of(key) == Scope::kAtRestart && before != shard.files.end() &&
            !has(file, key, before->second);
   });
+  return values;
+}
+
+Result<> check_memory(const SettingValues& values, const SettingValues& file, std::uint64_t memory_bytes) {
+  const Config own = with_values({}, file);
+  const std::uint64_t needed = memory_needed(with_values(own, values));
+  if (needed <= std::max(memory_bytes, memory_needed(own))) return {};
+  return fail(ErrorCode::kInvalid,
+              "with that cache_size and log_buffer a node needs {} of memory, but has {}",
+              format_size(needed), format_size(memory_bytes));
+}
+
+SettingValues within_memory(SettingValues values, const SettingValues& file, std::uint64_t memory_bytes) {
+  if (check_memory(values, file, memory_bytes)) return values;
+  values.erase("cache_size");
+  values.erase("log_buffer");
   return values;
 }
 

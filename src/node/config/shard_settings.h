@@ -30,6 +30,13 @@ using SettingChanges = std::map<std::string, std::optional<std::string>>;
 [[nodiscard]] SettingValues values_at_start(const StoredSettings& shard, const std::string& node,
                                             const SettingValues& file);
 
+// Fails if `values` ask for more memory than a node with this `file` has, and than the file itself does.
+[[nodiscard]] Result<> check_memory(const SettingValues& values, const SettingValues& file,
+                                    std::uint64_t memory_bytes);
+// Without the sizes that fail it. A node that died of them could not be told of better ones.
+[[nodiscard]] SettingValues within_memory(SettingValues values, const SettingValues& file,
+                                          std::uint64_t memory_bytes);
+
 // These two leave the version as it is.
 [[nodiscard]] StoredSettings follow_files(StoredSettings shard, const MemberFiles& files);
 [[nodiscard]] Result<StoredSettings> with_changes(StoredSettings shard, const SettingChanges& changes);

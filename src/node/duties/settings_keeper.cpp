@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "node/links.h"
 #include "repo/claim.h"
+#include "runtime/memory_limit.h"
 
 namespace tideline {
 namespace {
@@ -27,7 +28,11 @@ Config with_shard_settings(Config from_file) {
   from_file.file_values = from_file.shared_values();
   const SettingValues values =
       values_at_start(read_copy(from_file.data_dir), from_file.name, from_file.file_values);
-  return with_values(std::move(from_file), values);
+  if (const Result<> fits = check_memory(values, from_file.file_values, memory_limit()); !fits)
+    report_warning("settings.too_large", "keeping the file's sizes, and not the shard's: {}",
+                   fits.error().message);
+  const SettingValues fitting = within_memory(values, from_file.file_values, memory_limit());
+  return with_values(std::move(from_file), fitting);
 }
 
 Result<SettingValues> inherit_schedule(repo::Repository& repository, const Path& data_dir) {
@@ -49,6 +54,9 @@ SettingsView SettingsKeeper::view() const {
   std::unique_lock lock(mutex_);
   SettingsView view{shard_, file_};
   lock.unlock();
+  view.at_next_start =
+      within_memory(values_at_start(view.shard, config_.name, view.file), view.file, memory_limit());
+  view.at_next_start.insert(view.file.begin(), view.file.end());
   view.running = config_.shared_values();
   for (auto& [key, value] : view.running) {
     if (scope_of(key) == Scope::kSchedule)
@@ -99,7 +107,10 @@ void SettingsKeeper::Lead::run(const std::stop_token& stop) {
 }
 
 Result<> SettingsKeeper::Lead::change(const SettingChanges& changes, const std::stop_token& stop) {
-  TRY(with_changes({}, changes));
+  const SettingsView own = links_.settings.view();
+  const SettingValues wanted = TRY(with_changes(own.shard, changes)).values;
+  const auto sets = [&](const char* key) { return changes.contains(key) && changes.at(key); };
+  if (sets("cache_size") || sets("log_buffer")) TRY(check_memory(wanted, own.file, memory_limit()));
   const MemberFiles files = exchange(stop);
   Result<StoredSettings> settled;
   do {

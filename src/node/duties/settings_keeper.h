@@ -15,6 +15,7 @@ struct SettingsView {
   StoredSettings shard;
   SettingValues file;
   SettingValues running;
+  SettingValues at_next_start;
 };
 
 // Thread-safe.
