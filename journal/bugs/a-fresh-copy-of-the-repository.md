@@ -14,6 +14,6 @@ So a copy which lacks log is either stale, or in place and put right from log th
 
 **Cost.** While log is written, up to four counts and four short listings a second; the effect at peak was not measured. The primary keeps log a quarter of a second longer, and for 30 s if only it hangs on the repository.
 
-**Limits.** A primary that cannot look, or whose gap is not mended in three minutes, lets the log go; else a standby that archives for it could fill its disk. A new primary did not look at its predecessor's last log, which [left a gap](log-went-into-a-stale-copy.md).
+**Limits.** A primary that alone cannot look, or whose gap is not mended in three minutes, lets the log go; else a standby that archives for it could fill its disk. A new primary did not look at its predecessor's last log, which [left a gap](log-went-into-a-stale-copy.md).
 
 **Rejected.** Demanding the last stored object of the place: a lost or expired object would then pass for a copy for good. A receipt for each chunk: it doubles the requests, and other nodes do not know of it.

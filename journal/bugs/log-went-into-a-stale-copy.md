@@ -28,3 +28,16 @@ Otherwise a crash could make it accept a copy that lacks log which it has delete
 **Cost.** Every node keeps log about a second longer, and as long as the primary did where that cannot look. A reply has 24 more bytes. Under a primary of 0.3.0, and on its standbys, log goes as before.
 
 **Rejected.** Announcing only the seen position as archived: a forced failover needs the true one as a witness against a short archive, and so does the refill.
+
+## A copy that came after an outage
+
+**Found by** reading that fix. A primary that could not look let the log go, so that a standby which archives for it would not fill its disk. But it had not counted up either.
+So after an unmount, a copy from just before the last chunk passed for the repository, and that chunk's log might be gone.
+
+**Fix.** The log stays, unless archiving goes on two seconds into the outage, which shows that only the primary has it.
+
+**Test.** `FreshCopy.ThatFollowsAnOutageFindsTheLastLogKept`. `FreshCopy.IsNoReasonToKeepLogOnAPrimaryThatCannotLook` demanded the old behaviour, and now has a standby that archives.
+
+**Cost.** If only the primary hangs on the repository, the nodes first keep 90 s of log, where it kept 30 s. If their disks are full by then, so that nothing more is archived, writes wait for its mount or a switchover.
+
+**Limit.** While a primary cannot reach the repository nobody counts, so a copy from that time is not known as stale.

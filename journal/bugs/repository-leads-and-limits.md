@@ -12,6 +12,7 @@
 | A restore with read-only access or a lapsed lease, beside expiry | It can fail, but not go wrong: it checks each piece and chunk against its plan, and leaves a folder that cannot serve. `Proof.ARestoreFailsIfItsBackupGoesMeanwhile`, `Restore.FailsIfTheLogVanishesAfterThePlan`. Who cannot write cannot tell expiry of itself |
 | An archiver dies before its first chunk in a new repository | Tried on three nodes after `backup init`, with crashes after the stream's history and before its first chunk, and with a next archiver whose log began later. That leaves an empty stream, before any backup's start. `status` had no problem, and verification and a restore were right |
 | A removal counts as done while the disk is not mounted | Was real. The folder's identity is now checked between two removals: `Remount.DoesNotPassForARemoval` |
+| A stray single node that archives makes a forced failover cut the real node's writes | Tried. A copy that lacks archived log does not lead. One that lacks only unarchived log does, after the real node's crash, and cannot be told from that node on an older disk. Both have then acknowledged writes, so one history must go. The real node waits for `--accept-data-loss`, keeps the archived one, and `discarded` lists its own |
 | Multipart uploads | By reading: the completion carries each part's checksum, is conditional, and counts only with S3's own result, so an error under status 200 does not. A repeat after a lost answer gives `NoSuchUpload`, which counts as an outage. `AnyStore.*` runs them against MinIO |
 | `restore --reuse` with a damaged object past its target | Was real, and is fixed: [reuse-missed-damaged-log.md](reuse-missed-damaged-log.md) |
 | A hung repository holds the sync keeper for 16 s | Real, by reading, and only for a primary that was starved of standbys and cut off from etcd. The archive is then its only witness against an etcd that went back, so the wait stays |

@@ -9,6 +9,20 @@ namespace {
 constexpr Duration kPause = 250ms;
 // A standby may archive while this node cannot reach the repository. That must not fill the disks.
 constexpr Duration kLongestLook = 30s;
+constexpr Duration kLatestReport = 2s;
+
+// A run of looks that failed.
+struct Outage {
+  void note(Instant time, Lsn archived_by_then) {
+    if (!began) began = time;
+    if (archived && archived_by_then > *archived) archiving_elsewhere += kPause;
+    if (time > *began + kLatestReport) archived = archived_by_then;
+  }
+
+  std::optional<Instant> began;
+  std::optional<Lsn> archived;  // Once all that was stored before the outage has been reported.
+  Duration archiving_elsewhere{};
+};
 
 }  // namespace
 
@@ -19,32 +33,38 @@ SecondLook::SecondLook(std::shared_ptr<Repository> repository, History history, 
       archived_(std::move(archived)),
       patience_(patience),
       seen_(from),
+      safe_(from),
       task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
 
 void SecondLook::run(const std::stop_token& stop) {
   std::uint64_t refusals_settled = repository_->refusals_as_stale();
-  Duration archiving_elsewhere{};
-  Lsn archived;
+  Outage outage;
   for (Instant keep_until; sleep_for(kPause, stop);) {
-    const Lsn archived_before = std::exchange(archived, archived_());
+    const Instant began = now();
+    const Lsn archived = archived_();
     if (archived <= seen()) continue;
     const std::uint64_t refusals = repository_->refusals_as_stale();
     const Result<Lsn> whole_to = look(archived, stop);
+    const bool has_gap = whole_to ? *whole_to < archived : keep_until != Instant();
     if (whole_to) {
       refusals_settled = refusals;
-      archiving_elsewhere = {};
-    } else if (repository_->refusals_as_stale() != refusals_settled) {
-      // A standby may have stored this log in the copy before it heard the count. But if one archives on and
-      // on, only this node has the wrong place.
-      keep_until = {};
-      if (archived > archived_before) archiving_elsewhere += kPause;
-      if (archiving_elsewhere <= patience_) continue;
+      outage = {};
+    } else {
+      // What comes back may be a copy that lacks this log, and a standby may have stored it in a stale one
+      // before it heard the count. But if one archives on and on, only this node has the wrong place.
+      outage.note(began, archived);
+      const bool is_stale = repository_->refusals_as_stale() != refusals_settled;
+      if (!is_stale && !has_gap) safe_.raise(archived);
+      if (outage.archiving_elsewhere <= (is_stale ? patience_ : Duration())) {
+        if (has_gap) keep_until = now() + patience_;
+        continue;
+      }
     }
-    const bool has_gap = whole_to ? *whole_to < archived : keep_until != Instant();
     if (has_gap && keep_until == Instant()) keep_until = now() + patience_;
     if (!has_gap || now() > keep_until) {
       keep_until = {};
       seen_.raise(archived);
+      safe_.raise(archived);
     }
   }
 }

@@ -19,9 +19,9 @@ class SecondLook {
              Duration patience = 3min);
 
   [[nodiscard]] Lsn seen() const { return seen_.get(); }
-  // Whether it was done with the log before `to` in time.
+  // Whether the log before `to` was seen in time, or else is kept while the repository is away.
   [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
-    return seen_.wait(to, deadline, stop);
+    return safe_.wait(to, deadline, stop);
   }
 
  private:
@@ -34,6 +34,7 @@ class SecondLook {
   const std::function<Lsn()> archived_;
   const Duration patience_;
   Watermark seen_;
+  Watermark safe_;
   Task task_;
 };
 

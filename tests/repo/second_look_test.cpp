@@ -115,8 +115,23 @@ TEST_F(FreshCopy, ThatLacksTheManifestLetsNoBackupPassForComplete) {
 
 TEST_F(FreshCopy, IsNoReasonToKeepLogOnAPrimaryThatCannotLook) {
   std::filesystem::rename(shard.root(), shard.dir.path() / "away");
+  const auto archived_elsewhere = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
+  look =
+      std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived_elsewhere);
+  EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
+}
+
+TEST_F(FreshCopy, ThatFollowsAnOutageFindsTheLastLogKept) {
+  std::filesystem::rename(shard.root(), shard.dir.path() / "real");
   start_looking();
+  ASSERT_TRUE(eventually([&] { return look->wait(end, now(), {}); }));
+  ASSERT_TRUE(eventually([&, before = looks.load()] { return looks > before + 1; }));
+  EXPECT_EQ(kept_from(), copied);
+
+  std::filesystem::rename(copy, shard.root());
+  must(refill_archive(*shard.repository, *shard.first.log, Lsn(), end, kSmallChunks, {}));
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+  EXPECT_TRUE(shard.restores({}, end));
 }
 
 }  // namespace
