@@ -23,6 +23,9 @@ A node whose notes were all deleted needs a resync though its pages may be sound
 
 - A loss under 0.3.0. Its folder is then byte for byte that of a node which never made the write, with a later redo pointer, and the log that would tell may be gone. Only another copy of the page
   shows it, which is what `compare` and the background check read.
-- A rewind's write is read back rightly, and lost only after later notes of its chunk were stored. The sum is then too high, as after any crash. One that is lost at once [is noticed](rewind-lost-with-its-notes.md).
 - A crash came between a later sync of the same chunk and its floor, and those later notes make up for the lost one. Any sum between the two floors is one that this crash can leave, so no bound
   tells them apart. It would take a list of the changed notes in the control file before each sync, which is a third copy of them.
+  A cheaper design was worked out on paper only: store no note in the files before a floor counts it, and leave the journal's last batch out of the sum. It fails wherever the journal is bypassed, as after
+  many changes or on a full disk. To cover that, the two copies must be stored in turn and each equal an announced sum; then one lost write before such a crash, which is harmless today, makes a sound node `unusable`.
+
+A rewind's write that is lost later [is noticed now](rewind-lost-long-after.md).

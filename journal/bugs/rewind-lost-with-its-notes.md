@@ -7,6 +7,8 @@
 **Fix.** A floor that follows a fall is marked exact, if no note changed during its sync. The mark is taken away before the next note of that chunk is stored. The node opens its files anew after a rewind,
 and reads a chunk from the disk before it changes it, so each such floor is tested once.
 
+[A later fix](rewind-lost-long-after.md) replaced that mark.
+
 **Test.** `LostNotes.AreNoticedThoughTheyWereLowerAsInARewind`. The three after it are for false alarms. It was not shown on the real program.
 
 **Cost.** One more update of the control file in the first checkpoints after a rewind.

@@ -7,23 +7,22 @@
 namespace tideline {
 namespace {
 
-constexpr PositionSum kExactBit = PositionSum{1} << 127;
+// Earlier builds used the top bit as a mark.
+constexpr PositionSum kSumBits = ~PositionSum{0} >> 1;
 
 }  // namespace
 
 NoteFloors::NoteFloors(Control* control) : control_(control) {
   if (control == nullptr) return;
-  for (const PositionSum floor : control->state().note_floors)
-    groups_.push_back({.floor = floor & ~kExactBit, .exact = (floor & kExactBit) != 0});
+  for (const PositionSum floor : control->state().note_floors) groups_.push_back({.floor = floor & kSumBits});
 }
 
-bool NoteFloors::admit(std::size_t group, PositionSum sum, bool copies_differ) {
+bool NoteFloors::admit(std::size_t group, PositionSum sum) {
   const std::lock_guard lock(mutex_);
   if (group >= groups_.size()) groups_.resize(group + 1);
   Group& read = groups_[group];
-  if (sum < read.floor || (sum > read.floor && read.exact && !copies_differ)) return false;
+  if (sum < read.floor) return false;
   read.sum = sum;
-  if (read.exact && copies_differ) read.must_loosen = any_must_give_way_ = true;
   return true;
 }
 
@@ -31,31 +30,20 @@ void NoteFloors::change(std::size_t group, Lsn from, Lsn to) {
   const std::lock_guard lock(mutex_);
   Group& changed = groups_[group];
   changed.sum = changed.sum + to.bytes_since(Lsn()) - from.bytes_since(Lsn());
-  if (to == from) return;
-  changed.changed_since_taken = true;
-  if (changed.exact) changed.must_loosen = any_must_give_way_ = true;
-  if (to > from) return;
+  if (to >= from) return;
   changed.taken = 0;
-  changed.must_give_way = changed.fell = any_must_give_way_ = true;
+  changed.must_give_way = any_must_give_way_ = true;
 }
 
 void NoteFloors::take_sums() {
   const std::lock_guard lock(mutex_);
-  for (Group& group : groups_) {
-    group.taken = forgone_ ? 0 : group.sum;
-    group.changed_since_taken = false;
-  }
+  for (Group& group : groups_) group.taken = forgone_ ? 0 : group.sum;
 }
 
 Result<> NoteFloors::raise_to_sums() {
   std::unique_lock lock(mutex_);
   for (Group& group : groups_) {
-    if (group.fell && !group.changed_since_taken && !group.must_give_way && !forgone_) {
-      group.exact = true;
-      group.fell = false;
-    } else if (group.taken <= group.floor) {
-      continue;
-    }
+    if (group.taken <= group.floor) continue;
     group.floor = group.taken;
     unrecorded_ = true;
   }
@@ -66,7 +54,6 @@ Result<> NoteFloors::give_way() {
   std::unique_lock lock(mutex_);
   if (std::exchange(any_must_give_way_, false)) {
     for (Group& group : groups_) {
-      if (std::exchange(group.must_loosen, false) && std::exchange(group.exact, false)) unrecorded_ = true;
       if (std::exchange(group.must_give_way, false) && std::exchange(group.floor, 0) != 0) unrecorded_ = true;
     }
   }
@@ -76,15 +63,13 @@ Result<> NoteFloors::give_way() {
 void NoteFloors::forgo() {
   const std::lock_guard lock(mutex_);
   forgone_ = any_must_give_way_ = true;
-  for (Group& group : groups_) group.must_give_way = group.must_loosen = true;
+  for (Group& group : groups_) group.must_give_way = true;
 }
 
 Result<> NoteFloors::record(std::unique_lock<Mutex> lock) {
   if (!unrecorded_ || control_ == nullptr) return {};
   std::vector<PositionSum> floors(groups_.size());
-  std::ranges::transform(groups_, floors.begin(), [](const Group& group) {
-    return group.exact ? group.floor | kExactBit : group.floor;
-  });
+  std::ranges::transform(groups_, floors.begin(), &Group::floor);
   lock.unlock();
   TRY(control_->update([&](ControlState& state) { state.note_floors = floors; }));
   lock.lock();

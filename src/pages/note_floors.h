@@ -8,8 +8,7 @@ namespace tideline {
 
 // Notices notes of pages that were lost in all their copies. Notes rise, so the control file keeps the sum
 // that each group of them has durably reached: its floor. A crash can only leave more than that. Before a
-// note that fell is stored, as after a rewind, its floor is taken away. Losing such a note would leave more
-// too, so the next floor is exact, until another of its notes is stored.
+// note that fell is stored, as when the files are cut, its floor is taken away.
 //
 // Thread-safe, but the calls that give a Result are for one task at a time.
 class NoteFloors {
@@ -17,8 +16,8 @@ class NoteFloors {
   // Without a control file there are none.
   explicit NoteFloors(Control* control);
 
-  // When a group has been read. False if it is below its floor, or if both copies are above an exact one.
-  [[nodiscard]] bool admit(std::size_t group, PositionSum sum, bool copies_differ);
+  // When a group has been read. False if it is below its floor.
+  [[nodiscard]] bool admit(std::size_t group, PositionSum sum);
   // For a group that was admitted.
   void change(std::size_t group, Lsn from, Lsn to);
 
@@ -36,10 +35,6 @@ class NoteFloors {
     PositionSum sum = 0;
     PositionSum taken = 0;  // Zero again if a note has fallen since.
     bool must_give_way = false;
-    bool exact = false;
-    bool must_loosen = false;  // It is exact, and the files are about to change.
-    bool fell = false;         // Since its floor was last made exact.
-    bool changed_since_taken = false;
   };
 
   // Releases the lock first.

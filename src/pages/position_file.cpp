@@ -1,6 +1,5 @@
 #include "pages/position_file.h"
 
-#include <functional>
 #include <mutex>
 #include <utility>
 
@@ -14,15 +13,29 @@ namespace tideline {
 namespace {
 
 constexpr std::uint64_t kHoleBit = std::uint64_t{1} << 63;
+constexpr std::uint64_t kOneFall = std::uint64_t{1} << 56;
+constexpr std::uint64_t kMostFalls = kHoleBit / kOneFall - 1;
 
-Lsn position_in(Lsn stored) { return Lsn(stored.bytes_since(Lsn()) & ~kHoleBit); }
+// What floors add up. It rises even where the position falls.
+Lsn rank_of(Lsn stored) { return Lsn(stored.offset() & ~kHoleBit); }
 
-bool is_hole(Lsn stored) { return stored != position_in(stored); }
+Lsn position_in(Lsn stored) { return Lsn(stored.offset() % kOneFall); }
+
+std::uint64_t falls_of(Lsn stored) { return rank_of(stored).offset() / kOneFall; }
+
+bool is_hole(Lsn stored) { return stored != rank_of(stored); }
 
 // A hole has no header that would say where it is, so at one position it counts for more.
 Lsn later_of(Lsn one, Lsn other) {
-  return std::pair(position_in(one), is_hole(one)) < std::pair(position_in(other), is_hole(other)) ? other
-                                                                                                   : one;
+  return std::pair(rank_of(one), is_hole(one)) < std::pair(rank_of(other), is_hole(other)) ? other : one;
+}
+
+// `noted` has no falls.
+Lsn succeed(Lsn stored, Lsn noted) {
+  // A page has one body at one position, so a hole still stands for it.
+  if (noted == position_in(stored)) return stored;
+  const std::uint64_t falls = falls_of(stored);
+  return noted + (position_in(noted) < position_in(stored) ? falls % kMostFalls + 1 : falls) * kOneFall;
 }
 
 struct Seal {
@@ -141,16 +154,15 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
     read[each] = TRY(read_chunk(each));
   if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
   PositionSum sum = 0;
-  const std::size_t uneven_before = stripe.uneven.size();
   for (const auto& [each, chunk] : read) {
     if (std::ranges::count(chunk->unstored, true) > 0) stripe.uneven.push_back(each);
     if (const auto changes = stripe.journaled.extract(each)) {
       for (const auto [page, note] : changes.mapped()) chunk->set(number_of(page) % kChunkNotes, note);
     }
-    for (const Lsn note : chunk->positions) sum += position_in(note).bytes_since(Lsn());
+    for (const Lsn note : chunk->positions) sum += rank_of(note).offset();
   }
   bool& lost = stripe.groups[group];
-  if (is_first) lost = !floors_.admit(group, sum, stripe.uneven.size() > uneven_before);
+  if (is_first) lost = !floors_.admit(group, sum);
   if (lost) lost_ = true;
   for (const auto& [each, chunk] : read) chunk->lost = lost;
   memory_ += read.size() * sizeof(Chunk);
@@ -173,8 +185,10 @@ Result<> PositionFile::read(PageId first, std::span<Note> notes) {
     if (chunk.lost) return fail(*loss());
     for (std::uint64_t at = page % kChunkNotes; at < kChunkNotes && done < notes.size(); ++at) {
       const Lsn stored = chunk.positions[at];
-      notes[done++] = {position_in(stored), (chunk.exact[at / kSectorNotes] >> at % kSectorNotes & 1) != 0,
-                       is_hole(stored)};
+      // As a mere lower bound, one that fell would pass the version that was taken back.
+      const bool exact =
+          (chunk.exact[at / kSectorNotes] >> at % kSectorNotes & 1) != 0 || falls_of(stored) > 0;
+      notes[done++] = {position_in(stored), exact, is_hole(stored)};
     }
   }
   return {};
@@ -182,22 +196,29 @@ Result<> PositionFile::read(PageId first, std::span<Note> notes) {
 
 Result<> PositionFile::note_hole(PageId page, Lsn position) { return set(page, position + kHoleBit, true); }
 
+Result<> PositionFile::note_rewound(PageId page) {
+  return change(page, true, [](Lsn stored) { return falls_of(stored) > 0 ? stored : stored + kOneFall; });
+}
+
 Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
+  return change(page, overrule, [position](Lsn stored) { return succeed(stored, position); });
+}
+
+Result<> PositionFile::change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next) {
   const std::uint64_t at = number_of(page) % kChunkNotes;
   const std::lock_guard lock(stripe_of(number_of(page) / kChunkNotes).mutex);
   Chunk& chunk = *TRY(load(number_of(page) / kChunkNotes));
   const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
   if (chunk.lost || (!overrule && (chunk.exact[at / kSectorNotes] & bit) != 0)) return {};
-  const Lsn before = position_in(chunk.positions[at]);
-  // A page has one body at one position, so a hole still stands for it.
-  chunk.set(at, before != position ? position : chunk.positions[at]);
+  const Lsn before = chunk.positions[at];
+  chunk.set(at, next(before));
   if (++unsynced_ * sizeof(Change) <= journal_room()) {
     stripe_of(number_of(page) / kChunkNotes).unjournaled.push_back({page, chunk.positions[at]});
   } else {
     unlisted_ = true;
   }
   // Last, so that a sync whose sums count this change also stores it.
-  floors_.change(number_of(page) / kChunkNotes % kGroups, before, position_in(position));
+  floors_.change(number_of(page) / kChunkNotes % kGroups, rank_of(before), rank_of(chunk.positions[at]));
   return {};
 }
 
@@ -225,7 +246,7 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
            ++at) {
         const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
         if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorNotes] & bit) == 0) continue;
-        floors_.change(index % kGroups, position_in(std::exchange(chunk->positions[at], Lsn())), Lsn());
+        floors_.change(index % kGroups, rank_of(std::exchange(chunk->positions[at], Lsn())), Lsn());
         chunk->exact[at / kSectorNotes] &= ~bit;
         any_cut = true;
         chunk->unstored[at / kBlockNotes] = true;

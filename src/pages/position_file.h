@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,14 +17,16 @@ namespace tideline {
 // The position at which each page was last written. No checksum shows that a disk lost a write, but the page
 // then comes back at another position than its note. The notes also tell which pages changed.
 //
-//   positions.1      = 8 bytes for each page: its position, or zero. The top bit says that it is a hole
+//   positions.1      = 8 bytes for each page: its position (56 bits), how often that fell (7), and whether
+//                      it is a hole
 //   position-seals.1 = 16 bytes for each sector of that: which notes are exact (8), and a checksum of both
 //   position-twins.1 = positions.1 again
 //
-// A note is exact only if its seal matches one of the two copies, so no file can go back in time unnoticed,
-// and no note is lost with one. Notes are read once, when first needed, and then stay in memory: a thousandth
-// of the pages' size. Only sync() stores them: in the journal, which overrules these files, and from there in
-// a slow pass over them. Notes that are below their floors cannot be read. Thread-safe.
+// A note is exact only if it has fallen or its seal matches one of the two copies, so no file can go back in
+// time unnoticed, and no note is lost with one. Notes are read once, when first needed, and then stay in
+// memory: a thousandth of the pages' size. Only sync() stores them: in the journal, which overrules these
+// files, and from there in a slow pass over them. Notes that are below their floors cannot be read.
+// Thread-safe.
 class PositionFile {
  public:
   struct Note {
@@ -44,6 +47,8 @@ class PositionFile {
   // After the page was written.
   [[nodiscard]] Result<> note(PageId page, Lsn position) { return set(page, position, true); }
   [[nodiscard]] Result<> note_hole(PageId page, Lsn position);
+  // After a rewind has written it. The version that it replaced may never have been noted.
+  [[nodiscard]] Result<> note_rewound(PageId page);
   // After it was read. A write may have overtaken that read, so an exact note stays.
   [[nodiscard]] Result<> learn(PageId page, Lsn position) { return set(page, position, false); }
   // Takes disk space for the notes below `page_count`. Those without any are not stored.
@@ -90,6 +95,7 @@ class PositionFile {
   Result<Chunk*> load(std::uint64_t index);
   Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index) const;
   Result<> set(PageId page, Lsn position, bool overrule);
+  Result<> change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next);
   Result<> store(std::uint64_t index, const Chunk& chunk) const;
   // Makes the files hold these chunks, durably.
   Result<> store_chunks(std::uint64_t first, std::uint64_t end);

@@ -147,7 +147,7 @@ Result<> Repair::copy_beside_log(Sources sources, const std::stop_token& stop) {
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
   if (resyncs) TRY(files->grow(start.page_count));
-  TRY(resyncs ? copier.copy_differing(start.page_count) : copier.copy(diverged_));
+  TRY(resyncs ? copier.copy_differing(start.page_count) : copier.take_back(diverged_));
   const PageCopier::Outcome copied = TRY(copier.finish());
   if (start.history != primary_.history || copied.history != primary_.history)
     return fail(ErrorCode::kUnavailable, "the source changed its history during the copy");

@@ -45,6 +45,14 @@ Result<> PageCopier::copy(std::span<const PageId> pages) {
   });
 }
 
+Result<> PageCopier::take_back(std::span<const PageId> pages) {
+  TRY(copy(pages));
+  for (const PageId page : pages) {
+    if (number_of(page) < own_page_count_) TRY(files_.positions().note_rewound(page));
+  }
+  return {};
+}
+
 Result<> PageCopier::copy_differing(std::uint64_t page_count) {
   return in_batches(page_count, [&](PageRange range, ByteSpan buffer) -> Result<> {
     return copy_batch(TRY(differing_pages(range, buffer)), buffer);

@@ -27,6 +27,8 @@ class PageCopier {
              BeforeWrite before_write = {});
 
   [[nodiscard]] Result<> copy(std::span<const PageId> pages);
+  // The same, for pages that may hold an abandoned version.
+  [[nodiscard]] Result<> take_back(std::span<const PageId> pages);
   // Compares the first `page_count` pages with the source's, and copies those that differ.
   [[nodiscard]] Result<> copy_differing(std::uint64_t page_count);
 

@@ -73,7 +73,7 @@ Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& pro
     folder.discarded_rows.await_pages();
     return {};
   });
-  TRY(copier.copy(diverged.pages));
+  TRY(copier.take_back(diverged.pages));
   const PageCopier::Outcome copied = TRY(copier.finish());
   if (before.history.fork_from(copied.history) != before.history.fork_from(target)) {
     return fail(ErrorCode::kUnavailable, "the source changed its history during the rewind");

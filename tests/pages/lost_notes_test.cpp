@@ -137,6 +137,34 @@ TEST_F(LostNotes, AreNoticedThoughTheyWereLowerAsInARewind) {
   expect_a_loss_at(3);
 }
 
+TEST_F(LostNotes, OfARewindAreNoticedLongAfterIt) {
+  for (int rewind = 0; rewind < 3; ++rewind) {
+    note_and_sync({3}, 1000);
+    const Files older = files();
+    note_and_sync({3}, 10);
+    reopen();
+    EXPECT_EQ(must(note_of(3)), Lsn(10));
+    note_and_sync({4}, 20 + rewind);
+    const Files current = files();
+    reopen_with(older);
+    expect_a_loss_at(3);
+    reopen_with(current);
+  }
+}
+
+TEST_F(LostNotes, AreNotSuspectedHoweverOftenOneFalls) {
+  for (int rewind = 0; rewind < 130; ++rewind) {
+    must(notes_->note(PageId{3}, Lsn(1000)));
+    must(notes_->note(PageId{3}, Lsn(10)));
+    if (rewind < 125) continue;
+    expect_no_loss_wherever_a_sync_ends();
+    sync();
+  }
+  note_and_sync({3}, 5);
+  reopen();
+  EXPECT_EQ(must(note_of(3)), Lsn(5));
+}
+
 TEST_F(LostNotes, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
   note_and_sync({3}, 100);
   note_and_sync({1000}, 100);

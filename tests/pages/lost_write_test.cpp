@@ -244,7 +244,7 @@ TEST(PositionFile, GivesBackWhatWasNotedAndSyncedAndForgetsWhatWasCut) {
     must(positions->grow(model.size()));
     for (int i = 0; i < 50; ++i) {
       const std::size_t page = random() % model.size();
-      model[page] = {Lsn(random() >> 1), true, i % 2 == 0};
+      model[page] = {Lsn(random() >> 8), true, i % 2 == 0};
       must(model[page].hole ? positions->note_hole(PageId{page}, model[page].position)
                             : positions->note(PageId{page}, model[page].position));
       must(positions->learn(PageId{page}, Lsn(1)));

@@ -24,7 +24,7 @@ class ScatteredNotes : public testing::Test {
   void change(std::size_t count) {
     for (; count > 0; --count) {
       const std::size_t page = count % 2 == 0 ? random_() % kPages : random_() % 20 * 1999;
-      model_[page] = {Lsn(random_() >> 1), true, random_() % 8 == 0};
+      model_[page] = {Lsn(random_() >> 8), true, random_() % 8 == 0};
       must(model_[page].hole ? positions_->note_hole(PageId{page}, model_[page].position)
                              : positions_->note(PageId{page}, model_[page].position));
     }

@@ -435,6 +435,25 @@ TEST_F(Rewind, NoPageWhoseWriteAResyncLostIsServed) {
   EXPECT_GT(refused, 0);
 }
 
+TEST_F(Rewind, NoPageWhoseWriteItLostWithTheSealsIsServed) {
+  diverge();
+  const Bytes diverged = must(read_file(first_page_file(old_)));
+  must(rewind_from(next_));
+  must(must(File::open(first_page_file(old_), {.write = true})).write_at(0, diverged));
+  must(remove_tree(old_.dir.path() / "position-seals.1"));
+  const auto files = must(PageFiles::open(*old_.control, 0));
+  const AlignedBuffer page(kPageBytes);
+  int refused = 0;
+  for (std::uint64_t number = 0; number < files->page_count(); ++number) {
+    const PageBuffer read{PageId{number}, page.data()};
+    must(files->read({&read, 1}));
+    const bool passes = page_is_intact(read.id, read.page);
+    refused += passes ? 0 : 1;
+    ASSERT_TRUE(!passes || page_position(read.page) <= fork_) << number;
+  }
+  EXPECT_GT(refused, 0);
+}
+
 TEST_F(Rewind, ResyncDropsNoLogThatItMerelyFailedToRead) {
   diverge();
   must(old_.control->update([](ControlState& state) { state.condition = Condition::kUnusable; }));
