@@ -7,10 +7,11 @@
 | Two of five nodes and the repository are away, and the others restart | The election waited for them or the repository | `test_three_of_five_restart_without_the_repository_while_etcd_runs_on` |
 | With the shard's own etcd, a lone primary restarts before its new standby is installed | It waited for that standby | `test_a_lone_primary_restarts_before_its_new_standby_is_installed` |
 | A shard starts after `rollback` with one machine of its etcd off | It waited for that machine | `test_a_shard_starts_after_a_rollback_with_one_machine_off` |
+| A single node with its own etcd stops cleanly, and starts while the repository is away | It waited for the repository | `test_its_own_etcd_witnesses_a_single_nodes_clean_stop_if_it_runs_on` |
 | A machine returns on a disk from before the first election, with the repository away | **The shard started anew, without its writes** | `test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew` |
 
 **Cause.** Only the nodes and the repository were asked whether [etcd had gone back in time](etcd-snapshot-with-the-archive-away.md), and in these states they cannot know.
-The first three waited for that reason. The last went on, since it looked like a first start on two of three machines.
+The first four waited for that reason. The last went on, since it looked like a first start on two of three machines.
 
 **Fix.** Ask etcd. A snapshot or an older disk needs a new process, and each member shows its start time in `/metrics`. Registering a shard notes the processes under a second key, and a primary that has kept watch renews the note.
 While most of them still run, every acknowledged swap is on one of them, so the election goes on (`shard/continuity.h`). A first start on two machines has that proof, so a first election without it now waits for the third.

@@ -213,7 +213,7 @@ class Gateway final : public Etcd {
   }
 
   EtcdProcesses processes(const std::stop_token& stop) override {
-    const auto listed = call("cluster/member/list", Json::object(), stop);
+    const auto listed = members(stop);
     if (!listed) return {};
     std::set<std::string> running;
     for (std::size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
@@ -224,15 +224,16 @@ class Gateway final : public Etcd {
       if (!id.empty() && !started.empty() && sample_of(metrics, "etcd_server_is_learner ") != "1")
         running.insert(fmt::format("{} since {}", id.substr(0, id.find('"')), started));
     }
-    return {listed->value("members", Json::array()).size(), {running.begin(), running.end()}};
+    return {listed->size(), {running.begin(), running.end()}};
   }
 
-  Result<std::vector<EtcdMember>> members() override {
-    const Json answer = TRY(call("cluster/member/list", Json::object(), {}));
+  Result<std::vector<EtcdMember>> members(const std::stop_token& stop) override {
+    const Json answer = TRY(call("cluster/member/list", Json::object(), stop));
     return read_fields([&] {
       std::vector<EtcdMember> members;
       for (const Json& member : answer.at("members")) {
-        members.push_back({member.at("ID"), member.at("peerURLs").at(0), member.contains("name")});
+        members.push_back({member.at("ID"), member.at("peerURLs").at(0), member.contains("name"),
+                           member.value("name", "")});
       }
       return members;
     });

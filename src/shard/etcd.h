@@ -32,6 +32,7 @@ struct EtcdMember {
   std::string id;
   std::string peer_url;
   bool started = false;
+  std::string name;  // Empty until it has started.
 };
 
 // Which processes run etcd's members.
@@ -82,7 +83,7 @@ class Etcd {
 
   [[nodiscard]] virtual EtcdProcesses processes(const std::stop_token& stop) = 0;
 
-  [[nodiscard]] virtual Result<std::vector<EtcdMember>> members() = 0;
+  [[nodiscard]] virtual Result<std::vector<EtcdMember>> members(const std::stop_token& stop = {}) = 0;
   // After an error the change may still have happened.
   [[nodiscard]] virtual Result<> add_member(const std::string& peer_url) = 0;
   [[nodiscard]] virtual Result<> remove_member(const EtcdMember& member) = 0;

@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 
+import harness
 import pytest
 from harness import Payments, eventually, sql, tideline
 from real_shard import Machines
@@ -276,6 +277,38 @@ def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(fol
     assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
 
 
+def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, machines, spawn):
+    """The other nodes' settings do not say yet that n4 runs a member of etcd."""
+    machines.sql(Payments.TABLE)
+    machines.await_sync_set("n2", "n3")
+    primary = machines.conninfo("n1")
+    successor = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
+    replace = spawn("replace", harness.PROGRAM, "node", "replace", "n2", *successor, *machines.flags)
+    eventually("n4 has a place", lambda: "place in etcd" in (folder / "replace.log").read_text())
+    replace.kill()
+    machines.install("n4")
+    machines.start("n4", "serve-etcd")
+    eventually(
+        "n4 has taken it", lambda: machines.started_in_etcd("n3") == machines.started_in_etcd("n1") == 3
+    )
+    machines.processes["n3", "serve-etcd"].kill()
+    machines.power_off("n2")
+    machines.await_sync_set("n3")
+    machines.power_off("n3")
+    copy_machine(machines, "n1", folder / "older")
+    machines.start("n4", "serve")
+    machines.await_sync_set("n4")
+    machines.await_state("n1", "primary")
+    sql(primary, "INSERT INTO payments VALUES (1, 5)")
+    machines.power_off("n4")
+    machines.destroy("n1")
+    (folder / "older").rename(machines.home / "n1")
+    for node in ("n1", "n3"):
+        machines.start(node, "serve-etcd", "serve")
+    machines.start("n2", "serve")
+    assert not leader_or_reason(machines, "n1", "waiting for n4, since", "Bring back n4")
+
+
 def test_three_of_five_restart_without_the_repository_while_etcd_runs_on(new_shard):
     shard = new_shard().up(standbys=4, settings=["failover_timeout=10s"])
     shard.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
@@ -408,3 +441,17 @@ def test_a_single_node_needs_the_repository_only_if_its_disk_may_have_been_put_b
         lone_node.run("failover", "--accept-data-loss", "--without-repository")
     lone_node.primary()
     assert lone_node.sql(PAID) == [(1, 5)]
+
+
+def test_its_own_etcd_witnesses_a_single_nodes_clean_stop_if_it_runs_on(folder, machines):
+    machines.sql(f"{Payments.TABLE}; INSERT INTO payments VALUES (1, 5)")
+    machines.await_archive()
+    machines.await_noted_etcd()
+    for node in ("n3", "n2"):
+        machines.run("node", "remove", node)
+    eventually("it knows of the archive", (machines.data("n1") / "archive-begun").exists)
+    machines.processes["n1", "serve"].terminate()
+    machines.processes["n1", "serve"].wait()
+    (folder / "repo").rename(folder / "unmounted")
+    machines.start("n1", "serve")
+    assert leader_or_reason(machines, "n1", "waiting for the repository")

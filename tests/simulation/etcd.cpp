@@ -53,7 +53,7 @@ class Client final : public Etcd {
     return call<EtcdProcesses>(stop, serve).value_or(EtcdProcesses());
   }
   Result<std::vector<EtcdEntry>> list(const std::string& /*prefix*/) override { return unsupported(); }
-  Result<std::vector<EtcdMember>> members() override { return unsupported(); }
+  Result<std::vector<EtcdMember>> members(const std::stop_token& /*stop*/) override { return unsupported(); }
   Result<> add_member(const std::string& /*peer_url*/) override { return unsupported(); }
   Result<> remove_member(const EtcdMember& /*member*/) override { return unsupported(); }
 

@@ -11,6 +11,7 @@ RecordCache::RecordCache(const Config& config, std::string shard_id,
     : store_(etcd_options(config)),
       shard_(config.shard),
       copy_path_(copy_in(config.data_dir)),
+      configured_hosts_(tideline::etcd_hosts(config)),
       on_read_(std::move(on_read)),
       shard_id_(std::move(shard_id)) {
   const auto text = read_file(copy_path_);
@@ -87,6 +88,35 @@ Result<ShardRecord> RecordCache::update(const std::function<Result<>(ShardRecord
     return change(record);
   };
   return note(store_.update(shard_, checked_change, stop));
+}
+
+std::vector<std::string> RecordCache::etcd_troubles(const std::stop_token& stop) {
+  std::vector<std::string> troubles = store_.etcd().troubles(store_.key_of(shard_), stop);
+  if (!ask_for_etcd_hosts(stop)) return troubles;
+  const std::scoped_lock lock(mutex_);
+  for (const std::string& name : unconfigured_hosts_) {
+    if (!name.empty())
+      troubles.push_back(fmt::format("its member {} is missing from this node's settings", name));
+  }
+  return troubles;
+}
+
+Names RecordCache::etcd_hosts() const {
+  Names hosts = configured_hosts_;
+  const std::scoped_lock lock(mutex_);
+  hosts.insert(hosts.end(), unconfigured_hosts_.begin(), unconfigured_hosts_.end());
+  return hosts;
+}
+
+Result<> RecordCache::ask_for_etcd_hosts(const std::stop_token& stop) {
+  if (configured_hosts_.empty()) return {};
+  Names others;
+  for (const EtcdMember& member : TRY(store_.etcd().members(stop))) {
+    if (std::ranges::count(configured_hosts_, member.name) == 0) others.push_back(member.name);
+  }
+  const std::scoped_lock lock(mutex_);
+  unconfigured_hosts_ = std::move(others);
+  return {};
 }
 
 void RecordCache::note_etcd_processes(const std::stop_token& stop) {

@@ -33,9 +33,11 @@ class RecordCache {
   // Without the checks.
   [[nodiscard]] Result<ShardRecord> read_unchecked() { return store_.read(shard_); }
   // Through the connections that an election will use, which keeps them open. See Etcd::troubles().
-  [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop) {
-    return store_.etcd().troubles(store_.key_of(shard_), stop);
-  }
+  [[nodiscard]] std::vector<std::string> etcd_troubles(const std::stop_token& stop);
+  // The members of the shard's own etcd: those of the settings, which `node replace` leaves behind for a
+  // while, and those that etcd named when it was last asked. One that has yet to start has an empty name.
+  [[nodiscard]] Names etcd_hosts() const;
+  [[nodiscard]] Result<> ask_for_etcd_hosts(const std::stop_token& stop);
   // See Continuity. The first is for the primary, and does nothing unless it has kept its Vigil.
   void note_etcd_processes(const std::stop_token& stop);
   [[nodiscard]] bool etcd_has_run_on(const std::stop_token& stop) const {
@@ -65,13 +67,15 @@ class RecordCache {
   ShardStore store_;
   const std::string shard_;
   const Path copy_path_;
+  const Names configured_hosts_;
   const std::function<void(const ShardRecord&)> on_read_;
   std::atomic<Instant> last_read_{};
   std::atomic<bool> answers_ = false;
   Vigil vigil_;
   std::atomic<std::uint64_t> copied_generation_ = 0;
 
-  mutable Mutex mutex_;  // Guards the next three.
+  mutable Mutex mutex_;  // Guards the next four.
+  Names unconfigured_hosts_;
   std::string shard_id_;
   std::optional<ShardRecord> known_;
   std::string error_;

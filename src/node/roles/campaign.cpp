@@ -201,7 +201,7 @@ std::vector<NodeReport> probe_members(Standing& standing, Links& links, const Sh
   const NodeReport own = standing.report();
   const auto enough = [&](const Canvass& answers) {
     const std::vector<NodeReport> reports = with(answers.reports, own);
-    return still_needed(record, reports).empty() && !silence_matters(links.config, record, reports, own) &&
+    return still_needed(record, reports).empty() && !silence_matters(links, record, reports, own) &&
            consider_claim(record, own.name, reports, mandate).verdict == Candidacy::Verdict::kClaim;
   };
   Canvass answers = links.peers->canvass(asked, {.patience = patience, .enough = enough}, stop);
@@ -239,6 +239,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
       TRY(fence_members(standing, links, claim, victory.turn, mandate, losses, abandons));
   TRY(fault_point("election.fenced"));
   victory.predecessor = record.primary;
+  victory.predates_rollback = predates_rollback(record, standing.report());
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);
   Fetcher fetcher(storage, standing, links, service);
   TRY(fetcher.check_own_tail(claim, reports, stop));

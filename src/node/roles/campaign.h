@@ -19,6 +19,7 @@ namespace tideline {
 struct Victory {
   Turn turn;
   bool alone = false;  // See starts_alone().
+  bool predates_rollback = false;
   std::string predecessor;
 };
 

@@ -12,8 +12,17 @@ namespace {
 
 constexpr Duration kWaitForSoleWitness = 15s;
 
+// etcd is asked only if the answer can matter, so an ordinary failover takes no longer.
+Names hosts_of_etcd(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
+  Names hosts = etcd_hosts(links.config);
+  Names with_unknown = hosts;
+  with_unknown.emplace_back();
+  if (doubt_about(record, probed, with_unknown) == doubt_about(record, probed, hosts)) return hosts;
+  return links.records.ask_for_etcd_hosts(stop) ? links.records.etcd_hosts() : with_unknown;
+}
+
 Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
-  const Names hosts = etcd_hosts(links.config);
+  const Names hosts = hosts_of_etcd(links, record, probed, stop);
   const Doubt doubt = doubt_about(record, probed, hosts);
   if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), false)) return doubt;
   if (links.records.etcd_has_run_on(stop)) return doubt_if_etcd_ran_on(record, probed);
@@ -36,8 +45,10 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
 }
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
-Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own) {
-  const bool stop_is_witnessed = record.stopped_at && !links.config.etcd_peers.contains(own.name);
+Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
+                         const std::stop_token& stop) {
+  const bool stop_is_witnessed = record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
+                                                       links.records.etcd_has_run_on(stop));
   if (!links.repository || !own.knows_archive || stop_is_witnessed) return {};
   return fail(
       ErrorCode::kUnavailable,
@@ -53,8 +64,8 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
 
 }  // namespace
 
-bool silence_matters(const Config& config, const ShardRecord& record, Reports probed, const NodeReport& own) {
-  const Doubt doubt = doubt_about(record, probed, etcd_hosts(config));
+bool silence_matters(const Links& links, const ShardRecord& record, Reports probed, const NodeReport& own) {
+  const Doubt doubt = doubt_about(record, probed, links.records.etcd_hosts());
   return !is_dispelled(doubt, own.vigilant, false);
 }
 
@@ -88,7 +99,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
         glance_at_archive(links, record, standing.report().history, patience, stop);
     const auto witness = [&](Reports reports) {
       if (proof != Proof::kWitness) return Result<>();
-      if (record.members.size() == 1 && !seen) return require_archive(links, record, reports.front());
+      if (record.members.size() == 1 && !seen) return require_archive(links, record, reports.front(), stop);
       return require_witness(record, reports, doubt, seen);
     };
     archive = seen.value_or(ArchivedLog());

@@ -21,7 +21,7 @@ enum class Proof : std::uint8_t {
                                                Reports probed, Proof proof, const std::stop_token& stop);
 
 // Whether the members that have not answered yet must be waited for, lest they pass for absent.
-[[nodiscard]] bool silence_matters(const Config& config, const ShardRecord& record, Reports probed,
+[[nodiscard]] bool silence_matters(const Links& links, const ShardRecord& record, Reports probed,
                                    const NodeReport& own);
 
 }  // namespace tideline
