@@ -222,7 +222,7 @@ class Membership {
     Json arguments = admin::json_of(member);
     arguments["barred"] = barred;
     TRY(link_.call_with_progress(primary, "member.add", arguments));
-    TRY(remember_members());
+    TRY(remember_members(flags_.shard, link_));
     if (link_.local()) {
       TRY(link_.local()->start_node(member.name));
     } else if (place.client.host.empty()) {
@@ -274,7 +274,7 @@ class Membership {
 
   Result<> release(const std::string& name) {
     TRY(link_.call_with_progress(TRY(best_to_ask(link_.survey())), "member.remove", {{"name", name}}));
-    TRY(remember_members());
+    TRY(remember_members(flags_.shard, link_));
     const auto& local = link_.local();
     if (!local || !local->check_node(name)) {
       fmt::print("{} is removed, and holds no log back. Stop it, if it still runs.\n", name);
@@ -286,11 +286,6 @@ class Membership {
     fmt::print("{} is removed and stopped. You may delete its data: {}\n", name,
                TRY(local->retire_node(name)).string());
     return {};
-  }
-
-  Result<> remember_members() {
-    if (link_.local() || !kit_.has_authority()) return {};
-    return kit_.remember_members(TRY(link_.store().read(link_.config().shard)).members);
   }
 
   const Flags& flags_;

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/shard_kit.h"
 #include "cli/shard_link.h"
 #include "node/config/units.h"
 #include "shard/losses.h"
@@ -71,6 +72,13 @@ Json arguments_for(const Flags& flags, const Names& lost) {
           {"without_repository", flags.losses.repository}};
 }
 
+bool all_predate_rollback(const Survey& survey) {
+  return survey.record && std::ranges::none_of(survey.nodes, [&](const NodeView& node) {
+           return node.answers() &&
+                  node.status.value("timeline", std::uint64_t{0}) >= survey.record->restored_timeline;
+         });
+}
+
 Result<> failover(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
@@ -93,9 +101,8 @@ Result<> failover(const Flags& flags) {
                       "lost too.",
                       fmt::join(lost, ", ")));
     }
-    if (flags.losses.repository && survey.record && survey.record->just_rolled_back()) {
-      note("The shard was rolled back. If none of these nodes has that state, this undoes the rollback.");
-    }
+    if (flags.losses.repository && all_predate_rollback(survey))
+      note("The shard was rolled back, and none of these nodes has that state. This undoes the rollback.");
     if (!flags.accept_data_loss) {
       return fail(ErrorCode::kConflict, "nothing was changed; bring back {}, or add --accept-data-loss",
                   silent);
@@ -159,6 +166,7 @@ Result<> recover_etcd(const Flags& flags) {
   TRY(require_second_copy(flags.losses, flags.accept_data_loss));
   const Json result = TRY(
       link.call_with_progress(node->member, "record.recover", arguments_for(flags, flags.losses.members)));
+  TRY(remember_members(flags.shard, link));
   if (flags.json) {
     print_json(result);
   } else {

@@ -6,7 +6,6 @@
 
 #include "cli/command.h"
 #include "cli/own_etcd.h"
-#include "cli/shard_link.h"
 
 namespace tideline::cli {
 namespace {
@@ -146,20 +145,22 @@ Result<Member> ShardKit::write_node(const NodePlace& node, const Settings& setti
   const Path folder = node_folder(node.name);
   const Path inherited = node_folder(predecessor);
   const bool inherits = !predecessor.empty() && path_exists(inherited / kNodeFile);
+  const std::string own_settings =
+      inherits ? TRY(read_file(inherited / kNodeFile)) : fmt::format("include = \"{}\"\n", kShardFile);
   TRY(make_directories(folder / kSecretsFolder));
   for (const std::string& name : inherits ? TRY(list_directory(inherited / kSecretsFolder)) : Names{})
     TRY(replace_file(folder / secret_path(name), TRY(read_file(inherited / secret_path(name)))));
   TRY(replace_file(folder / kShardFile, TRY(read_file(shard_file()))));
   for (const std::string& name : TRY(list_directory(dir_ / kSecretsFolder))) {
-    if (name == "ca.key" || name == "tls.key") continue;
+    const bool has_its_own = own_settings.contains(fmt::format("\"{}\"", secret_path(name).string()));
+    if (name == "ca.key" || name == "tls.key" || has_its_own) continue;
     TRY(replace_file(folder / secret_path(name), TRY(read_file(dir_ / secret_path(name)))));
   }
   const Identity authority = TRY(read_identity(dir_ / secret_path("ca")));
   TRY(write_identity(folder / secret_path("tls"),
                      TRY(issue_certificate(authority, node.name, {node.client.host}))));
 
-  SettingsFile file(inherits ? TRY(read_file(inherited / kNodeFile))
-                             : fmt::format("include = \"{}\"\n", kShardFile));
+  SettingsFile file(own_settings);
   TRY(file.set({"name=" + node.name, "zone=" + node.zone}));
   if (!inherits && TRY(Config::load(shard_file())).data_dir.empty())
     file.set_path("data_dir", "/var/lib/tideline/data");
@@ -227,6 +228,12 @@ Result<> ShardKit::change_settings(const Settings& settings) const {
     TRY(file.write(path));
   }
   return {};
+}
+
+Result<> remember_members(const ShardChoice& shard, const ShardLink& link) {
+  const ShardKit kit(shard.file().parent_path());
+  if (link.local() || !kit.has_authority()) return {};
+  return kit.remember_members(TRY(link.store().read(link.config().shard)).members);
 }
 
 }  // namespace tideline::cli

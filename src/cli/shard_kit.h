@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/provision.h"
+#include "cli/shard_link.h"
 #include "shard/record.h"
 
 namespace tideline::cli {
@@ -51,5 +52,8 @@ class ShardKit {
  private:
   Path dir_;
 };
+
+// After a change of members: updates the kit that `shard` names, if it names one.
+[[nodiscard]] Result<> remember_members(const ShardChoice& shard, const ShardLink& link);
 
 }  // namespace tideline::cli

@@ -27,10 +27,12 @@ std::uint64_t skippable_bytes(const RepairFacts& facts) {
 
 // A restore leaves free pages blank, and the old history's log and notes of pages know nothing of that.
 bool holds_undone_rollback(const RepairFacts& facts) {
-  const Timeline own = facts.state.history.newest();
-  const auto& entries = facts.primary.history.entries();
-  return facts.restored_timeline != 0 && own.number == facts.restored_timeline &&
-         std::ranges::find(entries, own, &History::Entry::timeline) == entries.end();
+  const auto was_restored = [&](const History& history) {
+    return std::ranges::any_of(history.entries(), [&](const History::Entry& entry) {
+      return entry.timeline.number == facts.restored_timeline;
+    });
+  };
+  return was_restored(facts.state.history) && !was_restored(facts.primary.history);
 }
 
 bool needs_resync(const RepairFacts& facts) {

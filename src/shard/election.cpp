@@ -264,7 +264,8 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (const Names needed = still_needed(record, reports);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
-    if (record.just_rolled_back() && record.sync_set.empty()) {
+    if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
+        record.sync_set.empty() && record.incarnations.empty()) {
       return wait_because(fmt::format(
           "the shard was rolled back; waiting for {} to start on the folder that was restored for that",
           record.primary));

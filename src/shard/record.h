@@ -72,7 +72,8 @@ struct ShardRecord {
   Names barred;         // These neither lead nor join the sync set.
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
   std::uint64_t lossy_timeline = 0;
-  std::uint64_t restored_timeline = 0;  // The same for the newest that began with a rollback.
+  std::uint64_t restored_timeline =
+      0;  // The same for the newest whose pages all must copy, as after a rollback.
   // These two hold until the next timeline is recorded.
   bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
@@ -91,10 +92,6 @@ struct ShardRecord {
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
   [[nodiscard]] bool electing() const { return claimed != timeline; }
-  // The newest timeline is that of a rollback.
-  [[nodiscard]] bool just_rolled_back() const {
-    return restored_timeline != 0 && restored_timeline == timeline.number;
-  }
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
   // its era, so it cannot make an old record pass for a later one.

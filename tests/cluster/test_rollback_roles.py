@@ -2,6 +2,7 @@
 
 import shutil
 
+import pytest
 from harness import Payments, eventually
 
 PAID = "SELECT * FROM payments"
@@ -24,11 +25,18 @@ def for_each(shard, action, *names):
         shard.run("cluster", action, name)
 
 
-def roll_back_to_a_node_that_stays_away(shard):
-    pay_after_a_restore_point(shard)
+def roll_back_to_a_node_that_stays_away(shard, once_it_led=False):
     for_each(shard, "stop", "n3", "n2", "n1")
     restore(shard, "n1")
     shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    if once_it_led:
+        for_each(shard, "start", "n1")
+        eventually("n1 is elected", lambda: "elected;" in shard.reason("n1"))
+        eventually(
+            "it has archived that",
+            lambda: shard.node("n1")["archived_lsn"] == shard.node("n1")["flushed_lsn"],
+        )
+        shard.kill("n1")
     for_each(shard, "start", "n2", "n3")
 
 
@@ -43,6 +51,7 @@ def test_a_barred_node_leads_after_a_rollback_to_it(shard):
 
 
 def test_a_forced_failover_does_not_undo_a_rollback(shard):
+    pay_after_a_restore_point(shard)
     roll_back_to_a_node_that_stays_away(shard)
     eventually("a refusal", lambda: "rolled back" in shard.refusal("failover", "--accept-data-loss"))
     for_each(shard, "stop", "n3", "n2")
@@ -52,8 +61,10 @@ def test_a_forced_failover_does_not_undo_a_rollback(shard):
     assert shard.sql(PAID, node=shard.primary()) == []
 
 
-def test_a_failover_without_the_repository_says_that_it_may_undo_a_rollback(shard):
-    roll_back_to_a_node_that_stays_away(shard)
+@pytest.mark.parametrize("once_it_led", [False, True])
+def test_a_failover_without_the_repository_says_that_it_undoes_a_rollback(shard, once_it_led):
+    pay_after_a_restore_point(shard)
+    roll_back_to_a_node_that_stays_away(shard, once_it_led)
     eventually(
         "a warning", lambda: "undoes the rollback" in shard.refusal("failover", "--without-repository")
     )
@@ -87,4 +98,22 @@ def test_a_rollback_outlasts_a_snapshot_of_etcd_from_before_it(shard):
     eventually("n1 is heard", lambda: shard.run("recover-etcd", check=False).returncode == 0)
     shard.run("status", "--wait", "90s")
     assert shard.sql(PAID) == []
+    shard.run("compare")
+
+
+def test_the_restored_node_copies_the_pages_of_an_older_one_that_was_forced_to_lead(steady_shard):
+    shard = steady_shard
+    shard.sql("CREATE TABLE junk (id int PRIMARY KEY, body text)")
+    shard.sql("INSERT INTO junk SELECT n, repeat('x', 500) FROM generate_series(1, 5000) n")
+    shard.sql("DROP TABLE junk")
+    shard.run("backup", "create")
+    for_each(shard, "stop", "n2")  # So it has nothing that the rollback gives up.
+    pay_after_a_restore_point(shard)
+    roll_back_to_a_node_that_stays_away(shard, once_it_led=True)
+    forced = ("failover", "--to", "n2", "--accept-data-loss")
+    eventually("a failover", lambda: shard.run(*forced, check=False).returncode == 0)
+    for_each(shard, "start", "n1")
+    shard.await_state("n1", "standby")
+    assert shard.node("n1")["last_rejoin"]["method"] == "resync"
+    shard.run("status", "--wait", "90s")
     shard.run("compare")

@@ -51,6 +51,8 @@ TEST_F(Planning, ARestoredNodeResyncsIfItsRollbackWasUndone) {
   EXPECT_EQ(with_log_to(200).pages, kNone);
   facts_.restored_timeline = restored.number;
   EXPECT_EQ(with_log_to(200).pages, kDiffering);
+  state_.history = state_.history.branch({restored.number + 1, 79}, Lsn(210));
+  EXPECT_EQ(with_log_to(220).pages, kDiffering) << "it has led since";
 }
 
 TEST_F(Planning, AnEmptyFolderClonesOnceTheFirstLogIsGone) {

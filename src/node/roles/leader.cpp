@@ -135,6 +135,8 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     TRY(record_leadership(next, turn_.timeline, standing_.self(),
                           victory_.alone ? Seats{} : TRY(first_sync_set(record, started))));
     note_closed(next, storage_.log().history());
+    // Its free pages are not the blank ones of the restore, so all others must copy its own.
+    if (victory_.predates_rollback) next.restored_timeline = turn_.timeline.number;
     if (const Result<> given = give_notice(links_, record, next, turn_.stop); !given) {
       standing_.set_reason(given.error().message);
       if (!sleep_for(kNoticeRetryGap, turn_.stop)) return fail(deposed());
