@@ -1,6 +1,7 @@
 #include "cli/etcd_start.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/logging.h"
 #include "cli/own_etcd.h"
@@ -28,6 +29,44 @@ Result<bool> has_data(const Path& data_dir) {
   const auto files = list_directory(data_dir / "member/wal");
   if (!files && files.error().code == ErrorCode::kNotFound) return false;
   return std::ranges::any_of(TRY(files), [](const std::string& name) { return name.ends_with(".wal"); });
+}
+
+// Each file of etcd's log begins with its member's id, as the first field of a protocol buffer.
+Result<bool> is_data_of(const EtcdMember& member, const Path& data_dir) {
+  constexpr std::size_t kHeadBytes = 128;
+  std::string field = "\x08";
+  std::uint64_t id = 0;
+  std::from_chars(member.id.data(), member.id.data() + member.id.size(), id);
+  for (; id >= 0x80; id >>= 7) field += static_cast<char>(id | 0x80);
+  field += static_cast<char>(id);
+  for (const std::string& name : TRY(list_directory(data_dir / "member/wal"))) {
+    if (!name.ends_with(".wal")) continue;
+    std::string head(kHeadBytes, '\0');
+    TRY(TRY(File::open(data_dir / "member/wal" / name)).read_at(0, head));
+    if (head.contains(field)) return true;
+  }
+  return false;
+}
+
+// `node replace` gives a machine a new place, and etcd would end at once on the data of the former.
+Result<> set_former_data_aside(const Config& config, const Path& data_dir) {
+  if (config.etcd_newcomer != config.name || !TRY(has_data(data_dir))) return {};
+  const std::string own_url = etcd_peer_url(config.etcd_peers.at(config.name));
+  bool has_unused_place = false;
+  for (const auto& [name, peer] : config.etcd_peers) {
+    if (name == config.name) continue;
+    for (const EtcdMember& member : Etcd::members_known_to(etcd_peer_url(peer), config.etcd_tls, kAnswerTime)
+                                        .value_or(std::vector<EtcdMember>())) {
+      if (is_data_of(member, data_dir).value_or(true)) return {};
+      has_unused_place = has_unused_place || (member.peer_url == own_url && !member.started);
+    }
+  }
+  if (!has_unused_place) return {};
+  const Path aside = data_dir.string() + ".removed";
+  report_warning("etcd.replaced", "this member has a new place, so its former data goes to {}",
+                 aside.string());
+  TRY(remove_tree(aside));
+  return rename_file(data_dir, aside);
 }
 
 std::vector<std::vector<EtcdMember>> ask_others(const Config& config, const admin::Credentials& credentials) {
@@ -71,6 +110,7 @@ EtcdStart judge_empty_member(const Config& config, std::span<const std::vector<E
 }
 
 Result<bool> await_etcd_start(const Config& config, const Path& data_dir) {
+  TRY(set_former_data_aside(config, data_dir));
   if (config.etcd_peers.size() == 1 || TRY(has_data(data_dir))) return false;
   const admin::Credentials credentials{kWaitsToken, TRY(TlsContext::load(config.etcd_tls))};
   admin::Routes routes;

@@ -161,3 +161,12 @@ def test_a_restarted_standby_stands_in_for_the_process_that_the_record_still_nam
         eventually(f"{name} has caught up", lambda name=name: shard.node(name)["trusted"])
     shard.kill("n2")
     assert shard.sql("SELECT * FROM payments", node=shard.primary(other_than="n2")) == [(1, 5)]
+
+
+def test_replacing_a_dead_standby_in_place_beside_a_barred_one_says_what_to_do(steady_shard):
+    steady_shard.run("node", "bar", "n3")
+    steady_shard.await_sync_set("n2")
+    steady_shard.run("cluster", "stop", "n2")
+    assert "node unbar" in steady_shard.refusal("node", "replace", "n2", "n2")
+    steady_shard.run("node", "unbar", "n3")
+    steady_shard.run("node", "replace", "n2", "n2")

@@ -26,7 +26,12 @@ void Disasters::lose_the_last_two() {
   if (etcd_too) shard_.etcd.go_back_to({});
   predicaments_.bring_all_back();
   if (etcd_too) {
-    insist("recover-etcd --accept-data-loss", survivors, [losses](Node& node) -> Result<> {
+    // The command asks the node with the newest copy, which may be one that was removed.
+    std::vector<Host*> asked;
+    for (Host& host : shard_.hosts) {
+      if (&host != &last && &host != &primary) asked.push_back(&host);
+    }
+    insist("recover-etcd --accept-data-loss", asked, [losses](Node& node) -> Result<> {
       TRY(node.recover_record(losses, true));
       return {};
     });

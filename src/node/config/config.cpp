@@ -230,7 +230,7 @@ const std::vector<Setting>& settings() {
     {"etcd", "etcd_user", text(&C::etcd_user), "A user, for an etcd with passwords."},
     {"etcd", "etcd_password_file", secret(&C::etcd_password), "That user's password."},
     {"etcd", "etcd_peers", addresses(&C::etcd_peers), "A list of `NODE=HOST:PORT` for `serve-etcd`. A member talks to the others on that port, and to clients on the one below."},
-    {"etcd", "etcd_newcomer", name(&C::etcd_newcomer), "The member that `node add` or `node replace` last gave a place in that etcd. Only the `serve-etcd` of 0.3.0 goes by it; this version's asks the other members."},
+    {"etcd", "etcd_newcomer", name(&C::etcd_newcomer), "The member that `node add` or `node replace` last gave a place in that etcd. Its `serve-etcd` sets a former member's data aside."},
     {"etcd", "failover_timeout", duration(&C::failover_timeout, 50ms), "How long a primary may be silent before it is replaced. A broken connection does not wait for it.", kAtRestart},
 
     {"Repository", "repo", {.read = read_repo, .is_path = true}, "A folder that every node mounts, or `s3://BUCKET/PREFIX`."},

@@ -66,7 +66,7 @@ struct Config {
   std::string etcd_user;
   Secret etcd_password;
   std::map<std::string, Address> etcd_peers;  // By node name: the members that `serve-etcd` runs.
-  std::string etcd_newcomer;                  // Kept for a new node that still runs 0.3.0.
+  std::string etcd_newcomer;                  // It may have a former member's data.
 
   std::string repo;  // A folder, or s3://BUCKET/PREFIX.
   Secret repo_key;   // With a key, every object is encrypted.

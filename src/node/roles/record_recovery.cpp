@@ -12,7 +12,8 @@ constexpr Duration kPatience = 5s;
 Result<std::vector<NodeReport>> ask_everyone(Standing& standing, Links& links, const ShardRecord& record,
                                              const Question& question) {
   Canvass answers = links.peers->canvass(record.members, question, standing.stopping());
-  answers.reports.push_back(standing.report());
+  // A node that was removed may have the newest copy, but has no part in the new record.
+  if (links.is_member(record)) answers.reports.push_back(standing.report());
   TRY(account_for_members(unheard_members(record, answers.reports), {}));
   return std::move(answers.reports);
 }
@@ -50,6 +51,8 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
   ShardRecord record = known;
   std::erase_if(record.members,
                 [&](const Member& member) { return std::ranges::count(losses.members, member.name) > 0; });
+  if (record.members.empty())
+    return fail(ErrorCode::kInvalid, "that would leave no member; restore the shard");
   std::erase_if(record.barred, [&](const std::string& name) { return record.member(name) == nullptr; });
   if (record.members.size() < record.barred.size() + 2) record.barred.clear();  // Or nobody could lead.
   record.timeline = {};  // Nobody knows any more which timeline was recorded, so all count.
