@@ -128,6 +128,8 @@ def test_views_that_use_a_domain_as_its_enum_load(folder, lone_node, postgres):
         "SELECT side IN (SELECT other FROM sides) FROM sides",
         "SELECT (SELECT other FROM sides LIMIT 1) = way AS b FROM sides",
         "SELECT enum_first(side), way = ANY (ARRAY[side]) AS a, (side, other) < (way, way) FROM sides",
+        "WITH RECURSIVE r AS (SELECT side FROM sides UNION SELECT * FROM r WHERE side = 'in')"
+        " SELECT * FROM r",
         "SELECT column1 = 'in' AS a FROM (VALUES ('in'::side)) v",
         "SELECT a.other FROM sides a JOIN (SELECT * FROM sides) b ON a.side = b.other",
     ]

@@ -125,6 +125,7 @@ struct Execution {
   bool is_volatile = false;
   bool has_inner_writes = false;  // In a WITH.
   bool is_explained = false;
+  bool is_cursor = false;     // Its reader may stop early.
   std::uint64_t effects = 0;  // Rises with each volatile expression and row lock that is bound.
   std::size_t relations = 0;
 

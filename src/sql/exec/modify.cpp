@@ -93,6 +93,14 @@ class TargetOperator : public Operator {
   Arena arena_{memory()};
 };
 
+// A batch evaluates all its rows before it writes the first, and some of them twice. That would show in what
+// draws from a sequence or takes a lock.
+bool has_effects(const Execution& execution, std::span<const ColumnAssignment> assignments = {}) {
+  return execution.effects > 0 || std::ranges::any_of(assignments, [](const ColumnAssignment& assignment) {
+           return assignment.value->volatility == Volatility::kVolatile;  // Perhaps as a column's default.
+         });
+}
+
 // UPDATE or DELETE.
 class RowChanger : public TargetOperator {
  public:
@@ -144,8 +152,10 @@ class Update final : public RowChanger {
  public:
   Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
       : RowChanger(slots, std::move(input), std::move(target)),
-        updater_(slots, first_slot(), writer(), table().columns.size(), std::move(assignments)),
-        can_defer_(writer().can_defer_updates()) {}
+        can_defer_(!has_effects(execution(), assignments)),
+        updater_(slots, first_slot(), writer(), table().columns.size(), std::move(assignments)) {
+    can_defer_ = can_defer_ && writer().can_defer_updates();
+  }
 
   void close() noexcept override {
     updater_.release_buffers();
@@ -158,8 +168,8 @@ class Update final : public RowChanger {
   [[nodiscard]] bool can_defer() const override { return can_defer_; }
   void defer() override { updater_.defer(target().scan->row()); }
 
-  RowUpdater updater_;
   bool can_defer_;
+  RowUpdater updater_;
 };
 
 class Delete final : public RowChanger {
@@ -187,7 +197,7 @@ OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
 
 OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
   if (target.scan != nullptr && !target.scan->gives_one_row_at_most() && !target.returns_rows &&
-      TableWriter::can_defer_erasures(*target.source.table)) {
+      !has_effects(slots.execution) && TableWriter::can_defer_erasures(*target.source.table)) {
     TableSlots& source = target.source;
     source.version = slots.add();
     target.scan->give_version_in(*source.version);

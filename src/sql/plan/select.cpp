@@ -143,7 +143,7 @@ class SelectPlanner final : public BoundSelect {
     if (!scope_.windows.empty()) root_ = plan_windows(scope_, std::move(root_), slots_of(targets_));
     if (!sets_come_last) plan_set_calls();
     plan_distinct();
-    plan_sort();
+    plan_sort(demand);
     if (sets_come_last) plan_set_calls();
     plan_locks();
     // The rows that OFFSET skips have their effects too, such as drawing from a sequence.
@@ -642,14 +642,15 @@ class SelectPlanner final : public BoundSelect {
     return total;
   }
 
-  // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such
-  // an output comes after the sort only if it is costly, and either LIMIT may spare it or others come after
+  // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such an
+  // output comes after it only if it is costly, and either the reader may stop early or others come after
   // too.
-  [[nodiscard]] std::vector<bool> targets_before_sort() const {
+  [[nodiscard]] std::vector<bool> targets_before_sort(const Demand& demand) const {
     constexpr std::size_t kMostCheapOperators = 10;
     std::vector<bool> before(targets_.size());
     for (const OrderItem& item : order_) before[item.target] = true;
-    bool postpones = count_ || has_set_calls();
+    bool postpones =
+        count_ || demand.order.limit < kUnlimited || scope_.planning.execution.is_cursor || has_set_calls();
     for (std::size_t i = 0; i < targets_.size(); ++i)
       postpones = postpones || (!before[i] && targets_[i]->volatility == Volatility::kVolatile);
     for (std::size_t i = 0; i < targets_.size(); ++i) {
@@ -662,9 +663,9 @@ class SelectPlanner final : public BoundSelect {
     return before;
   }
 
-  void plan_sort() {
+  void plan_sort(const Demand& demand) {
     if (!order_.empty()) {
-      materialize([before = targets_before_sort()](std::size_t target) { return before[target]; });
+      materialize([before = targets_before_sort(demand)](std::size_t target) { return before[target]; });
       SlotList kept = locks_.empty() ? SlotList() : scope_.used_slots(from_.relations());
       for (std::size_t i = 0; i < targets_.size(); ++i) {
         if (i < columns_.size() || !distinct_on_.empty()) scope_.collect_slots(*targets_[i], kept);

@@ -202,7 +202,8 @@ void WithClause::bind_recursion(CommonTable& table, const PgQuery__CommonTableEx
   DerivedSelect& start = branches.emplace_back(level.planning, *select.larg, &level);
 
   itself.columns = start.bound().columns();
-  for (OutputColumn& column : itself.columns) column = {column.name, column.type};
+  for (OutputColumn& column : itself.columns)
+    column = {.name = column.name, .type = column.type, .domain = column.domain};
   name_columns(itself, definition);
   itself.misuse = {};
   itself.rows = kRowsOfRound;

@@ -389,6 +389,7 @@ void Commands::declare(const Portal& portal, const PgQuery__DeclareCursorStmt& s
   Portal& cursor = portals_.create(statement.portalname,
                                    std::make_shared<Prepared>(portal.prepared->script, statement.query));
   cursor.prepared->parameters = portal.prepared->parameters;
+  cursor.prepared->is_cursor = true;
   for (const Value value : portal.parameters) cursor.parameters.push_back(value.copy_to(cursor.arena));
   cursor.start();
   cursor.outlives_commit = holds;

@@ -91,6 +91,7 @@ std::unique_ptr<Plan> Prepared::plan(Runtime& runtime, const Value* values) {
   made->avoids_indexes = runtime.mode.built_index;
   if (runtime.transaction.changed_catalog()) made->only_for = &runtime;
   made->execution.parameters = values;
+  made->execution.is_cursor = is_cursor;
   // Binding writes to them.
   std::optional<ParameterTypes> copy;
   made->statement =

@@ -117,7 +117,8 @@ class Prepared {
   bool plannable;
   bool described = false;          // The client knows `columns`, so they must not change.
   bool stands_for_others = false;  // It is a Shape's, and plan() throws Outdated under any other catalog.
-  const void* shelf = nullptr;     // Where it is shared.
+  bool is_cursor = false;
+  const void* shelf = nullptr;  // Where it is shared.
   ParameterTypes parameters;
   std::optional<std::vector<OutputColumn>> columns;
   // Set if it was prepared under an old snapshot, and the newest definitions give it other parameters or

@@ -26,9 +26,17 @@ SELECT id, (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FR
 SELECT id, nextval('draws'), (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a
 SELECT id, (SELECT nextval('draws') + id + id + id + id + id + id + id + id) FROM unsorted ORDER BY a LIMIT 2
 SELECT id, (SELECT nextval('draws') + id), generate_series(1, 2) FROM unsorted ORDER BY a
+BEGIN; DECLARE early CURSOR FOR SELECT id, (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a; FETCH 2 early; COMMIT
+SELECT * FROM (SELECT id, (SELECT nextval('draws') FROM unsorted d WHERE d.id = unsorted.id) FROM unsorted ORDER BY a) AS sorted LIMIT 2
 SELECT DISTINCT ON (id % 2) id, (SELECT nextval('draws') + id) FROM unsorted ORDER BY id % 2, a
 SELECT id, (SELECT nextval('draws') + id) FROM unsorted ORDER BY a LIMIT 2 FOR UPDATE
 SELECT currval('draws')
 SELECT id, pg_try_advisory_lock(id) FROM drawn ORDER BY id OFFSET 2 LIMIT 1
 SELECT pg_advisory_unlock(n) FROM generate_series(1, 5) n
-DROP TABLE drawn, unsorted; DROP SEQUENCE draws
+-- Beyond the rows that are written one by one.
+CREATE TABLE receipts (id int PRIMARY KEY, number bigint DEFAULT nextval('draws'), body text); INSERT INTO receipts SELECT n, NULL, repeat('x', CASE n WHEN 12 THEN 7168 ELSE 1 END) FROM generate_series(1, 20) n
+BEGIN; UPDATE receipts SET number = nextval('draws'); SELECT id, number FROM receipts ORDER BY id; ROLLBACK
+BEGIN; UPDATE receipts SET number = DEFAULT; SELECT id, number FROM receipts ORDER BY id; ROLLBACK
+BEGIN; UPDATE receipts SET number = (SELECT nextval('draws') + 0 * id); SELECT id, number FROM receipts ORDER BY id; ROLLBACK
+BEGIN; DELETE FROM receipts r WHERE id = 1 OR EXISTS (SELECT FROM receipts WHERE id = r.id - 1 FOR UPDATE); SELECT id FROM receipts ORDER BY id; ROLLBACK
+DROP TABLE drawn, unsorted, receipts; DROP SEQUENCE draws
