@@ -1,10 +1,7 @@
 """With the repository away every disk fills, under load and crashes. Mounting the disks takes root."""
 
-import contextlib
-import threading
-
 import psycopg
-from harness import STEADY, Payments, eventually, sql
+from harness import STEADY, Payments, eventually, repeating, sql
 
 NODES = ("n1", "n2", "n3")
 ROWS = 4000
@@ -16,24 +13,6 @@ LARGE_STATEMENTS = (
 )
 
 
-@contextlib.contextmanager
-def large_statements(conninfo):
-    stopping = threading.Event()
-
-    def run():
-        while not stopping.wait(0.01):
-            for statement in LARGE_STATEMENTS:
-                with contextlib.suppress(psycopg.Error):
-                    sql(conninfo, statement)
-
-    thread = threading.Thread(target=run, daemon=True)
-    thread.start()
-    try:
-        yield
-    finally:
-        stopping.set()
-
-
 def outcome(conninfo, statement):
     """Gives "done", the error's code, or None without a connection."""
     try:
@@ -41,6 +20,10 @@ def outcome(conninfo, statement):
     except psycopg.Error as error:
         return error.sqlstate
     return "done"
+
+
+def large_statements(conninfo):
+    return repeating(lambda: [outcome(conninfo, statement) for statement in LARGE_STATEMENTS])
 
 
 def test_a_shard_whose_disks_all_fill_refuses_answers_and_resumes(mount, folder, new_shard):

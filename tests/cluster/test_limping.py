@@ -2,12 +2,10 @@
 
 import re
 import signal
-import threading
 import time
-from contextlib import contextmanager
 
 import pytest
-from harness import Payments, connect, eventually, position
+from harness import Payments, connect, eventually, position, repeating
 from prometheus import Prometheus
 
 
@@ -21,24 +19,15 @@ def limps(shard, name):
     return any(f"{name} limps" in problem for problem in shard.status()["problems"])
 
 
-@contextmanager
 def starved(shard, name):
     """Lets the node run for 10 ms in every 200."""
-    over = threading.Event()
 
     def starve():
-        while not over.wait(0.01):
-            shard.signal(name, signal.SIGSTOP)
-            time.sleep(0.19)
-            shard.signal(name, signal.SIGCONT)
+        shard.signal(name, signal.SIGSTOP)
+        time.sleep(0.19)
+        shard.signal(name, signal.SIGCONT)
 
-    starver = threading.Thread(target=starve)
-    starver.start()
-    try:
-        yield
-    finally:
-        over.set()
-        starver.join()
+    return repeating(starve)
 
 
 def test_a_starved_primary_gives_way_unless_failover_is_paused(shard, folder, spawn):

@@ -199,6 +199,24 @@ class LocalShard(Shard):
         self.run("cluster", "down", check=False)
 
 
+@contextlib.contextmanager
+def repeating(step):
+    """Calls `step` in the background again and again."""
+    stopping = threading.Event()
+
+    def run():
+        while not stopping.wait(0.01):
+            step()
+
+    thread = threading.Thread(target=run, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        stopping.set()
+        thread.join(PATIENCE_S)
+
+
 class Payments(threading.Thread):
     """Inserts numbered rows through the primary, whichever it is, and remembers what it was told."""
 
