@@ -38,8 +38,8 @@ class Doorbell {
 // How long a condition has been seen to hold. Time in which the process was frozen does not count.
 class Spell {
  public:
-  Duration observe(bool holds) {
-    const Instant before = std::exchange(last_look_, now());
+  Duration observe(bool holds, Instant at = now()) {
+    const Instant before = std::exchange(last_look_, at);
     length_ = holds ? length_ + std::min(last_look_ - before, kLongestGap) : Duration();
     return length_;
   }

@@ -1,5 +1,6 @@
 #include "node/roles/standbys.h"
 
+#include "node/roles/standby_holds.h"
 #include "support/support.h"
 
 namespace tideline {
@@ -52,6 +53,18 @@ TEST(StandbysHold, TheStaleWordOfOneThatNobodyReadsKeepsLittle) {
 TEST(StandbysHold, OneThatIsAboutToServeCounts) {
   EXPECT_EQ(held({.replayed = behind(kMiB), .oldest_snapshot = behind(kMiB)}), behind(kMiB));
   EXPECT_EQ(held({.oldest_snapshot = kRebuilding}), Lsn::max());
+}
+
+TEST(StandbysHold, AStallOfThePrimaryDoesNotUseUpTheTimeToReconnect) {
+  std::array standbys{silent(behind(0), behind(kMiB))};
+  StandbyHolds holds;
+  Instant at = now();
+  standbys[0].connected = true;
+  EXPECT_EQ(holds.horizon(standbys, behind(0), at), behind(kMiB));
+  standbys[0].connected = false;
+  EXPECT_EQ(holds.horizon(standbys, behind(0), at += 1min), behind(kMiB));
+  for (int tick = 0; tick < 10; ++tick) (void)holds.horizon(standbys, behind(0), at += 100ms);
+  EXPECT_EQ(holds.horizon(standbys, behind(0), at), Lsn::max());
 }
 
 TEST(StandbysHold, AQueryKeepsAllThatItNeeds) {

@@ -20,7 +20,6 @@ namespace {
 
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
-constexpr Duration kReconnectGrace = 1s;
 constexpr Duration kNoticeRetryGap = 1s;
 constexpr Duration kFlowNewsGap = 10s;
 constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
@@ -325,30 +324,18 @@ std::vector<Consumer> Leader::consumers_of_log(const std::vector<StandbyProgress
   return consumers;
 }
 
-// A report outlasts its connection for a moment, so that a standby's queries survive a reconnection. After a
-// failover, clean-up waits for the standbys that have yet to report.
+// After a failover, clean-up waits for the standbys that have yet to report.
 Lsn Leader::standby_horizon(const std::vector<StandbyProgress>& standbys) {
-  const Instant time = now();
-  saved_trail_.note(time, storage_.log().saved().get());
-  for (const StandbyProgress& standby : standbys) {
-    const Lsn held = held_back_to(standby, saved_trail_, time);
-    if (standby.connected) snapshot_reports_[standby.name] = {held, time};
-    const auto last = snapshot_reports_.find(standby.name);
-    if (standby.unread && last != snapshot_reports_.end()) last->second.first = held;
-  }
-  if (time < elected_at_ + std::max(config_.failover_timeout * kTimeoutsToReconnect, kReconnectGrace)) {
-    const ShardRecord record = *links_.records.known();
-    const bool awaited = std::ranges::any_of(record.members, [&](const Member& member) {
-      return member.name != config_.name && member.name != victory_.predecessor &&
-             !snapshot_reports_.contains(member.name);
-    });
-    if (awaited) return {};
-  }
-  Lsn horizon = Lsn::max();
-  for (const auto& [name, report] : snapshot_reports_) {
-    if (time < report.second + kReconnectGrace) horizon = std::min(horizon, report.first);
-  }
-  return horizon;
+  const Lsn horizon = holds_of_standbys_.horizon(standbys, storage_.log().saved().get(), now());
+  if (holds_of_standbys_.running_time() >=
+      std::max(config_.failover_timeout * kTimeoutsToReconnect, StandbyHolds::kReconnectGrace))
+    return horizon;
+  const ShardRecord record = *links_.records.known();
+  const bool awaited = std::ranges::any_of(record.members, [&](const Member& member) {
+    return member.name != config_.name && member.name != victory_.predecessor &&
+           !holds_of_standbys_.has_heard(member.name);
+  });
+  return awaited ? Lsn() : horizon;
 }
 
 // A member needs what the last primary said that it did, or else that any did.

@@ -8,6 +8,7 @@
 #include "node/peers/presence.h"
 #include "node/repairs.h"
 #include "node/roles/campaign.h"
+#include "node/roles/standby_holds.h"
 #include "node/roles/standbys.h"
 #include "node/roles/sync_keeper.h"
 #include "node/service.h"
@@ -100,9 +101,8 @@ class Leader {
   };
   std::map<std::string, MemberNeed> member_needs_;
   LogNeeds inherited_needs_;
-  PositionTrail saved_trail_{kLongestUsualLag};
   const Instant elected_at_ = now();
-  std::map<std::string, std::pair<Lsn, Instant>> snapshot_reports_;
+  StandbyHolds holds_of_standbys_;
 };
 
 }  // namespace tideline
