@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -30,7 +29,6 @@ constexpr std::size_t kMostListedBytes = 256 * kMiB;
 constexpr std::uint64_t kLookBack = 4 * kMiB;
 constexpr std::size_t kReadsAtOnce = 32;
 constexpr std::size_t kPieceBytes = 4 * kMiB;
-constexpr std::uint32_t kNoTree = UINT32_MAX;
 
 class RowLister {
  public:
@@ -130,22 +128,25 @@ class RowLister {
     return whole = apply_edit(page, !whole, edit, position);
   }
 
+  // The shard's catalog will be used to read the values, and it knows nothing of what was discarded.
+  void note_catalog(const CommitSummary::Write& write) {
+    catalog_changed_ = catalog_changed_ || txn::is_catalog_tree(make_tree_id(write.tree_serial, 0));
+  }
+
   void list(DiscardedCommit& commit, ByteView edits) {
     const auto summary = CommitSummary::decode(commit.summary);
     if (!summary) return;
     auto rows = listed_bytes_ < kMostListedBytes ? finder_.rows_of(commit.position, edits) : std::nullopt;
     for (const auto* writes : {&summary->writes, &summary->later_kinds}) {
       for (const CommitSummary::Write& write : *writes) {
-        if (write.operation == Operation::kCreateTree) created_.insert(write.tree_serial);
+        if (!rows) note_catalog(write);
         if (write.operation == Operation::kDropTree && rows) rows->push_back({write});
       }
     }
     if (!rows) return;
-    // The shard's catalog will name these rows, and it knows nothing of what was discarded.
-    for (const CommitRow& row : *rows)
-      catalog_changed_ = catalog_changed_ || txn::is_catalog_tree(make_tree_id(row.write.tree_serial, 0));
+    for (const CommitRow& row : *rows) note_catalog(row.write);
     for (CommitRow& row : *rows) {
-      if (created_.contains(row.write.tree_serial)) row.write.tree_serial = kNoTree;
+      row.write.tree_serial = discarded_.serial_to_show(row.write.tree_serial);
       if (catalog_changed_) row.before = row.after = std::nullopt;
     }
     commit.summary = CommitRow::encode(*rows);
@@ -167,7 +168,6 @@ class RowLister {
     const auto copy = copies_.find(id);
     return copy != copies_.end() && copy->second.whole ? copy->second.page : nullptr;
   }};
-  std::set<std::uint32_t> created_;
   bool catalog_changed_ = false;
   std::size_t listed_bytes_ = 0;
 };

@@ -7,6 +7,7 @@
 #include "base/memory.h"
 #include "pages/edit.h"
 #include "repair/data_folder.h"
+#include "txn/summary.h"
 
 namespace tideline {
 namespace {
@@ -26,6 +27,22 @@ bool is_kept(const Control& control, const Discarded& discarded) {
   const auto kept = read_discarded(control.data_dir());
   return kept && kept->fork == discarded.fork && kept->timeline == discarded.timeline &&
          kept->log_bytes >= discarded.log_bytes;
+}
+
+// The shard's catalog will name the trees, and it knows nothing of what was discarded.
+Bytes hide_created_trees(ByteView encoded, Discarded& discarded) {
+  auto summary = txn::CommitSummary::decode(encoded);
+  if (!summary) return Bytes(encoded);
+  const std::array parts{&summary->writes, &summary->later_kinds};
+  for (const auto* writes : parts) {
+    for (const auto& write : *writes) {
+      if (write.operation == txn::Operation::kCreateTree) discarded.created_trees.insert(write.tree_serial);
+    }
+  }
+  for (auto* writes : parts) {
+    for (auto& write : *writes) write.tree_serial = discarded.serial_to_show(write.tree_serial);
+  }
+  return summary->encode();
 }
 
 }  // namespace
@@ -52,7 +69,8 @@ Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
       TRY(for_each_edit(record.edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
     if (record.kind == RecordKind::kCommit) {
       const CommitNote note = TRY(CommitNote::decode(record.note));
-      found.discarded.commits.push_back({record.end, note.time, note.transaction, Bytes(note.summary)});
+      found.discarded.commits.push_back(
+          {record.end, note.time, note.transaction, hide_created_trees(note.summary, found.discarded)});
     }
     // Memory follows the pages, not the edits.
     if (found.pages.size() > 2 * distinct_pages) {

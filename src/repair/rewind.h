@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 #include <stop_token>
 
 #include "log/log.h"
@@ -72,6 +73,12 @@ struct Discarded {
   std::uint64_t log_bytes = 0;
   std::vector<DiscardedCommit> commits;
   std::uint64_t unlisted_bytes = 0;  // The first of those, whose commits are unknown.
+  // The new history gives their serial numbers to other trees. Not stored.
+  std::set<std::uint32_t> created_trees;
+
+  [[nodiscard]] std::uint32_t serial_to_show(std::uint32_t serial) const {
+    return created_trees.contains(serial) ? UINT32_MAX : serial;
+  }
 };
 // kNotFound if the node never discarded anything.
 [[nodiscard]] Result<Discarded> read_discarded(const Path& data_dir);

@@ -77,6 +77,15 @@ Bytes CommitSummary::encode(std::span<const Write> writes) {
   return bytes;
 }
 
+Bytes CommitSummary::encode() const {
+  Bytes bytes = encode(writes);
+  if (total_writes > writes.size()) Encoder(bytes).put_varint(total_writes);
+  if (later_kinds.empty()) return bytes;
+  Encoder(bytes).put_varint(later_kinds.size() + (names_every_tree ? 0 : 1));
+  for (const Write& kind : later_kinds) put_write(bytes, head_of(kind.tree_serial, kind.operation), kind.key);
+  return bytes;
+}
+
 Result<CommitSummary> CommitSummary::decode(ByteView summary) {
   CommitSummary result;
   Decoder in(summary);

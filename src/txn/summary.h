@@ -34,6 +34,7 @@ struct CommitSummary {
 
   // That of a commit with just these writes, at most kMaxWrites.
   static Bytes encode(std::span<const Write> writes);
+  [[nodiscard]] Bytes encode() const;
   static Result<CommitSummary> decode(ByteView summary);
   // Whether it has kManyWrites, drops a tree, or erases from the catalog, as a rename does. Cheap enough to
   // ask of every commit.

@@ -9,6 +9,7 @@
 
 #include "runtime/fault.h"
 #include "support/page_load.h"
+#include "txn/summary.h"
 
 namespace tideline {
 namespace {
@@ -474,6 +475,27 @@ TEST_F(Rewind, ResyncListsTheCommitsThatItDiscards) {
   EXPECT_EQ(discarded.unlisted_bytes, 0U);
   ASSERT_EQ(discarded.commits.size(), 1U);
   EXPECT_EQ(discarded.commits[0].summary, "a payment");
+}
+
+TEST_F(Rewind, ABriefListNamesNoTreeWhoseNumberTheNewHistoryGivesAgain) {
+  using txn::Operation;
+  diverge();
+  txn::SummaryBuilder builder;
+  builder.add(make_tree_id(71, 0), Operation::kCreateTree, "");
+  builder.add(make_tree_id(71, 0), Operation::kInsert, "refund");
+  for (int row = 0; row < 20; ++row) builder.add(make_tree_id(70, 0), Operation::kUpdate, "payment");
+  builder.add(make_tree_id(71, 0), Operation::kErase, "refund");
+  Bytes note;
+  CommitNote{wall_now(), 43, builder.finish()}.encode(note);
+  ASSERT_TRUE(old_.log->flushed().wait(old_.log->append(RecordKind::kCommit, note)));
+  must(rewind_from(next_));
+  const Discarded discarded = must(read_discarded(old_.dir.path()));
+  const auto summary = must(txn::CommitSummary::decode(discarded.commits.back().summary));
+  EXPECT_EQ(summary.total_writes, 23U);
+  EXPECT_TRUE(summary.names_every_tree);
+  EXPECT_EQ(summary.writes.at(1), (txn::CommitSummary::Write{UINT32_MAX, Operation::kInsert, "refund"}));
+  EXPECT_EQ(summary.writes.at(2).tree_serial, 70U);
+  EXPECT_EQ(summary.later_kinds.at(1).tree_serial, UINT32_MAX);
 }
 
 TEST_F(Rewind, ResyncSaysHowMuchOfWhatItDiscardsItCannotList) {
