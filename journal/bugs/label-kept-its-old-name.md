@@ -15,6 +15,6 @@ Writers at `REPEATABLE READ` therefore need no `40001` after a rename, and may u
 | Look at the newest catalog for each value | One scan could group a label under two names, and helpers would contend for the catalog |
 | Read-only snapshots take the newest too | `pg_dump` reads `pg_enum` as of its snapshot, so its rows would not load, or load as other labels. They keep their snapshot's names |
 
-**Tests.** The last four of `tests/differential/test_changed_names.py`. The one for read-only snapshots passed before too, and guards that exception.
+**Tests.** Those of labels in `tests/differential/test_changed_names.py`. The one for read-only snapshots passed before too, and guards that exception.
 
 **Cost.** In a database with an enum or a domain, a `FETCH` looks at the present, so its answer waits for the primary's confirmation as a query's does.

@@ -112,3 +112,24 @@ def test_an_open_cursor_takes_the_newest_labels(lone_node, postgres):
 
     for level in ("READ COMMITTED", "REPEATABLE READ"):
         assert fetched(lone_node.conninfo(), level) == fetched(postgres, level) == [[b"frozen", b"frozen"]]
+
+
+def test_an_old_snapshot_casts_by_the_newest_constraints_of_a_domain(lone_node, postgres):
+    case = "ALTER DOMAIN amount ADD CHECK (VALUE < 5)", "INSERT INTO notes VALUES (7::amount::text)"
+    ours, theirs = (under_an_old_snapshot(each, *case) for each in (lone_node.conninfo(), postgres))
+    assert ours == theirs
+    assert ours[0].state == "23514"
+
+
+def test_an_old_snapshot_stores_no_default_that_its_domain_has_lost(lone_node):
+    other, old = sessions(lone_node.conninfo())
+    other.run("CREATE TABLE fees (fee amount)")
+    for change, state in [
+        ("SET DEFAULT 2", "40001"),
+        ("ADD CHECK (VALUE > 0)", "00000"),
+        ("DROP DEFAULT", "40001"),
+    ]:
+        old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        assert other.run(f"ALTER DOMAIN amount {change}").state == "00000"
+        assert old.run("INSERT INTO fees DEFAULT VALUES").state == state, change
+        old.run("ROLLBACK")

@@ -140,10 +140,14 @@ void Runtime::take_newest_labels() {
   if (statement_view_.catalog && !catalog().types.empty()) take_labels_of(latest_catalog());
 }
 
-const UserType* Runtime::find_enum(TypeId type) const {
+const Catalog& Runtime::catalog_of_type(Oid type) const {
   const Catalog* newer = newer_labels_;
-  const UserType* found = newer != nullptr ? sql::find_user_type(*newer, static_cast<Oid>(type)) : nullptr;
-  return found != nullptr ? found : sql::find_user_type(*statement_view_.catalog, static_cast<Oid>(type));
+  return newer != nullptr && newer->types.contains(type) ? *newer : *statement_view_.catalog;
+}
+
+const UserType* Runtime::find_enum(TypeId type) const {
+  const auto oid = static_cast<Oid>(type);
+  return sql::find_user_type(catalog_of_type(oid), oid);
 }
 
 std::int64_t Runtime::read_label(TypeId type, std::string_view label) const {

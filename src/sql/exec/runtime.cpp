@@ -12,6 +12,14 @@ namespace {
 
 constexpr Privileges kToDraw = privilege::kUsage | privilege::kUpdate;
 
+bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalog& other) {
+  return std::ranges::all_of(table.columns, [&](const Column& column) {
+    return column.domain == 0 || column.default_value ||
+           one.types.at(column.domain)->default_value.text ==
+               other.types.at(column.domain)->default_value.text;
+  });
+}
+
 }  // namespace
 
 SqlError terminated() {
@@ -76,7 +84,8 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
   if (&latest == &seen) return;
   const auto now = latest.table_records.find(table.oid);
   const auto then = seen.table_records.find(table.oid);
-  if (now == latest.table_records.end() || then == seen.table_records.end() || now->second != then->second) {
+  if (now == latest.table_records.end() || then == seen.table_records.end() || now->second != then->second ||
+      !inherits_same_defaults(*seen.tables.at(table.oid), seen, latest)) {
     throw SqlError(sqlstate::kSerializationFailure,
                    "could not serialize access due to a concurrent change to the definition of \"{}\"",
                    table.name);

@@ -69,16 +69,18 @@ class Runtime final : public Environment {
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.
   void catalog_changed() { ++catalog_edits_; }
-  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index.
+  // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
+  // if a column's domain has another default.
   void require_unchanged(const Catalog& seen, const Object& table);
   // Throws 40001 for one of TransactionMode::newer_tables.
   void require_rows_of_snapshot(const Table& table) const;
 
-  // Labels are read and written by their newest names, however old the snapshot. take_snapshot() sees to
-  // that; a statement calls this when it goes on after a wait or a pause.
+  // The labels of enums and the constraints of domains are the newest, however old the snapshot.
+  // take_snapshot() sees to that; a statement calls this when it goes on after a wait or a pause.
   void take_newest_labels();
-  // The enum with those names. Null when absent. Helpers may ask too.
-  [[nodiscard]] const UserType* find_enum(TypeId type) const;
+  // Where to find those of a user's type. Helpers may ask too.
+  [[nodiscard]] const Catalog& catalog_of_type(Oid type) const;
+  [[nodiscard]] const UserType* find_enum(TypeId type) const;  // There. Null when absent.
 
   // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its

@@ -36,7 +36,7 @@ Value enum_end(const Call& call) {
 }
 
 Value domain_check(const Call& call) {
-  const Catalog& catalog = call.environment().catalog();
+  const Catalog& catalog = call.environment().session().catalog_of_type(call.oid(1));
   const UserType* domain = find_user_type(catalog, call.oid(1));
   if (domain != nullptr && domain->base.id != call.type_of(0))
     throw SqlError(sqlstate::kDatatypeMismatch, "{} is not a domain over this type", domain->name);
