@@ -91,9 +91,9 @@ Torture runs are several shards side by side on a crowded machine, with their se
 | Torture | `4e35859` | 27200, and 27202 to 27211 | 4,130 s, 1,878 faults, 497,464 writes | 27200 |
 | Simulation | `4e35859` | 1,500, from 2702000 | | 2703298 |
 
-- **Seed 27200** reported a `wrong successor`. The named node did take over, and gave way 0.3 s later because its disk was slow on the crowded machine. Nothing was lost.
-- **Seed 2703298** is stuck, and open. A standby restarted as it joined the sync set, etcd's answer was late, and the primary was then lost. Both standbys wait for its log, probably since the record names the former process.
-- **Seed 27105** met [a known wait](bugs/restart-waited-for-a-witness.md), and lost nothing.
+- **Seed 27200** reported a `wrong successor`. The named node did take over, and gave way 0.3 s later because its disk was slow on the crowded machine. Nothing was lost. [Fixed since](bugs/named-successor-gave-way-at-once.md).
+- **Seed 2703298** was stuck. A standby restarted as it joined the sync set, etcd's answer was late, and the primary was then lost. Both standbys wait for its log, since the record named the former process. [Fixed since](bugs/restarted-standby-did-not-vouch.md).
+- **Seed 27105** met a wait, and lost nothing. [Fixed since](bugs/restart-waited-for-a-witness.md), unless etcd restarts too.
 - **Seed 270104** stuck where a killed node never logged a restart, and its judge then crashed. The machine's load was 150, and that harness gives a start 3 s; the cause is not proven.
 - **Seed 8** reported deleted log, with `standby_log_limit` set. That is the manual's stated exception.
 - **Seed 9:** a restore that reused a folder left a page that counted as damaged. `b30489f` mends it; see [kept pages](bugs/kept-pages.md).

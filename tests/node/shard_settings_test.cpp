@@ -14,7 +14,9 @@ SettingValues file(const SettingValues& values = {}) { return with_values({}, va
 
 MemberFiles keeping(const std::vector<int>& counts, std::vector<std::string> silent = {}) {
   MemberFiles files{.silent = std::move(silent)};
-  for (const int count : counts) files.known.push_back(file({{"backup_keep", std::to_string(count)}}));
+  for (const int count : counts)
+    files.known.emplace(fmt::format("m{}", files.known.size()),
+                        file({{"backup_keep", std::to_string(count)}}));
   return files;
 }
 
@@ -29,7 +31,7 @@ TEST(ShardSettings, OneOldFileDoesNotLowerTheRetention) {
   EXPECT_EQ(kept(shard, keeping({100, 100, 100})), 100);
   EXPECT_EQ(kept(shard, keeping({2, 100, 100, 100})), 100);
   EXPECT_EQ(kept(shard, keeping({2}, {"n1", "n2", "n3"})), 100);
-  EXPECT_THAT(overruled(shard, keeping({2}).known[0]), ElementsAre(Pair("backup_keep", "2")));
+  EXPECT_THAT(overruled(shard, file({{"backup_keep", "2"}})), ElementsAre(Pair("backup_keep", "2")));
 }
 
 TEST(ShardSettings, AnEditRaisesItAtOnceAndLowersItOnlyInEveryFile) {
@@ -49,8 +51,9 @@ TEST(ShardSettings, WithoutAValueOfItsOwnTheShardHearsEveryMember) {
 }
 
 TEST(ShardSettings, AShorterIntervalInOneFileDoesNotShortenTheWindow) {
-  const StoredSettings shard = follow_files({}, {.known = {file()}});
-  EXPECT_EQ(must(retention(shard, {.known = {file({{"backup_interval", "1min"}})}}))->window, 6 * 24h);
+  const StoredSettings shard = follow_files({}, {.known = {{"n1", file()}}});
+  EXPECT_EQ(must(retention(shard, {.known = {{"n1", file({{"backup_interval", "1min"}})}}}))->window,
+            6 * 24h);
 }
 
 TEST(ShardSettings, ACommandOverrulesTheFilesUntilTheyAllChangeOrItIsReset) {
@@ -71,10 +74,10 @@ TEST(ShardSettings, ACommandOverrulesTheFilesUntilTheyAllChangeOrItIsReset) {
 TEST(ShardSettings, ALaterEditWinsOnItsNodeThoughFilesDifferOrAMemberIsSilent) {
   const auto allowing = [](int count) { return file({{"max_connections", std::to_string(count)}}); };
   const SettingChanges change{{"max_connections", "77"}};
-  MemberFiles files{.known = {allowing(10), allowing(20)}, .silent = {"n3"}, .owners = {"n1", "n2"}};
+  MemberFiles files{.known = {{"n1", allowing(10)}, {"n2", allowing(20)}}, .silent = {"n3"}};
   StoredSettings shard = follow_files(must(with_changes({}, change)), files);
   EXPECT_TRUE(values_at_start(shard, "n2", allowing(20)).contains("max_connections"));
-  files.known[1] = allowing(30);
+  files.known["n2"] = allowing(30);
   shard = follow_files(shard, files);
   EXPECT_FALSE(values_at_start(shard, "n2", allowing(30)).contains("max_connections"));
   EXPECT_TRUE(values_at_start(shard, "n3", allowing(30)).contains("max_connections"));
@@ -93,7 +96,8 @@ TEST(ShardSettings, ValuesSurviveBeingWrittenDown) {
 }
 
 TEST(ShardSettings, ARebuiltShardKeepsTheScheduleUnlessItsFilesNameAnother) {
-  StoredSettings old = follow_files({}, {.known = {file({{"backup_at", "02:30"}, {"backup_keep", "14"}})}});
+  StoredSettings old =
+      follow_files({}, {.known = {{"n1", file({{"backup_at", "02:30"}, {"backup_keep", "14"}})}}});
   old = must(with_changes(old, {{"cache_size", "200GiB"}}));
   const StoredSettings rebuilt = follow_files(inherited_from(old), keeping({30, 30}));
   EXPECT_EQ(rebuilt.values.at("backup_at"), "02:30");

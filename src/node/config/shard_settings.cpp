@@ -62,15 +62,15 @@ SettingValues within_memory(SettingValues values, const SettingValues& file, std
 }
 
 StoredSettings follow_files(StoredSettings shard, const MemberFiles& files) {
-  for (std::size_t index = 0; index < files.owners.size(); ++index) {
-    for (const auto& [key, value] : files.known[index]) {
+  for (const auto& [node, file] : files.known) {
+    for (const auto& [key, value] : file) {
       if (shard.values.contains(key) && !is_of_schedule(key))
-        shard.files.try_emplace(key_for(files.owners[index], key), value);
+        shard.files.try_emplace(key_for(node, key), value);
     }
   }
   if (!files.silent.empty()) return shard;
-  for (const auto& [key, value] : files.known.front()) {
-    const auto agrees = [&](const SettingValues& file) { return has(file, key, value); };
+  for (const auto& [key, value] : files.known.begin()->second) {
+    const auto agrees = [&](const auto& member) { return has(member.second, key, value); };
     if (!std::ranges::all_of(files.known, agrees) || has(shard.files, key, value)) continue;
     const bool edited = shard.files.contains(key);
     shard.files[key] = value;
@@ -109,7 +109,7 @@ Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const M
                 fmt::join(files.silent, " and "));
   }
   std::vector<Config> wishes;
-  for (const SettingValues& file : files.known) {
+  for (const auto& [node, file] : files.known) {
     wishes.push_back(with_values(with_values({}, file), shard.values));
     wishes.push_back(with_values(wishes.back(), overruled(shard, file)));
   }

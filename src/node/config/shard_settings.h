@@ -15,9 +15,8 @@ using repo::StoredSettings;
 
 // What the members' files say. `silent` names those that did not tell.
 struct MemberFiles {
-  std::vector<SettingValues> known;
+  std::map<std::string, SettingValues> known;
   std::vector<std::string> silent;
-  std::vector<std::string> owners;  // Of `known`, in order.
 };
 
 // A key without a value goes back to what the files say.

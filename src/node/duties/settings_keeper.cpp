@@ -129,7 +129,7 @@ Result<std::optional<repo::Keep>> SettingsKeeper::Lead::retention(const std::sto
 MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
   const std::vector<Member> members = links_.records.known()->members;
   const SettingsView own = links_.settings.view();
-  MemberFiles files{.known = {own.file}, .owners = {links_.config.name}};
+  MemberFiles files{.known = {{links_.config.name, own.file}}};
   Mutex mutex;
   (void)parallel_for("settings-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
     if (members[index].name == links_.config.name) return {};
@@ -137,8 +137,11 @@ MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
                                           now() + links_.config.failover_timeout, stop);
     const auto theirs = reply ? StoredSettings::from_json(*reply) : fail(reply.error());
     const std::scoped_lock lock(mutex);
-    if (theirs) files.known.push_back(theirs->files);
-    (theirs ? files.owners : files.silent).push_back(members[index].name);
+    if (theirs) {
+      files.known[members[index].name] = theirs->files;
+    } else {
+      files.silent.push_back(members[index].name);
+    }
     return {};
   });
   return files;
