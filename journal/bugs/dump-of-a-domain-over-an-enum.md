@@ -17,5 +17,8 @@ Refusing every such view, as PostgreSQL does, was weighed. Then Tideline could n
 
 **Tests.** The last two of `tests/clients/test_pg_dump.py`, and `tests/differential/cases/retyped_keys.sql`.
 
-**Cost.** Keys and views that 0.3.0 made stay as they are, and their part of a dump does not load until they are mended, as the changelog says. Tideline now refuses such a key in a dump too.
+**Still open.** Keys and views that 0.3.0 made stay as they are, and their part of a dump does not load until they are mended: `tests/known_issues/test_open_dumps.py`.
+Such a key could be dumped only by hiding the columns' domain, and so its constraints. A view would have to be bound again for each listing of the catalog. Neither was built.
+
+**Cost.** Tideline now refuses such a key in an older dump too.
 A sequence that lost its link in a dump is no longer dropped with its table.
