@@ -121,8 +121,7 @@ Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) 
 void Transaction::depend_on(Lsn position) { state_->reader.depend_on(position); }
 
 Result<std::uint64_t> Transaction::catalog_version() {
-  // Each statement of REPEATABLE READ checks its rights so, and then shows no more than its snapshot.
-  if (!state_->first_view) state_->looked = true;
+  state_->looked = true;  // Also under an old snapshot, whose statements check the newest rights so.
   const Primary* primary = state_->database.primary.load();
   if (primary == nullptr) return TRY(view_on_standby(state_->database.cache)).catalog_version;
   std::uint64_t catalog_state = 0;

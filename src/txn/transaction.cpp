@@ -240,6 +240,9 @@ Result<Lsn> Transaction::commit() {
     return fail(ErrorCode::kConflict,
                 "the transaction was rolled back, because one of its writes failed halfway");
   }
+  // To the holder of an advisory lock, a commit says that the lock has lasted.
+  if (!state.waiter.transaction_advisory.empty() || !state.waiter.session_advisory.empty())
+    state.looked = true;
   const Lsn position = state.lane.has_records() ? state.log_commit() : Lsn();
   state.end(position);
   state.reader.depend_on(position);

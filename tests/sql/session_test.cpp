@@ -359,7 +359,7 @@ TEST_F(Leadership, IsConfirmedForWhatACommitDoesNotProve) {
   EXPECT_EQ(confirmations("INSERT INTO t VALUES (1)"), 1);
   EXPECT_EQ(confirmations("DELETE FROM t WHERE a = 2"), 1);
   EXPECT_EQ(confirmations("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t"), 1);
-  EXPECT_EQ(confirmations("SELECT * FROM t"), 0);
+  EXPECT_EQ(confirmations("SELECT * FROM t"), 1);  // Its right to read may have been revoked.
   EXPECT_EQ(confirmations("COMMIT; SELECT * FROM t; COMMIT; BEGIN; INSERT INTO t VALUES (2)"), 1);
   EXPECT_EQ(confirmations("ROLLBACK; SELECT * FROM t"), 1);
   sql.pipelines = true;
@@ -429,6 +429,22 @@ TEST_F(Leadership, IsConfirmedForEachSessionThatBorrowsAPlan) {
 TEST_F(Leadership, IsConfirmedBeforeAnAdvisoryLockIsSaidToHaveLasted) {
   confirmations("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_advisory_lock(1)");
   EXPECT_EQ(confirmations("SELECT pg_advisory_unlock(1)"), 1);
+}
+
+TEST_F(Leadership, IsConfirmedBeforeTheHolderOfAnAdvisoryLockCommits) {
+  for (const std::string_view lock : {"pg_advisory_xact_lock(1)", "pg_advisory_lock(1)"}) {
+    confirmations(fmt::format("BEGIN; SELECT {}", lock));
+    EXPECT_EQ(confirmations("COMMIT"), 1) << lock;
+  }
+  confirmations("SELECT pg_advisory_unlock(1); BEGIN; SELECT * FROM t");
+  EXPECT_EQ(confirmations("COMMIT"), 0);
+}
+
+TEST_F(Leadership, IsConfirmedForTheRightsOfAnOldSnapshot) {
+  confirmations("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+  deposed = true;
+  sql("SELECT * FROM t");
+  EXPECT_FALSE(sql.session->release_output());
 }
 
 TEST_F(Leadership, IsConfirmedForWhatParseLearnsOfTheCatalog) {

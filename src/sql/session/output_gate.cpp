@@ -43,7 +43,6 @@ void OutputGate::ask() {
 }
 
 void OutputGate::ask_early() {
-  if (runtime_.mode.repeatable() && runtime_.mode.has_queried) return;  // It has its snapshot.
   // Not if the last question was in vain, as it is for a pipeline that goes on to commit.
   if (question_was_used_ && runtime_.client.arrivals() > confirmed_ && can_be_deposed()) ask();
 }
