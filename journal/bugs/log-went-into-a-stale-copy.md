@@ -24,8 +24,11 @@ The primary let the log go when it could not look. A backup read its manifest fr
 Otherwise a crash could make it accept a copy that lacks log which it has deleted. The next primary looks on from that position, or after a restart from its log's start.
 
 **Test.** `test_log_that_went_into_a_stale_copy_outlives_its_primarys_term`, with a stop, a switchover and a crash. All three failed before.
+Real swaps under load, ten for each ending, left no gap; in eight of them a chunk had gone into the copy. `test_either_version_deletes_archived_log_under_the_other` guards the upgrade.
 
 **Cost.** Every node keeps log about a second longer, and as long as the primary did where that cannot look. A reply has 24 more bytes. Under a primary of 0.3.0, and on its standbys, log goes as before.
+
+**Limit.** A node that is built from nothing starts its log at the archived position. If that happens while a stale copy is in place, and it then restarts and leads, it does not look at the log before its own.
 
 **Rejected.** Announcing only the seen position as archived: a forced failover needs the true one as a witness against a short archive, and so does the refill.
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import harness
 import psycopg
 import pytest
-from harness import RELEASED, Payments, connect, eventually, sql
+from harness import RELEASED, STEADY, Payments, connect, eventually, position, sql
 
 ACCOUNTS = f"""
 CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL);
@@ -174,3 +174,29 @@ def test_nodes_and_commands_outlive_their_programs_file(folder, new_shard, monke
         shard.run("backup", "create", "--from", stopped)
     shard.run("compare")
     payments.check(shard.conninfo())
+
+
+@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
+def test_either_version_deletes_archived_log_under_the_other(new_shard, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "PROGRAM", RELEASED)
+        shard = new_shard().up(standbys=1, settings=[STEADY, "redo_time=200ms"])
+        shard.sql("CREATE TABLE receipts (body bytea)")
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2")
+    shard.await_state("n2", "standby")
+
+    def deletes_log_under(primary):
+        assert shard.primary() == primary
+        saved = position(shard.status()["saved_lsn"])
+
+        def deleted():
+            shard.sql("INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 200)")
+            starts = [node.get("log", {}).get("start_lsn", "0/0") for node in shard.status()["nodes"]]
+            return min(map(position, starts)) > saved
+
+        eventually("both have deleted log", deleted)
+
+    deletes_log_under("n1")
+    shard.run("switchover", "--to", "n2")
+    deletes_log_under("n2")
