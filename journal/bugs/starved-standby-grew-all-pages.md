@@ -10,6 +10,6 @@
 **Fix.** A stream begins with the saved position of the greeting. A standby also says that nobody reads it, and the primary then stops at 48 MiB or 1.5 s by its own clock. That is half as much again
 as the standby's limit, so that a first query on one that hears in time is still safe.
 
-**Tests.** `test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages`, `StandbysHold.TheStaleWordOfOneThatNobodyReadsKeepsLittle`. The reconnection has no test of its own.
+**Tests.** `test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages`, `StandbysHold.TheStaleWordOfOneThatNobodyReadsKeepsLittle`. For the reconnection, `test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot[changes]`.
 
 **Cost.** The first query in ten seconds, on a standby that hears over half a second late, can get `40001`. The new word is a further value of an old field, which 0.3.0 reads as before.

@@ -1,7 +1,9 @@
 """What a standby that lags costs the other nodes, and its own queries."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import STEADY, connect, eventually, position
 
 MIB = 1 << 20
@@ -28,7 +30,8 @@ def test_a_starved_standby_that_nobody_reads_does_not_keep_the_primarys_pages(ne
     shard.kill("n3")  # Or the primary would wait for it as it stops.
 
 
-def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(steady_shard):
+@pytest.mark.parametrize("primary", ["stays", "changes"])
+def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(steady_shard, primary):
     shard = steady_shard
     shard.sql("CREATE TABLE pad (id int PRIMARY KEY, body bytea)")
     shard.sql("INSERT INTO pad SELECT generate_series(1, 1000), ''")
@@ -38,7 +41,12 @@ def test_a_query_on_a_standby_that_is_far_behind_keeps_its_snapshot(steady_shard
             writer.execute("UPDATE pad SET body = gen_random_bytes(1024)")
         time.sleep(2)  # A shorter lag would keep its old rows.
         goal = position(shard.status()["saved_lsn"])
-    with connect(shard.conninfo("n3"), autocommit=True) as reader:
-        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pad LIMIT 1")
+    with connect(shard.conninfo("n3"), autocommit=True) as reader, ThreadPoolExecutor() as pool:
+        begun = pool.submit(
+            reader.execute, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM pad LIMIT 1"
+        )
+        if primary == "changes":
+            shard.run("switchover", "--to", "n2")
+        begun.result()
         eventually("n3 has caught up", lambda: position(shard.node("n3")["replayed_lsn"]) >= goal)
         assert reader.execute("SELECT sum(length(body)) FROM pad").fetchone() == (1000 * 1024,)
