@@ -19,7 +19,7 @@ A node whose notes were all deleted needs a resync though its pages may be sound
   only when their page is read. So it would object after the client had its answer, and all standbys would stop while the faulty primary went on. It catches no stale read, and nothing on a single node.
 - *A count in each seal,* or *a checksum of the notes in the control file.* Neither tells a newer state, as after a crash, from an older one, unless every sync is announced first; and then a crash leaves no check at all.
 
-**Still open,** with `test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on`:
+**Still open,** each with a test in `tests/known_issues/test_open_storage.py`:
 
 - A loss under 0.3.0. Its folder is then byte for byte that of a node which never made the write, with a later redo pointer, and the log that would tell may be gone. Only another copy of the page
   shows it, which is what `compare` and the background check read.

@@ -53,6 +53,36 @@ def test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on(n
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
 
 
+@known_issue("notes that no floor has counted yet make up for one that was lost in all its copies")
+def test_a_page_that_was_lost_with_its_notes_before_a_crash_is_not_built_on(new_shard):
+    shard = shard_with_an_account(new_shard, "page_check_interval=0s", "redo_time=1h", standbys=0)
+    shard.sql("CREATE TABLE other (note text)")
+    file, place = write_pages(shard, "n1")
+    old = file.read_bytes()[place : place + PAGE]
+    shard.sql("UPDATE account SET balance = balance + 50")
+    write_pages(shard, "n1")
+    shard.snapshot("n1", "earlier")
+    shard.sql("INSERT INTO other SELECT repeat('x', 1000) FROM generate_series(1, 50)")
+    write_pages(shard, "n1")
+    shard.kill("n1")
+    shard.run("cluster", "stop", "n1", check=False)
+
+    # The crash came after the last checkpoint had stored its notes, but before the control file knew.
+    folder = shard.dir / "n1"
+    for name in ("control", "control.twin"):
+        overwrite(folder / name, 0, (shard.dir / "earlier" / name).read_bytes())
+    overwrite(file, place, old)
+    pages = file.read_bytes()
+    for name in ("positions.1", "position-twins.1"):
+        overwrite(folder / name, 0, b"".join(pages[at : at + 8] for at in range(0, len(pages), PAGE)))
+    for journal in folder.glob("position-changes.*"):
+        journal.unlink()
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    with shows_the_bug(), contextlib.suppress(psycopg.Error):
+        assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
+
+
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")
 def test_a_primary_returns_beside_a_full_standby_and_much_unsaved_log(mount, folder, new_shard):
     disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=256m", "tmpfs")
