@@ -100,6 +100,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
 | [The checks of 0.4.0](checks-0.4.0.md) | Its fault runs, each failed one, and its figures beside those of 0.3.0 |
 | [The outside scripts on 0.4.0](scripts-0.4.0.md) | Which of them do not pass, and why |
+| [The leads of 0.3.0](leads.md) | What became of each suspected bug |
 | [The simulation](simulation.md) | How whole real nodes run from a seed |
 | [Removed defences](removed-defences.md) | Which test fails when each defence is taken out |
 | [Tests side by side](tests-side-by-side.md) | Why `make test` has a worker for every three cores |

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What remains.** A copy that never meets the real node, after that has crashed, and while the archive shows nothing later, is the same as the node on an older disk.
+**What remains.** A copy that never meets the real node, after that has crashed, and while the archive shows nothing later, is the same as the node on an older disk. `test_a_copy_of_a_crashed_single_node_does_not_lead` shows it.

@@ -7,7 +7,7 @@
 | `confirm_offer` went on without an answer, so a switchover could take effect after it had failed | Real by reading. The successor now waits as long as the primary does, and gives up on silence. `stall_a_successor` draws it |
 | `recover-etcd` from a snapshot before a rollback drops `restored_timeline` | Does not happen: the restored folder has the newest record, and only that node may act. `test_a_rollback_outlasts_a_snapshot_of_etcd_from_before_it` |
 | A standby whose certificate has ended stays synchronous | By reading, it loses nothing. Standbys prove themselves by the shard's secret, and an open connection outlives a certificate. An election that cannot reach it waits, and `status` reports the certificate |
-| A primary with a twentieth of its processor keeps its role | Not tried: the machine was too busy to measure that |
+| A primary with a twentieth of its processor keeps its role | It gave way in 12 of 12 runs of `test_a_starved_primary_gives_way_unless_failover_is_paused`, which lets it run for 10 ms in 200. A quota of a control group was not tried |
 | A primary whose link drops only large packets keeps its role | [Real, and fixed](link-dropped-large-packets.md) |
 | Under `pause`, a primary does not fetch a damaged page | Open. Pages are fetched by a rewind, which needs another primary, and `pause` forbids that. Fetching in place is another mechanism, and was not tried |
 | `require_no_sole_holder` with only absent seats | Not by reading: leaving out the primary is then refused, and leaving out any other drops no sole copy. `Losses.ASeatThatStandsInHoldsNoSecondCopy` |

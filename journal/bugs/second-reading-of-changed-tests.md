@@ -42,3 +42,14 @@ The `mount` fixture still skips where it cannot mount, even under `TIDELINE_REQU
 | Three tests of a single node, and one of a young shard, expect a wait | They follow fixes that put a wait in place of a loss. Each still checks the rows afterwards |
 | `test_a_primary_whose_log_reaches_nobody_gives_way` drops large packets on all of the primary's connections | That is what a link does. A fault of only those that standbys open is no longer shown, and is not mended |
 | `losses_test.cpp` has another generation, and a sync set | An empty set has a stricter test of its own |
+
+## The tests that were made strict again, read by a third person
+
+| Test | As strict as before it was loosened? | On two crowded cores |
+|---|---|---|
+| `Mesh.ARelayThatTricklesIsOvertaken` | Yes, the same text. Its wire passes 300 KiB a second at most, so it fails only after 40 s of running | 150 of 150; the slowest took 11 s |
+| `Expire.HonoursARunningBackupsLease` | Yes: the lease is again the backup's own, of 40 s | 50 of 50 |
+| `LocksTest.ALockHoldsANewcomerUpForItsPatienceOnly` | The same limit, but on a first try. The original timed the second, to show that patience stops doubling; `ALockBehindOverlappingLongReaders...` now reads that from the waiter. One try in twenty is enough, so a bar that is only sometimes too long would pass | 15 of 15, both |
+| `test_timeouts_reach_a_client...` | Yes, 30 s | 5 of 5 |
+| `test_a_page_that_the_disk_forgot...` | Stricter than its first successor: it cannot pass on an empty log | 5 of 5 |
+| The torture run's list of settings | Yes. It depends on no timing | Not run |

@@ -1,0 +1,56 @@
+# The leads of 0.3.0
+
+The outside checks of 0.3.0 suspected these, or saw them once, without a script.
+
+## Data
+
+| Lead | Outcome |
+|---|---|
+| One missed pulse lets a copy claim the repository | [Real, and fixed](bugs/one-missed-pulse.md) |
+| A copy of running processes writes the same timeline | [Open, by reading](bugs/copies-expiry-and-clocks.md). Not reproduced: it takes a machine that is cloned with its memory, and so with every secret that could tell the two apart |
+| A removal counts as done while the repository is not mounted | [Real, and fixed](bugs/short-listings.md) |
+| Any read error makes a resync drop a sound log | [Real, and fixed](bugs/late-mount-deleted-the-log.md) |
+| A stray single node that archives makes a forced failover cut the real node's writes | [Fixed in part](bugs/copy-of-a-single-node-led.md). With the write archived, the copy did not lead. With it not archived and the node crashed, the copy led. The node then waited, `status` named two histories, and `--accept-data-loss` discarded the write, which `discarded` listed. That is open. One run each |
+| `recover-etcd` from a snapshot before a rollback drops `restored_timeline` | [Does not happen](bugs/leads-on-roles.md) |
+| A lost page write undoes the resync after `rollback` | [Does not happen](bugs/storage-leads.md), unless two timelines changed the page at the very same position |
+| A restore without a lease is not protected from expiry | [It can fail, but not go wrong](bugs/repository-leads-and-limits.md) |
+
+## Answers and security
+
+| Lead | Outcome |
+|---|---|
+| The page check is silent while both standbys differ alike | [Does not happen](bugs/storage-leads.md) |
+| `last_verification` skips a report that it cannot read | [Real, and fixed](bugs/damaged-report-was-skipped.md) |
+| `read_discarded` shows an older list | [Real, and fixed](bugs/older-discarded-list-stood-in.md) |
+| `back_up_on_standby` trusts a deposed primary | [Fixed with `backup create`](bugs/backup-trusted-a-deposed-primary.md) |
+| `DEFAULT nextval('s')` commits after `s` was dropped | [No longer happens](bugs/leads-on-answers.md) |
+| A cached plan ignores `extra_float_digits` | [Real, and fixed](bugs/literal-ignored-the-session.md) |
+| A dump with a foreign key on a domain over an enum does not load | [Real, and fixed](bugs/dump-of-a-domain-over-an-enum.md), but for keys and views that 0.3.0 made |
+| `COMMENT ON CONSTRAINT ... ON DOMAIN` is refused | [Unsupported, with `0A000`](bugs/leads-on-answers.md) |
+| `pg_dump --create` omits a grant | [Real, and fixed](bugs/dump-omitted-database-grant.md) |
+| A standby whose certificate has ended stays synchronous | [Real, and fixed](bugs/ended-certificate-saved-writes.md) |
+
+## Stops
+
+| Lead | Outcome |
+|---|---|
+| One time-out passes for a dead member of etcd | [Changed from reading](bugs/replace-and-the-last-partner.md); not reproduced |
+| The simulation excuses a lost primary beside a standby that is rebuilt | [Real, and fixed](bugs/closed-primary-lost-its-disk.md) |
+| A primary with a twentieth of its processor keeps its role | [It gave way in 12 of 12 runs](bugs/leads-on-roles.md) |
+| `choose_relief` ignores a full disk | [Real, and fixed](bugs/full-primary-kept-its-role.md) |
+| `DeferredEntries::propose` holds uncounted memory | No longer: its keys are charged, and its list ends at 512 rows. Inserting 480 MB of entries into 40 indexes raised the node's peak by 142 MiB, and 8 million short ones by 164 MiB, where the cache, the log's buffer and `query_memory` had 104 MiB. The rest was not traced |
+| Folded defaults hold uncounted memory | [Fixed](bugs/catalog-evaluated-expressions.md). With 100 defaults or checks of 8 MB each and 64 MiB of `query_memory`, an `INSERT` got `53200`, and the peak rose by 43 MiB |
+| `AlignedBuffer` panics at `vm.max_map_count` | [Fixed from reading](bugs/stacks-took-the-last-mapping.md) |
+| `note_known_row` takes an array for a key | [Does not happen](bugs/array-taken-for-a-key.md) |
+
+## Refusals
+
+| Lead | Outcome |
+|---|---|
+| `FOR UPDATE` of 280,000 rows blocks children of other parents | [Real, and fixed](bugs/locks-after-updates-share-the-table.md) |
+| A result row of 240 MiB gives `53200` | [A documented limit](bugs/leads-on-answers.md) |
+| An enum of 100,000 labels cannot rename one | [Real, and fixed](bugs/full-enum-could-not-rename.md) |
+| `tideline log` fails while a node of 0.2.1 leads | Not tried. This version's tools refuse 0.2.1, so a shard [goes to 0.3.0 first](../CHANGELOG.md#upgrading-from-030) |
+
+Leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and
+[the repository](bugs/repository-leads-and-limits.md).
