@@ -8,12 +8,22 @@ namespace tideline::repo {
 namespace {
 
 constexpr const char* kAdoptedKey = "tally/adopted";
-constexpr std::uint64_t kEnd = 1ULL << 34U;  // Five centuries of seconds.
+constexpr const char* kHeraldedKey = "tally/heralded";  // Every count here has its herald.
+constexpr std::uint64_t kEnd = 1ULL << 34U;             // Five centuries of seconds.
 // Puts an adopted place ahead of the one that it replaces, even if the primary had missed the last counts
 // there.
 constexpr std::uint64_t kLeap = 1U << 16U;
 
 std::string key_of(std::uint64_t count) { return "tally/" + numbered_name<1>({count}); }
+
+// The place may be swapped just before a put, and a count alone would then make an old copy current. So its
+// herald is stored first, and the place is checked in between.
+std::string herald_of(std::uint64_t count) { return "tally/herald-" + numbered_name<1>({count}); }
+
+Result<bool> was_reached(Store& store, std::uint64_t count, const std::stop_token& stop) {
+  if (!TRY(store.has(key_of(count), stop))) return false;
+  return TRY(store.has(herald_of(count), stop)) || !TRY(store.has(kHeraldedKey, stop));
+}
 
 std::uint64_t lowest_bit(std::uint64_t count) { return count & -count; }
 
@@ -55,7 +65,7 @@ Result<bool> Tally::is_current(Store& store, const std::stop_token& stop) {
   if (wanted == 0 || TRY(store.has(key_of(wanted), stop))) return true;
   if (TRY(store.has(kAdoptedKey, stop))) return true;
   for (std::uint64_t count = wanted; count < kEnd; count += lowest_bit(count)) {
-    if (!TRY(store.has(key_of(count), stop))) continue;
+    if (!TRY(was_reached(store, count, stop))) continue;
     learn(count);
     return true;
   }
@@ -65,20 +75,27 @@ Result<bool> Tally::is_current(Store& store, const std::stop_token& stop) {
 Result<bool> Tally::advance(Store& store, const std::stop_token& stop) {
   std::uint64_t stored = written_.exchange(0);
   const bool adopted = TRY(store.has(kAdoptedKey, stop));
-  if (adopted || stored == 0 || stored != known_ || !TRY(store.has(key_of(stored), stop)))
-    stored = TRY(count_in(store, stop));
+  const bool is_news = adopted || stored == 0 || stored != known_ || !TRY(store.has(key_of(stored), stop));
+  if (is_news) stored = TRY(count_in(store, stop));
   if (!TRY(is_current(store, stop))) return false;
 
   const std::uint64_t next = std::max(stored, known()) + (adopted ? kLeap : 1);
   const std::vector<std::uint64_t> before = prefixes_of(stored);
   const std::vector<std::uint64_t> after = prefixes_of(next);
   const auto [outdated, fresh] = std::ranges::mismatch(before, after);
+  for (const std::uint64_t count : std::span(is_news ? after.begin() : fresh, after.end()))
+    TRY(note(store, herald_of(count), stop));
+  if (!TRY(is_current(store, stop))) return false;
   for (const std::uint64_t count : std::span(fresh, after.end())) TRY(note(store, key_of(count), stop));
   // The place may have been swapped for the time of a put, so the count is believed only once it is seen
   // beside the last.
   if (!TRY(is_current(store, stop)) || !TRY(store.has(key_of(next), stop))) return false;
   learn(next);
-  for (const std::uint64_t count : std::span(outdated, before.end())) TRY(store.remove(key_of(count), stop));
+  for (const std::uint64_t count : std::span(outdated, before.end())) {
+    TRY(store.remove(key_of(count), stop));
+    TRY(store.remove(herald_of(count), stop));
+  }
+  if (is_news) TRY(note(store, kHeraldedKey, stop));
   if (adopted) TRY(store.remove(kAdoptedKey, stop));
   written_ = next;
   return true;

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import PROGRAM, STEADY, Payments, eventually, position
+from s3_stand_in import StandIn
 
 from tests.torture.disk import Disk
 from tests.torture.machines import SHIM
@@ -117,3 +118,47 @@ def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, f
         shard.down()
     restored = new_shard("restored").up("--from-repo", repo, standbys=0)
     assert restored.sql("SELECT count(*) FROM ballast") == [(12000,)]
+
+
+def count_in(objects):
+    return max((int(key[-16:], 16) for key in list(objects) if key.startswith("ledger/tally/0")), default=0)
+
+
+class SwappedAtACount(dict):
+    """A copy takes its place just as an even count arrives, once it is several counts old."""
+
+    copy_to_come = swapped_at = None
+
+    def setdefault(self, key, body):
+        if self.copy_to_come and key.startswith("ledger/tally/0"):
+            count = int(key[-16:], 16)
+            if count % 2 == 0 and count > count_in(self.copy_to_come) + 3:
+                copy, self.copy_to_come = self.copy_to_come, None
+                for later in set(self).difference(copy):
+                    self.pop(later, None)
+                self.update(copy)
+                self.swapped_at = count
+        return super().setdefault(key, body)
+
+
+def test_an_old_copy_that_receives_a_count_stays_old(new_shard, folder):
+    key = folder / "key"
+    key.touch(0o600)
+    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
+    with StandIn() as bucket:
+        bucket.objects = objects = SwappedAtACount()
+        settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
+        shard = new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
+        eventually("the primary has counted", lambda: count_in(objects) > 1)
+        objects.copy_to_come = objects.copy()
+        swapped_at = eventually("the copy is in place", lambda: objects.swapped_at)
+
+        def counts_on():
+            return count_in(objects) > swapped_at + 1
+
+        eventually(
+            "it is refused, or used",
+            lambda: counts_on() or any("an old copy" in each for each in shard.status()["problems"]),
+        )
+        shard.down()
+        assert not counts_on()

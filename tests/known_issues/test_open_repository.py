@@ -44,50 +44,6 @@ def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
             assert position(restorable["to_lsn"]) <= week.position(week.LOST)
 
 
-def count_in(objects):
-    return max((int(key[-16:], 16) for key in list(objects) if key.startswith("ledger/tally/0")), default=0)
-
-
-class SwappedAtACount(dict):
-    """A copy takes its place just as an even count arrives, once it is several counts old."""
-
-    copy_to_come = swapped_at = None
-
-    def setdefault(self, key, body):
-        if self.copy_to_come and key.startswith("ledger/tally/0"):
-            count = int(key[-16:], 16)
-            if count % 2 == 0 and count > count_in(self.copy_to_come) + 3:
-                copy, self.copy_to_come = self.copy_to_come, None
-                for later in set(self).difference(copy):
-                    self.pop(later, None)
-                self.update(copy)
-                self.swapped_at = count
-        return super().setdefault(key, body)
-
-
-@known_issue("an old copy that is put in place just as a count is stored passes for the repository")
-def test_an_old_copy_that_receives_a_count_stays_old(new_shard, folder):
-    key = folder / "key"
-    key.touch(0o600)
-    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
-    with StandIn() as bucket:
-        bucket.objects = objects = SwappedAtACount()
-        settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
-        shard = new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
-        eventually("the primary has counted", lambda: count_in(objects))
-        objects.copy_to_come = objects.copy()
-        swapped_at = eventually("the copy is in place", lambda: objects.swapped_at)
-
-        def counts_on():
-            return count_in(objects) > swapped_at + 1
-
-        with contextlib.suppress(AssertionError):
-            eventually("the primary counts on in it", counts_on, patience_s=60)
-        shard.down()
-        with shows_the_bug():
-            assert not counts_on()
-
-
 def pages_of_a_new_backup(shard):
     folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
     return b"".join(piece.read_bytes() for piece in folder.glob("pages/*"))

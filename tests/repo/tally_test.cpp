@@ -158,7 +158,7 @@ TEST(Tally, EveryEarlierCountPassesAndNoLaterOne) {
     Tally& primary = primaries[count / 7 % 2];
     ASSERT_TRUE(must(primary.advance(*store, {})));
     ASSERT_EQ(primary.known(), count);
-    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), std::popcount(count));
+    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), 2 * std::popcount(count) + 1);  // With heralds.
     for (std::uint64_t known = 0; known <= 42; ++known) {
       Tally node;
       node.learn(known);
