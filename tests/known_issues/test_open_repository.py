@@ -124,3 +124,17 @@ def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_s
             eventually("it gives up", lambda: copy.node("n1")["state"] == "unusable", 10)
         with shows_the_bug():
             assert not (copy.dir / "n1.log").exists() or copy.node("n1")["state"] == "primary"
+
+
+@known_issue("`log --table` does not follow a rename that comes late in a large commit")
+def test_the_log_follows_a_late_rename(lone_node):
+    lone_node.sql("CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
+    lone_node.sql("INSERT INTO accounts VALUES (1)")
+    lone_node.await_archive()
+    [filled] = lone_node.json("log", "--limit", 1)
+    lone_node.sql("INSERT INTO other SELECT generate_series(1, 40); ALTER TABLE accounts RENAME TO former")
+    lone_node.sql("CREATE TABLE accounts (id int)")
+    lone_node.await_archive()
+    found = [each["lsn"] for each in lone_node.json("log", "--table", "accounts")]
+    with shows_the_bug():
+        assert filled["lsn"] in found

@@ -243,7 +243,8 @@ void TableEditor::alter_identity(std::uint16_t column, NodeList options) {
       of_sequence.push_back(node);
     }
   }
-  apply_sequence_options(change_, sequence, of_sequence);
+  // A renewed sequence goes back with a rollback, and would give its values again.
+  if (!of_sequence.empty()) apply_sequence_options(change_, sequence, of_sequence);
 }
 
 void TableEditor::drop_what_reads(std::uint16_t column, bool cascade) {
