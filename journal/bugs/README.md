@@ -4,6 +4,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
+- [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
@@ -23,7 +24,9 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A backup that was carried on after a rollback did not restore](backup-outlived-a-rollback.md)
 - [A backup trusted a deposed primary](backup-trusted-a-deposed-primary.md)
 - [A long archive interval or a slow clock failed a backup](backups-that-failed-needlessly.md)
+- [A large UPDATE drew twice from a sequence](batch-drew-twice.md)
 - [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
+- [`discarded` named another table for a commit that it listed in brief](brief-list-named-another-table.md)
 - [Incrementals built on a backup whose damage was known](building-on-a-damaged-backup.md)
 - [A slow link carried the same log again and again](burst-on-a-slow-link.md)
 - [A scheduled backup began again when it was cancelled](cancelled-backup-began-again.md)
@@ -31,6 +34,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Clean-up filled every disk](clean-up-filled-the-disk.md)
 - [An election waited for an operator, though no saved write was lost with the primary's disk](closed-primary-lost-its-disk.md)
 - [A payment committed after its client was told that nothing was in doubt](commit-after-08006.md)
+- [A condition is evaluated on other rows than in PostgreSQL](conditions-on-other-rows.md)
 - [A copied shard, expiry and a stepped clock (0.2.1)](copies-expiry-and-clocks.md)
 - [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
 - [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
@@ -47,11 +51,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A demoted superuser's waiting statement still ran](demoted-superuser-went-on.md)
 - [An expiry that S3 denied was not reported](denied-expiry-was-silent.md)
 - [Following a deposed primary cleared a machine on an older disk](deposed-primary-cleared-an-older-disk.md)
+- [A deposed primary honoured a revoked right, and a lost advisory lock](deposed-primary-honoured-a-revoked-right.md)
 - [Describe took the transaction's snapshot](describe-took-the-snapshot.md)
 - [A crash in detaching a thread](detached-threads.md)
 - [A parameter that was declared as a domain was not rounded](domain-parameter-was-not-rounded.md)
 - [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
 - [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
+- [Dumps with a domain over an enum, or with a sequence of another owner, did not load](dump-of-a-domain-over-an-enum.md)
 - [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
 - [Definitions that gave a dump that does not load](dumps-that-did-not-load.md)
 - [Sequences were drawn from in another order than in PostgreSQL](effects-in-another-order.md)
@@ -61,6 +67,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An older disk took etcd back to an empty sync set, and writes were passed over](empty-sync-set-needed-no-notice.md)
 - [A standby whose certificate had ended stayed synchronous](ended-certificate-saved-writes.md)
 - [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
+- [Nodes took etcd's members from settings that were out of date](etcd-host-missing-from-settings.md)
 - [An older disk lost archived writes where a machine of etcd was no member](etcd-host-that-was-no-member.md)
 - [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
@@ -89,12 +96,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
 - [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
 - [The history outgrew the control file](history-outgrew-the-control-file.md)
+- [An identity gave a value twice after a rolled-back `SET GENERATED`](identity-gave-a-value-twice.md)
 - [Idle plans each kept a whole catalog](idle-plans-kept-catalogs.md)
 - [The idle timeout ended a session that had only prepared a statement](idle-timeout-after-prepare.md)
 - [Two more ways in which an incremental could lack pages](incrementals-that-passed-for-exact.md)
 - [An index's keys depended on the session that wrote them](index-followed-the-session.md)
+- [A parameter without a type did not take its domain](inferred-domain-was-ignored.md)
 - [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
 - [What a restore kept, and should not have](kept-pages.md)
+- [A renamed label kept its old name](label-kept-its-old-name.md)
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)
 - [A late mount, or a failed `stat`, deleted the log](late-mount-deleted-the-log.md)
 - [A late volume for `log/` or `pages/` hid saved writes](late-volume-for-log-or-pages.md)
@@ -104,11 +114,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A primary whose link dropped large packets kept its role](link-dropped-large-packets.md)
 - [What Linux, OpenSSL and the protocol really do](linux-and-the-protocol.md)
 - [A literal `AT TIME ZONE 'IST'` was hours off](literal-ignored-the-session.md)
+- [A long queue for a table woke all at once, and payments waited behind it](lock-queue-woke-all-at-once.md)
 - [A lock request that lets others pass could deadlock with them](lock-that-lets-pass-deadlocks.md)
 - [A locking read that had waited mixed old and new versions](locking-read-mixed-versions.md)
 - [A condition outside a locking subquery did not limit its locks](locking-subquery-locked-every-row.md)
 - [FOR UPDATE of very many updated rows held up children of other rows](locks-after-updates-share-the-table.md)
 - [`tideline log` named the wrong table after a rollback](log-borrowed-todays-names.md)
+- [`tideline log --table` denied a change of the table's definition, and its former name](log-missed-ddl-and-former-names.md)
 - [A standby stored log and a manifest in a copy that the primary knew to be stale](log-went-into-a-stale-copy.md)
 - [A login that could not allocate the catalog ended the node](login-without-memory.md)
 - [A long lpad held its worker](long-padding-held-its-worker.md)
@@ -120,16 +132,22 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Losses and stops that 0.2.1 shipped with](members.md)
 - [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
+- [Three differences from PostgreSQL in migrations](migrations-differed.md)
 - [After a fence had moved often, `discarded` showed no values](moved-fences-hid-discarded-values.md)
+- [A node that got a new address never rejoined the shard's own etcd](moved-node-kept-its-etcd-data.md)
+- [A switchover's successor gave way 0.3 s after it took over](named-successor-gave-way-at-once.md)
 - [A new primary doubted its own streams](new-primary-doubted-its-streams.md)
 - [A node without a zone passed for another zone](no-zone-passed-for-another.md)
 - [A node from before a rollback led without its resync](node-from-before-a-rollback-led.md)
 - [Bugs in roles and elections](node.md)
 - [A named NOT NULL could not be dropped](not-null-names.md)
 - [A full btrfs disk ended the node as it stored notes of pages](notes-on-a-full-btrfs-disk.md)
+- [DEFAULT NULL was stored as a default](null-was-stored-as-a-default.md)
 - [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
 - [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
+- [At REPEATABLE READ, a statement kept the columns of its snapshot](old-snapshot-prepared-old-columns.md)
 - [At REPEATABLE READ, a query was prepared with the types of its snapshot for good](old-snapshot-prepared-old-types.md)
+- [An old snapshot used a domain's old default and constraints](old-snapshot-used-an-old-domain.md)
 - [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
 - [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
 - [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
@@ -143,6 +161,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
 - [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
+- [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
@@ -156,6 +175,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
+- [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
 - [Renaming a type changed what a view read](renamed-type-changed-view.md)
 - [`node replace` mishandled the last standby that could save writes](replace-and-the-last-partner.md)
@@ -166,13 +186,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Reports that said what was not so, in 0.3.0 (d8d19d6)](reports-that-were-not-so.md)
 - [The repository: what stays open, and leads that came to nothing](repository-leads-and-limits.md)
 - [Bugs in the repository](repository.md)
-- [With two members and the repository away, a restart of the others stops the shard](restart-waited-for-a-witness.md)
+- [Elections waited for a witness that etcd had not gone back, although it had never stopped](restart-waited-for-a-witness.md)
+- [A standby that had restarted and caught up could not vouch for its seat](restarted-standby-did-not-vouch.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [A reused folder kept the old shard's notice](reused-folder-kept-a-notice.md)
 - [Bugs found by a review](review.md)
+- [A rewind's write that was lost some time later went unnoticed](rewind-lost-long-after.md)
 - [A rewind's write that was lost with all its notes went unnoticed](rewind-lost-with-its-notes.md)
 - [A rewrite at REPEATABLE READ lost its snapshot, and then an update](rewrite-lost-the-snapshot.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
@@ -185,6 +207,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
 - [Bugs in sessions and calls that 0.2.1 shipped](sessions-and-calls.md)
+- [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
 - [Shelving read the header of a page that was being loaded](shelving-read-a-loading-page.md)
@@ -197,13 +220,18 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A verifier that was stopped held the next one back for 15 minutes](stale-lease-held-verification-back.md)
 - [After a stall, a failed build left its index in force](stall-kept-a-failed-index.md)
 - [A drain that stalled ended no statement](stalled-drain-told-nobody.md)
+- [A stall of the primary failed its standbys' queries](stalled-primary-failed-standby-queries.md)
+- [A stall of replay let a query begin that was bound to fail](stalled-replay-let-queries-begin.md)
 - [The torture run's relays cut every link by themselves](stalling-relays.md)
 - [On a standby, a described query failed beside a migration](standby-described-then-bound.md)
 - [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
+- [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
 - [Leads on storage that cost no data](storage-leads.md)
 - [Clients that never log in, or vanish](strangers.md)
+- [A subquery drew from a sequence after the sort](subquery-drew-after-the-sort.md)
+- [`node replace` overwrote the old node's own secret with the shard's](successor-lost-its-own-secret.md)
 - [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
 - [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
 - [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
@@ -224,6 +252,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)
 - [A commit that was under way at the stop held a rollback up](unsaved-commit-held-a-rollback-up.md)
 - [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
+- [An upsert that set a key to its own value passed FOR KEY SHARE](upsert-passed-key-sharers.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
 - [A verification dropped the damage that it had found](verification-dropped-its-findings.md)

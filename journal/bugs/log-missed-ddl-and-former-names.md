@@ -11,4 +11,4 @@ Such a commit now counts as large, so that a quick search meets it, and the larg
 
 **Cost.** With `--table` and an upper bound, the command also lists the archive from that bound to its end.
 
-**Limits.** A summary has only 16 keys, so a later rename in the same commit is not followed. That commit is listed, unless `--min-rows` leaves it out. 0.3.0 did not flag renames as large.
+**Limits.** A summary has only 16 keys, so a later rename in the same commit is not followed. That commit is listed, unless `--min-rows` leaves it out. 0.3.0 did not flag renames as large. `test_the_log_follows_a_late_rename` is expected to fail.
