@@ -294,11 +294,22 @@ Result<> LogSearch::note_clocks_that_fell_behind() {
   return {};
 }
 
+// A chunk's name does not say which record has its latest time. That may begin a timeline, after all commits.
+Result<Lsn> LogSearch::place_of_highest(const Walk& walk) {
+  const auto chunk = TRY(archive_.covering(walk.highest_at));
+  if (!chunk) return walk.highest_at;
+  for (RecordCursor cursor = TRY(records_of(*chunk)); const auto record = cursor.next();) {
+    if (logged_at(*record) == walk.highest) return record->start;
+  }
+  return walk.highest_at;
+}
+
 // Nor does the last commit's time count if the clock had been much later before it.
 Result<> LogSearch::require_no_step_before(const Walk& walk, Lsn target) {
   const auto last = TRY(last_commit(target, Lsn::max()));
   if (!last) return {};
-  if (last->position > walk.highest_at && last->time < walk.highest - kClockTolerance)
+  if (last->position > walk.highest_at && last->time < walk.highest - kClockTolerance &&
+      last->position > TRY(place_of_highest(walk)))
     return clock_went_back(walk.time, walk.highest_at, walk.highest, last->time);
   for (const Landmarks::ClockStep& step : TRY(landmarks())->clock_steps) {
     if (step.start <= last->start && last->time < step.from - kClockTolerance && !TRY(was_ahead(step)))

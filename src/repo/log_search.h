@@ -79,6 +79,7 @@ class LogSearch {
   Result<Lsn> back_to(WallTime time, Lsn position);
   Result<Lsn> bisect(WallTime time, Lsn low, Lsn high);
   Result<> skip_ahead(Walk& walk);
+  Result<Lsn> place_of_highest(const Walk& walk);
   Result<std::optional<Lsn>> first_later_in(const Chunk& chunk, Walk& walk);
   Result<> require_no_step_after(WallTime time, Lsn later, WallTime logged);
   Result<> require_no_step_before(const Walk& walk, Lsn target);

@@ -71,6 +71,22 @@ TEST(Times, NeitherExpiryNorThisMachinesClockExcusesAStep) {
   EXPECT_THAT(refusal_of(shard, {.time = behind + 50s}), HasSubstr("clock was stepped"));
 }
 
+TEST(Times, ASlowElectionAfterTheLastCommitIsNoStep) {
+  Shard shard;
+  shard.back_up();
+  shard.archive_all();
+  const WallTime noon = wall_now() + 1h;
+  shard.archiver.reset();
+  shard.commit(kPages, noon);
+  shard.first.log->append(RecordKind::kTimelineStart, bytes_of(noon + 10s));
+  shard.start_archiver();
+  const Lsn quiet = shard.archive_all();
+  commit_at(shard, {noon + 20s}, false);
+  const auto plan = shard.plan({.time = noon + 15s});
+  ASSERT_TRUE(plan) << plan.error().message;
+  EXPECT_EQ(plan->target, quiet);
+}
+
 // The primary's clock, and this machine's, are a month behind what the primary's has shown.
 class GrossStep : public testing::Test {
  protected:
