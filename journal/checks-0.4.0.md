@@ -90,6 +90,9 @@ Torture runs are several shards side by side on a crowded machine, with their se
 | The same, with damage and losses | `b5b637f` | 270104 | | Not judged |
 | Torture | `4e35859` | 27200, and 27202 to 27211 | 4,130 s, 1,878 faults, 497,464 writes | 27200 |
 | Simulation | `4e35859` | 1,500, from 2702000 | | 2703298 |
+| The three failures at scale | `ea24cb7` | | A checkpoint of 300 s at 40,042 a second; 20 rewinds; 100,000 pages | None |
+| Torture | `5dd3d27` | 27300 to 27303 | | [27303](bugs/a-count-went-into-an-old-copy.md) |
+| Torture, stopped after its first round | `4b23166` | The even ones, 27300 to 27310 | | [27302](bugs/slow-election-passed-for-a-clock-step.md) |
 
 - **Seed 27200** reported a `wrong successor`. The named node did take over, and gave way 0.3 s later because its disk was slow on the crowded machine. Nothing was lost. [Fixed since](bugs/named-successor-gave-way-at-once.md).
 - **Seed 2703298** was stuck. A standby restarted as it joined the sync set, etcd's answer was late, and the primary was then lost. Both standbys wait for its log, since the record named the former process. [Fixed since](bugs/restarted-standby-did-not-vouch.md).

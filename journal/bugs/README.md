@@ -214,6 +214,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A remount made a listing short](short-listings.md)
 - [Silence taken for absence](silence-taken-for-absence.md)
 - [One file was believed on its own word](single-files.md)
+- [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
 - [Sessions' stacks could take the last mapping](stacks-took-the-last-mapping.md)
