@@ -7,8 +7,8 @@
 **Fix.** The primary writes the page anew while it serves, through the cache's usual writer. It takes it from its frame, or else from a standby that has replayed its whole log. The copy
 must be of its own history, and no older than the page's note.
 
-**Test.** `test_a_paused_shards_primary_mends_a_damaged_page`, with the page in memory, and on disk with a pending edit.
+**Test.** `test_a_paused_shards_primary_mends_a_damaged_page_from_memory` under load, and `..._from_a_standby` with a pending edit. In both the background check finds it unaided.
 
 **Cost.** None.
 
-**Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query that meets the damage first still ends the primary, and under `pause` nobody takes over unasked.
+**Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query or a merge of edits that meets the damage first still ends the primary, and under `pause` nobody takes over unasked.

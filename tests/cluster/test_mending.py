@@ -6,7 +6,7 @@ import os
 import psycopg
 import pytest
 from control_file import forget_note_floors
-from harness import STEADY, Payments, eventually, position
+from harness import STEADY, Payments, connect, eventually, position
 from prometheus import Prometheus
 
 PAGE = 8192
@@ -64,28 +64,49 @@ def test_a_primarys_bad_page_that_nobody_reads_is_found_and_fetched(new_shard, f
     eventually("status is content", lambda: not monitor.said("On the disk"))
 
 
-@pytest.mark.parametrize("page", ["in memory", "on disk only"])
-def test_a_paused_shards_primary_mends_a_damaged_page(new_shard, page):
-    shard = shard_with_a_note(new_shard, STEADY)
+def await_checkpoint(shard, node):
+    goal = position(shard.status()["saved_lsn"])
+    eventually(
+        "a checkpoint has passed it", lambda: position(shard.node(node).get("redo_lsn", "0/0")) >= goal
+    )
+
+
+def damage_and_await_mending_in_place(shard, file, place):
+    overwrite(file, place + 4000, b"!")
+    mended = f"wrote page {place // PAGE} anew"
+    eventually("the background check mends it", lambda: mended in (shard.dir / "n1.log").read_text())
+    eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0)
+    assert shard.primary() == "n1"
+
+
+def test_a_paused_shards_primary_mends_a_damaged_page_from_memory(new_shard):
+    shard = shard_with_a_note(new_shard, STEADY, "page_check_interval=500ms")
     file, place = place_of(shard, "n1", b"first words")
     shard.run("pause")
-    if page == "on disk only":
-        shard.sql("UPDATE notes SET note = 'later words'")  # This stays a pending edit.
-        goal = position(shard.status()["saved_lsn"])
-        eventually("a checkpoint has passed it", lambda: position(shard.node("n1")["redo_lsn"]) >= goal)
-        shard.sql("CREATE TABLE filler (id int PRIMARY KEY, body text)")
-        shard.sql("INSERT INTO filler SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 100000) n")
-        for _ in range(3):
-            shard.sql("SELECT max(body) FROM filler")
-    overwrite(file, place + 4000, b"!")
     with Payments(shard.conninfo()) as payments:
-        assert "n1" in shard.refusal("compare")
-        eventually("it writes the page", lambda: "pages.mending" in (shard.dir / "n1.log").read_text())
+        damage_and_await_mending_in_place(shard, file, place)
         payments.await_more()
     payments.check(shard.conninfo())
-    shard.run("compare")
-    assert shard.primary() == "n1"
-    assert shard.sql(NOTE) == [("first words" if page == "in memory" else "later words",)]
+    assert shard.sql(NOTE) == [("first words",)]
+
+
+def test_a_paused_shards_primary_mends_a_damaged_page_from_a_standby(new_shard):
+    shard = shard_with_a_note(new_shard, STEADY, "page_check_interval=1s", "cache_size=16MiB")
+    file, place = place_of(shard, "n1", b"first words")
+    shard.run("pause")
+    shard.sql("UPDATE notes SET note = 'later words'")  # This stays a pending edit.
+    await_checkpoint(shard, "n1")
+    shard.sql("CREATE TABLE filler (id int PRIMARY KEY, body text)")
+    shard.sql("INSERT INTO filler SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 30000) n")
+    for _ in range(3):
+        shard.sql("SELECT max(body) FROM filler")
+    # From here on no log is written, or a merge of that edit might meet the damage first.
+    with connect(shard.conninfo("n1")) as session:
+        session.execute("INSERT INTO payments VALUES (1, 1)")
+        await_checkpoint(shard, "n1")
+        damage_and_await_mending_in_place(shard, file, place)
+    assert shard.sql("SELECT id FROM payments") == [(1,)]
+    assert shard.sql(NOTE) == [("later words",)]
 
 
 def test_a_bad_page_that_compare_meets_is_fetched(new_shard):
@@ -102,8 +123,7 @@ def test_a_damaged_patch_file_that_compare_meets_is_replaced(new_shard):
     shard = shard_with_a_note(new_shard, "page_check_interval=0s")
     place_of(shard, "n2", b"first words")
     shard.sql("UPDATE notes SET note = 'later words'")
-    goal = position(shard.status()["saved_lsn"])
-    eventually("a checkpoint has passed it", lambda: position(shard.node("n2")["redo_lsn"]) >= goal)
+    await_checkpoint(shard, "n2")
     files = list((shard.dir / "n2/patches").iterdir())
     assert any(b"later" in file.read_bytes() for file in files)
     for file in files:

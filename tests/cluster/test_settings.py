@@ -13,7 +13,11 @@ def complete(shard):
 
 
 def setting(shard, key):
-    return shard.json("settings", "show")["settings"][key]
+    def from_all():
+        report = shard.json("settings", "show")
+        return not report["silent"] and report
+
+    return eventually("every node tells its settings", from_all)["settings"][key]
 
 
 def restart(shard, node, *settings):
