@@ -14,8 +14,5 @@ refused what it took before. If the domain has been dropped, the statement gets 
 **Test.** `tests/differential/test_domain_parameters.py`.
 
 **Cost.** Such an argument is checked twice. As in PostgreSQL, a statement keeps its domain when the column is given another type. Describe still names the base type, so a driver that sends
-that back as the declared type gets the cast. In `UPDATE ... SET d = $1 RETURNING $1::numeric`, PostgreSQL binds `RETURNING` first, and so returns the value unrounded; both store the same.
-PostgreSQL refuses `VALUES ($1, $1)` for a domain and another type with `42P08`. Tideline still accepts it, and if the domain comes first, both columns now get its rounded value.
-
-**Open.** The tester of this fix showed that last case as a wrong value which the fix brought. Taking the inference for assignments out ends it, but then upserts that PostgreSQL accepts store other values than there, so it stays.
-The cure is PostgreSQL's `42P08`, by binding a whole `VALUES` row or `SET` list before any of it is assigned. That was not tried. `test_a_parameter_for_two_types_is_refused_or_kept_exact` is expected to fail.
+that back as the declared type gets the cast.
+The fix brought [a wrong value for a parameter that is used twice](shared-parameter-was-rounded.md).

@@ -59,6 +59,15 @@ TEST_F(RightsTest, ARightThatIsLostWhileWaitingForALockIsGone) {
   EXPECT_EQ(locking.get(), "42501");
 }
 
+TEST_F(RightsTest, AWriteThatReadsItsTableNeedsTheRightTo) {
+  given("CREATE TABLE t (n int); GRANT INSERT, UPDATE, DELETE ON t TO clerk");
+  TestSession clerk(node, "clerk");
+  EXPECT_EQ(clerk("UPDATE t SET n = 1"), "UPDATE 0");
+  for (const char* text : {"UPDATE t SET n = n + 1", "UPDATE t SET n = 1 RETURNING n",
+                           "INSERT INTO t VALUES (1) RETURNING n", "DELETE FROM t RETURNING n"})
+    EXPECT_EQ(clerk(text), "42501") << text;
+}
+
 TEST_F(RightsTest, AreThoseOfTheRoleThatActs) {
   given(R"(SET search_path = books; CREATE SEQUENCE counter; SELECT nextval('counter');
            CREATE VIEW issued AS SELECT last_value FROM counter; GRANT SELECT ON issued TO clerk;

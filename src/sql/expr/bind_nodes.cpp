@@ -213,8 +213,8 @@ ExprPtr NodeBinder::cast(const PgQuery__TypeCast& node) {
     if (source->kind == ExprKind::kConstant) return numbered_constant(*source, type, binder_.environment_);
     if (!binder_.parameters_.lifted.empty()) throw unsupported("a rank that varies", node.location);
   }
-  binder_.infer_domain(*source, {type, domain});
-  ExprPtr value = of_array ? source : explicit_cast(source, type, node.location);
+  ExprPtr value =
+      of_array ? source : explicit_cast(binder_.infer_domain(source, {type, domain}), type, node.location);
   if (domain == 0) return value == source ? without_domain(value) : value;
   Expr checked = *binder_.bind_function(kDomainCheck, {value, make_constant(kOid, Value::integer(domain))},
                                         node.location);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -36,6 +37,7 @@ struct ParameterTypes {
   std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
   bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
   std::map<std::size_t, NamedType> domains;  // Of those whose type is a domain's base.
+  std::set<std::size_t> passed_untyped;      // Those that a function read before they had a type.
   // If set, what its dates and times meant when the statement was prepared. No later SET changes that.
   std::optional<std::map<std::pair<TypeId, std::string>, OwnedValue>> literals;
 
@@ -86,8 +88,8 @@ class ExprBinder {
   // For INSERT, UPDATE and DEFAULT. Applies the modifier too.
   ExprPtr assign(const ExprPtr& expr, Type type, std::string_view column);
   // A parameter without a type takes the domain that it is cast or assigned to, so that its argument is read
-  // and checked as one. Call this before the coercion.
-  void infer_domain(const Expr& expr, NamedType target);
+  // and checked as one. Coerce the result, which for any other expression is `expr`.
+  ExprPtr infer_domain(const ExprPtr& expr, NamedType target);
   // Null if there is no such cast.
   ExprPtr try_coerce(const ExprPtr& expr, Type type, Coercion coercion);
   // Coerces all to their common type, as for VALUES, UNION or CASE, which `construct` names.
@@ -99,6 +101,8 @@ class ExprBinder {
  private:
   friend class NodeBinder;
   [[nodiscard]] std::string name_of(Type type) const { return type_name(type, &environment_); }
+  // Throws 42P08 if another use has settled on something else since this one was bound.
+  ExprPtr infer_parameter(const Expr& expr, NamedType target);
   ExprPtr coerce_unknown(const Expr& expr, Type type);
   // Coerces the arguments to the function's parameters, and builds its node.
   ExprPtr apply(const Function& function, std::vector<ExprPtr> args, int location);

@@ -50,6 +50,17 @@ ExprPtr saturating_cast(const ExprPtr& expr, TypeId type) {
                  .args = {expr}});
 }
 
+// A function of any type, such as concat, reads a parameter that had no type when it was bound as text.
+void check_untyped_use(const ParameterTypes& parameters, const Expr& use) {
+  if (!parameters.passed_untyped.contains(use.index)) return;
+  const TypeId type = parameters.types[use.index];
+  if ((type == kUnknown || type == kText || type == kVarchar) && !parameters.domains.contains(use.index))
+    return;
+  throw SqlError(sqlstate::kAmbiguousParameter, "could not determine data type of parameter ${}",
+                 use.index + 1)
+      .at(use.location);
+}
+
 }  // namespace
 
 bool depends_on_settings(TypeId type) {
@@ -76,20 +87,29 @@ std::optional<TypeId> common_type(std::span<const ExprPtr> exprs, std::string_vi
   return common == kUnknown ? kText : common;
 }
 
-ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
-  if (expr.kind == ExprKind::kParameter) {
-    TypeId& known = parameters_.types[expr.index];
-    if (known != kUnknown && known != type.id) {
-      throw SqlError(sqlstate::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
-                     expr.index + 1)
-          .with_detail(fmt::format("{} versus {}", name_of(known), name_of(type.id)))
-          .at(expr.location);
-    }
-    if (type.id == kInterval && type.modifier >= 0 && !parameters_.lifted.empty())
-      throw unsupported("an interval that varies, under a modifier", expr.location);
-    known = type.id;
-    return make_parameter(type.id, expr.index, expr.location);
+ExprPtr ExprBinder::infer_parameter(const Expr& expr, NamedType target) {
+  TypeId& known = parameters_.types[expr.index];
+  const auto found = parameters_.domains.find(expr.index);
+  const Oid domain = found != parameters_.domains.end() ? found->second.domain : 0;
+  if (known != kUnknown && (known != target.type.id || domain != target.domain)) {
+    const auto name = [&](TypeId base, Oid named) {
+      return named != 0 ? environment_.name_of_object(kRegtype, named).value_or("a domain") : name_of(base);
+    };
+    throw SqlError(sqlstate::kAmbiguousParameter, "inconsistent types deduced for parameter ${}",
+                   expr.index + 1)
+        .with_detail(fmt::format("{} versus {}", name(known, domain), name(target.type.id, target.domain)))
+        .at(expr.location);
   }
+  if (target.type.id == kInterval && target.type.modifier >= 0 && !parameters_.lifted.empty())
+    throw unsupported("an interval that varies, under a modifier", expr.location);
+  known = target.type.id;
+  if (target.domain != 0) parameters_.domains[expr.index] = target;
+  check_untyped_use(parameters_, expr);
+  return make_parameter(known, expr.index, expr.location);
+}
+
+ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
+  if (expr.kind == ExprKind::kParameter) return infer_parameter(expr, {type});
   if (expr.kind != ExprKind::kConstant) throw unsupported("a column of unknown type", expr.location);
   // Only an interval is read differently under a modifier; the others get theirs from a cast.
   if (type.id != kInterval) type.modifier = -1;
@@ -115,10 +135,10 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
   }
 }
 
-void ExprBinder::infer_domain(const Expr& expr, NamedType target) {
+ExprPtr ExprBinder::infer_domain(const ExprPtr& expr, NamedType target) {
   // A lifted literal stays a literal, which is read as the base type and then cast.
-  if (target.domain == 0 || expr.kind != ExprKind::kParameter || !parameters_.lifted.empty()) return;
-  if (parameters_.types[expr.index] == kUnknown) parameters_.domains[expr.index] = target;
+  if (target.domain == 0 || expr->kind != ExprKind::kParameter || !parameters_.lifted.empty()) return expr;
+  return expr->type.id == kUnknown ? infer_parameter(*expr, target) : expr;
 }
 
 ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion) {
@@ -194,6 +214,9 @@ ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, i
       // An element that is wider than its array's.
       if (!args[i])
         throw unsupported(fmt::format("{}() with arguments of these types", function.name), location);
+    } else if (args[i]->kind == ExprKind::kParameter && given[i] == kUnknown && function.name != "count") {
+      parameters_.passed_untyped.insert(args[i]->index);
+      check_untyped_use(parameters_, *args[i]);
     }
   }
   if (std::ranges::count(function.parameters, kAnyAsText) > 0)

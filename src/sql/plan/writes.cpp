@@ -42,21 +42,28 @@ class WritePlanner {
   }
 
   ExprPtr assign(const ExprPtr& value, const Column& column) {
-    scope.binder.infer_domain(*value, {column.type, column.domain});
-    return scope.fold(scope.binder.assign(value, column.type, column.name));
+    const ExprPtr typed = scope.binder.infer_domain(value, {column.type, column.domain});
+    return scope.fold(scope.binder.assign(typed, column.type, column.name));
+  }
+
+  // Null for DEFAULT. As in PostgreSQL, a whole list is bound before any of it is assigned: a parameter must
+  // not take one column's type, and with it that column's rounding, into another.
+  ExprPtr bind_value(const Node& value, Clause clause) {
+    return NODE_IS(value, SET_TO_DEFAULT) ? nullptr : scope.bind(value, clause);
   }
 
   std::vector<ColumnAssignment> bind_assignments(NodeList list) {
-    std::vector<ColumnAssignment> assignments;
+    std::vector<ExprPtr> values;
     for (const Node* node : list) {
-      const PgQuery__ResTarget& item = *node->res_target;
-      refuse_other_fields(item.base, {"name", "val"});
-      const std::uint16_t index = find_columns(table, {item.name})[0];
+      refuse_other_fields(node->res_target->base, {"name", "val"});
+      values.push_back(bind_value(*assigned_value(node->res_target->val), {"UPDATE"}));
+    }
+    std::vector<ColumnAssignment> assignments;
+    for (std::size_t i = 0; i < list.size(); ++i) {
+      const std::uint16_t index = find_columns(table, {list[i]->res_target->name})[0];
       const Column& column = table.columns[index];
-      const Node& value = *assigned_value(item.val);
-      const bool to_default = NODE_IS(value, SET_TO_DEFAULT);
-      assignments.push_back(
-          {index, to_default ? default_of(column) : assign(scope.bind(value, {"UPDATE"}), column)});
+      const bool to_default = values[i] == nullptr;
+      assignments.push_back({index, to_default ? default_of(column) : assign(values[i], column)});
       if (std::ranges::count(assignments, index, &ColumnAssignment::column) > 1) {
         throw SqlError(sqlstate::kSyntaxError, "multiple assignments to same column \"{}\"", column.name);
       }
@@ -70,7 +77,6 @@ class WritePlanner {
     return assignments;
   }
 
-  // Last of all that is bound.
   void bind_returning(NodeList list) {
     Query& query = *scope.query;
     scope.bind_select_list(list, {"RETURNING"}, query.outputs, query.columns);
@@ -79,6 +85,10 @@ class WritePlanner {
       query.columns[i].type = query.outputs[i]->type;
     }
     returns_rows_ = !list.empty();
+  }
+
+  // Once all is bound.
+  void require_right_to_read() const {
     if (std::ranges::count(target.used, true) > 0) require(privilege::kSelect);
   }
 
@@ -167,6 +177,7 @@ class InsertPlanner {
     scope_.names.add(write_.target);
     if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
     write_.bind_returning(NODES(insert_, returning_list));
+    write_.require_right_to_read();
     plan_.returns_rows = write_.writes_singly();
     return write_.finish(make_insert(scope_.slots(), std::move(source), std::move(plan_)), "INSERT 0");
   }
@@ -272,11 +283,10 @@ class InsertPlanner {
       if (items.size() != columns_.size())
         throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
       rows[row].reserve(items.size());
+      for (const Node* item : items) rows[row].push_back(write_.bind_value(*item, {"VALUES"}));
       for (std::size_t i = 0; i < items.size(); ++i) {
         const Column& column = table_.columns[columns_[i]];
-        rows[row].push_back(NODE_IS(*items[i], SET_TO_DEFAULT)
-                                ? default_of(column)
-                                : given_value(scope_.bind(*items[i], {"VALUES"}), column));
+        rows[row][i] = rows[row][i] ? given_value(rows[row][i], column) : default_of(column);
       }
     }
     // A batch reads ahead by itself.
@@ -407,8 +417,10 @@ PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& updat
                                     "returning_list", "with_clause"});
   WritePlanner write(planning, update, "UPDATE", privilege::kUpdate);
   write.bind_rows(NODES(update, from_clause), update.where_clause);
-  std::vector<ColumnAssignment> assignments = write.bind_assignments(NODES(update, target_list));
+  // PostgreSQL's order, which decides the type of a parameter that both have.
   write.bind_returning(NODES(update, returning_list));
+  std::vector<ColumnAssignment> assignments = write.bind_assignments(NODES(update, target_list));
+  write.require_right_to_read();
   // A value that is only overwritten is not read, which may spare reading a large one.
   std::vector<bool>& used = write.target.used;
   for (std::size_t i = 0; i < used.size(); ++i) {
@@ -426,6 +438,7 @@ PlannedStatement plan_delete(Planning planning, const PgQuery__DeleteStmt& erase
   WritePlanner write(planning, erase, "DELETE", privilege::kDelete);
   write.bind_rows(NODES(erase, using_clause), erase.where_clause);
   write.bind_returning(NODES(erase, returning_list));
+  write.require_right_to_read();
   mark_columns_to_write(write.table, write.target.used);
   auto [rows, target] = write.plan_rows();
   return write.finish(make_delete(write.scope.slots(), std::move(rows), std::move(target)), "DELETE");
