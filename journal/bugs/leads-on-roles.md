@@ -14,7 +14,7 @@
 | `recover-etcd --without` with three nodes | Nothing found by reading: both that remain are fenced, so no pair saves, and one of them has each saved write |
 | `admin_seeds` still names a node after `--without` | Real, and fixed: the next `recover-etcd` asked for that name again. `test_recovering_etcd_without_a_node_takes_it_out...` |
 | `node replace` of a dead standby under its own name is refused beside a barred one | Real, and right: nobody could take its seat, so writes would be on one disk. The refusal now comes first, and says to unbar that one meanwhile. `test_replacing_a_dead_standby_in_place_beside_a_barred_one...` |
-| A notice is given, and its swap never lands | Not reproduced. By reading, the primary tries until it lands. If it dies first, the notice matters only where most of etcd restarted beside a silent machine, and there a swap that etcd forgot looks the same |
+| A notice is given, and its swap never lands | Not reproduced. By reading, the primary tries until it lands. If it dies first, the notice matters only where a machine of etcd restarted beside a silent machine, and there a swap that etcd forgot looks the same |
 | A primary that gave way for dropped large packets rejoins the sync set at once | Not reproduced. By reading it does, while its log is current. The other member saves the writes meanwhile, and it is replaced once it is a timeout behind |
 | A forced failover undoes a rollback | [Real, and fixed](forced-failover-undid-a-rollback.md) |
 | `node replace` drops a bar, or the last standby that has pages | [Real, and fixed](replace-and-the-last-partner.md) |

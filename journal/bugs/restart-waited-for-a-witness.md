@@ -14,10 +14,10 @@
 The first four waited for that reason. The last went on, since it looked like a first start on two of three machines.
 
 **Fix.** Ask etcd. A snapshot or an older disk needs a new process, and each member shows its start time in `/metrics`. Registering a shard notes the processes under a second key, and a primary that has kept watch renews the note.
-While most of them still run, every acknowledged swap is on one of them, so the election goes on (`shard/continuity.h`). A first start on two machines has that proof, so a first election without it now waits for the third.
+Each that still runs clears its own machine, and all of them together clear etcd (`shard/continuity.h`). At first a majority cleared etcd, [which lost a write](etcd-ran-on-but-was-outvoted.md). A first start on two machines has that proof, so a first election without it now waits for the third.
 
 **Cost.** The primary fetches each member's metrics every ten seconds. A user of etcd who may not write the second key gets the old waits.
-If most of the shard's own etcd restarts between `init --register` and the first election, that waits for all its machines.
+If a machine's member of etcd starts between `init --register` and the first election, and its node takes part, that waits for all the machines.
 An etcd that is put back with its memory and its clock keeps its processes. So where only a watch would do before, one is still needed unless the shard's own etcd was the only reason.
 
 **Not chosen.** Trusting etcd outright loses writes after a snapshot. Raft's term is no proof: a restored snapshot begins at the term of a new cluster, and a frozen leader keeps its own. Nor is a lease, which a snapshot holds.
@@ -29,7 +29,7 @@ In each, two histories leave the same bytes on every disk that can be read, and 
 | State | The history that it cannot be told from | Expected failure |
 |---|---|---|
 | The first above, if etcd restarted too | The primary saved with the two silent nodes. Then it lost its disk, and etcd went back to a copy of its folder | `test_etcd_and_three_of_five_restart_without_the_repository` |
-| The second or third, if at most one of etcd's three processes ran on | The silent member joined and saved, and the restarted machine is on an older disk. A notice could tell, but with two nodes its third witness is the repository, so growing would stop whenever that is away | `test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed` |
+| The second or third, if a heard machine's etcd restarted | The silent member joined and saved, and the restarted machine is on an older disk. A notice could tell, but with two nodes its third witness is the repository, so growing would stop whenever that is away | `test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed` |
 | Both synchronous machines of the shard's own etcd fail, and one stays off | They elected and saved while the primary was cut off, and one is on an older disk. Only they took part, since a failover must not wait for the repository | `test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together` |
 | A single node crashes while its repository is away | Its folder is a copy from before later, archived commits. A witness would have to store every commit, which makes it a standby | None; `test_a_single_node_needs_the_repository_only_if...` shows the wait |
 

@@ -20,10 +20,15 @@ EtcdProcesses decode(ByteView value) {
 
 }  // namespace
 
-bool have_run_on(const EtcdProcesses& noted, const EtcdProcesses& present) {
+RanOn ran_on_between(const EtcdProcesses& noted, const EtcdProcesses& present) {
   EtcdProcesses same{.members = std::max(noted.members, present.members)};
   std::ranges::set_intersection(noted.running, present.running, std::back_inserter(same.running));
-  return same.are_majority();
+  if (!same.are_majority()) return {};
+  RanOn ran_on{.all = same.running.size() == same.members};
+  for (const auto& [member, process] : present.by_member) {
+    if (std::ranges::binary_search(same.running, process)) ran_on.members.insert(member);
+  }
+  return ran_on;
 }
 
 Result<> Continuity::note(const EtcdProcesses& seen, const std::stop_token& stop) const {
@@ -40,9 +45,9 @@ Result<> Continuity::note(const EtcdProcesses& seen, const std::stop_token& stop
   return {};
 }
 
-bool Continuity::holds(const std::stop_token& stop) const {
+RanOn Continuity::ran_on(const std::stop_token& stop) const {
   const Result<EtcdEntry> stored = etcd_.get(key_, stop);
-  return stored && have_run_on(decode(stored->value), etcd_.processes(stop));
+  return stored ? ran_on_between(decode(stored->value), etcd_.processes(stop)) : RanOn();
 }
 
 }  // namespace tideline

@@ -1,14 +1,20 @@
 // A snapshot or an older disk takes etcd back in time only through a new process. So whoever knows the record
-// to be current notes in etcd which processes run it. While most of those still do, it has lost nothing
-// since.
+// to be current notes in etcd which processes run it. Those that still do have forgotten nothing since. That
+// speaks only for each one's own machine: one member on an older disk and one that lags outvote a third.
 #pragma once
+
+#include <set>
 
 #include "shard/etcd.h"
 
 namespace tideline {
 
-// Whether each write that etcd acknowledged between the two is on a member that has not restarted.
-[[nodiscard]] bool have_run_on(const EtcdProcesses& noted, const EtcdProcesses& present);
+// The members of etcd that have not restarted. None count unless they are a majority.
+struct RanOn {
+  bool all = false;
+  std::set<std::string> members;
+};
+[[nodiscard]] RanOn ran_on_between(const EtcdProcesses& noted, const EtcdProcesses& present);
 
 // The note is kept under `key`. Thread-safe.
 class Continuity {
@@ -17,7 +23,7 @@ class Continuity {
 
   // The record must be known to be current at some time after `seen` was taken.
   [[nodiscard]] Result<> note(const EtcdProcesses& seen, const std::stop_token& stop) const;
-  [[nodiscard]] bool holds(const std::stop_token& stop) const;
+  [[nodiscard]] RanOn ran_on(const std::stop_token& stop) const;
 
  private:
   Etcd& etcd_;

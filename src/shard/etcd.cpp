@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
+#include <charconv>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -142,6 +144,13 @@ std::string_view sample_of(std::string_view metrics, std::string_view name) {
   return metrics.substr(0, metrics.find('\n'));
 }
 
+// The metrics give a member's id in hexadecimal, and the gateway in decimal.
+std::string decimal_of(std::string_view hexadecimal) {
+  std::uint64_t id = 0;
+  std::from_chars(hexadecimal.data(), hexadecimal.data() + hexadecimal.size(), id, 16);
+  return std::to_string(id);
+}
+
 class Gateway final : public Etcd {
  public:
   explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {}
@@ -216,15 +225,20 @@ class Gateway final : public Etcd {
     const auto listed = members(stop);
     if (!listed) return {};
     std::set<std::string> running;
+    std::map<std::string, std::string> by_member;
     for (std::size_t endpoint = 0; endpoint < options_.endpoints.size(); ++endpoint) {
       const std::string metrics =
           send("/metrics", "", "", {endpoint, kPatienceForMetrics, stop}).value_or("");
-      const std::string_view id = sample_of(metrics, "etcd_server_id{server_id=\"");
+      const std::string_view label = sample_of(metrics, "etcd_server_id{server_id=\"");
+      const std::string_view id = label.substr(0, label.find('"'));
       const std::string_view started = sample_of(metrics, "process_start_time_seconds ");
-      if (!id.empty() && !started.empty() && sample_of(metrics, "etcd_server_is_learner ") != "1")
-        running.insert(fmt::format("{} since {}", id.substr(0, id.find('"')), started));
+      if (id.empty() || started.empty() || sample_of(metrics, "etcd_server_is_learner ") == "1") continue;
+      const std::string process = fmt::format("{} since {}", id, started);
+      running.insert(process);
+      const auto member = std::ranges::find(*listed, decimal_of(id), &EtcdMember::id);
+      if (member != listed->end()) by_member[member->name] = process;
     }
-    return {listed->size(), {running.begin(), running.end()}};
+    return {listed->size(), {running.begin(), running.end()}, std::move(by_member)};
   }
 
   Result<std::vector<EtcdMember>> members(const std::stop_token& stop) override {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <stop_token>
@@ -40,6 +41,7 @@ struct EtcdProcesses {
   std::size_t members = 0;
   std::vector<std::string>
       running;  // Of the voters that answer, sorted. No two processes have the same name.
+  std::map<std::string, std::string> by_member;  // The same, under their members' names.
 
   [[nodiscard]] bool are_majority() const { return running.size() * 2 > members; }
 };

@@ -83,7 +83,7 @@ Result<> require_all_archived(const ShardRecord& record, const ArchivedLog& arch
       archive.end, doubt);
 }
 
-Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts) {
+Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts, const RanOn& ran_on) {
   const bool is_new = record.timeline == Timeline();
   if (record.members.size() == 1 && !is_new) return Doubt::kSlight;  // It may be an older copy of itself.
   const Names unheard = unheard_members(record, reports);
@@ -96,10 +96,12 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   };
   // Following a primary that was itself cut off makes a node trusted, but shows nothing of the record.
   const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_vigil; };
+  const auto may_be_older = [&](const NodeReport& node) {
+    return restarted(node) && hosts_etcd(node.name) && !ran_on.all && !ran_on.members.contains(node.name);
+  };
   const bool etcd_may_be_older =
       (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
-      std::ranges::any_of(reports,
-                          [&](const NodeReport& node) { return restarted(node) && hosts_etcd(node.name); });
+      std::ranges::any_of(reports, may_be_older);
   // Its first election gives no notice, and nobody has kept watch.
   if (is_new) return etcd_may_be_older ? Doubt::kUntilHeard : Doubt::kNone;
   if (etcd_may_be_older) {
@@ -110,7 +112,7 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
     const auto may_hide_writes = [&](const NodeReport& node) {
       const bool named =
           node.incarnation != Incarnation::kNone && record.seat(node.name).incarnation == node.incarnation;
-      return restarted(node) && hosts_etcd(node.name) && !named &&
+      return may_be_older(node) && !named &&
              (unheard.size() > 1 || (saves(node.name) && saves(unheard.front())));
     };
     if (std::ranges::any_of(reports, may_hide_writes))
@@ -124,15 +126,10 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   const auto heard = [&](const std::string& name) { return report_of(reports, name) != nullptr; };
   const bool would_know =
       heard(record.primary) && (record.sync_set.empty() || std::ranges::any_of(record.sync_set, heard));
+  // A machine that is put back with its memory keeps its processes, so this needs a watch even if all ran on.
   if (unheard_pair && !would_know) return Doubt::kUnlessWatched;
-  if (unheard_pair || etcd_may_be_older) return Doubt::kUnlessWitnessed;
+  if ((unheard_pair && !ran_on.all) || etcd_may_be_older) return Doubt::kUnlessWitnessed;
   return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
-}
-
-Doubt doubt_if_etcd_ran_on(const ShardRecord& record, Reports reports) {
-  // A machine that is put back with its memory keeps its processes, so the gravest doubt still needs a watch.
-  const Doubt doubt = doubt_about(record, reports, {});
-  return doubt == Doubt::kUnlessWatched ? doubt : Doubt::kSlight;
 }
 
 bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository) {

@@ -54,9 +54,8 @@ enum class Doubt : std::uint8_t {
   kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
 };
 // `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.
-[[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts);
-// What remains of that where etcd's Continuity holds.
-[[nodiscard]] Doubt doubt_if_etcd_ran_on(const ShardRecord& record, Reports reports);
+[[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts,
+                                const RanOn& ran_on = {});
 [[nodiscard]] bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository);
 
 }  // namespace tideline

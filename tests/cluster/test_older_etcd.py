@@ -4,9 +4,11 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 
 import harness
+import psycopg
 import pytest
 from harness import Payments, eventually, sql, tideline
 from real_shard import Machines
@@ -30,11 +32,15 @@ def recover_if_need_be(shard):
     )
 
 
+def freeze(process):
+    process.send_signal(signal.SIGSTOP)
+    os.waitpid(process.pid, os.WUNTRACED)
+
+
 def copy_machine(machines, node, target):
     processes = [process for (name, _), process in machines.processes.items() if name == node]
     for process in processes:
-        process.send_signal(signal.SIGSTOP)
-        os.waitpid(process.pid, os.WUNTRACED)
+        freeze(process)
     shutil.copytree(machines.home / node, target)
     for process in processes:
         process.send_signal(signal.SIGCONT)
@@ -145,8 +151,8 @@ def test_a_returning_node_saves_writes_once_a_third_witness_knows(folder, machin
     machines.sql("INSERT INTO payments VALUES (1, 5)")
 
 
-@pytest.mark.parametrize("archived", [True, False])
-def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines, archived):
+def depose_n1_and_lose_n2(folder, machines, archived, silence_n3s_etcd):
+    """Leaves n1's node frozen, n2's down on an older disk, and n3's down with the only copy of a payment."""
     machines.sql(Payments.TABLE)
     machines.await_archive()
     machines.await_sync_set("n2", "n3")
@@ -162,20 +168,83 @@ def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(fold
     if archived:
         machines.await_archive()
     eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 6)
-    machines.power_off("n3")
+    machines.processes["n3", "serve"].kill()
+    silence_n3s_etcd(machines.processes["n3", "serve-etcd"])
     machines.destroy("n2")
     (folder / "older").rename(machines.home / "n2")
     if not archived:
         (folder / "unmounted").rename(folder / "repo")
     machines.start("n1", "serve-etcd")
-    machines.start("n2", "serve-etcd", "serve")
+    machines.start("n2", "serve-etcd")
+
+
+def wake_n1_and_n2(machines):
+    machines.start("n2", "serve")
     machines.processes["n1", "serve"].send_signal(signal.SIGCONT)
-    eventually(
-        "status says why commits wait",
-        lambda: re.search("gone back|went back", machines.run("status").stdout),
-    )
+
+
+def doubts_etcd(machines):
+    return re.search("gone back|went back", machines.run("status").stdout)
+
+
+@pytest.mark.parametrize("archived", [True, False])
+def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(folder, machines, archived):
+    depose_n1_and_lose_n2(folder, machines, archived, silence_n3s_etcd=subprocess.Popen.kill)
+    wake_n1_and_n2(machines)
+    eventually("status says why commits wait", lambda: doubts_etcd(machines))
     machines.refusal("failover", "--to", "n2")
     machines.refusal("switchover", "--to", "n2")
+
+
+def outvote_n3s_frozen_etcd(machines):
+    eventually("the other two are a majority", lambda: machines.etcd_value("n1", "shards"))
+    machines.processes["n3", "serve-etcd"].send_signal(signal.SIGCONT)
+
+
+def await_doubt_or(machines, mistake):
+    """Members of etcd whose logs disagree may crash or hang, and then nobody gets as far as either."""
+    gives_up = time.monotonic() + 30
+    eventually("a decision", lambda: doubts_etcd(machines) or mistake() or time.monotonic() > gives_up)
+
+
+def test_an_older_disk_passes_over_no_write_although_most_of_etcd_ran_on(folder, machines):
+    machines.sql(Payments.TABLE)
+    machines.await_archive()
+    machines.await_sync_set("n2", "n3")
+    machines.await_noted_etcd()
+    machines.processes["n3", "serve"].kill()
+    machines.await_sync_set("n2")
+    machines.processes["n2", "serve"].kill()
+    machines.let_lead_etcd("n2")  # Its successor then sends it nothing that it could read on waking.
+    freeze(machines.processes["n2", "serve-etcd"])
+    copy_machine(machines, "n1", folder / "older")
+    machines.start("n3", "serve")
+    machines.await_sync_set("n3")
+    machines.await_state("n1", "primary")
+    (folder / "repo").rename(folder / "unmounted")
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node="n1")
+    machines.processes["n3", "serve"].kill()
+    freeze(machines.processes["n3", "serve-etcd"])
+    machines.destroy("n1")
+    (folder / "unmounted").rename(folder / "repo")
+    (folder / "older").rename(machines.home / "n1")
+    machines.processes["n2", "serve-etcd"].send_signal(signal.SIGCONT)
+    machines.start("n1", "serve-etcd")
+    outvote_n3s_frozen_etcd(machines)
+    for node in ("n1", "n2"):
+        machines.start(node, "serve")
+    await_doubt_or(machines, lambda: machines.status()["primary"])
+    assert not machines.status()["primary"]
+
+
+def test_a_deposed_primary_saves_nothing_although_all_of_etcd_answers(folder, machines):
+    deposed = f"{machines.conninfo('n1')} options='-c statement_timeout=3s'"
+    depose_n1_and_lose_n2(folder, machines, archived=False, silence_n3s_etcd=freeze)
+    outvote_n3s_frozen_etcd(machines)
+    wake_n1_and_n2(machines)
+    await_doubt_or(machines, lambda: machines.status()["sync_set"] == ["n2"])
+    with pytest.raises(psycopg.Error):
+        sql(deposed, "INSERT INTO payments VALUES (2, 7)")
 
 
 def test_an_empty_etcd_starts_without_one_machine_although_another_was_a_newcomer(machines):

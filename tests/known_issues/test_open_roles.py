@@ -58,9 +58,7 @@ def test_etcd_and_three_of_five_restart_without_the_repository(new_shard):
         assert shard.status()["primary"]
 
 
-@known_issue(
-    "with its own etcd, a primary without a sync set waits for every member if most of that restarts"
-)
+@known_issue("with its own etcd, a primary without a sync set waits for every member if its machine restarts")
 def test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed(machines):
     machines.sql(Payments.TABLE)
     machines.run("node", "remove", "n3")

@@ -1,5 +1,6 @@
 #include "shard/losses.h"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "shard/sync_set.h"
@@ -155,17 +156,40 @@ TEST(Losses, AnyMemberMayHaveJoinedAnEmptySyncSetWithoutANotice) {
 TEST(Losses, AFirstElectionMayHaveBeenUndoneByAnOlderDisk) {
   const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
   EXPECT_EQ(doubt_about(on({}), reports, {"n1", "n2", "n3"}), Doubt::kUntilHeard);
-  EXPECT_EQ(doubt_if_etcd_ran_on(on({}), reports), Doubt::kSlight);
+  EXPECT_EQ(doubt_about(on({}), reports, {"n1", "n2", "n3"}, {.members = {"n1", "n2"}}), Doubt::kNone);
+}
+
+TEST(Losses, AMemberOfEtcdThatRanOnClearsOnlyItsOwnMachine) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2", "n3"};
+  const Names hosts{"n1", "n2", "n3"};
+  const std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
+  EXPECT_EQ(doubt_about(record, reports, hosts, {.members = {"n2", "n3"}}), Doubt::kUntilHeard);
+  EXPECT_EQ(doubt_about(record, reports, hosts, {.members = {"n1", "n2"}}), Doubt::kNone);
+}
+
+TEST(Losses, OnlyAllOfEtcdStandsInForTheRepository) {
+  ShardRecord record = on(kFirst);
+  record.sync_set = {"n2"};
+  const std::vector<NodeReport> reports{{"n1"}, {"n2"}};
+  EXPECT_EQ(doubt_about(record, reports, {}, {.members = {"e1", "e2"}}), Doubt::kUnlessWitnessed);
+  EXPECT_EQ(doubt_about(record, reports, {}, {.all = true}), Doubt::kSlight);
 }
 
 TEST(Continuity, NeedsTheSameProcessesForMostMembersOfBothTimes) {
   const EtcdProcesses noted{3, {"a1", "b1", "c1"}};
-  EXPECT_TRUE(have_run_on(noted, {3, {"a2", "b1", "c1"}}));
-  EXPECT_TRUE(have_run_on(noted, {3, {"a1", "c1"}}));
-  EXPECT_FALSE(have_run_on(noted, {3, {"a2", "b1"}}));
-  EXPECT_FALSE(have_run_on(noted, {1, {"a1"}}));
-  EXPECT_FALSE(have_run_on({1, {"a1"}}, noted));
-  EXPECT_FALSE(have_run_on({}, {}));
+  const auto ran_on = [](const EtcdProcesses& before, EtcdProcesses present) {
+    for (const std::string& process : present.running) present.by_member[process.substr(0, 1)] = process;
+    const RanOn found = ran_on_between(before, present);
+    return found.all ? "all" : fmt::format("{}", fmt::join(found.members, " "));
+  };
+  EXPECT_EQ(ran_on(noted, noted), "all");
+  EXPECT_EQ(ran_on(noted, {3, {"a2", "b1", "c1"}}), "b c");
+  EXPECT_EQ(ran_on(noted, {3, {"a1", "c1"}}), "a c");
+  EXPECT_EQ(ran_on(noted, {3, {"a2", "b1"}}), "");
+  EXPECT_EQ(ran_on(noted, {1, {"a1"}}), "");
+  EXPECT_EQ(ran_on({1, {"a1"}}, noted), "");
+  EXPECT_EQ(ran_on({}, {}), "");
 }
 
 TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {

@@ -64,14 +64,30 @@ class Machines(Shard):
 
     def await_noted_etcd(self):
         """Until etcd holds a note of all three of its processes."""
-        key = base64.b64encode(f"/tideline/processes/{self.home.name}".encode()).decode()
+        eventually(
+            "etcd's processes are noted",
+            lambda: len(self.etcd_value("n1", "processes").get("running", [])) == 3,
+        )
 
-        def noted():
-            answer = self.ask_etcd("n1", ETCD_CLIENT_PORT, "/v3/kv/range", json.dumps({"key": key})) or {}
-            notes = [json.loads(base64.b64decode(entry["value"])) for entry in answer.get("kvs", [])]
-            return any(len(note["running"]) == 3 for note in notes)
+    def etcd_value(self, node, kind):
+        """The shard's key of that kind, or nothing if it is absent or etcd has no majority."""
+        key = base64.b64encode(f"/tideline/{kind}/{self.home.name}".encode()).decode()
+        entries = self.call_etcd(node, "kv/range", key=key).get("kvs")
+        return json.loads(base64.b64decode(entries[0]["value"])) if entries else {}
 
-        eventually("etcd's processes are noted", noted)
+    def let_lead_etcd(self, node):
+        def leads():
+            status = self.call_etcd(node, "maintenance/status")
+            member = status.get("header", {}).get("member_id")
+            if member and member != status.get("leader"):
+                for asked in ("n1", "n2", "n3"):  # All but the leader refuse.
+                    self.call_etcd(asked, "maintenance/transfer-leadership", targetID=member)
+            return member and member == status.get("leader")
+
+        eventually(f"{node} leads etcd", leads)
+
+    def call_etcd(self, node, method, **request):
+        return self.ask_etcd(node, ETCD_CLIENT_PORT, f"/v3/{method}", json.dumps(request)) or {}
 
     def ask_etcd(self, node, port_offset, path, body=None):
         secrets, host = self.kit / "secrets", self.place(node).split("=")[1].split(":")[0]

@@ -40,8 +40,8 @@ class RecordCache {
   [[nodiscard]] Result<> ask_for_etcd_hosts(const std::stop_token& stop);
   // See Continuity. The first is for the primary, and does nothing unless it has kept its Vigil.
   void note_etcd_processes(const std::stop_token& stop);
-  [[nodiscard]] bool etcd_has_run_on(const std::stop_token& stop) const {
-    return store_.continuity_of(shard_).holds(stop);
+  [[nodiscard]] RanOn etcd_ran_on(const std::stop_token& stop) const {
+    return store_.continuity_of(shard_).ran_on(stop);
   }
 
   void set_etcd_password(std::string password) { store_.etcd().set_password(std::move(password)); }

@@ -25,11 +25,7 @@ Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const 
   const Names hosts = hosts_of_etcd(links, record, probed, stop);
   const Doubt doubt = doubt_about(record, probed, hosts);
   if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), false)) return doubt;
-  if (links.records.etcd_has_run_on(stop)) return doubt_if_etcd_ran_on(record, probed);
-  // A node that is down may have left its member of etcd running.
-  const Doubt if_outvoted = std::max(doubt_about(record, probed, {}), Doubt::kUnlessWitnessed);
-  const bool worth_asking = doubt > if_outvoted && hosts.size() > 1 && record.timeline != Timeline();
-  return worth_asking && links.records.etcd_troubles(stop).empty() ? if_outvoted : doubt;
+  return std::max(doubt_about(record, probed, hosts, links.records.etcd_ran_on(stop)), Doubt::kSlight);
 }
 
 Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
@@ -47,8 +43,9 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
                          const std::stop_token& stop) {
-  const bool stop_is_witnessed = record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
-                                                       links.records.etcd_has_run_on(stop));
+  const bool stop_is_witnessed =
+      record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
+                            links.records.etcd_ran_on(stop).members.contains(own.name));
   if (!links.repository || !own.knows_archive || stop_is_witnessed) return {};
   return fail(
       ErrorCode::kUnavailable,
