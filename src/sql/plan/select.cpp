@@ -7,9 +7,9 @@
 #include <array>
 
 #include "sql/exec/gather.h"
-#include "sql/exec/subquery.h"
 #include "sql/parser/parser.h"
 #include "sql/plan/conditions.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/grouping.h"
 #include "sql/plan/rejoin.h"
@@ -148,8 +148,9 @@ class SelectPlanner final : public BoundSelect {
     plan_locks();
     // The rows that OFFSET skips have their effects too, such as drawing from a sequence.
     if (offset_) {
-      materialize(
-          [&](std::size_t target) { return target < columns_.size() && has_effects(*targets_[target]); });
+      materialize([&](std::size_t target) {
+        return target < columns_.size() && has_effects(slots_.execution, *targets_[target]);
+      });
     }
     if (offset_ || count_) {
       root_ = explained(make_limit(slots_, std::move(root_), scope_.fold(offset_), scope_.fold(count_)),
@@ -455,19 +456,12 @@ class SelectPlanner final : public BoundSelect {
     }
   }
 
-  [[nodiscard]] bool has_effects(const Expr& target) const {
-    return target.volatility == Volatility::kVolatile || any_node(target, [&](const Expr& node) {
-             return node.kind == ExprKind::kSubquery &&
-                    scope_.planning.execution.subqueries[node.index]->has_effects;
-           });
-  }
-
   // An output that nobody reads is not computed, and the columns that only it needs are not read.
   void drop_unused(const std::vector<bool>& used) {
     if (std::ranges::count(used, false) == 0 || is_grouped() || distinct_ || !locks_.empty()) return;
     for (std::size_t i = 0; i < used.size(); ++i) {
       const Expr& target = *targets_[i];
-      if (!used[i] && !has_effects(target) && !contains(target, ExprKind::kSetCall) &&
+      if (!used[i] && !has_effects(slots_.execution, target) && !contains(target, ExprKind::kSetCall) &&
           std::ranges::count(order_, i, &OrderItem::target) == 0) {
         targets_[i] = make_constant(target.type, {});
       }
@@ -624,48 +618,14 @@ class SelectPlanner final : public BoundSelect {
     root_ = grouping.plan(std::move(root_));
   }
 
-  // What PostgreSQL's planner reckons that it costs for each row, in operators.
-  [[nodiscard]] std::size_t operators_in(const Expr& target) const {
-    constexpr std::size_t kOfRow = 4;
-    constexpr std::size_t kOfScan = 100;
-    std::size_t total = 0;
-    (void)any_node(target, [&](const Expr& node) {
-      if (node.kind == ExprKind::kCall || node.kind == ExprKind::kCompare || node.converter != nullptr)
-        ++total;
-      if (node.kind != ExprKind::kSubquery) return false;
-      const Subquery& subquery = *scope_.planning.execution.subqueries[node.index];
-      if (!subquery.references().any()) return false;
-      total += subquery.reads_relations ? kOfScan : kOfRow;
-      for (const ExprPtr& output : subquery.query().outputs) total += operators_in(*output);
-      return false;
-    });
-    return total;
-  }
-
-  // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such an
-  // output comes after it only if it is costly, and either the reader may stop early or others come after
-  // too.
-  [[nodiscard]] std::vector<bool> targets_before_sort(const Demand& demand) const {
-    constexpr std::size_t kMostCheapOperators = 10;
-    std::vector<bool> before(targets_.size());
-    for (const OrderItem& item : order_) before[item.target] = true;
-    bool postpones =
-        count_ || demand.order.limit < kUnlimited || scope_.planning.execution.is_cursor || has_set_calls();
-    for (std::size_t i = 0; i < targets_.size(); ++i)
-      postpones = postpones || (!before[i] && targets_[i]->volatility == Volatility::kVolatile);
-    for (std::size_t i = 0; i < targets_.size(); ++i) {
-      const Expr& target = *targets_[i];
-      if (target.volatility == Volatility::kVolatile || !has_effects(target) ||
-          contains(target, ExprKind::kSetCall))
-        continue;
-      if (!postpones || operators_in(target) <= kMostCheapOperators) before[i] = true;
-    }
-    return before;
-  }
-
   void plan_sort(const Demand& demand) {
     if (!order_.empty()) {
-      materialize([before = targets_before_sort(demand)](std::size_t target) { return before[target]; });
+      std::vector<bool> keys(targets_.size());
+      for (const OrderItem& item : order_) keys[item.target] = true;
+      const bool may_stop_early = count_ || demand.order.limit < kUnlimited || slots_.execution.is_cursor;
+      const std::vector<bool> before =
+          targets_before_sort(slots_.execution, targets_, std::move(keys), may_stop_early);
+      materialize([&](std::size_t target) { return before[target]; });
       SlotList kept = locks_.empty() ? SlotList() : scope_.used_slots(from_.relations());
       for (std::size_t i = 0; i < targets_.size(); ++i) {
         if (i < columns_.size() || !distinct_on_.empty()) scope_.collect_slots(*targets_[i], kept);

@@ -1,0 +1,17 @@
+// When an expression that draws from a sequence or takes a lock is evaluated. SQL leaves that open, but it
+// shows, so these follow PostgreSQL's planner.
+#pragma once
+
+#include "sql/exec/execution.h"
+
+namespace tideline::sql {
+
+// Whether it is volatile, or has a subquery that is or that locks rows.
+[[nodiscard]] bool has_effects(const Execution& execution, const Expr& expr);
+
+// Which targets are computed before a sort. `sort_keys` marks those that it sorts by.
+[[nodiscard]] std::vector<bool> targets_before_sort(const Execution& execution,
+                                                    std::span<const ExprPtr> targets,
+                                                    std::vector<bool> sort_keys, bool may_stop_early);
+
+}  // namespace tideline::sql
