@@ -71,6 +71,9 @@ def test_an_old_snapshot_takes_the_newest_labels(lone_node, postgres):
             "INSERT INTO notes SELECT state::text FROM payments",
             "INSERT INTO payments VALUES (3, 'held'), (4, 'frozen')",
             "UPDATE payments SET state = state::text::state",
+            "UPDATE payments SET state = 'open'",
+            "CREATE TABLE refunds (state state DEFAULT 'held'); INSERT INTO refunds DEFAULT VALUES;"
+            " INSERT INTO payments SELECT 3, state FROM refunds; DROP TABLE refunds",
             TO_TEXT,
             "ALTER TABLE notes ALTER state TYPE state USING state::state",
             "ALTER TABLE payments ADD next state DEFAULT 'frozen'; TABLE payments",
@@ -80,6 +83,16 @@ def test_an_old_snapshot_takes_the_newest_labels(lone_node, postgres):
             case = meanwhile, statement
             ours, theirs = (under_an_old_snapshot(each, *case) for each in (lone_node.conninfo(), postgres))
             assert ours == theirs, case
+
+
+def test_an_old_snapshot_stores_a_label_that_it_renamed_itself(lone_node, postgres):
+    own = "ALTER TYPE state RENAME VALUE 'held' TO 'mine'; INSERT INTO payments VALUES (3, 'mine')"
+    for meanwhile in ("CREATE SEQUENCE unrelated", RENAMES):
+        ours, theirs = (
+            under_an_old_snapshot(each, meanwhile, own) for each in (lone_node.conninfo(), postgres)
+        )
+        assert ours == theirs, meanwhile
+        assert ours[0].state == "00000", meanwhile
 
 
 def test_a_read_only_snapshot_keeps_labels_that_fit_its_catalog(lone_node):
