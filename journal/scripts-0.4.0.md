@@ -17,5 +17,16 @@ load of over 100, and 192 gave the right outcome. The others:
 Those that were carried over ran shortly before 0660cae. The script for the limit on timelines takes half an hour, and was replaced by a run with padded control files.
 The `.sql` files ran by hand on cfca4df. Each gave PostgreSQL's answer or `0A000`, except that `crash-pushed-down-condition` gives the right rows where PostgreSQL gives `54001`.
 
+`upgrade_gives_two_constraints_one_name` restarts one node of a 0.2.1 shard with this version. That node refuses the old primary, so the
+script's wait for a healthy shard runs out. It was carried over again on 8aadcaf, with its tables and checks unchanged, and one run each:
+
+| From 0.2.1 | Names that a table had twice under 0.3.0 | On 0.4.0 |
+|---|--:|---|
+| Node by node to 0.3.0, then to 0.4.0 | 2 | Right |
+| The same, with both tables altered under 0.3.0, which stores the twins | 2 | Right |
+| All nodes stopped, and started with 0.4.0 | | Right |
+
+Right means that no name is there twice, the dump loads, and `DROP CONSTRAINT` frees the column that was given that name.
+
 On 4e35859, as crowded, 193 were right. Of the above, `scans_never_yield`, `drop_many_tables` and `grown_shard_still_saves_on_one_disk` were. Two others were not.
 `blocked-payments-are-healthy` failed its set-up, and was right on a quiet machine. `slow_standby_bloats_all` is wrong there too: the pages grow by 143 MiB, where it allows 128. That [is fixed](bugs/starved-standby-grew-all-pages.md).
