@@ -1,14 +1,41 @@
 # A condition is evaluated on other rows than in PostgreSQL
 
-**Open.** Found by the tester of clients, as leads, and then repeated beside PostgreSQL 18. No fix was tried.
+**Open.** Found by the tester of clients, as leads, and then repeated beside PostgreSQL 18. The cases on one table
+[are fixed](effect-before-a-cheaper-condition.md). In those that remain, PostgreSQL's answer follows its plan.
 
-| Statement | Here | PostgreSQL |
-|---|---|---|
-| `WHERE pg_try_advisory_lock(id) AND queue = 7` | Locks rows of other queues too | Tests the cheaper condition first |
-| `min(id), max(id)` with `nextval` in `WHERE` | Draws for every row | Draws for one row at each end of the index |
-| An `UPDATE` with `NOT EXISTS` that waited for its row | Tests the row's new version, and may skip it | Keeps what its anti-join found, and updates it |
+## A subquery, after a wait for the row
 
-The first two depend on PostgreSQL's plan. In the third, the row that we skip no longer meets the condition.
+An `UPDATE` of payments waits for one whose payee is being changed. We test the whole `WHERE` on the new version.
+PostgreSQL's manual promises just that, under "Read Committed Isolation Level". It does so where the subquery is a filter.
+Where it has made a join of it, it keeps the row that it had matched, or the lack of one.
+
+| The new payee | Condition | PostgreSQL's plan | PostgreSQL | Here |
+|---|---|---|---|---|
+| Is barred | `NOT EXISTS (barred)` | Anti-join: hash, merge or loop | **Pays** | Skips |
+| | The same with `OFFSET 0` or `OR false`; `EXISTS (...) = false`; `NOT IN`; correlated in an `ON` | Filter | Skips | Skips |
+| Is allowed, as the old one was | `EXISTS (allowed)`, `IN (allowed)` | Join | **Skips** | Pays |
+| | `EXISTS` with `OFFSET 0`; `IN` with `OR false`; `= ANY (ARRAY(...))` | Filter | Pays | Pays |
+
+**Tried.** The second test left out each `NOT EXISTS` among the terms of `WHERE`. That gave PostgreSQL's answer in the first line, and broke
+two forms of the second. Copying its rules for making a join would mend those. It was taken out all the same: its whole gain is that
+a barred payee is paid, by a statement that says not to. `EXISTS` and `IN` were not tried. They would need the matched row, which a subquery here does not keep.
+
+`test_a_subquery_judges_the_version_that_was_waited_for` holds our answer to that of PostgreSQL's filter.
+
+## An effect in the condition of a join
+
+`nextval('s') + jobs.id > 0`, over 9 jobs joined to 27 items. PostgreSQL's manual leaves the order of evaluation open.
+
+| Draws | PostgreSQL's own choice | PostgreSQL, held to a plain nested loop | Here |
+|---|--:|--:|--:|
+| All items | 9 | 27 | 27 |
+| With a filter that passes 3 items | 9 | 3 | 3 |
+
+**Tried.** The term was tested as soon as its own table is read, not once for each joined row. It still drew 27 times, since the
+join starts from the items. To draw 9 times it must start from the jobs, which would draw 9 times in the second line too.
+Neither order has fewer effects in both, so it was taken out.
+
+Likewise a volatile condition outside a subquery, such as `due < clock_timestamp()`, is not moved into it, and so spares it no effect. That was not tried.
 
 One more lead did not repeat in the form tried: an upsert that waited for `FOR SHARE` drew once from its sequence, as in PostgreSQL.
 

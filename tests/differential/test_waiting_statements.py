@@ -113,6 +113,34 @@ def test_a_lateral_query_stands_only_while_what_it_reads_is_unchanged(lone_node,
     assert behind(lone_node.conninfo(), new_plan, read)[0].state == "40001"
 
 
+def test_a_row_that_is_judged_again_has_no_effect_if_a_cheaper_condition_fails(lone_node, postgres):
+    def drawn(conninfo, statement):
+        counter = Peer(conninfo)
+        counter.run("DROP SEQUENCE IF EXISTS draws; CREATE SEQUENCE draws")
+        where = "nextval('draws') + id > 0 AND balance > 70"
+        answer, _ = behind(conninfo, CHANGES_OF_ACCOUNTS[1], statement.format(where))
+        assert answer.state == "00000", answer
+        return counter.run("SELECT nextval('draws')").rows
+
+    for statement in (
+        "DELETE FROM waited_accounts WHERE {}",
+        "SELECT FROM waited_accounts WHERE {} FOR UPDATE",
+    ):
+        assert drawn(lone_node.conninfo(), statement) == drawn(postgres, statement) == [[b"3"]], statement
+
+
+def test_a_subquery_judges_the_version_that_was_waited_for(lone_node, postgres):
+    """As PostgreSQL's manual says. It does so itself only where it makes no join of the subquery."""
+    for condition in [
+        "NOT EXISTS (SELECT FROM waited_plans p WHERE p.id = plan AND overdraft = 0 {})",
+        "EXISTS (SELECT FROM waited_plans p WHERE p.id = plan {})",
+    ]:
+        update = f"UPDATE waited_accounts SET held = 1 WHERE {condition} RETURNING id"
+        theirs = behind(postgres, CHANGES_OF_ACCOUNTS[0], update.format("OFFSET 0"))
+        assert theirs[0].state == "00000", theirs
+        assert behind(lone_node.conninfo(), CHANGES_OF_ACCOUNTS[0], update.format("")) == theirs, condition
+
+
 def test_a_condition_outside_a_locking_subquery_limits_what_it_locks(lone_node, postgres):
     for conninfo in (postgres, lone_node.conninfo()):
         holder, other = Peer(conninfo), Peer(conninfo)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expr/settings_read.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/restrictions.h"
 #include "sql/plan/sizes.h"
@@ -195,6 +196,7 @@ class PathFinder {
 
       std::vector<ExprPtr> filter = earlier_are_false;
       split_and(all_of(one.rest), filter);
+      filter = with_effects_postponed(scope_.planning.execution, std::move(filter));
       all.arms.emplace_back(std::move(one.path), all_of(std::move(filter)));
       all.varies = all.varies || one.varies;
       earlier_are_false.push_back(finish({.kind = ExprKind::kBooleanTest,

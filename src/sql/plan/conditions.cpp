@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/expr/function.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/sizes.h"
 
@@ -211,6 +212,7 @@ JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group) {
     for (const ExprPtr& condition : side->conditions) add_terms(scope, condition, simple.conditions);
     i += side->items.size();
   }
+  simple.conditions = with_effects_postponed(scope.planning.execution, std::move(simple.conditions));
   for (const ExprPtr& term : simple.conditions) add_time_hints(scope, *term, simple.hints);
   return simple;
 }

@@ -1,9 +1,25 @@
 #include "sql/plan/effects.h"
 
+#include <algorithm>
+
 #include "sql/exec/subquery.h"
+#include "sql/expr/function.h"
 
 namespace tideline::sql {
 namespace {
+
+// PostgreSQL's operators take integers of any two widths, but it widens a function's argument by a call.
+std::size_t own_operators(const Expr& node) {
+  using enum ExprKind;
+  if (node.kind == kCall && !node.function->is_operator()) {
+    return 1 + std::ranges::count_if(node.args, [](const ExprPtr& arg) {
+             return arg->kind == kCast && arg->converter == nullptr && arg->type.id == TypeId::kInt8;
+           });
+  }
+  const bool compares =
+      node.kind == kCompare || node.kind == kAny || node.kind == kAll || node.kind == kIsDistinct;
+  return node.kind == kCall || compares || node.converter != nullptr ? 1 : 0;
+}
 
 // What PostgreSQL's planner reckons that it costs for each row, in operators.
 std::size_t operators_in(const Execution& execution, const Expr& expr) {
@@ -11,7 +27,7 @@ std::size_t operators_in(const Execution& execution, const Expr& expr) {
   constexpr std::size_t kOfScan = 100;
   std::size_t total = 0;
   (void)any_node(expr, [&](const Expr& node) {
-    if (node.kind == ExprKind::kCall || node.kind == ExprKind::kCompare || node.converter != nullptr) ++total;
+    total += own_operators(node);
     if (node.kind != ExprKind::kSubquery) return false;
     const Subquery& subquery = *execution.subqueries[node.index];
     if (!subquery.references().any()) return false;
@@ -28,6 +44,28 @@ bool has_effects(const Execution& execution, const Expr& expr) {
   return expr.volatility == Volatility::kVolatile || any_node(expr, [&](const Expr& node) {
            return node.kind == ExprKind::kSubquery && execution.subqueries[node.index]->has_effects;
          });
+}
+
+std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vector<ExprPtr> terms) {
+  if (execution.effects == 0) return terms;
+  struct Placed {
+    std::size_t place;
+    std::size_t cost;
+    ExprPtr term;
+  };
+  std::vector<Placed> placed(terms.size());
+  std::vector<std::size_t> least_cost_from(terms.size() + 1, SIZE_MAX);
+  for (std::size_t i = terms.size(); i-- > 0;) {
+    const std::size_t cost = operators_in(execution, *terms[i]);
+    const auto later = std::span(least_cost_from).subspan(i + 1);
+    const std::size_t passed =
+        has_effects(execution, *terms[i]) ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
+    least_cost_from[i] = std::min(cost, later.front());
+    placed[i] = {i + passed, cost, std::move(terms[i])};
+  }
+  std::ranges::stable_sort(placed, {}, [](const Placed& each) { return std::pair(each.place, each.cost); });
+  std::ranges::transform(placed, terms.begin(), &Placed::term);
+  return terms;
 }
 
 // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such an

@@ -9,6 +9,11 @@ namespace tideline::sql {
 // Whether it is volatile, or has a subquery that is or that locks rows.
 [[nodiscard]] bool has_effects(const Execution& execution, const Expr& expr);
 
+// Moves each term that has effects behind the cheaper ones, so that it runs only for the rows that they pass.
+// The others keep their order, since one may guard the next against an error.
+[[nodiscard]] std::vector<ExprPtr> with_effects_postponed(const Execution& execution,
+                                                          std::vector<ExprPtr> terms);
+
 // Which targets are computed before a sort. `sort_keys` marks those that it sorts by.
 [[nodiscard]] std::vector<bool> targets_before_sort(const Execution& execution,
                                                     std::span<const ExprPtr> targets,

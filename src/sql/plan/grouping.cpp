@@ -94,11 +94,9 @@ void Grouping::require_grouped(Slot slot, int location) {
 
 // When each aggregate is the min or max of an indexed column, one row for each is enough.
 OperatorPtr Grouping::plan_extremes(const JoinGroup& from) const {
-  const auto is_volatile = [](const ExprPtr& term) { return term->volatility == Volatility::kVolatile; };
   if (!keys_.empty() || aggregates_.empty() || from.items.size() != 1 ||
-      (from.items[0].relation->table == nullptr) || std::ranges::any_of(from.conditions, is_volatile)) {
+      (from.items[0].relation->table == nullptr))
     return nullptr;
-  }
   std::vector<OperatorPtr> firsts;
   for (const auto& [slot, call] : aggregates_) {
     const bool greatest = function_name(*call) == "max";

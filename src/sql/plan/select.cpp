@@ -556,7 +556,7 @@ class SelectPlanner final : public BoundSelect {
     }
     PlannedSource groups = grouping.plan(from_, precision);
     root_ = std::move(groups.root);
-    if (const ExprPtr having = scope_.fold(all_of(having_))) {
+    if (const ExprPtr having = scope_.fold(all_of(with_effects_postponed(slots_.execution, having_)))) {
       root_ = explained(make_filter(slots_, std::move(root_), having), [&](PlanNode& node) {
         node.type = "Result";
         node.add("Filter", describe(scope_, having));

@@ -7,6 +7,7 @@
 #include "sql/exec/reference.h"
 #include "sql/exec/table_writer.h"
 #include "sql/plan/conditions.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/joins.h"
@@ -113,8 +114,8 @@ class WritePlanner {
   std::pair<OperatorPtr, Target> plan_rows() {
     PlannedJoins joins = plan_joins(scope, from_);
     count_is_given = joins.only_scan != nullptr && joins.only_scan->gives_one_row_at_most();
-    return {std::move(joins.root),
-            Target{target.table_slots(), joins.only_scan, all_of(from_.conditions), writes_singly()}};
+    const ExprPtr condition = all_of(with_effects_postponed(scope.planning.execution, from_.conditions));
+    return {std::move(joins.root), Target{target.table_slots(), joins.only_scan, condition, writes_singly()}};
   }
 
   PlannedStatement finish(OperatorPtr root, std::string_view tag) {

@@ -39,4 +39,21 @@ BEGIN; UPDATE receipts SET number = nextval('draws'); SELECT id, number FROM rec
 BEGIN; UPDATE receipts SET number = DEFAULT; SELECT id, number FROM receipts ORDER BY id; ROLLBACK
 BEGIN; UPDATE receipts SET number = (SELECT nextval('draws') + 0 * id); SELECT id, number FROM receipts ORDER BY id; ROLLBACK
 BEGIN; DELETE FROM receipts r WHERE id = 1 OR EXISTS (SELECT FROM receipts WHERE id = r.id - 1 FOR UPDATE); SELECT id FROM receipts ORDER BY id; ROLLBACK
-DROP TABLE drawn, unsorted, receipts; DROP SEQUENCE draws
+-- In a condition. The table is too small for PostgreSQL to analyze it, so its plans stay the same.
+CREATE TABLE queued (id int PRIMARY KEY, queue int, state text, place int UNIQUE, due timestamptz); INSERT INTO queued SELECT n, n % 4, CASE WHEN n > 8 THEN 'new' END, n, '2000-01-01' FROM generate_series(1, 20) n
+SELECT id FROM queued WHERE pg_try_advisory_lock(id) AND state = 'new' LIMIT 1
+SELECT id FROM queued WHERE state = 'new' AND pg_try_advisory_lock(id + 20) AND due < clock_timestamp() AND queue = 3 LIMIT 1
+SELECT id FROM queued WHERE (SELECT pg_try_advisory_lock(id + 40)) AND queue IN (0, 1)
+SELECT id FROM (SELECT * FROM queued WHERE pg_try_advisory_lock(id + 60)) AS taken WHERE queue = 2
+SELECT min(id) FROM queued WHERE pg_try_advisory_lock(id + 80)
+SELECT n FROM generate_series(1, 100) n WHERE pg_advisory_unlock(n)
+SELECT id, currval('draws') FROM queued WHERE nextval('draws') + id > 0 AND queue = 3
+SELECT id, currval('draws') FROM queued WHERE nextval('draws') > 0 AND id % 2 = 0
+SELECT id FROM queued WHERE nextval('draws') > 0 AND currval('draws') > id AND queue = 3
+SELECT id, currval('draws') FROM queued WHERE nextval('draws') + id + id + id + id + id > 0 AND (id = 3 AND queue = 0 OR place = 5 AND queue = 1)
+SELECT count(*) FROM queued WHERE nextval('draws') + id + id > 0 AND queue + 0 > 0 AND 1 / queue > 0
+SELECT min(id), max(id), currval('draws') FROM queued WHERE nextval('draws') > 0
+SELECT queue FROM queued GROUP BY queue HAVING nextval('draws') + queue > 0 AND max(id) = 20
+UPDATE queued SET state = 'taken' WHERE nextval('draws') + id > 0 AND queue = 1
+SELECT currval('draws')
+DROP TABLE drawn, unsorted, receipts, queued; DROP SEQUENCE draws
