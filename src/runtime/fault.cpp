@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <sstream>
 
 #include "base/log_outlet.h"
@@ -52,7 +53,9 @@ struct Registry {
 
   std::atomic<bool> armed;
   Mutex mutex;
-  std::map<std::string, Action, std::less<>> actions;  // Guarded by mutex.
+  std::map<std::string, Action, std::less<>> actions;  // These two are guarded by mutex.
+  std::multiset<std::string_view> under_way;
+  CondVar action_ended;
 };
 
 Registry& registry() {
@@ -70,8 +73,13 @@ Result<> fault_point(std::string_view name) {
   const auto found = faults.actions.find(name);
   if (found == faults.actions.end()) return {};
   const Action action = found->second;
+  const auto visit = faults.under_way.insert(name);
   lock.unlock();
-  return action();
+  Result<> outcome = action();
+  lock.lock();
+  faults.under_way.erase(visit);
+  faults.action_ended.notify_all();
+  return outcome;
 }
 
 ArmedFault::ArmedFault(std::string name, Action action) : name_(std::move(name)) {
@@ -81,9 +89,11 @@ ArmedFault::ArmedFault(std::string name, Action action) : name_(std::move(name))
 }
 
 ArmedFault::~ArmedFault() {
-  const std::lock_guard lock(registry().mutex);
-  registry().actions.erase(name_);
-  registry().armed = !registry().actions.empty();
+  Registry& faults = registry();
+  std::unique_lock lock(faults.mutex);
+  faults.actions.erase(name_);
+  faults.armed = !faults.actions.empty();
+  faults.action_ended.wait(lock, [&] { return !faults.under_way.contains(name_); });
 }
 
 }  // namespace tideline

@@ -15,7 +15,8 @@ namespace tideline {
 // One relaxed load while nothing is armed.
 [[nodiscard]] Result<> fault_point(std::string_view name);
 
-// Runs `action` at each visit of a fault point, for as long as it lives.
+// Runs `action` at each visit of a fault point, for as long as it lives. Destruction waits for the calls
+// under way, since they may use what the test is about to destroy.
 class ArmedFault {
  public:
   ArmedFault(std::string name, std::function<Result<>()> action);

@@ -106,5 +106,23 @@ TEST(File, AFailedReplaceKeepsTheOldContents) {
   EXPECT_EQ(must(list_directory(dir.path())).size(), 1);
 }
 
+TEST(ArmedFault, OutlivesAnActionThatIsUnderWay) {
+  std::atomic<bool> reached = false;
+  std::atomic<bool> returned = false;
+  std::jthread visitor;
+  {
+    const ArmedFault fault("test.point", [&]() -> Result<> {
+      if (reached.exchange(true)) return fail(ErrorCode::kIo, "still armed");
+      while (!fault_point("test.point")) sleep_for(1ms);
+      sleep_for(50ms);  // Gives a destructor that does not wait the time to show it.
+      returned = true;
+      return {};
+    });
+    visitor = std::jthread([] { must(fault_point("test.point")); });
+    while (!reached) sleep_for(1ms);
+  }
+  EXPECT_TRUE(returned);
+}
+
 }  // namespace
 }  // namespace tideline
