@@ -12,6 +12,20 @@ A repository from before heralds gets them, and a mark that says so, with its ne
 
 **Cost.** About three more requests for each count, and one when a node learns a count from the repository.
 
-**Limit.** A copy that holds a stray count passes for the moment in which that is the shard's own, if it is in place then.
-
 **Rejected.** Demanding the last count itself in the second check: the stray count stays, and the next check takes it. Removing it too: standbys may have learned it meanwhile, and beside another `advance` that can make the true place stale.
+
+## The stray count passed once it was the shard's own
+
+**Found by** reading that fix. A node asked for the herald only of a count that it did not know yet. With the true place back, the primary stored the same count there.
+If the copy was mounted again before the next count, it passed, and was counted on for good. A copy from before the tally lacked the mark, and so needed no herald at all.
+
+**Fix.** Every count holds only beside its herald. The mark is gone: a count's own contents say whether it is from before heralds.
+
+**Tests.** `StaleCopy.ACountThatStraysThere...` swap the copy in before each request of a count, and again afterwards. Both failed before. `Tally.ACountFromBeforeHeraldsPassesAndIsCarriedOn` guards older repositories.
+`Tally.EveryEarlierCountPassesAndNoLaterOne` no longer expects the mark.
+
+**Cost.** Each check of the place looks for two objects, not one: four small requests around a put. The effect at peak was not measured.
+
+**Limit.** A count that failed is tried again. If one swap catches its herald, and a second one the count itself, the copy has both. Each must fall between two requests.
+
+**Rejected.** Skipping a count that may have strayed: an even one is a prefix of the next, and skipping past all of those can double the count each time.

@@ -8,8 +8,9 @@ namespace tideline::repo {
 namespace {
 
 constexpr const char* kAdoptedKey = "tally/adopted";
-constexpr const char* kHeraldedKey = "tally/heralded";  // Every count here has its herald.
-constexpr std::uint64_t kEnd = 1ULL << 34U;             // Five centuries of seconds.
+constexpr ByteView kBlank = "\n";  // Also what a count from before heralds holds.
+constexpr ByteView kHeralded = "heralded\n";
+constexpr std::uint64_t kEnd = 1ULL << 34U;  // Five centuries of seconds.
 // Puts an adopted place ahead of the one that it replaces, even if the primary had missed the last counts
 // there.
 constexpr std::uint64_t kLeap = 1U << 16U;
@@ -22,7 +23,11 @@ std::string herald_of(std::uint64_t count) { return "tally/herald-" + numbered_n
 
 Result<bool> was_reached(Store& store, std::uint64_t count, const std::stop_token& stop) {
   if (!TRY(store.has(key_of(count), stop))) return false;
-  return TRY(store.has(herald_of(count), stop)) || !TRY(store.has(kHeraldedKey, stop));
+  if (TRY(store.has(herald_of(count), stop))) return true;
+  Blob contents;
+  const Result<> found = store.get(key_of(count), contents, stop);
+  if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());
+  return found && contents.view() == kBlank;
 }
 
 std::uint64_t lowest_bit(std::uint64_t count) { return count & -count; }
@@ -42,8 +47,8 @@ Result<std::uint64_t> count_in(Store& store, const std::stop_token& stop) {
   return count;
 }
 
-Result<> note(Store& store, const std::string& key, const std::stop_token& stop) {
-  const Result<> stored = store.put(key, Blob(ByteView("\n")), stop);
+Result<> note(Store& store, const std::string& key, ByteView contents, const std::stop_token& stop) {
+  const Result<> stored = store.put(key, Blob(contents), stop);
   return !stored && stored.error().code == ErrorCode::kExists ? Result<>() : stored;
 }
 
@@ -62,7 +67,7 @@ void Tally::catch_up(const std::stop_token& stop) {
 // order of looks misses nothing.
 Result<bool> Tally::is_current(Store& store, const std::stop_token& stop) {
   const std::uint64_t wanted = known_;
-  if (wanted == 0 || TRY(store.has(key_of(wanted), stop))) return true;
+  if (wanted == 0 || TRY(was_reached(store, wanted, stop))) return true;
   if (TRY(store.has(kAdoptedKey, stop))) return true;
   for (std::uint64_t count = wanted; count < kEnd; count += lowest_bit(count)) {
     if (!TRY(was_reached(store, count, stop))) continue;
@@ -84,20 +89,20 @@ Result<bool> Tally::advance(Store& store, const std::stop_token& stop) {
   const std::vector<std::uint64_t> after = prefixes_of(next);
   const auto [outdated, fresh] = std::ranges::mismatch(before, after);
   for (const std::uint64_t count : std::span(is_news ? after.begin() : fresh, after.end()))
-    TRY(note(store, herald_of(count), stop));
+    TRY(note(store, herald_of(count), kBlank, stop));
   if (!TRY(is_current(store, stop))) return false;
-  for (const std::uint64_t count : std::span(fresh, after.end())) TRY(note(store, key_of(count), stop));
+  for (const std::uint64_t count : std::span(fresh, after.end()))
+    TRY(note(store, key_of(count), kHeralded, stop));
   // The place may have been swapped for the time of a put, so the count is believed only once it is seen
   // beside the last.
-  if (!TRY(is_current(store, stop)) || !TRY(store.has(key_of(next), stop))) return false;
+  if (!TRY(is_current(store, stop)) || !TRY(was_reached(store, next, stop))) return false;
   learn(next);
-  for (const std::uint64_t count : std::span(outdated, before.end())) {
-    TRY(store.remove(key_of(count), stop));
-    TRY(store.remove(herald_of(count), stop));
-  }
-  if (is_news) TRY(note(store, kHeraldedKey, stop));
-  if (adopted) TRY(store.remove(kAdoptedKey, stop));
-  written_ = next;
+  // The count holds even in a bucket that denies removals.
+  const auto remove = [&](std::uint64_t count) {
+    return store.remove(key_of(count), stop) && store.remove(herald_of(count), stop);
+  };
+  if (std::all_of(outdated, before.end(), remove) && (!adopted || store.remove(kAdoptedKey, stop)))
+    written_ = next;
   return true;
 }
 
@@ -105,6 +110,8 @@ Result<bool> Tally::was_begun(Store& store, const std::stop_token& stop) {
   return TRY(count_in(store, stop)) != 0;
 }
 
-Result<> Tally::adopt(Store& store, const std::stop_token& stop) { return note(store, kAdoptedKey, stop); }
+Result<> Tally::adopt(Store& store, const std::stop_token& stop) {
+  return note(store, kAdoptedKey, kBlank, stop);
+}
 
 }  // namespace tideline::repo

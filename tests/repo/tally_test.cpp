@@ -57,6 +57,32 @@ class StaleCopy : public testing::Test {
     }
   }
 
+  // The copy is swapped in before each request of a count in turn, and again once that count is the shard's.
+  void expect_no_stray_count_to_pass() {
+    bool swapped = true;
+    for (int round = 0; swapped; ++round) {
+      SCOPED_TRACE(round);
+      swapped = false;
+      {
+        int requests = 0;
+        const ArmedFault fault("repo.store", [&]() -> Result<> {
+          if (requests++ != round / 2) return {};  // Both an odd and an even count stray.
+          swap_places();
+          swapped = true;
+          return {};
+        });
+        (void)shard_.repository->advance_tally({});
+      }
+      if (!swapped) swap_places();
+      ASSERT_TRUE(fails_with(shard_.repository->connect_to_write({}), ErrorCode::kUnavailable));
+      swap_places();
+      must(shard_.repository->advance_tally({}));
+      swap_places();
+      ASSERT_TRUE(fails_with(shard_.repository->connect_to_write({}), ErrorCode::kUnavailable));
+      swap_places();
+    }
+  }
+
   Shard shard_;
   const std::shared_ptr<Tally> tally_ = std::make_shared<Tally>();
   const Path other_ = shard_.dir.path() / "other";
@@ -142,6 +168,13 @@ TEST_F(StaleCopy, AnOperatorCanAdoptItAndTheOtherIsThenStale) {
   EXPECT_TRUE(fails_with(shard_.repository->connect_to_write({}), ErrorCode::kUnavailable));
 }
 
+TEST_F(StaleCopy, ACountThatStraysThereNeverMakesItCurrent) { expect_no_stray_count_to_pass(); }
+
+TEST_F(StaleCopy, ACountThatStraysThereNeverMakesItCurrentThoughItIsFromBeforeTheTally) {
+  std::filesystem::remove_all(other_ / "tally");
+  expect_no_stray_count_to_pass();
+}
+
 TEST_F(StaleCopy, NoRepositoryIsFoundedOnTheMountPoint) {
   std::filesystem::remove_all(shard_.root());
   std::filesystem::create_directory(shard_.root());
@@ -158,13 +191,27 @@ TEST(Tally, EveryEarlierCountPassesAndNoLaterOne) {
     Tally& primary = primaries[count / 7 % 2];
     ASSERT_TRUE(must(primary.advance(*store, {})));
     ASSERT_EQ(primary.known(), count);
-    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), 2 * std::popcount(count) + 1);  // With heralds.
+    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), 2 * std::popcount(count));  // With heralds.
     for (std::uint64_t known = 0; known <= 42; ++known) {
       Tally node;
       node.learn(known);
       ASSERT_EQ(must(node.is_current(*store, {})), known <= count) << known << " of " << count;
     }
   }
+}
+
+TEST(Tally, ACountFromBeforeHeraldsPassesAndIsCarriedOn) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(store->create({}));
+  must(store->put("tally/0000000000000004", Blob(ByteView("\n")), {}));
+  Tally primary;
+  Tally standby;
+  primary.learn(4);
+  standby.learn(3);
+  ASSERT_TRUE(must(primary.advance(*store, {})));
+  EXPECT_EQ(primary.known(), 5);
+  EXPECT_TRUE(must(standby.is_current(*store, {})));
 }
 
 }  // namespace
