@@ -33,7 +33,6 @@ SecondLook::SecondLook(std::shared_ptr<Repository> repository, History history, 
       archived_(std::move(archived)),
       patience_(patience),
       seen_(from),
-      safe_(from),
       task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
 
 void SecondLook::run(const std::stop_token& stop) {
@@ -54,7 +53,6 @@ void SecondLook::run(const std::stop_token& stop) {
       // before it heard the count. But if one archives on and on, only this node has the wrong place.
       outage.note(began, archived);
       const bool is_stale = repository_->refusals_as_stale() != refusals_settled;
-      if (!is_stale && !has_gap) safe_.raise(archived);
       if (outage.archiving_elsewhere <= (is_stale ? patience_ : Duration())) {
         if (has_gap) keep_until = now() + patience_;
         continue;
@@ -64,7 +62,6 @@ void SecondLook::run(const std::stop_token& stop) {
     if (!has_gap || now() > keep_until) {
       keep_until = {};
       seen_.raise(archived);
-      safe_.raise(archived);
     }
   }
 }
@@ -74,10 +71,12 @@ Result<Lsn> SecondLook::look(Lsn to, const std::stop_token& stop) {
   const OnStop on_stop(stop, [&] { over.request_stop(); });
   const Task timer = stop_after(kLongestLook, over);
   // Without room for a count, a gap still shows.
-  (void)repository_->outdate_copies(over.get_token());
+  const Result<> counted = repository_->outdate_copies(over.get_token());
   ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, over.get_token()));
   const std::vector<Gap> gaps = TRY(lost_between(archive, seen(), to));
-  return gaps.empty() ? to : gaps.front().from;
+  if (!gaps.empty()) return gaps.front().from;
+  TRY(counted);
+  return to;
 }
 
 }  // namespace tideline::repo

@@ -19,14 +19,14 @@ class SecondLook {
              Duration patience = 3min);
 
   [[nodiscard]] Lsn seen() const { return seen_.get(); }
-  // Whether the log before `to` was seen in time, or else is kept while the repository is away.
+  // Whether the log before `to` was seen in time.
   [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
-    return safe_.wait(to, deadline, stop);
+    return seen_.wait(to, deadline, stop);
   }
 
  private:
   void run(const std::stop_token& stop);
-  // Where the first gap begins, or else `to`.
+  // Where the first gap begins, or else `to`, if earlier copies are now stale.
   Result<Lsn> look(Lsn to, const std::stop_token& stop);
 
   const std::shared_ptr<Repository> repository_;
@@ -34,7 +34,6 @@ class SecondLook {
   const std::function<Lsn()> archived_;
   const Duration patience_;
   Watermark seen_;
-  Watermark safe_;
   Task task_;
 };
 

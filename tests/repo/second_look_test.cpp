@@ -87,6 +87,8 @@ TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsNoLogForGood) {
   look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied,
                                       archived_elsewhere, 1s);
   EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
+  looks = static_cast<int>(end.bytes_since(copied));  // The standby has now archived all of it.
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
 }
 
 TEST_F(FreshCopy, ThatTookTheManifestLetsNoBackupPassForComplete) {
@@ -119,19 +121,31 @@ TEST_F(FreshCopy, IsNoReasonToKeepLogOnAPrimaryThatCannotLook) {
   look =
       std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived_elsewhere);
   EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
+  looks = static_cast<int>(end.bytes_since(copied));  // The standby has now archived all of it.
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
 }
 
 TEST_F(FreshCopy, ThatFollowsAnOutageFindsTheLastLogKept) {
   std::filesystem::rename(shard.root(), shard.dir.path() / "real");
   start_looking();
-  ASSERT_TRUE(eventually([&] { return look->wait(end, now(), {}); }));
-  ASSERT_TRUE(eventually([&, before = looks.load()] { return looks > before + 1; }));
+  ASSERT_TRUE(eventually([&] { return looks > 2; }));
   EXPECT_EQ(kept_from(), copied);
+  EXPECT_FALSE(look->wait(end, now(), {}));
 
   std::filesystem::rename(copy, shard.root());
   must(refill_archive(*shard.repository, *shard.first.log, Lsn(), end, kSmallChunks, {}));
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
   EXPECT_TRUE(shard.restores({}, end));
+}
+
+TEST_F(FreshCopy, ThatNoCountHasOutdatedFindsTheLastLogKept) {
+  {
+    const ArmedFault no_room = failing("repo.store.after_put", ErrorCode::kDiskFull);
+    start_looking();
+    ASSERT_TRUE(eventually([&] { return looks > 2; }));
+    EXPECT_EQ(kept_from(), copied);
+  }
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
 }
 
 }  // namespace
