@@ -28,7 +28,7 @@ Real swaps under load, ten for each ending, left no gap; in eight of them a chun
 
 **Cost.** Every node keeps log about a second longer, and as long as the primary did where that cannot look. A reply has 24 more bytes. Under a primary of 0.3.0, and on its standbys, log goes as before.
 
-**Limit.** A node that is built from nothing starts its log at the archived position. If that happens while a stale copy is in place, and it then restarts and leads, it does not look at the log before its own.
+**Siblings.** [A full disk](a-full-disk-forgot-the-count.md), and [a new node](a-new-node-skipped-unseen-log.md).
 
 **Rejected.** Announcing only the seen position as archived: a forced failover needs the true one as a witness against a short archive, and so does the refill.
 
@@ -44,3 +44,13 @@ So after an unmount, a copy from just before the last chunk passed for the repos
 **Cost.** If only the primary hangs on the repository, the nodes first keep 90 s of log, where it kept 30 s. If their disks are full by then, so that nothing more is archived, writes wait for its mount or a switchover.
 
 **Limit.** While a primary cannot reach the repository nobody counts, so a copy from that time is not known as stale.
+
+## A copy that no count had outdated
+
+**Found by** reading that fix. A look that could list but not count, as in a repository that had just filled up, let the log go. A copy from just before that log still passed.
+
+**Fix.** Such a look counts as failed, unless it finds a gap. A count no longer fails just because the bucket denies removing the earlier ones.
+
+**Test.** `FreshCopy.ThatNoCountHasOutdatedFindsTheLastLogKept`, which failed before.
+
+**Cost.** While the repository is full, the nodes also keep the last quarter of a second that was archived.

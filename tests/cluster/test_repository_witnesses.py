@@ -1,6 +1,7 @@
 """Neither a fresh copy of the repository nor two wrong clocks are believed."""
 
 import contextlib
+import errno
 import re
 import shutil
 
@@ -74,7 +75,27 @@ def test_a_time_is_refused_though_primary_and_restore_are_over_a_week_behind(lon
     assert "clock was stepped" in done.stderr
 
 
-@pytest.mark.parametrize("ending", ["stop", "switchover", "crash"])
+def finds_an_old_copy(shard):
+    return any("an old copy" in each for each in shard.status()["problems"])
+
+
+def add_ballast(shard):
+    shard.sql("INSERT INTO ballast SELECT gen_random_bytes(1000) FROM generate_series(1, 12000)")
+
+
+def restorable_to(shard):
+    return position((shard.status()["restorable"] or {}).get("to_lsn", "0/0"))
+
+
+def await_checkpoint(shard, name, goal):
+    eventually("a checkpoint", lambda: position(shard.node(name)["redo_lsn"] or "0/0") >= goal)
+
+
+def log_start(shard, name):
+    return position((shard.node(name).get("log") or {}).get("start_lsn") or "0/0")
+
+
+@pytest.mark.parametrize("ending", ["stop", "switchover", "crash", "new node"])
 def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, folder, ending):
     shard = new_shard().up(settings=[STEADY, "redo_time=1s"])
     repo, stale = shard.dir / "repo", shard.dir / "repo.decoy"
@@ -88,12 +109,16 @@ def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, f
         shard.await_state("n2", "standby")
         shard.run("switchover", "--to", "n2")
         shard.await_archive()
+        if ending == "new node":  # Else it would replay the whole log.
+            shard.sql("CREATE TABLE earlier (body bytea)")
+            shard.sql("INSERT INTO earlier SELECT gen_random_bytes(1000) FROM generate_series(1, 4000)")
+            eventually("log is freed", lambda: log_start(shard, "n2") > 0)
 
         # This draws out the moment in which only the primary knows that the place is stale.
         machine["repository_elsewhere"] = 1
-        eventually("it knows", lambda: any("an old copy" in each for each in shard.status()["problems"]))
+        eventually("it knows", lambda: finds_an_old_copy(shard))
         real = snapshot(repo, folder / "real")
-        shard.sql("INSERT INTO ballast SELECT gen_random_bytes(1000) FROM generate_series(1, 12000)")
+        add_ballast(shard)
         shard.await_archive()
         shard.await_replay()
         goal = position(shard.status()["saved_lsn"])
@@ -102,22 +127,59 @@ def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, f
 
         if ending == "stop":
             shard.run("cluster", "down")
+        elif ending == "new node":  # Its log begins past what the repository lacks.
+            await_checkpoint(shard, "n2", goal)
+            shard.run("node", "add", "n4")
+            shard.run("switchover", "--to", "n4")
+            shard.run("cluster", "down")
+            shard.run("cluster", "up")
+            shard.sql("CREATE TABLE later (id int)")
+            later = position(shard.status()["saved_lsn"])
+            for name in ("n1", "n2", "n3"):
+                await_checkpoint(shard, name, later)
         else:
             shard.run("switchover", "--to", "n1") if ending == "switchover" else shard.kill("n2")
-            primary = shard.primary(other_than="n2")
-            eventually("a checkpoint", lambda: position(shard.node(primary)["redo_lsn"] or "0/0") >= goal)
+            await_checkpoint(shard, shard.primary(other_than="n2"), goal)
         repo.rename(folder / "stale")
         real.rename(repo)
         machine["repository_elsewhere"] = 0
         shard.run("cluster", "up")
-
-        def restorable_to():
-            return position((shard.status()["restorable"] or {}).get("to_lsn", "0/0"))
-
-        eventually("the log is back", lambda: restorable_to() >= goal)
+        eventually("the log is back", lambda: restorable_to(shard) >= goal)
         shard.down()
     restored = new_shard("restored").up("--from-repo", repo, standbys=0)
     assert restored.sql("SELECT count(*) FROM ballast") == [(12000,)]
+
+
+def test_a_full_disk_frees_no_log_that_a_copy_could_make_it_miss(new_shard, folder):
+    shard = new_shard().up(standbys=0, settings=["redo_time=1s"])
+    repo = shard.dir / "repo"
+    shard.sql("CREATE TABLE ballast (body bytea)")
+    shard.run("backup", "create")
+    shard.run("cluster", "stop", "n1")
+    with contextlib.closing(Disk(shard.dir / "n1", str(repo), SHIM)) as machine:
+        shard.run("cluster", "start", "n1", env=machine.environment)
+        shard.primary()
+        machine["repository_errno"] = errno.EIO
+        add_ballast(shard)
+        goal = position(shard.status()["saved_lsn"])
+        await_checkpoint(shard, "n1", goal)
+        copy = snapshot(repo, folder / "copy")
+        machine["disk_full"] = 1
+        machine["repository_errno"] = 0
+        eventually("log is freed", lambda: log_start(shard, "n1") > goal // 2)
+        shard.kill("n1")
+        shard.run("cluster", "stop", "n1")
+    repo.rename(folder / "real")
+    copy.rename(repo)
+    log = shard.dir / "n1.log"
+    earlier = len(log.read_text())
+    shard.run("cluster", "start", "n1")
+    outcomes = re.compile("waiting for the repository|is an old copy|archive.gap")
+    outcome = eventually("it is refused, or used", lambda: outcomes.search(log.read_text(), earlier))
+    assert outcome[0] != "archive.gap"
+    repo.rename(copy)
+    (folder / "real").rename(repo)
+    eventually("the archive is whole", lambda: restorable_to(shard) >= goal)
 
 
 def count_in(objects):
@@ -156,9 +218,6 @@ def test_an_old_copy_that_receives_a_count_stays_old(new_shard, folder):
         def counts_on():
             return count_in(objects) > swapped_at + 1
 
-        eventually(
-            "it is refused, or used",
-            lambda: counts_on() or any("an old copy" in each for each in shard.status()["problems"]),
-        )
+        eventually("it is refused, or used", lambda: counts_on() or finds_an_old_copy(shard))
         shard.down()
         assert not counts_on()

@@ -26,8 +26,8 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
       .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, links.tally_keeper.get()),
       .settle = [&links] { links.tally_keeper->home().settle(); },
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
-      // No node deletes log that has not been seen, which is all that is known after a restart.
-      .seen_before = storage.released() != Lsn() ? storage.released() : log.start()};
+      .seen_before =
+          storage.released() != Lsn() ? storage.released() : links.tally_keeper->seen_at_least(log.start())};
   return std::make_unique<repo::Presence>(links.repository, std::move(primary));
 }
 

@@ -9,6 +9,19 @@ constexpr const char* kFile = "repository-tally";
 constexpr Format kFormat{"TLRTALLY", 1};
 constexpr Duration kGap = 1s;
 
+// A full disk must be able to free its log, so the file is then written in place. It is within one sector.
+Result<> store(const Path& path, std::uint64_t count, TallyKeeper::Seen seen) {
+  Bytes payload;
+  Encoder(payload).put(count).put(seen.timeline).put(seen.before);
+  const Bytes contents = kFormat.seal(payload);
+  if (auto replaced = replace_file(path, contents); replaced || replaced.error().code != ErrorCode::kDiskFull)
+    return replaced;
+  const File file = TRY(File::open(path, {.write = true}));
+  TRY(file.write_at(0, contents));
+  TRY(file.sync());
+  return sync_directory(path.parent_path());
+}
+
 }  // namespace
 
 TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peers)
@@ -17,21 +30,33 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
       peers_(peers),
       tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
   const Bytes stored = read_file(config_.data_dir / kFile).value_or(Bytes());
-  tally_->learn(Decoder(kFormat.open(stored).value_or(ByteView())).get<std::uint64_t>());
-  task_ = start_task("tally-keeper", [this](const std::stop_token& stop) { run(stop); });
+  Decoder in(kFormat.open(stored).value_or(ByteView()));
+  tally_->learn(in.get<std::uint64_t>());
+  seen_earlier_ = {in.get<Timeline>(), in.get<Lsn>()};
+  task_ = start_task("tally-keeper",
+                     [this, count = tally_->known()](const std::stop_token& stop) { run(count, stop); });
 }
 
-void TallyKeeper::run(const std::stop_token& stop) {
-  for (std::uint64_t stored = tally_->known(); !stop.stop_requested();) {
+void TallyKeeper::run(std::uint64_t stored_count, const std::stop_token& stop) {
+  const Path file = config_.data_dir / kFile;
+  if (!config_.repo.empty() && !path_exists(file)) (void)store(file, 0, {});  // While there is room.
+  for (Seen stored = seen_earlier_; !stop.stop_requested();) {
     if (!heard_.sleep(kGap, stop)) ask_shard(stop);
-    const Seen seen = heard_seen();
+    const Seen heard = heard_seen();
+    const Seen seen = heard != Seen() ? heard : seen_earlier_;
     const std::uint64_t count = tally_->known();
-    if (count > stored && replace_file(config_.data_dir / kFile, kFormat.seal(bytes_of(count))))
-      stored = count;
-    // Also if that failed, since a full disk must be able to free its log.
+    if (count != 0 && (count != stored_count || seen != stored) && !store(file, count, seen)) continue;
+    stored_count = count;
+    stored = seen;
     const std::scoped_lock lock(mutex_);
-    stored_seen_ = seen;
+    stored_seen_ = heard;
   }
+}
+
+Lsn TallyKeeper::seen_at_least(Lsn log_start) const {
+  const Seen heard = heard_seen();
+  const Seen seen = heard != Seen() ? heard : seen_earlier_;
+  return seen != Seen() ? std::min(seen.before, log_start) : log_start;
 }
 
 void TallyKeeper::hear_seen(Seen seen) {

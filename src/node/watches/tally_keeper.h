@@ -29,6 +29,9 @@ class TallyKeeper {
   // It rises once that count is on this node's disk. So the node takes no copy for the repository that lacks
   // log which it has deleted, even after a crash. Zero if nothing has been heard.
   [[nodiscard]] Lsn seen_in(Timeline timeline) const;
+  // Where a primary looks on from after a restart. No node deletes log that has not been seen, but a new
+  // node's log may begin past that.
+  [[nodiscard]] Lsn seen_at_least(Lsn log_start) const;
 
   // Has the primary call Repository::outdate_copies(), and learns the count.
   void ask_to_count_up(const Member& primary, const std::stop_token& stop);
@@ -43,7 +46,7 @@ class TallyKeeper {
   [[nodiscard]] bool all_have_moved(const std::stop_token& stop);
 
  private:
-  void run(const std::stop_token& stop);
+  void run(std::uint64_t stored_count, const std::stop_token& stop);
   void ask_shard(const std::stop_token& stop);
   void ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop);
   void canvass(const ShardRecord& record, const std::stop_token& stop);
@@ -54,6 +57,7 @@ class TallyKeeper {
   RecordCache& records_;
   Peers& peers_;
   const std::shared_ptr<repo::Tally> tally_;
+  Seen seen_earlier_;  // As heard before this node's restart.
   Home home_{config_.data_dir};
   std::atomic<bool> began_without_archive_ = false;
   std::atomic<bool> has_followed_ = false;
