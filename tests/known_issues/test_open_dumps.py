@@ -3,8 +3,9 @@
 import subprocess
 
 import harness
+import psycopg
 import pytest
-from harness import RELEASED
+from harness import RELEASED, sql
 from known_issues import known_issue, shows_the_bug
 from postgres import postgres_program
 
@@ -31,3 +32,18 @@ def test_an_old_use_of_a_domain_over_an_enum_loads(new_shard, postgres, monkeypa
     assert done.returncode == 0 or done.stderr.split()[-1] in (b"42804", b"42883"), done.stderr
     with shows_the_bug():
         assert done.returncode == 0
+
+
+@known_issue("PostgreSQL cannot load a view that shows a domain's column, but groups by its cast")
+def test_a_view_that_groups_by_the_base_type_of_a_domain_loads(lone_node, postgres):
+    def outcome(conninfo):
+        sql(conninfo, "CREATE DOMAIN cents AS bigint; CREATE TABLE entries (amount cents)")
+        try:
+            sql(conninfo, "CREATE VIEW amounts AS SELECT amount FROM entries GROUP BY amount::bigint")
+        except psycopg.Error:
+            return "refused"
+        return "accepted"
+
+    ours, theirs = outcome(lone_node.conninfo()), outcome(postgres)
+    with shows_the_bug():
+        assert ours == theirs

@@ -51,6 +51,20 @@ void name_columns(View& view, const std::vector<OutputColumn>& given, const std:
   }
 }
 
+// The views that read it have the casts that its old columns needed, and would not load from a dump with
+// others.
+void require_same_domains(SchemaChange& change, const View& before, const std::vector<OutputColumn>& given) {
+  const auto reads_it = [&](const auto& entry) {
+    return entry.first != before.oid && entry.second->needs().contains(before.oid);
+  };
+  if (before.columns.empty() || std::ranges::none_of(change.catalog().views, reads_it)) return;
+  for (std::size_t i = 0; i < before.columns.size(); ++i) {
+    if (given[i].domain == domain_of_view_column(change.runtime, before.oid, i)) continue;
+    throw SqlError(sqlstate::kInvalidTableDefinition, "cannot change the data type of view column \"{}\"",
+                   before.columns[i].name);
+  }
+}
+
 // Locks what the view names. False if that is no longer as the statement's snapshot has it.
 bool lock_what_it_needs(SchemaChange& change, const View& view) {
   for (const Oid oid : view.needs()) change.acquire(oid, txn::LockMode::kRead);
@@ -104,6 +118,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     notes.fill(view, *statement.query);
     if (lock_what_it_needs(change, view)) {
       require_same_meaning(runtime, view, notes, columns);
+      require_same_domains(change, before, columns);
       return view;
     }
     if (runtime.mode.repeatable())

@@ -212,10 +212,15 @@ void WithClause::bind_recursion(CommonTable& table, const PgQuery__CommonTableEx
   if (!itself.was_read) return bind_select(table, definition, 0);
   table.columns = unify_branches(level, branches, "UNION");
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
-    if (table.columns[i].type == itself.columns[i].type) continue;
+    // Any query could run, but PostgreSQL would not load a view that loses the domain.
+    const Oid lost_domain =
+        scope_.planning.view_notes != nullptr && table.columns[i].domain == 0 ? itself.columns[i].domain : 0;
+    if (table.columns[i].type == itself.columns[i].type && lost_domain == 0) continue;
+    const UserType* domain = find_user_type(*scope_.planning.execution.catalog, lost_domain);
     throw SqlError(sqlstate::kDatatypeMismatch,
                    "recursive query \"{}\" column {} has type {} in non-recursive term but type {} overall",
-                   table.name, i + 1, type_name(itself.columns[i].type), type_name(table.columns[i].type))
+                   table.name, i + 1, domain != nullptr ? domain->name : type_name(itself.columns[i].type),
+                   type_name(table.columns[i].type))
         .with_hint("Cast the output of the non-recursive term to the correct type.");
   }
 

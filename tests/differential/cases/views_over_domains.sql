@@ -1,0 +1,17 @@
+-- A view that PostgreSQL refuses for a domain is refused, since it would not load from a dump.
+CREATE DOMAIN pence AS bigint; CREATE TYPE stage AS ENUM ('open', 'paid'); CREATE DOMAIN live_stage AS stage
+CREATE TABLE nested (id int PRIMARY KEY, parent int, amount pence, plain stage, live live_stage); INSERT INTO nested VALUES (1, NULL, 5, 'open', 'paid'), (2, 1, 7, 'paid', 'open')
+CREATE VIEW rolled_up AS WITH RECURSIVE w (id, total) AS (SELECT id, amount FROM nested WHERE parent IS NULL UNION ALL SELECT n.id, total + amount FROM w JOIN nested n ON parent = w.id) SELECT * FROM w
+CREATE VIEW rolled_up AS WITH RECURSIVE w (id, total) AS (SELECT id, amount FROM nested WHERE parent IS NULL UNION ALL SELECT n.id, NULL FROM w JOIN nested n ON parent = w.id) SELECT * FROM w
+CREATE VIEW rolled_up AS WITH RECURSIVE w (id, total) AS (SELECT id, amount::bigint FROM nested WHERE parent IS NULL UNION ALL SELECT n.id, total + amount FROM w JOIN nested n ON parent = w.id) SELECT * FROM w
+CREATE VIEW passed_on AS WITH RECURSIVE w (id, own, root, total, most, plain) AS (SELECT id, amount, amount, amount, amount, 0::bigint FROM nested WHERE parent IS NULL UNION SELECT n.id, amount, root, (total + amount)::pence, greatest(most, amount), amount FROM w JOIN nested n ON parent = w.id) SELECT * FROM w
+SELECT * FROM rolled_up JOIN passed_on USING (id) ORDER BY id
+CREATE VIEW staged AS SELECT plain AS stage, amount FROM nested; CREATE VIEW unpaid AS SELECT amount FROM staged WHERE stage = 'open'
+CREATE OR REPLACE VIEW staged AS SELECT live AS stage, amount FROM nested
+CREATE OR REPLACE VIEW staged AS SELECT plain AS stage, amount + 1 AS amount FROM nested
+CREATE OR REPLACE VIEW staged AS SELECT live::stage AS stage, (amount + 1)::pence AS amount, live FROM nested
+SELECT * FROM unpaid
+-- As pg_dump writes a view that needs a key.
+BEGIN; CREATE VIEW stub AS SELECT NULL::int AS id, NULL::pence AS amount; CREATE VIEW over_stub AS SELECT * FROM stub
+CREATE OR REPLACE VIEW stub AS SELECT id, amount FROM nested GROUP BY id; SELECT * FROM over_stub ORDER BY id; ROLLBACK
+DROP VIEW rolled_up, passed_on, unpaid, staged; DROP TABLE nested; DROP DOMAIN pence, live_stage; DROP TYPE stage
