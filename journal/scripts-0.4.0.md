@@ -12,7 +12,7 @@ load of over 100, and 192 gave the right outcome. The others:
 | `upgrade_check_locks_out_old_nodes`, `upgrade_gives_two_constraints_one_name` | Set-up failed | They mix 0.2.1 with this version, which refuses it. Carried over, they were right |
 | `older_page_with_same_crc32c`, `page_and_note_lost` | Set-up failed | Pages are written later, and notes kept elsewhere. Carried over, they were wrong on 0235989, and right after their fixes |
 | `pulses_clog_locked_bucket` | Wrong | It piles a week of pulses into one folder, which the present layout never does. Carried over, it was right |
-| `failed_sync_spoils_incremental` | Set-up failed | The block that it aims at was not written. `test_notes_that_only_the_kernels_cache_holds_are_not_taken_for_stored` has the fault |
+| `failed_sync_spoils_incremental` | Set-up failed | The block that it aims at was not written. Carried over, it was right; see below. `test_notes_that_only_the_kernels_cache_holds_are_not_taken_for_stored` has the fault |
 
 Those that were carried over ran shortly before 0660cae. The script for the limit on timelines takes half an hour, and was replaced by a run with padded control files.
 The `.sql` files ran by hand on cfca4df. Each gave PostgreSQL's answer or `0A000`, except that `crash-pushed-down-condition` gives the right rows where PostgreSQL gives `54001`.
@@ -30,3 +30,8 @@ Right means that no name is there twice, the dump loads, and `DROP CONSTRAINT` f
 
 On 4e35859, as crowded, 193 were right. Of the above, `scans_never_yield`, `drop_many_tables` and `grown_shard_still_saves_on_one_disk` were. Two others were not.
 `blocked-payments-are-healthy` failed its set-up, and was right on a quiet machine. `slow_standby_bloats_all` is wrong there too: the pages grow by 143 MiB, where it allows 128. That [is fixed](bugs/starved-standby-grew-all-pages.md).
+
+**`failed_sync_spoils_incremental` on ext4.** It fails one write of a block of `positions.1`, and then changes 300 rows. But those changes now stay pending edits, and new notes go to their journal, from which
+a pass reaches that block only as a generation fills. So the carried-over script inserts rows until the write has failed. It ran three times for each of `positions.1`, its twin, the seals and the
+journal, shortly before 622ec45. In all twelve the incremental backup restored rightly, and `verify` and `compare` passed. In eleven the node ended at the failed sync.
+In the other, a block of the seals failed outside any sync, just after the files had grown, and the script killed the node first. Of 16 more runs on the seals, 11 went that way, and each time the node ended at its next sync of that file.

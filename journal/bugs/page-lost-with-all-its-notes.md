@@ -28,4 +28,17 @@ A node whose notes were all deleted needs a resync though its pages may be sound
   A cheaper design was worked out on paper only: store no note in the files before a floor counts it, and leave the journal's last batch out of the sum. It fails wherever the journal is bypassed, as after
   many changes or on a full disk. To cover that, the two copies must be stored in turn and each equal an announced sum; then one lost write before such a crash, which is harmless today, makes a sound node `unusable`.
 
+**The attempt at the crash.** The third copy was built, in 54 lines. Before a sync stores notes, the control file takes each changed page with the value that its floor had counted. Raising
+the floor drops them in the same update. A group is then admitted by the sum with those old values, so later notes make up for nothing.
+
+| Check | Result |
+|---|---|
+| A unit test: one note goes back in both copies, after a sync whose floor was never raised | Noticed |
+| The other 34 tests of notes, and 200 seeds of the simulation | Passed |
+| 1.1 GB of pages, a cache of 256 MiB, 3,000 payments a second | The control state reached 304 KB. Every update writes and syncs it twice |
+| 550 MiB of pages, nearly all dirty; another program fills the disk; then a backup | **Failed.** The list outgrew the control file's 512 KiB, which could not grow. The checkpoint ended with `No space left on device`, the redo pointer stood still and no log was freed. Without the change the same steps complete |
+
+So it trades three lost writes and a crash for a stop that a full disk alone causes, and was dropped. A cap on the list would leave the hole in the large checkpoints, which a crash is likeliest to interrupt.
+What remains untried is to list, store and count notes in bounded batches. That is a new `PositionFile::sync`, its journal included, and a new version of the control file.
+
 A rewind's write that is lost later [is noticed now](rewind-lost-long-after.md).

@@ -14,6 +14,11 @@ and a marked note is exact without its seal. The [exact floors](rewind-lost-with
 
 **Cost.** Positions are limited to 64 PiB of log. Older files have no count, and open as they are.
 
-**Limit.** At each 127th fall of one page the count wraps, and the loss of that one write with all its notes would pass.
+**Still open.** At a page's 128th fall, and each 127th from then on, the count wraps, and the loss of that one write with all its notes passes.
+`LostNotes.AreNoticedAtThe128thFall` expects that failure.
+
+- *Built, and dropped: a sum that is 64 falls or more above its floor counts as a loss,* and a floor gives way before such a sum is stored. It noticed the lone wrap. But when the same lost write held the first
+  fall of 99 neighbours, the sum came within the bound and passed. And it raised a false alarm in a far likelier case: after a resync had cut off rewound pages, one older copy of the notes made a sound node `unusable`.
+- *Not built: a count that stops at 127, and is then refused.* A fetched page would get the same note, and be refused again. Replay after a crash can take a page back too, so a single node could come to need a restore.
 
 Two model tests drew positions of 63 bits, and now draw 56.

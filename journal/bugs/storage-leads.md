@@ -13,4 +13,4 @@ Three runs had 14,000 transactions, 860 checks, 51 power losses that dropped or 
 No answer was wrong, and `compare` passed. Those runs were by hand, and are no test.
 
 **Variants of the outside scripts on disks.** Twelve runs of the variants that their heads name were right as they stood. `page_and_note_lost` with a missing file, and `failed_sync_spoils_incremental` on XFS,
-were right once a forced checkpoint wrote what they aim at. On ext4 the latter's block was still not written.
+were right once a forced checkpoint wrote what they aim at. On ext4 the latter [needed more writes](../scripts-0.4.0.md), and was right too.

@@ -1,4 +1,6 @@
 // A disk that loses notes of pages in all their copies.
+#include <gtest/gtest-spi.h>
+
 #include "runtime/fault.h"
 #include "support/page_load.h"
 
@@ -163,6 +165,19 @@ TEST_F(LostNotes, AreNotSuspectedHoweverOftenOneFalls) {
   note_and_sync({3}, 5);
   reopen();
   EXPECT_EQ(must(note_of(3)), Lsn(5));
+}
+
+// A known issue, and so expected to fail: the count of falls wraps, and the older note has the higher sum.
+TEST_F(LostNotes, AreNoticedAtThe128thFall) {
+  for (int rewind = 1; rewind < 128; ++rewind) {
+    must(notes_->note(PageId{3}, Lsn(1000)));
+    must(notes_->note(PageId{3}, Lsn(10)));
+  }
+  note_and_sync({3}, 1000);
+  const Files older = files();
+  note_and_sync({3}, 10);
+  reopen_with(older);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fails_with(note_of(3), ErrorCode::kCorrupt)), "note_of(3)");
 }
 
 TEST_F(LostNotes, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
