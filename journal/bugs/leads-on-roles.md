@@ -19,5 +19,7 @@
 | A forced failover undoes a rollback | [Real, and fixed](forced-failover-undid-a-rollback.md) |
 | `node replace` drops a bar, or the last standby that has pages | [Real, and fixed](replace-and-the-last-partner.md) |
 | `node replace` fails after the removal | Real by reading: a second run finds no such member. The first now says to go on with `node add`, and `node bar` if need be |
+| `node add` of a member that is down rewrites its folder | [Real, and fixed](adding-a-member-again-dropped-its-settings.md) |
+| Two switchovers at once | Nothing went wrong in 40 pairs under load. 51 commands handed over, and 29 were refused because one was under way or no primary stood yet. No payment was lost or left in doubt |
 | A `settings set` is too large for etcd | Not by reading: settings are in the repository, and each is stored as a parsed value |
 | A later edit of a shard-wide setting does not win | [Real, and fixed](later-edit-of-a-setting-lost.md) |

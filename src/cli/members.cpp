@@ -195,11 +195,21 @@ class Membership {
     return place;
   }
 
-  Result<Member> prepare(const NodePlace& place) {
+  // A member that is named again keeps its zone, and the settings and secrets in its folder.
+  Result<Member> write_folder(NodePlace place, const Member* present) {
+    if (present == nullptr) return kit_.write_node(place, flags_.node_settings, flags_.old_name);
+    if (place.zone.empty()) place.zone = present->zone;
+    if (present->client != place.client || present->zone != place.zone) {
+      return fail(ErrorCode::kExists, "{} is a member {}; use `tideline node replace`", place.name,
+                  present->client != place.client ? "at another address" : "in another zone");
+    }
+    const bool has_folder = path_exists(kit_.node_folder(place.name));
+    return kit_.write_node(place, flags_.node_settings, has_folder ? place.name : flags_.old_name);
+  }
+
+  Result<Member> prepare(const NodePlace& place, const Member* present) {
     const auto& local = link_.local();
-    if (!local)
-      return place.client.host.empty() ? member_of(link_.config())
-                                       : kit_.write_node(place, flags_.node_settings, flags_.old_name);
+    if (!local) return place.client.host.empty() ? member_of(link_.config()) : write_folder(place, present);
     if (!local->check_node(place.name)) {
       Settings settings = flags_.node_settings;
       if (!place.zone.empty()) settings.push_back("zone=" + place.zone);
@@ -214,11 +224,7 @@ class Membership {
     const Member primary = TRY(survey.require_primary())->member;
     // Naming a member again at its own address carries on an interrupted command.
     const auto present = survey.require_member(place.name);
-    if (present && !place.client.host.empty() && (*present)->member.client != place.client) {
-      return fail(ErrorCode::kExists, "{} is a member at another address; use `tideline node replace`",
-                  place.name);
-    }
-    const Member member = TRY(prepare(place));
+    const Member member = TRY(prepare(place, present ? &(*present)->member : nullptr));
     Json arguments = admin::json_of(member);
     arguments["barred"] = barred;
     TRY(link_.call_with_progress(primary, "member.add", arguments));

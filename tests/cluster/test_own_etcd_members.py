@@ -1,6 +1,7 @@
 """The members of a shard change, and with them those of its own etcd and the operator's files."""
 
 import shutil
+import tomllib
 
 from harness import Payments, eventually, tideline
 from real_shard import Machines
@@ -60,7 +61,7 @@ def test_recovering_etcd_without_a_node_takes_it_out_of_the_operators_settings(m
     assert f"n3=127.0.0.1:{machines.port('n3') + 2}" not in (machines.kit / "shard.toml").read_text()
 
 
-def test_a_successor_keeps_a_secret_of_the_old_nodes_own(folder, spawn):
+def lose_n3_with_a_secret_of_its_own(folder, spawn):
     (folder / "own").touch(0o600)
     (folder / "own").write_text("t" * 64)
     shard = Machines(folder, spawn, "ledger", [f"n3.monitor_token_file={folder / 'own'}"])
@@ -70,5 +71,23 @@ def test_a_successor_keeps_a_secret_of_the_old_nodes_own(folder, spawn):
     shard.start_all()
     shard.power_off("n3")
     shard.await_state("n3", "down")
+    shard.primary()
+    return shard
+
+
+def test_a_successor_keeps_a_secret_of_the_old_nodes_own(folder, spawn):
+    shard = lose_n3_with_a_secret_of_its_own(folder, spawn)
     shard.run("node", "replace", "n3", shard.place("n4"))
     assert (shard.kit / "nodes/n4/secrets/monitor_token").read_text() == "t" * 64
+
+
+def test_adding_a_member_again_keeps_its_own_settings(folder, spawn):
+    shard = lose_n3_with_a_secret_of_its_own(folder, spawn)
+    own = shard.kit / "nodes/n3"
+    settings = tomllib.loads((own / "node.toml").read_text())
+    address = shard.place("n3").split("@")[0]
+    shard.refusal("node", "add", f"{address}@elsewhere")
+    assert tomllib.loads((own / "node.toml").read_text()) == settings
+    eventually("it is added again", lambda: shard.run("node", "add", address, check=False).returncode == 0)
+    assert tomllib.loads((own / "node.toml").read_text()) == settings
+    assert (own / "secrets/monitor_token").read_text() == "t" * 64
