@@ -72,16 +72,18 @@ def test_a_primary_with_a_slow_disk_gives_way_and_stays_out_of_the_sync_set(shar
 
 
 def test_the_successor_that_an_operator_names_leads_a_while_before_it_gives_way(shard):
+    shard.run("pause")  # A node that follows one who gave way would blame the load, and stay.
     shard.sql(Payments.TABLE)
     restart(shard, "n3", "log.sync=sleep:100")
-    log = shard.dir / "n3.log"
     with Payments(shard.conninfo()):
         eventually("n3 limps", lambda: limps(shard, "n3"))
         asked_at = time.monotonic()
         shard.run("switchover", "--to", "n3", check=False)
+        eventually("failover is on", lambda: shard.run("resume", check=False).returncode == 0)
         eventually("it gives way, or never led", lambda: shard.status()["primary"] not in (None, "n3"))
+        said = (shard.dir / "n3.log").read_text()
         took_s = time.monotonic() - asked_at
-    assert took_s >= 3 or not re.search("gave way to .* delays work", log.read_text())
+    assert took_s >= 3 or not re.search("gave way to .* delays work", said)
 
 
 def test_disks_that_are_all_slow_change_nothing(new_shard, monkeypatch):

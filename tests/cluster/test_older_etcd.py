@@ -326,6 +326,10 @@ def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(fol
     for node in ("n1", "n2", "n3"):
         eventually("etcd is whole", lambda node=node: shard.started_in_etcd(node) == 3)
     shard.power_off("n2")
+    for node in ("n1", "n3"):  # Or registering might use up its tries at noting them.
+        eventually(
+            "etcd has a majority", lambda node=node: "header" in shard.call_etcd(node, "kv/range", key="AA==")
+        )
     tideline("init", "--out", shard.kit, "--register")
     copy_machine(shard, "n1", folder / "older")
     for node in ("n1", "n3"):
@@ -346,14 +350,19 @@ def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(fol
     assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]
 
 
-def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, machines, spawn):
+def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, spawn):
     """The other nodes' settings do not say yet that n4 runs a member of etcd."""
+    machines = Machines(folder, spawn, "ledger", ["failover_timeout=10s"])
+    tideline(*machines.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        machines.install(node)
+    machines.start_all()
     machines.sql(Payments.TABLE)
     machines.await_sync_set("n2", "n3")
     primary = machines.conninfo("n1")
     successor = (machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
     replace = spawn("replace", harness.PROGRAM, "node", "replace", "n2", *successor, *machines.flags)
-    eventually("n4 has a place", lambda: "place in etcd" in (folder / "replace.log").read_text())
+    eventually("n4 has a place", lambda: "has a place in etcd" in (folder / "replace.log").read_text())
     replace.kill()
     machines.install("n4")
     machines.start("n4", "serve-etcd")
@@ -363,8 +372,14 @@ def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, machines,
     machines.processes["n3", "serve-etcd"].kill()
     machines.power_off("n2")
     machines.await_sync_set("n3")
-    machines.power_off("n3")
     copy_machine(machines, "n1", folder / "older")
+    # A slow copy breaks n1's watch, without which n4 may not join. Hearing n3 for two seconds mends it.
+    eventually("etcd has a majority", lambda: machines.etcd_value("n1", "shards"))
+    machines.await_state("n1", "primary")
+    thawed_by = time.monotonic()
+    eventually("n1 keeps watch", lambda: time.monotonic() > thawed_by + 3)
+    machines.await_state("n3", "standby")
+    machines.power_off("n3")
     machines.start("n4", "serve")
     machines.await_sync_set("n4")
     machines.await_state("n1", "primary")

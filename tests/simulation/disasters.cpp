@@ -26,17 +26,15 @@ void Disasters::lose_the_last_two() {
   if (etcd_too) shard_.etcd.go_back_to({});
   predicaments_.bring_all_back();
   if (etcd_too) {
-    // The command asks the node with the newest copy, which may be one that was removed.
-    std::vector<Host*> asked;
-    for (Host& host : shard_.hosts) {
-      if (&host != &last && &host != &primary) asked.push_back(&host);
-    }
+    const auto asked = [&] { return newest_copy_or(survivors); };
     insist("recover-etcd --accept-data-loss", asked, [losses](Node& node) -> Result<> {
       TRY(node.recover_record(losses, true));
       return {};
     });
   } else {
-    insist("failover --accept-data-loss", survivors, [losses](Node& node) { return node.failover(losses); });
+    insist(
+        "failover --accept-data-loss", [&] { return dice().pick(survivors); },
+        [losses](Node& node) { return node.failover(losses); });
   }
   check_survivors(survivors, losses.members);
 }
@@ -82,11 +80,26 @@ void Disasters::hide_repository() {
   }).detach();
 }
 
-void Disasters::insist(std::string_view command, const std::vector<Host*>& on,
+// The command asks the node with the newest copy of the record, which may be one that was removed.
+Host* Disasters::newest_copy_or(const std::vector<Host*>& survivors) {
+  const auto generation = [](const Host* host) {
+    return host->up() && host->status && host->status->record ? host->status->record->generation : 0;
+  };
+  Host* asked = dice().pick(survivors);
+  // One that is starting may have the newest.
+  if (std::ranges::any_of(survivors, [&](const Host* host) { return generation(host) == 0; })) return asked;
+  std::uint64_t newest = generation(std::ranges::max(survivors, {}, generation));
+  for (Host& host : shard_.hosts) {
+    if (!host.stray && generation(&host) > newest) newest = generation(asked = &host);
+  }
+  return asked;
+}
+
+void Disasters::insist(std::string_view command, const std::function<Host*()>& choose,
                        const std::function<Result<>(Node&)>& work) {
   Result<> outcome;
   const auto done = [&] {
-    Host& host = *dice().pick(on);
+    Host& host = *choose();
     outcome = host.ask<void>(kRecoveryTime, work);
     tell("COMMAND {} ({}): {}", command, host.machine.name, outcome ? "done" : outcome.error().message);
     if (!outcome) pass(200ms);
@@ -99,7 +112,9 @@ void Disasters::insist(std::string_view command, const std::vector<Host*>& on,
 void Disasters::check_survivors(const std::vector<Host*>& survivors, const Names& lost) {
   for (const std::string& name : lost) {
     if (shard_.record().member(name) != nullptr)
-      insist("node remove", {&shard_.primary()}, [name](Node& node) { return node.remove_member(name); });
+      insist(
+          "node remove", [primary = &shard_.primary()] { return primary; },
+          [name](Node& node) { return node.remove_member(name); });
   }
   const Reach kept = shard_.ledger.saved();
   for (const Host* host : survivors) {

@@ -20,7 +20,8 @@ class Disasters {
 
   // For a while, and in one of the ways that could pass for an empty archive.
   void hide_repository();
-  void insist(std::string_view command, const std::vector<Host*>& on,
+  Host* newest_copy_or(const std::vector<Host*>& survivors);
+  void insist(std::string_view command, const std::function<Host*()>& choose,
               const std::function<Result<>(Node&)>& work);
   void check_survivors(const std::vector<Host*>& survivors, const Names& lost);
 
