@@ -10,7 +10,7 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | A copy of running processes writes the same timeline | [Open, by reading](bugs/copies-expiry-and-clocks.md). Not reproduced: it takes a machine that is cloned with its memory, and so with every secret that could tell the two apart |
 | A removal counts as done while the repository is not mounted | [Real, and fixed](bugs/short-listings.md) |
 | Any read error makes a resync drop a sound log | [Real, and fixed](bugs/late-mount-deleted-the-log.md) |
-| A stray single node that archives makes a forced failover cut the real node's writes | [Fixed in part](bugs/copy-of-a-single-node-led.md). With the write archived, the copy did not lead. With it not archived and the node crashed, the copy led. The node then waited, `status` named two histories, and `--accept-data-loss` discarded the write, which `discarded` listed. That is open. One run each |
+| A stray single node that archives makes a forced failover cut the real node's writes | [Fixed in part](bugs/copy-of-a-single-node-led.md). With the write archived, the copy did not lead. With it not archived and the node crashed, the copy led. The node then waited, `status` named two histories, and `--accept-data-loss` discarded the write, which `discarded` listed. One run each. That is now open only for a copy at the node's own address |
 | `recover-etcd` from a snapshot before a rollback drops `restored_timeline` | [Does not happen](bugs/leads-on-roles.md) |
 | A lost page write undoes the resync after `rollback` | [Does not happen](bugs/storage-leads.md), unless two timelines changed the page at the very same position |
 | A restore without a lease is not protected from expiry | [It can fail, but not go wrong](bugs/repository-leads-and-limits.md) |

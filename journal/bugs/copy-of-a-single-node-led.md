@@ -10,4 +10,8 @@
 
 **Cost.** None.
 
-**What remains.** A copy that never meets the real node, after that has crashed, and while the archive shows nothing later, is the same as the node on an older disk. `test_a_copy_of_a_crashed_single_node_does_not_lead` shows it.
+**Later.** A copy that never met the real node still led, after that had crashed with writes that were not archived. It now waits if its folder is another than the node's, and it does not find itself at the node's address
+(`test_a_copy_of_a_crashed_single_node_does_not_lead_at_another_address`). The cost falls on a single node behind address translation that has moved without `backup claim`: after a crash it needs a forced failover.
+
+**What remains.** A copy at the node's own address, or on a clone of its whole machine. The first is the same as a crashed node whose disk was moved to a spare machine, or whose container was made anew, and those must start by themselves.
+`test_a_copy_of_a_crashed_single_node_does_not_lead_at_its_address` shows it.

@@ -30,7 +30,8 @@ In each, two histories leave the same bytes on every disk that can be read, and 
 |---|---|---|
 | The first above, if etcd restarted too | The primary saved with the two silent nodes. Then it lost its disk, and etcd went back to a copy of its folder | `test_etcd_and_three_of_five_restart_without_the_repository` |
 | The second or third, if a heard machine's etcd restarted | The silent member joined and saved, and the restarted machine is on an older disk. A notice could tell, but with two nodes its third witness is the repository, so growing would stop whenever that is away | `test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed` |
+| A machine restarts before the first election, while another is off | It elected and saved with the silent one while the third was cut off, and is on an older disk | `test_a_machine_restarts_before_the_first_election_while_another_is_off` |
 | Both synchronous machines of the shard's own etcd fail, and one stays off | They elected and saved while the primary was cut off, and one is on an older disk. Only they took part, since a failover must not wait for the repository | `test_a_primary_goes_on_with_one_of_two_standbys_that_failed_together` |
-| A single node crashes while its repository is away | Its folder is a copy from before later, archived commits. A witness would have to store every commit, which makes it a standby | None; `test_a_single_node_needs_the_repository_only_if...` shows the wait |
+| A single node crashes while its repository is away | Its folder is a copy from before later, archived commits. A witness would have to store every commit, which makes it a standby | `test_a_single_node_crashes_while_its_repository_is_away` |
 
 The first of these needs an etcd that forgets, which the guarantees assume it does not. It waits all the same, because operators do restore snapshots, and that once lost writes.

@@ -1,6 +1,7 @@
 """Who counts as a member, and what its repairs may give up."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -165,15 +166,37 @@ def test_a_dead_nodes_hold_on_the_log_passes_to_nobody(new_shard, spawn):
     assert holds["standby n4"] < beyond_n4 <= min(holds["standby n1"], holds["standby n5"])
 
 
-def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, spawn):
-    port = free_ports()
+def write_past_a_copy_and_the_archive(lone_node):
     lone_node.await_archive()
     lone_node.snapshot("n1", "copy")
     (lone_node.dir / "repo").rename(lone_node.dir / "disk")
     lone_node.sql(Payments.TABLE)
+
+
+def start_the_copy_on_other_ports(lone_node, spawn):
+    port = free_ports()
     listen = [f"{kind}_listen=127.0.0.1:{port + i}" for i, kind in enumerate(["client", "peer", "admin"])]
     flags = harness.set_flags([f"data_dir={lone_node.dir / 'copy'}", *listen])
     spawn("copy", harness.PROGRAM, "serve", "--config", lone_node.dir / "n1.toml", *flags)
+
+
+def test_a_copy_of_a_crashed_single_node_does_not_lead_at_another_address(folder, lone_node, spawn):
+    write_past_a_copy_and_the_archive(lone_node)
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    (lone_node.dir / "disk").rename(lone_node.dir / "repo")
+    start_the_copy_on_other_ports(lone_node, spawn)
+    log = folder / "copy.log"
+    decision = eventually("a decision", lambda: re.search("older copy|election.claimed", log.read_text()))
+    assert decision[0] == "older copy"
+    lone_node.run("cluster", "start", "n1")
+    lone_node.await_state("n1", "primary")
+    assert lone_node.sql("SELECT count(*) FROM payments") == [(0,)]
+
+
+def test_a_copy_of_a_single_node_does_not_lead_while_that_restarts(lone_node, spawn):
+    write_past_a_copy_and_the_archive(lone_node)
+    start_the_copy_on_other_ports(lone_node, spawn)
     eventually("status names the stray", lambda: names_a_stray(lone_node, "n1"))
     lone_node.kill("n1")
     lone_node.await_state("n1", "down")

@@ -1,30 +1,25 @@
 """Open bugs of a node's copy that is started by mistake."""
 
-import contextlib
-import time
-
-import harness
-import psycopg
+from harness import eventually
 from known_issues import known_issue, shows_the_bug
 
 
-@known_issue("a copy of a single node leads after that has crashed with writes that were not archived")
-def test_a_copy_of_a_crashed_single_node_does_not_lead(lone_node, spawn):
-    port, conninfo = harness.free_ports(), lone_node.conninfo()
+@known_issue(
+    "a copy of a single node leads in its place, after that has crashed with writes that were not archived"
+)
+def test_a_copy_of_a_crashed_single_node_does_not_lead_at_its_address(lone_node):
     lone_node.sql("CREATE TABLE payments (id int)")
     lone_node.await_archive()
     lone_node.snapshot("n1", "copy")
     (lone_node.dir / "repo").rename(lone_node.dir / "disk")
     lone_node.sql("INSERT INTO payments VALUES (1)")
     lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
     (lone_node.dir / "disk").rename(lone_node.dir / "repo")
-    listen = [f"{kind}_listen=127.0.0.1:{port + i}" for i, kind in enumerate(["client", "peer", "admin"])]
-    flags = harness.set_flags([f"data_dir={lone_node.dir / 'copy'}", *listen])
-    spawn("copy", harness.PROGRAM, "serve", "--config", lone_node.dir / "n1.toml", *flags)
-    payments, gives_up = None, time.monotonic() + 30
-    while payments is None and time.monotonic() < gives_up:
-        time.sleep(0.1)
-        with contextlib.suppress(psycopg.OperationalError):
-            payments = harness.sql(f"{conninfo} host=127.0.0.1 port={port}", "SELECT id FROM payments")
+    (lone_node.dir / "n1").rename(lone_node.dir / "newest")
+    (lone_node.dir / "copy").rename(lone_node.dir / "n1")
+    lone_node.run("cluster", "start", "n1")
+    eventually("a decision", lambda: lone_node.status()["primary"] or "older copy" in lone_node.reason("n1"))
     with shows_the_bug():
-        assert payments in (None, [(1,)])
+        assert not lone_node.status()["primary"] or lone_node.sql("SELECT id FROM payments") == [(1,)]

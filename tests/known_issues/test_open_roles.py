@@ -6,6 +6,7 @@ import time
 import harness
 from harness import Payments, eventually
 from known_issues import known_issue, shows_the_bug
+from real_shard import Machines
 
 PAY = "INSERT INTO payments VALUES (1, 5)"
 
@@ -70,6 +71,44 @@ def test_a_lone_primarys_machine_restarts_before_its_new_standby_is_installed(ma
     eventually("a decision", lambda: machines.status()["primary"] or "for n4" in machines.reason("n1"))
     with shows_the_bug():
         assert machines.status()["primary"]
+
+
+@known_issue("with its own etcd, a first election waits for every member if a machine has restarted")
+def test_a_machine_restarts_before_the_first_election_while_another_is_off(folder, spawn):
+    shard = Machines(folder, spawn, "ledger", [])
+    harness.tideline(*shard.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+        shard.start(node, "serve-etcd")
+    for node in ("n1", "n2", "n3"):
+        eventually("etcd is whole", lambda node=node: shard.started_in_etcd(node) == 3)
+    harness.tideline("init", "--out", shard.kit, "--register")
+    shard.power_off("n2", "n1")
+    shard.start("n1", "serve-etcd", "serve")
+    shard.start("n3", "serve")
+    eventually("a decision", lambda: shard.status()["primary"] or "for n2, since" in shard.reason("n1"))
+    at_first = shard.status()["primary"]
+    shard.start("n2", "serve")
+    shard.primary()
+    with shows_the_bug():
+        assert at_first
+
+
+@known_issue("after a crash, a single node waits for its repository")
+def test_a_single_node_crashes_while_its_repository_is_away(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    (lone_node.dir / "repo").rename(lone_node.dir / "unmounted")
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    start(lone_node, "n1")
+    eventually(
+        "a decision", lambda: lone_node.status()["primary"] or "for the repository" in lone_node.reason("n1")
+    )
+    with shows_the_bug():
+        assert lone_node.status()["primary"]
 
 
 @known_issue("after a rollback the other nodes resync, which reads all their pages, in place of a rewind")

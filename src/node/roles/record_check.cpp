@@ -54,6 +54,20 @@ Result<> require_archive(Links& links, const ShardRecord& record, const NodeRepo
       "`tideline failover --accept-data-loss --without-repository`");
 }
 
+// A single node behind address translation does not find itself either, and one that has moved is no copy.
+// But after a crash, both together are all that shows of a copy that has never met the node.
+Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
+  if (record.members.size() > 1 || record.stopped_at || links.address_confirmed ||
+      links.tally_keeper->home().state() != Home::State::kMoved)
+    return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "{0} did not stop cleanly, and this process has another folder and is not at its address, so it "
+      "may be an older copy. Start {0} itself; if that is lost for good, or this is it, run `tideline "
+      "failover --accept-data-loss`",
+      links.config.name);
+}
+
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.
 bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
   return record.lossy_timeline > std::max(record.timeline.number, archive.history.newest().number);
@@ -87,6 +101,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   if (!archive.is_ahead_of(record, probed)) {
     const Doubt doubt = doubt_here(links, record, probed, stop);
     if (doubt == Doubt::kNone) return {};
+    if (proof == Proof::kWitness) TRY(require_no_stray_copy(links, record));
     const bool sole_witness =
         record.members.size() == 1 ||
         (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::vigilant));
