@@ -185,6 +185,36 @@ TEST_F(PortalTest, OnAStandbyABindThatCameWithItsDescribeOutlastsAMigration) {
   EXPECT_EQ(reader.execute(""), "9");
 }
 
+TEST_F(PortalTest, OnAStandbyAnOpenQueryKeepsTheTypesThatAMigrationDrops) {
+  given(R"(CREATE TYPE state AS ENUM ('open', 'paid'); CREATE DOMAIN small AS int CHECK (VALUE < 9);
+           ALTER TABLE t ADD s state DEFAULT 'paid')");
+  node.database->set_standby_horizon(Lsn());
+  TestNode standby;
+  standby.storage.follow(node.storage);
+  standby.storage.catch_up_with(node.storage);
+  TestSession reader(standby);
+  const std::string query = "SELECT id::small, s, s::text::state FROM t WHERE id < 3 ORDER BY t.id";
+  ASSERT_EQ(reader("BEGIN; DECLARE held CURSOR WITH HOLD FOR " + query + "; COMMIT"), "COMMIT");
+  ASSERT_EQ(reader("BEGIN; DECLARE declared CURSOR FOR " + query), "DECLARE CURSOR");
+  ASSERT_TRUE(reader.session->parse("q", query, {}));
+  for (const char* portal : {"bound", "suspended", "fetched"})
+    ASSERT_TRUE(reader.session->bind(portal, "q", {}, {}));
+  const auto run = [&](const char* portal) { return reader.answer(reader.session->execute(portal, 0)); };
+  (void)reader.answer(reader.session->execute("suspended", 1));
+
+  given("ALTER TABLE t DROP s; DROP TYPE state; DROP DOMAIN small");
+  standby.storage.catch_up_with(node.storage);
+  for (const std::string cursor : {"held", "declared", "fetched"}) {
+    EXPECT_EQ(reader("SELECT 1"), "1");
+    EXPECT_EQ(reader("FETCH 1 FROM " + cursor), "1|paid|paid") << cursor;
+  }
+  EXPECT_EQ(reader("SELECT 1"), "1");
+  EXPECT_EQ(run("suspended"), "2|paid|paid");
+  EXPECT_EQ(reader("SELECT 1"), "1");
+  EXPECT_EQ(run("bound"), "1|paid|paid;2|paid|paid");
+  EXPECT_EQ(reader("SELECT 'paid'::state"), "42704");
+}
+
 TEST_F(PortalTest, ParseAndBindHoldTheirLocksAndHeedTimeouts) {
   TestSession other(node);
   other("SET lock_timeout = 1");

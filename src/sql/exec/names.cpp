@@ -140,9 +140,15 @@ void Runtime::take_newest_labels() {
   if (statement_view_.catalog && !catalog().types.empty()) take_labels_of(latest_catalog());
 }
 
+void Runtime::keep_types_of(const CatalogPtr& planned) {
+  if (planned != shared_catalog()) kept_types_ = planned;
+}
+
 const Catalog& Runtime::catalog_of_type(Oid type) const {
   const Catalog* newer = newer_labels_;
-  return newer != nullptr && newer->types.contains(type) ? *newer : *statement_view_.catalog;
+  if (newer != nullptr && newer->types.contains(type)) return *newer;
+  return kept_types_ && !statement_view_.catalog->types.contains(type) ? *kept_types_
+                                                                       : *statement_view_.catalog;
 }
 
 const UserType* Runtime::find_enum(TypeId type) const {

@@ -58,6 +58,7 @@ txn::Snapshot Runtime::take_snapshot() {
   mode.has_queried = true;
   if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
     refresh(statement_view_, snapshot);
+  kept_types_.reset();
   if (!label_catalogs_.empty()) [[unlikely]] {
     newer_labels_ = nullptr;
     label_catalogs_.clear();

@@ -78,7 +78,10 @@ class Runtime final : public Environment {
   // The labels of enums and the constraints of domains are the newest, however old the snapshot.
   // take_snapshot() sees to that; a statement calls this when it goes on after a wait or a pause.
   void take_newest_labels();
-  // Where to find those of a user's type. Helpers may ask too.
+  // For a query that goes on after other statements. Types that have been dropped since it was planned are
+  // found in `planned`, until the next take_snapshot().
+  void keep_types_of(const CatalogPtr& planned);
+  // Where to find the labels or constraints of a user's type. Helpers may ask too.
   [[nodiscard]] const Catalog& catalog_of_type(Oid type) const;
   [[nodiscard]] const UserType* find_enum(TypeId type) const;  // There. Null when absent.
 
@@ -184,6 +187,7 @@ class Runtime final : public Environment {
   CatalogPtr newer_rights_;
   std::atomic<const Catalog*> newer_labels_ = nullptr;  // Null while those of catalog() serve.
   std::vector<CatalogPtr> label_catalogs_;  // All that it has been in this statement, for a helper may lag.
+  CatalogPtr kept_types_;
   std::uint64_t catalog_edits_ = 1;
   std::map<Oid, std::int64_t> sequence_values_;
   Oid last_sequence_ = 0;

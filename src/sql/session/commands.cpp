@@ -18,7 +18,7 @@ class CursorRows final : public Operator {
 
   void open() override {
     cursor_ = &portals_.find(name_, "cursor");
-    runtime().take_newest_labels();
+    cursor_->resume();
   }
   bool next() override try {
     Portal& cursor = *cursor_;

@@ -538,7 +538,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
       throw SqlError(sqlstate::kNotInPrerequisiteState, "portal cannot be run again");
     set_tag(portal.finished_tag, 0, tag_);
   } else {
-    runtime_.take_newest_labels();
+    portal.resume();
   }
   if (portal.state() == Portal::State::kRunning) {
     const bool sends_rows = portal.plan().statement.returns_rows;

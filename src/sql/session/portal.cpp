@@ -62,9 +62,15 @@ void Portal::open() {
   execution.rows_written = 0;
   execution.checks = 0;
   runtime_.execution = &execution;
+  runtime_.keep_types_of(execution.catalog);
   state_ = State::kRunning;
   at_end_ = false;
   plan_->statement.query->open(nullptr);
+}
+
+void Portal::resume() {
+  runtime_.take_newest_labels();
+  if (state_ == State::kRunning) runtime_.keep_types_of(plan_->execution.catalog);
 }
 
 void Portal::expect_steps() {

@@ -25,6 +25,8 @@ class Portal {
   void start();
   // For a statement that reads only the session's own state.
   void start(std::unique_ptr<Plan> plan);
+  // Before it is read again, as other statements may have run since.
+  void resume();
   // For a started statement whose rows may be read in steps, with others between them, or not to their end.
   // Only a query can be left halfway, so any other runs to its end now.
   void expect_steps();
