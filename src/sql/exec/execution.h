@@ -3,6 +3,7 @@
 // of a plan keeps anything of a session past close(): it asks its Execution.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -200,7 +201,12 @@ class Slots {
     scratch_.reset();
     return evaluate(expr, scratch_);
   }
-  bool passes(const ExprPtr& condition) { return !condition || evaluate(*condition).is_true(); }
+  // Unlike AND as a value, it stops at a term that is NULL, so those after it have no effect on that row.
+  bool passes(const ExprPtr& condition) {
+    if (!condition) return true;
+    if (condition->kind != ExprKind::kAnd) return evaluate(*condition).is_true();
+    return std::ranges::all_of(condition->args, [this](const ExprPtr& term) { return passes(term); });
+  }
 
   void save(const SlotList& slots, Bytes& out) const {
     for (const Slot slot : slots) execution.pack(values_[slot], out);

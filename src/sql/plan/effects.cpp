@@ -48,6 +48,8 @@ bool has_effects(const Execution& execution, const Expr& expr) {
 
 std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vector<ExprPtr> terms) {
   if (execution.effects == 0) return terms;
+  const auto is_effect = [&](const ExprPtr& term) { return has_effects(execution, *term); };
+  const std::size_t first_effect = std::ranges::find_if(terms, is_effect) - terms.begin();
   struct Placed {
     std::size_t place;
     std::size_t cost;
@@ -58,8 +60,10 @@ std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vec
   for (std::size_t i = terms.size(); i-- > 0;) {
     const std::size_t cost = operators_in(execution, *terms[i]);
     const auto later = std::span(least_cost_from).subspan(i + 1);
-    const std::size_t passed =
-        has_effects(execution, *terms[i]) ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
+    // A stable term may read what an effect has set, so it must not be left in front of that.
+    const bool moves =
+        is_effect(terms[i]) || (i > first_effect && terms[i]->volatility == Volatility::kStable);
+    const std::size_t passed = moves ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
     least_cost_from[i] = std::min(cost, later.front());
     placed[i] = {i + passed, cost, std::move(terms[i])};
   }

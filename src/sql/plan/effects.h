@@ -10,7 +10,7 @@ namespace tideline::sql {
 [[nodiscard]] bool has_effects(const Execution& execution, const Expr& expr);
 
 // Moves each term that has effects behind the cheaper ones, so that it runs only for the rows that they pass.
-// The others keep their order, since one may guard the next against an error.
+// Immutable terms keep their order, since one may guard the next against an error.
 [[nodiscard]] std::vector<ExprPtr> with_effects_postponed(const Execution& execution,
                                                           std::vector<ExprPtr> terms);
 

@@ -52,6 +52,8 @@ SELECT id, currval('draws') FROM queued WHERE nextval('draws') > 0 AND id % 2 = 
 SELECT id FROM queued WHERE nextval('draws') > 0 AND currval('draws') > id AND queue = 3
 SELECT id, currval('draws') FROM queued WHERE nextval('draws') + id + id + id + id + id > 0 AND (id = 3 AND queue = 0 OR place = 5 AND queue = 1)
 SELECT count(*) FROM queued WHERE nextval('draws') + id + id > 0 AND queue + 0 > 0 AND 1 / queue > 0
+SELECT id FROM queued WHERE set_config('application_name', id::text, true) IS NOT NULL AND current_setting('application_name') || '' || '' = id::text AND queue = 3
+SELECT id FROM queued WHERE state = 'new' AND 1 / (id - 1) = 0
 SELECT min(id), max(id), currval('draws') FROM queued WHERE nextval('draws') > 0
 SELECT queue FROM queued GROUP BY queue HAVING nextval('draws') + queue > 0 AND max(id) = 20
 UPDATE queued SET state = 'taken' WHERE nextval('draws') + id > 0 AND queue = 1
