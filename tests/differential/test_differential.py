@@ -45,6 +45,8 @@ def test_written_cases(servers):
         for line in path.read_text().splitlines():
             if line and not line.startswith("--"):
                 pair.check(line)
+        # In a failed transaction, the two would agree on all that follows.
+        assert pair.theirs.connection.transaction_status == pq.TransactionStatus.IDLE, path.name
     assert pair.tally.states.total() > len(CASES) > 0
     conclude(pair.tally)
 
