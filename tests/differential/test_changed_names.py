@@ -1,6 +1,6 @@
 """Labels, types and sequences that change while a statement waits, or after its transaction's snapshot."""
 
-from peers import Peer, Statement
+from peers import Pair, Peer, Statement
 from test_waiting_statements import await_wait
 
 TABLES = """
@@ -146,3 +146,60 @@ def test_an_old_snapshot_stores_no_default_that_its_domain_has_lost(lone_node):
         assert other.run(f"ALTER DOMAIN amount {change}").state == "00000"
         assert old.run("INSERT INTO fees DEFAULT VALUES").state == state, change
         old.run("ROLLBACK")
+
+
+def test_an_old_snapshot_draws_from_no_sequence_that_was_replaced(lone_node):
+    new = "CREATE SEQUENCE numbers"
+    for meanwhile, name, state in [
+        (f"ALTER SEQUENCE numbers RENAME TO retired; {new}", "numbers", "40001"),
+        (f"ALTER SEQUENCE numbers RENAME TO retired; {new}", "books.numbers", "40001"),
+        (f"DROP SEQUENCE numbers; {new}", "numbers", "40001"),
+        (f"ALTER SCHEMA books RENAME TO retired; CREATE SCHEMA books; {new}", "books.numbers", "40001"),
+        ("CREATE SCHEMA first; CREATE SEQUENCE first.numbers", "numbers", "40001"),
+        ("ALTER SEQUENCE numbers RESTART 7; CREATE SEQUENCE other", "numbers", "00000"),
+    ]:
+        for call in (f"nextval('{name}')", f"setval('{name}', 5)"):
+            other, old = sessions(lone_node.conninfo())
+            old.run("SET search_path = first, books; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            assert other.run(meanwhile).state == "00000"
+            assert old.run(f"SELECT {call}").state == state, (meanwhile, call)
+            old.run("ROLLBACK")
+            assert other.run("DROP SCHEMA IF EXISTS retired, first CASCADE").state == "00000"
+
+
+def test_an_old_snapshot_draws_from_a_sequence_that_it_has_replaced_itself(lone_node):
+    own = "ALTER SEQUENCE numbers RENAME TO retired; CREATE SEQUENCE numbers START 7"
+    draws = "SELECT nextval('numbers'), nextval('retired')"
+    answer, _ = under_an_old_snapshot(lone_node.conninfo(), "CREATE TABLE unrelated ()", f"{own}; {draws}")
+    assert answer.rows == [[b"7", b"1"]]
+
+
+def test_an_update_tests_only_the_domains_that_it_assigns(lone_node, postgres):
+    pair = Pair(lone_node.conninfo(), postgres)
+    assert pair.check("""
+        SET TimeZone = 'UTC'; CREATE DOMAIN due AS timestamptz CHECK (extract(hour FROM VALUE) = 12);
+        CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1);
+        CREATE TABLE holds (id int PRIMARY KEY, account int REFERENCES accounts ON UPDATE CASCADE,
+                            n int, due due);
+        INSERT INTO holds SELECT n, 1, 0, '2024-01-01 12:00' FROM generate_series(1, 30) n""")
+    assert pair.check("SET TimeZone = 'Asia/Tokyo'")
+    upsert = "INSERT INTO holds (id, due) VALUES ({}, '2024-01-01 {}:00') ON CONFLICT (id) DO UPDATE SET {}"
+    for text in [
+        "UPDATE holds SET n = 1",
+        "UPDATE holds SET id = 31 WHERE id = 30",
+        "UPDATE accounts SET id = 2",
+        "UPDATE holds SET due = due + '1 day'",
+        upsert.format(1, 12, "n = 2"),
+        upsert.format(1, 12, "due = holds.due + '1 day'"),
+        upsert.format(99, 13, "n = 2"),
+    ]:
+        assert pair.check(text), pair.tally.differences
+    assert pair.tally.states["23514"] == 3
+
+
+def test_an_old_snapshot_retries_an_update_whose_row_was_filled_for_a_new_constraint(lone_node):
+    other, old = sessions(lone_node.conninfo())
+    other.run("CREATE TABLE fees (n int, fee amount); INSERT INTO fees VALUES (1, NULL)")
+    old.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    assert other.run("UPDATE fees SET fee = 0; ALTER DOMAIN amount SET NOT NULL").state == "00000"
+    assert old.run("UPDATE fees SET n = 2").state == "40001"

@@ -20,6 +20,12 @@ bool inherits_same_defaults(const Table& table, const Catalog& one, const Catalo
   });
 }
 
+SqlError changed_definition(const Object& object) {
+  return SqlError(sqlstate::kSerializationFailure,
+                  "could not serialize access due to a concurrent change to the definition of \"{}\"",
+                  object.name);
+}
+
 }  // namespace
 
 SqlError terminated() {
@@ -87,9 +93,7 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
   const auto then = seen.table_records.find(table.oid);
   if (now == latest.table_records.end() || then == seen.table_records.end() || now->second != then->second ||
       !inherits_same_defaults(*seen.tables.at(table.oid), seen, latest)) {
-    throw SqlError(sqlstate::kSerializationFailure,
-                   "could not serialize access due to a concurrent change to the definition of \"{}\"",
-                   table.name);
+    throw changed_definition(table);
   }
 }
 
@@ -205,9 +209,23 @@ void Runtime::warn(SqlState state, std::string message) {
   if (settings.effects().wants_warnings) send_notice("WARNING", state, std::move(message));
 }
 
+// Whether it is gone, or a name that the snapshot has for it now means something else.
+bool Runtime::was_replaced(const Sequence& seen, const Catalog& latest) const {
+  const Catalog& then = *statement_view_.catalog;
+  const auto is_it = [&](const RelationName* found) { return found != nullptr && found->oid == seen.oid; };
+  const auto is_another = [&](const RelationName* found) { return found != nullptr && !is_it(found); };
+  const std::optional<Oid> schema = find_schema(latest, schema_name(then, seen.schema));
+  return latest.find_sequence(seen.oid) == nullptr ||
+         (schema && is_another(latest.find_name(*schema, seen.name))) ||
+         (is_it(resolve(then, "", seen.name)) && is_another(resolve(latest, "", seen.name)));
+}
+
 const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
   must(transaction.lock_table(oid, txn::LockMode::kRead));
   const Catalog& latest = *latest_catalog();
+  // No snapshot covers a draw: its successor may give the same numbers.
+  const Sequence* seen = mode.repeatable() && &latest != &catalog() ? catalog().find_sequence(oid) : nullptr;
+  if (seen != nullptr && was_replaced(*seen, latest)) throw changed_definition(*seen);
   const Sequence* sequence = latest.find_sequence(oid);
   if (sequence == nullptr) {
     const auto name = latest.name_of(oid);

@@ -173,6 +173,7 @@ class Runtime final : public Environment {
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
   [[nodiscard]] const Object* with_rights(const Catalog& in,
                                           const Object& object) const;  // Null once dropped.
+  [[nodiscard]] bool was_replaced(const Sequence& seen, const Catalog& latest) const;
   const Sequence& open_sequence(Oid oid, Privileges any_of);
   void send_notice(std::string_view severity, SqlState state, std::string message);
 

@@ -41,6 +41,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
     if (table.columns[i].domain != 0) domain_columns_.push_back(static_cast<std::uint16_t>(i));
   }
+  updated_domain_columns_ = domain_columns_;
   for (const Index& index : table.secondary_indexes()) {
     transaction().leave_out_of_summaries(index.tree);
     execution.written_indexes.push_back(index.tree);
@@ -51,6 +52,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(
 
 void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
   if (keys_) keys_->limit_updates_to(assigned);
+  std::erase_if(updated_domain_columns_, [&](std::uint16_t column) { return !assigned[column]; });
   const auto affected = [&](const Index& index) {
     std::vector<bool> read(assigned.size());
     mark_indexed_columns(index, read);
@@ -73,7 +75,7 @@ void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
   }
 }
 
-void TableWriter::validate(const Value* row) {
+void TableWriter::validate(const Value* row, Columns of_domains) {
   for (const std::uint16_t column : required_columns_) {
     if (!row[column].is_null()) [[likely]]
       continue;
@@ -86,7 +88,7 @@ void TableWriter::validate(const Value* row) {
   arena_.reset();
   EvalContext context{&execution_.runtime(), &arena_, row};
   // By the newest catalog: a domain can gain a constraint while its tables' records stay the same.
-  for (const std::uint16_t column : domain_columns_) {
+  for (const std::uint16_t column : of_domains) {
     if (const CatalogPtr& latest = execution_.runtime().latest_catalog(); latest != domains_)
       domains_ = latest;
     check_domain(*domains_, table_.columns[column].domain, row[column], context);
@@ -101,8 +103,8 @@ void TableWriter::validate(const Value* row) {
   }
 }
 
-void TableWriter::prepare(const Value* row, bool with_key) {
-  validate(row);
+void TableWriter::prepare(const Value* row, Columns of_domains, bool with_key) {
+  validate(row, of_domains);
   encode_row(table_, row, value_, value_memory_);
   if (!with_key) return;
   key_.clear();
@@ -173,7 +175,7 @@ void TableWriter::insert_keyless_row() {
 }
 
 void TableWriter::insert(const Value* row) {
-  prepare(row, true);
+  prepare(row, domain_columns_, true);
   insert_keyless_row();
   for (const Index& index : table_.indexes) {
     if (prepare_entry(index, row)) insert_or_fail(index);
@@ -190,7 +192,7 @@ bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::
 // The arbiters come first, so that of two racing insertions of one row, the later is never taken for a
 // duplicate in another index.
 bool TableWriter::insert_unless_arbitrated(const Value* row, Arbiters arbiters, txn::Row& existing) {
-  prepare(row, true);
+  prepare(row, domain_columns_, true);
   const txn::Savepoint before = transaction().savepoint();
   for (;; execution_.tick()) {
     txn::Insertion outcome = txn::Insertion::kDone;
@@ -231,7 +233,7 @@ bool TableWriter::insert_in_order(const Value* row, Arbiters arbiters) {
 }
 
 txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Value* after) {
-  prepare(after, key_may_change_);
+  prepare(after, updated_domain_columns_, key_may_change_);
   const bool moves = key_may_change_ && key_ != stored.key;
   if (!updated_indexes_.empty()) old_key_ = stored.key;
   const bool own =
@@ -319,7 +321,7 @@ TableWriter::Deferred& TableWriter::deferred() {
 
 void TableWriter::defer_insert(const Value* row) {
   auto& [rows, entries] = deferred();
-  prepare(row, true);
+  prepare(row, domain_columns_, true);
   for (const Index& index : table_.secondary_indexes()) {
     build_entry(entry_, index, row, key_);
     entries.propose(rows.size(), index, entry_, txn::BatchWrite::kInsert);
@@ -330,7 +332,7 @@ void TableWriter::defer_insert(const Value* row) {
 
 void TableWriter::defer_update(const txn::Row& stored, const Value* before, const Value* after) {
   auto& [rows, entries] = deferred();
-  prepare(after, false);
+  prepare(after, updated_domain_columns_, false);
   for (const Index* index : updated_indexes_) {
     build_entry(old_entry_, *index, before, stored.key);
     build_entry(entry_, *index, after, stored.key);

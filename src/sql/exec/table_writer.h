@@ -49,6 +49,8 @@ class TableWriter {
   void release_buffers() noexcept;
 
  private:
+  using Columns = std::span<const std::uint16_t>;
+
   struct Pending {
     TreeId tree;
     ByteView key;
@@ -61,8 +63,8 @@ class TableWriter {
 
   [[nodiscard]] txn::Transaction& transaction() const { return execution_.transaction(); }
   Deferred& deferred();
-  void prepare(const Value* row, bool with_key);
-  void validate(const Value* row);
+  void prepare(const Value* row, Columns of_domains, bool with_key);
+  void validate(const Value* row, Columns of_domains);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
   void build_old_entry(const Index& index, const Value* row, ByteView row_key);
   void insert_keyless_row();
@@ -86,6 +88,7 @@ class TableWriter {
   const Table& table_;
   std::vector<std::uint16_t> required_columns_;
   std::vector<std::uint16_t> domain_columns_;
+  std::vector<std::uint16_t> updated_domain_columns_;  // A domain tests a value only when it is assigned.
   CatalogPtr domains_;
   std::vector<const Index*> updated_indexes_;
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
