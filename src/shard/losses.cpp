@@ -99,9 +99,8 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   const auto may_be_older = [&](const NodeReport& node) {
     return restarted(node) && hosts_etcd(node.name) && !ran_on.all && !ran_on.members.contains(node.name);
   };
-  const bool etcd_may_be_older =
-      (etcd_hosts.size() < 3 ? !unheard.empty() : std::ranges::any_of(unheard, hosts_etcd)) &&
-      std::ranges::any_of(reports, may_be_older);
+  // Who is silent does not matter: a node that answers may have been down while its member of etcd voted.
+  const bool etcd_may_be_older = !unheard.empty() && std::ranges::any_of(reports, may_be_older);
   // Its first election gives no notice, and nobody has kept watch.
   if (is_new) return etcd_may_be_older ? Doubt::kUntilHeard : Doubt::kNone;
   if (etcd_may_be_older) {

@@ -151,6 +151,14 @@ def test_a_returning_node_saves_writes_once_a_third_witness_knows(folder, machin
     machines.sql("INSERT INTO payments VALUES (1, 5)")
 
 
+def pay_past_a_frozen_n1(machines):
+    machines.processes["n1", "serve"].send_signal(signal.SIGSTOP)
+    frozen_at = time.monotonic()
+    machines.processes["n1", "serve-etcd"].kill()
+    machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary(other_than="n1"))
+    eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 6)
+
+
 def depose_n1_and_lose_n2(folder, machines, archived, silence_n3s_etcd):
     """Leaves n1's node frozen, n2's down on an older disk, and n3's down with the only copy of a payment."""
     machines.sql(Payments.TABLE)
@@ -161,13 +169,9 @@ def depose_n1_and_lose_n2(folder, machines, archived, silence_n3s_etcd):
     machines.await_sync_set("n2", "n3")
     if not archived:
         (folder / "repo").rename(folder / "unmounted")
-    machines.processes["n1", "serve"].send_signal(signal.SIGSTOP)
-    frozen_at = time.monotonic()
-    machines.processes["n1", "serve-etcd"].kill()
-    machines.sql("INSERT INTO payments VALUES (1, 5)", node=machines.primary(other_than="n1"))
+    pay_past_a_frozen_n1(machines)
     if archived:
         machines.await_archive()
-    eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 6)
     machines.processes["n3", "serve"].kill()
     silence_n3s_etcd(machines.processes["n3", "serve-etcd"])
     machines.destroy("n2")
@@ -194,6 +198,37 @@ def test_a_deposed_primary_hands_nothing_over_to_a_machine_on_an_older_disk(fold
     eventually("status says why commits wait", lambda: doubts_etcd(machines))
     machines.refusal("failover", "--to", "n2")
     machines.refusal("switchover", "--to", "n2")
+
+
+def test_a_standby_on_an_older_disk_shows_nothing_from_a_deposed_primary(folder, machines):
+    depose_n1_and_lose_n2(folder, machines, archived=True, silence_n3s_etcd=subprocess.Popen.kill)
+    wake_n1_and_n2(machines)
+    eventually("a decision", lambda: "n2" in machines.standbys() or "still leads" in machines.reason("n2"))
+    eventually("status says why commits wait", lambda: doubts_etcd(machines))
+    assert "n2" not in machines.standbys()
+
+
+def test_a_node_that_answers_does_not_speak_for_its_member_of_etcd(folder, machines):
+    machines.sql(Payments.TABLE)
+    machines.add("n4", "add")
+    machines.processes["n2", "serve"].kill()
+    machines.await_sync_set("n3", "n4")
+    copy_machine(machines, "n3", folder / "older")
+    machines.let_lead_etcd("n2")  # So the loss of n1's member breaks nobody's watch.
+    machines.await_sync_set("n3", "n4")
+    pay_past_a_frozen_n1(machines)
+    machines.power_off("n2", "n4")
+    machines.destroy("n3")
+    (folder / "older").rename(machines.home / "n3")
+    machines.start("n1", "serve-etcd")
+    machines.start("n2", "serve")
+    machines.start("n3", "serve-etcd", "serve")
+    eventually(
+        "n2 and n3 answer", lambda: all(machines.node(name)["state"] != "down" for name in ("n2", "n3"))
+    )
+    machines.processes["n1", "serve"].send_signal(signal.SIGCONT)
+    eventually("a decision", lambda: doubts_etcd(machines) or "n2" in machines.status()["sync_set"])
+    assert "n2" not in machines.status()["sync_set"]
 
 
 def outvote_n3s_frozen_etcd(machines):

@@ -84,7 +84,7 @@ TEST(Losses, AMachineThatRestartedMayHaveTakenItsEtcdBack) {
   std::vector<NodeReport> reports{{"n1"}, {"n2"}, {"n4"}};
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
   EXPECT_EQ(doubt_about(record, reports, {"n1"}), Doubt::kUnlessWitnessed);
-  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n4"}), Doubt::kNone);
+  EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n4"}), Doubt::kUnlessWitnessed);
   EXPECT_EQ(doubt_about(record, reports, {}), Doubt::kNone);
   reports[2].notice = record.generation - 1;
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);

@@ -393,6 +393,7 @@ class Follower {
     sleep_for(kNoticeTime, stop);
     const Lsn least =
         std::max({primary.saved, receiver_->primary().saved, primary.history.entries().back().start + 1});
+    await_primary_beyond_doubt(stop);
     PositionTrail saved(kCurrentWithin);
     while (!stop.stop_requested() && !instance.failure()) {
       saved.note(now(), receiver_->primary().saved);
@@ -411,14 +412,29 @@ class Follower {
     return {};
   }
 
+  // An older disk takes this machine's member of etcd back too, which may then name a deposed primary. What
+  // that one has saved does not cover what this node showed before.
+  void await_primary_beyond_doubt(const std::stop_token& stop) {
+    if (!config_.etcd_peers.contains(config_.name) || links_.records.vigil().has_begun()) return;
+    while (primary_in_doubt_ && !stop.stop_requested() && !service_.instance()->failure()) {
+      standing_.set_reason(following() + ", which was cut off, and has yet to show that it still leads",
+                           false);
+      if (sleep_for(kDamageCheckGap, stop)) ask_leader(stop);
+    }
+  }
+
   void wait_for_trouble(const std::stop_token& stop) {
     const Instance& instance = *service_.instance();
     while (!stop.stop_requested() && !instance.failure()) {
       (void)instance.replayer().replayed().wait(Lsn::max(), now() + kDamageCheckGap, stop);
       if (stop.stop_requested() || instance.failure()) return;
-      const auto report = links_.peers->ask(leader_, {.patience = kDamageCheckGap}, stop);
-      if (report && report->leading) hear(*report);
+      ask_leader(stop);
     }
+  }
+
+  void ask_leader(const std::stop_token& stop) {
+    const auto report = links_.peers->ask(leader_, {.patience = kDamageCheckGap}, stop);
+    if (report && report->leading) hear(*report);
   }
 
   const Config& config_;
