@@ -77,6 +77,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   if (std::ranges::count(flags.losses.members, flags.node) > 0)
     return fail(ErrorCode::kInvalid, "{} is to lead; it cannot be left out", flags.node);
   TRY(require_all_stopped(survey, flags));
+  TRY(keep_owners(config, config.data_dir));
   const std::unique_ptr<Control> control = TRY(open_restored(config));
   const Lsn target = control->state().consistency_point;
   const auto repository = TRY(repo::Repository::open(repository_options(config, record.id)))->patient();

@@ -224,17 +224,37 @@ def test_a_certificate_near_its_end_is_renewed_without_a_restart(machines, watch
     machines.sql(Payments.TABLE)
 
 
+def commands_of(user, shard, folder):
+    os.chown(folder, user, user)
+    program = shutil.copy(PROGRAM, folder)  # The checkout may be closed to others.
+    return lambda *words: subprocess.run(
+        [program, *map(str, words), *shard.flags], user=user, group=user, cwd=folder, check=True
+    )
+
+
+def files_of_others(shard, user):
+    return subprocess.check_output(
+        ["find", shard.dir, "-ignore_readdir_race", "-not", "-uid", str(user)]
+    ).split()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs two users")
+def test_a_rollback_by_root_leaves_the_service_its_files(new_shard, folder):
+    shard, nobody = new_shard(), 65534
+    as_service = commands_of(nobody, shard, folder)
+    as_service("cluster", "up", "--standbys", 0, "--port", free_ports(), *set_flags(SMALL))
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    as_service("cluster", "stop", "n1")
+    shard.run("restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    assert files_of_others(shard, nobody) == []
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="it needs two users")
 def test_root_leaves_nothing_that_the_service_cannot_use(new_shard, watch, folder):
     shard, nobody = new_shard(), 65534
-    os.chown(folder, nobody, nobody)
-    program = shutil.copy(PROGRAM, folder)  # The checkout may be closed to others.
-
-    def as_service(*words):
-        subprocess.run(
-            [program, *map(str, words), *shard.flags], user=nobody, group=nobody, cwd=folder, check=True
-        )
-
+    as_service = commands_of(nobody, shard, folder)
     as_service("cluster", "up", "--standbys", 2, "--port", free_ports(), *set_flags(SMALL))
     shard.sql(Payments.TABLE)
     for _ in range(2):
@@ -246,10 +266,7 @@ def test_root_leaves_nothing_that_the_service_cannot_use(new_shard, watch, folde
     shard.kill("n1")
     shard.primary(other_than="n1")
     shard.run("rewind", "n1")
-    assert (
-        subprocess.check_output(["find", shard.dir, "-ignore_readdir_race", "-not", "-uid", str(nobody)])
-        == b""
-    )
+    assert files_of_others(shard, nobody) == []
     as_service("cluster", "start", "n1")
     shard.await_state("n1", "standby")
 
