@@ -11,4 +11,20 @@ Such a commit now counts as large, so that a quick search meets it, and the larg
 
 **Cost.** With `--table` and an upper bound, the command also lists the archive from that bound to its end.
 
-**Limits.** A summary has only 16 keys, so a later rename in the same commit is not followed. That commit is listed, unless `--min-rows` leaves it out. 0.3.0 did not flag renames as large. `test_the_log_follows_a_late_rename` is expected to fail.
+## It still lost track of some names
+
+**Found by** the tester of the operator's tools, and by reading. The command denied a table's commits:
+
+| After | Cause | Fix |
+|---|---|---|
+| A rename, and then a drop or `TRUNCATE` | Only today's catalog was asked what the table had become | The names that a commit claims succeed those that it frees, through any number of commits |
+| A rename of its schema | Only the table's own name was followed | The schema's is followed in the same way |
+| A rename past its commit's first 16 changes | The summary had no keys for those | It keeps the keys of the catalog's rows, up to 256 kinds. Before a commit with more, every table is a "perhaps" |
+| Nothing, if its schema or name needs quotes | The node quoted them, and the command asks for none | Quotes are ignored on both sides |
+
+**Tests.** `test_the_log_finds_a_table_by_a_name_that_it_has_lost` and `test_the_log_finds_a_table_whose_name_needs_quotes`. Each row failed before.
+
+**Cost.** A long migration's commit record is up to 17 KiB larger. The format is the same.
+
+**Open.** 0.3.0 logged nothing of a commit's later changes, and did not flag renames as large. Calling every table a "perhaps" before each commit of 17 rows would list that whole log.
+`test_the_log_follows_an_old_late_rename` is expected to fail.

@@ -36,12 +36,19 @@ struct LogFlags {
   bool json = false;
 };
 
+// A node quotes the parts of a qualified name where SQL needs that.
+std::string unquoted(std::string name) {
+  std::erase(name, '"');
+  return name;
+}
+
 // The log holds tables' numbers, so their names and keys come from a node's catalog where there is one.
 class Describer {
  public:
   // `sought` is the table for touches().
   Describer(const RepoChoice& choice, std::string_view sought)
-      : sought_(sought.substr(sought.starts_with(kDefaultSchema) ? kDefaultSchema.size() : 0)) {
+      : sought_(sought.substr(sought.starts_with(kDefaultSchema) ? kDefaultSchema.size() : 0)),
+        sought_schema_(sought.contains('.') ? sought.substr(0, sought.find('.')) : "public") {
     auto link = ShardLink::open(choice.shard);
     if (!link || (!choice.url.empty() && choice.url != link->config().repo)) return;
     const Survey survey = link->survey();
@@ -93,9 +100,23 @@ class Describer {
       if (write.operation == Operation::kDropTree && !write.key.empty())
         tables_[write.tree_serial] = write.key;
     }
-    if (!frees_sought_name(summary)) return {};
+    if (sought_.empty()) return {};
+    const std::set<std::string> freed = names_in(summary, Operation::kErase);
+    const std::set<std::string> claimed = names_in(summary, Operation::kInsert);
+    for (const std::string& name : freed) next_names_[name].insert(claimed.begin(), claimed.end());
+    const bool frees_name = frees_sought_name(summary);
+    if (freed.contains("") && !claimed.empty()) lost_track_ = true;
+    if (!frees_name && !freed.contains(sought_schema_)) return {};
+    const std::set<std::string> schemas = with_later_names(sought_schema_);
+    const std::set<std::string> tables = with_later_names(sought_.substr(sought_.find('.') + 1));
+    if (schemas.contains("") || tables.contains("")) lost_track_ = true;
+    for (const std::string& table : tables) {
+      renamed_.insert(table);
+      for (const std::string& schema : schemas) renamed_.insert(fmt::format("{}.{}", schema, table));
+    }
+    if (!frees_name) return {};
     for (const std::optional<std::string>& name : TRY(redefined_by(summary))) {
-      if (name) renamed_.insert(*name);
+      if (name) renamed_.insert(unquoted(*name));
     }
     return {};
   }
@@ -126,27 +147,53 @@ class Describer {
     return write.tree_serial == serial_of(sql::kObjectTree) && write.operation == operation;
   }
 
-  [[nodiscard]] Match match_of(const std::optional<std::string>& name) const {
+  // Those that it claimed, or freed. An empty one stands for any that were not recorded.
+  static std::set<std::string> names_in(const CommitSummary& summary, Operation operation) {
+    std::set<std::string> names;
+    for (const Write& write : all_of(summary)) {
+      if (!in_catalog(write, operation)) continue;
+      if (write.key.empty()) names.emplace();
+      if (const auto name = sql::name_in_key(write.key)) names.insert(unquoted(std::string(*name)));
+    }
+    return names;
+  }
+
+  [[nodiscard]] std::set<std::string> with_later_names(const std::string& name) const {
+    std::set<std::string> names;
+    for (std::vector<std::string> open{name}; !open.empty();) {
+      const auto [each, is_new] = names.insert(open.back());
+      open.pop_back();
+      const auto next = next_names_.find(*each);
+      if (is_new && next != next_names_.end())
+        open.insert(open.end(), next->second.begin(), next->second.end());
+    }
+    return names;
+  }
+
+  [[nodiscard]] Match match_of(const std::optional<std::string>& described) const {
+    const Match unknown = sought_.starts_with('#') ? Match::kNo : Match::kPerhaps;
+    if (!described) return unknown;
+    const std::string name = unquoted(*described);
+    if (name.empty()) return Match::kNo;
     if (name == sought_) return Match::kYes;
+    if (lost_track_) return unknown;
     // A drop records no schema.
-    const bool may_be =
-        name ? sought_.ends_with('.' + *name) || renamed_.contains(*name) : !sought_.starts_with('#');
-    return may_be ? Match::kPerhaps : Match::kNo;
+    return sought_.ends_with('.' + name) || renamed_.contains(name) ? Match::kPerhaps : Match::kNo;
   }
 
   [[nodiscard]] bool frees_sought_name(const CommitSummary& summary) const {
-    return std::ranges::any_of(summary.writes, [&](const Write& write) {
-      const auto name = in_catalog(write, Operation::kErase) ? sql::name_in_key(write.key) : std::nullopt;
-      return name && match_of(std::string(*name)) != Match::kNo;
-    });
+    return std::ranges::any_of(names_in(summary, Operation::kErase),
+                               [&](const std::string& name) { return match_of(name) != Match::kNo; });
   }
 
   // The tables whose definitions it changed, other than by making them. Nothing for one that is not known.
   Result<std::vector<std::optional<std::string>>> redefined_by(const CommitSummary& summary) {
     std::vector<std::optional<std::string>> names;
-    for (const Write& write : all_of(summary)) {
+    const std::vector<Write> writes = all_of(summary);
+    for (const Write& write : writes) {
       if (!in_catalog(write, Operation::kUpdate) || (!write.key.empty() && !sql::table_in_key(write.key)) ||
-          std::ranges::count(summary.writes, Write{write.tree_serial, Operation::kInsert, write.key}) > 0) {
+          (!write.key.empty() &&
+           std::ranges::count(writes, Write{write.tree_serial, Operation::kInsert, write.key}) > 0)) {
         continue;
       }
       const auto [known, is_new] = definitions_.try_emplace(write.key);
@@ -177,11 +224,15 @@ class Describer {
   }
 
   const std::string sought_;
+  const std::string sought_schema_;
   std::optional<ShardLink> link_;
   Member member_;
   std::map<std::uint32_t, std::optional<std::string>> tables_;
   std::map<Bytes, std::optional<std::string>> definitions_;
-  std::set<std::string> renamed_;  // Today's names of tables that may once have had the one sought.
+  // For each name that was freed, those that the same commit claimed.
+  std::map<std::string, std::set<std::string>> next_names_;
+  std::set<std::string> renamed_;  // Later names of tables that may once have had the one sought.
+  bool lost_track_ = false;        // Any table may have had it.
   std::set<std::uint32_t> distrusted_;
 };
 
@@ -281,7 +332,7 @@ Result<> list_log(const LogFlags& flags) {
   const auto repository = TRY(open_repository(TRY(flags.repo.load())));
   TRY(repository->connect({}));
   repo::LogSearch log = TRY(repo::LogSearch::open(*repository, TRY(parse_timeline(flags.timeline)), {}));
-  Describer describer(flags.repo, flags.table);
+  Describer describer(flags.repo, unquoted(flags.table));
   if (!describer.knows_names()) note("No node of the shard serves, so tables are shown by number, as #N.");
   if (describer.knows_names() && !flags.timeline.empty())
     describer.distrust(TRY(trees_given_up(*repository, log)));

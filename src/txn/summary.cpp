@@ -35,13 +35,15 @@ void SummaryBuilder::add(TreeId tree, Operation operation, ByteView key) {
   if (left_out_.contains(tree)) return;
   const std::uint64_t head = head_of(serial_of(tree), operation);
   if (++writes_ <= CommitSummary::kMaxWrites) return put_write(bytes_, head, key);
-  const auto [kind, is_new] = later_kinds_.try_emplace(head);
-  if (is_new) kind->second = {writes_, Bytes(operation == Operation::kDropTree ? key : ByteView())};
+  const bool keeps_key =
+      operation == Operation::kDropTree ||
+      (tree == catalog_tree(0) && later_kinds_.size() < CommitSummary::kMaxLaterCatalogKeys);
+  later_kinds_.try_emplace({head, Bytes(keeps_key ? key : ByteView())}, writes_);
 }
 
 void SummaryBuilder::truncate(Mark to) {
   if (writes_ > CommitSummary::kMaxWrites)
-    std::erase_if(later_kinds_, [&](const auto& kind) { return kind.second.first_write > to.writes; });
+    std::erase_if(later_kinds_, [&](const auto& kind) { return kind.second > to.writes; });
   bytes_.resize(to.bytes);
   writes_ = to.writes;
 }
@@ -50,9 +52,9 @@ ByteView SummaryBuilder::finish() {
   if (writes_ <= CommitSummary::kMaxWrites) return bytes_;
   Encoder(bytes_).put_varint(writes_).put_varint(later_kinds_.size());
   std::size_t listed = 0;
-  for (const auto& [head, kind] : later_kinds_) {
+  for (const auto& [kind, first_write] : later_kinds_) {
     if (++listed > CommitSummary::kMaxLaterKinds) break;
-    put_write(bytes_, head, kind.name);
+    put_write(bytes_, kind.first, kind.second);
   }
   return bytes_;
 }

@@ -20,6 +20,7 @@ struct CommitSummary {
   static constexpr std::uint64_t kManyWrites = 1000;
   static constexpr std::size_t kMaxKeyBytes = 64;
   static constexpr std::size_t kMaxLaterKinds = 1024;
+  static constexpr std::size_t kMaxLaterCatalogKeys = 256;
 
   struct Write {
     std::uint32_t tree_serial;  // serial_of() its tree.
@@ -29,7 +30,9 @@ struct CommitSummary {
   };
   std::vector<Write> writes;  // The first kMaxWrites.
   std::uint64_t total_writes = 0;
-  std::vector<Write> later_kinds;  // Each tree and operation among the rest, without rows' keys.
+  // Each tree and operation among the rest, without rows' keys. But the catalog's rows show renames, so they
+  // have theirs while there are under kMaxLaterCatalogKeys kinds.
+  std::vector<Write> later_kinds;
   bool names_every_tree = true;
 
   // That of a commit with just these writes, at most kMaxWrites.
@@ -58,13 +61,9 @@ class SummaryBuilder {
   [[nodiscard]] ByteView finish();
 
  private:
-  struct LaterKind {
-    std::uint64_t first_write = 0;
-    Bytes name;
-  };
-
   std::set<TreeId> left_out_;
-  std::map<std::uint64_t, LaterKind> later_kinds_;  // By tree and operation.
+  // The number of each one's first write, by tree and operation, and key.
+  std::map<std::pair<std::uint64_t, Bytes>, std::uint64_t> later_kinds_;
   Bytes bytes_;
   std::uint64_t writes_ = 0;
 };

@@ -2,6 +2,7 @@
 
 import subprocess
 
+import pytest
 from harness import Payments, eventually, position, require_tool
 
 FILL = "INSERT INTO accounts SELECT n, 'holder ' || n FROM generate_series(1, 60000) AS n"
@@ -122,6 +123,50 @@ def test_the_log_finds_changes_of_a_tables_definition_and_a_table_by_its_former_
     assert found("accounts") == found("former") == [filled, dropped, rounded, deleted, renamed]
     for bound in ([], ["--to-lsn", deleted]):
         assert found("accounts", "--min-rows", 1000, *bound) == [filled, rounded, deleted]
+
+
+MANY = "INSERT INTO other SELECT generate_series(1, 40); "
+RENAME = "ALTER TABLE accounts RENAME TO former"
+LONG_MIGRATION = "".join(f"CREATE TABLE t{n} (id int PRIMARY KEY); " for n in range(100))
+
+
+@pytest.mark.parametrize(
+    "migration",
+    [
+        pytest.param([RENAME, "DROP TABLE former"], id="renamed and dropped"),
+        pytest.param([f"{RENAME}; DROP TABLE former"], id="at once"),
+        pytest.param([RENAME, "ALTER TABLE former RENAME TO old", "TRUNCATE old"], id="renamed twice"),
+        pytest.param([MANY + RENAME], id="late"),
+        pytest.param([MANY + "CREATE SCHEMA old; ALTER TABLE accounts SET SCHEMA old"], id="moved late"),
+        pytest.param([LONG_MIGRATION + RENAME], id="very late"),
+        pytest.param(["ALTER SCHEMA books RENAME TO old"], id="schema renamed"),
+        pytest.param(["ALTER SCHEMA books RENAME TO old", "ALTER TABLE old.accounts RENAME TO a"], id="both"),
+    ],
+)
+def test_the_log_finds_a_table_by_a_name_that_it_has_lost(lone_node, migration):
+    def commit(statement):
+        lone_node.sql(f"SET search_path = books; {statement}")
+        lone_node.await_archive()
+        return lone_node.json("log", "--limit", 1)[0]["lsn"]
+
+    commit("CREATE SCHEMA books; CREATE TABLE accounts (id int PRIMARY KEY)")
+    commit("CREATE TABLE other (id int PRIMARY KEY)")
+    filled = commit("INSERT INTO accounts VALUES (1)")
+    unrelated = commit("INSERT INTO other VALUES (0)")
+    for statement in migration:
+        commit(statement)
+    for bound in ([], ["--to-lsn", unrelated]):
+        found = [each["lsn"] for each in lone_node.json("log", "--table", "books.accounts", *bound)]
+        assert filled in found
+        assert unrelated not in found or migration[0].startswith(LONG_MIGRATION)
+
+
+def test_the_log_finds_a_table_whose_name_needs_quotes(lone_node):
+    lone_node.sql('CREATE SCHEMA "Books"; CREATE TABLE "Books"."order" (id int PRIMARY KEY)')
+    lone_node.sql('INSERT INTO "Books"."order" VALUES (1)')
+    lone_node.await_archive()
+    for name in ("Books.order", '"Books"."order"'):
+        assert [each["certain"] for each in lone_node.json("log", "--table", name)] == [True]
 
 
 def test_the_log_names_a_table_by_its_schema_and_an_enum_by_its_label(lone_node):
