@@ -22,6 +22,8 @@ class Links {
 
   // For the role thread, once it knows the shard's id.
   [[nodiscard]] Result<> join(const std::string& shard_id, Incarnation incarnation);
+  // New credentials for the repository, which may come before join().
+  void reload_repository(const Config& from_file);
   [[nodiscard]] bool is_member(const ShardRecord& record) const {
     return record.has(config.name, config.peer_address);
   }
@@ -45,6 +47,10 @@ class Links {
   std::unique_ptr<PeerWatch> others;
   std::unique_ptr<TallyKeeper> tally_keeper;
   std::atomic<bool> joined = false;
+
+ private:
+  Mutex reloading_;  // Guards the next, and the setting of `repository`.
+  std::optional<repo::RepositoryOptions> reloaded_;
 };
 
 }  // namespace tideline

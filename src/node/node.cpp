@@ -131,7 +131,7 @@ class RunningNode final : public Node {
 
   void reload(const Config& config) override {
     links_.records.set_etcd_password(config.etcd_password.value);
-    if (links_.joined && links_.repository) links_.repository->reload(repository_options(config));
+    links_.reload_repository(config);
     repository_watch_.reload(config);
     self_check_.note_certificates(config);
     links_.settings.reload(config);

@@ -1,6 +1,7 @@
 """What a real S3 does to a repository, from a stand-in."""
 
 import json
+import signal
 import struct
 import time
 from datetime import UTC, datetime
@@ -129,3 +130,25 @@ def test_credentials_are_renewed_and_the_bucket_may_be_in_the_host(bucket, new_s
     shard.await_archive()
     pay_and_back_up(shard, 3)
     assert bucket.hosts == {"backups.localhost"}
+
+
+def test_a_key_that_is_reloaded_before_the_node_has_joined_is_used(bucket, new_shard, folder):
+    bucket.access_key = "first"
+    shard = shard_on(bucket, new_shard, folder)
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "stop", "etcd")
+    (shard.dir / "n1/shard.json").unlink()  # Its copy of the record.
+    shard.run("cluster", "start", "n1")
+    log = shard.dir / "n1.log"
+    eventually("it has read its settings", lambda: log.read_text().count("node.starting") == 2)
+    bucket.access_key = "second"
+    write_key(folder / "new-key", "second")
+    settings = shard.dir / "shard.toml"
+    settings.write_text(settings.read_text().replace(str(folder / "key"), str(folder / "new-key")))
+    shard.signal("n1", signal.SIGHUP)
+    eventually("it is reloaded", lambda: "node.reloaded" in log.read_text())
+    shard.run("cluster", "start", "etcd")
+    shard.primary()
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    shard.await_archive()
