@@ -52,5 +52,19 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | An enum of 100,000 labels cannot rename one | [Real, and fixed](bugs/full-enum-could-not-rename.md) |
 | `tideline log` fails while a node of 0.2.1 leads | Not tried. This version's tools refuse 0.2.1, so a shard [goes to 0.3.0 first](../CHANGELOG.md#upgrading-from-030) |
 
-Leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and
+## Later leads on backups
+
+| Lead | Outcome |
+|---|---|
+| A full disk frees log without storing the repository's count | [Real, and fixed](bugs/a-full-disk-forgot-the-count.md) |
+| A known count passes without its herald | [Real, and fixed](bugs/a-count-went-into-an-old-copy.md) |
+| `restore-point` succeeds when the second look fails | [Real, and fixed](bugs/a-restore-point-in-a-stale-copy.md) |
+| A node that is built beside a stale copy skips unseen log | [Real, and fixed](bugs/a-new-node-skipped-unseen-log.md) |
+| A reload before joining leaves the old S3 key | [Real, and fixed](bugs/reload-before-joining.md) |
+| A failed SQL check is cleared by position alone | [Real, and fixed](bugs/another-history-cleared-a-failure.md) |
+| `log --table` misses a late rename | [Fixed](bugs/log-missed-ddl-and-former-names.md), but for what 0.3.0 logged |
+| A rollback from an older backup, by `--backup`, fails the next verification | Not seen in 12 runs, with dropped tables between full and incremental backups, and with later incrementals from each node. The next parent is the newest backup, so every change since its start was replayed |
+| `log --limit 1500` is slow | It asks a node to describe each commit, at about 1 ms each: 0.4, 0.8, 1.5 and 2.7 s for 375, 750, 1,500 and 3,000. Left as it is |
+
+Other leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and
 [the repository](bugs/repository-leads-and-limits.md).

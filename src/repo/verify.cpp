@@ -257,16 +257,21 @@ class Verifier {
     // A restore takes hours, in which expiry may have what it does not need.
     lease = TRY(ReaderLease::take(repository_, plan.needs_from(), stop_));
     if (request_.scheduled) TRY(require_room(plan));
-    begin({Check::Kind::kRestore, plan.backups.empty() ? "" : plan.backups.back().id, plan.target});
+    Check check{.kind = Check::Kind::kRestore,
+                .subject = plan.backups.empty() ? "" : plan.backups.back().id,
+                .reached = plan.target,
+                .whole = request_.target.timeline.number == 0,
+                .timeline = plan.history.newest().number};
+    begin(check);
     TRY(restore(repository_, plan, request_.work_dir, request_.restore, progress_, stop_));
     report_.restored = plan;
     if (!request_.check) return {};
     const auto checked = request_.check(request_.work_dir);
     if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
-    begin({.kind = Check::Kind::kStatements,
-           .subject = fmt::format("{:08x}", request_.check_checksum),
-           .reached = report_.restored->target,
-           .passed = checked.has_value()});
+    check.kind = Check::Kind::kStatements;
+    check.subject = fmt::format("{:08x}", request_.check_checksum);
+    check.passed = checked.has_value();
+    begin(std::move(check));
     if (!checked) check_failure_ = checked.error().message;
     return {};
   }

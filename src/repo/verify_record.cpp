@@ -42,7 +42,8 @@ std::string encode(const Check& check) {
   return json{{"kind", check.kind},
               {"subject", check.subject},
               {"reached", check.reached.offset()},
-              {"damaged", check.damaged}}
+              {"damaged", check.damaged},
+              {"timeline", check.timeline}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -51,7 +52,7 @@ Check decode_failed(std::string_view text) {
   try {
     const json in = json::parse(text);
     return {in.at("kind"), in.at("subject"), Lsn(in.at("reached").get<std::uint64_t>()), true,
-            false,         in.at("damaged")};
+            false,         in.at("damaged"), in.value("timeline", std::uint64_t{0})};
   } catch (const json::exception&) {
     return {.passed = false};
   }
@@ -71,7 +72,8 @@ bool Check::covers(const Check& failed) const {
   if (kind != failed.kind) return false;
   // Every verification reads the objects that a finding names.
   if (kind == Kind::kObjects) return whole || !failed.damaged.empty();
-  return whole && subject == failed.subject && reached >= failed.reached;
+  const bool same_history = timeline != 0 && timeline == failed.timeline;
+  return (whole || same_history) && subject == failed.subject && reached >= failed.reached;
 }
 
 std::string Check::describe() const {

@@ -25,10 +25,10 @@ struct Check {
   // kRestore: the backup, or nothing for the archive alone. kStatements: their checksum.
   std::string subject;
   Lsn reached;
-  bool whole =
-      true;  // kObjects: it read every object. kStructure, kIncrementals: it followed the present history.
+  bool whole = true;  // kObjects: it read every object. The others: it followed the present history.
   bool passed = true;
   std::set<std::string> damaged;  // kObjects: their keys.
+  std::uint64_t timeline = 0;     // Of `reached`.
 
   // Whether it would have met what the other did, if that were still there.
   [[nodiscard]] bool covers(const Check& failed) const;

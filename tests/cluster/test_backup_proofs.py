@@ -76,6 +76,27 @@ def test_the_log_of_an_abandoned_history_does_not_borrow_todays_names(lone_node)
     assert tables[0] == "accounts" and tables[1].startswith("#") and len(tables) == 2
 
 
+def test_a_pass_in_an_abandoned_history_clears_no_failure_of_the_present_one(lone_node, folder):
+    shard, checks = lone_node, folder / "checks.sql"
+    checks.write_text("SELECT count(*) = 0 FROM payments WHERE amount < 0")
+    verify = ("backup", "verify", "--work-dir", folder, "--sql", checks)
+    shard.sql(Payments.TABLE)
+    shard.run("restore-point", "good")
+    shard.sql("INSERT INTO payments SELECT generate_series(1, 5000), 1")
+    shard.await_archive()
+    shard.run("cluster", "stop", "n1")
+    shard.run("restore", "--reuse", "--to-name", "good", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    shard.run("cluster", "up")
+    shard.sql("INSERT INTO payments VALUES (1, -1)")
+    shard.await_archive()
+    assert "verification failed" in shard.refusal(*verify)
+    assert "still stands" in shard.run(*verify, "--timeline", 1).stderr
+    shard.sql("DELETE FROM payments")
+    shard.await_archive()
+    assert "still stands" not in shard.run(*verify).stderr
+
+
 def test_reuse_keeps_a_folder_whose_later_log_is_damaged_in_the_archive(lone_node):
     shard = lone_node
     shard.sql(Payments.TABLE)
