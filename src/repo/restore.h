@@ -33,6 +33,7 @@ struct RestorePlan {
   std::optional<ArchivedCommit> last_commit;
   std::uint64_t page_bytes = 0;
   std::vector<std::string> warnings;
+  bool beside_inexact_backups = false;  // A folder that came from one may hold old pages that look right.
 
   [[nodiscard]] Lsn needs_from() const {
     return backups.empty() ? Lsn() : backups.front().start.value_or(Lsn());

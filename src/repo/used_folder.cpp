@@ -45,6 +45,7 @@ class Survey {
     const Result<> read = read_pages();
     if (!read && read.error().code != ErrorCode::kCorrupt) return fail(read.error());
     if (!folder_.options.accept_data_loss) TRY(require_archived());
+    if (folder_.plan.beside_inexact_backups) return Standing();
     if (!read || state_.condition != Condition::kSound || newest_shared_.position == Lsn()) return Standing();
     ArchiveIndex archive = TRY(ArchiveIndex::open(folder_.repository, folder_.plan.archive_history, stop_));
     const Result<bool> agrees = archive_agrees(archive);

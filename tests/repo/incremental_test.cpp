@@ -119,6 +119,26 @@ TEST_F(Incremental, OfAnEarlierReleaseGivesWayToTheLog) {
   EXPECT_THAT(problems(), ElementsAre());
 }
 
+TEST_F(Incremental, OfAnEarlierReleaseLeavesNoStalePageInAFolderThatIsReused) {
+  shard.archive_all();
+  shard.commit(kPages / 2);  // So that the newest log bears the folder out.
+  back_up_forgetfully_as_0_3_0();
+  const auto pages_after = [&](const RestorePlan& plan, const char* name) {
+    const Path folder = shard.dir.path() / name;
+    Progress progress;
+    must(restore(shard.repository, plan, folder, {.cache_bytes = 2 * kMiB, .threads = 2, .reuse = true},
+                 progress, {}));
+    return must(read_file(folder / "pages" / "000000.pages")).substr(0, kPages * kPageBytes);
+  };
+  const RestorePlan plan = must(shard.plan());
+  RestorePlan trusting = plan;  // As 0.3.0 made it.
+  trusting.backups.push_back(shard.listed("child"));
+  trusting.replay_start = *trusting.backups.back().start;
+  const Bytes right = pages_after(plan, "fresh");
+  ASSERT_FALSE(pages_after(trusting, "reused") == right);
+  EXPECT_TRUE(pages_after(plan, "reused") == right);
+}
+
 TEST_F(Incremental, OfAnEarlierReleaseIsRefusedWithoutThatLog) {
   back_up_forgetfully_as_0_3_0();
   shard.commit_many(5);
