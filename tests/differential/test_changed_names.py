@@ -51,6 +51,26 @@ def test_ddl_that_waited_takes_the_newest_names(lone_node, postgres):
         assert behind(lone_node.conninfo(), *case) == theirs, case
 
 
+def test_a_domain_is_altered_while_an_unrelated_one_is_dropped(lone_node, postgres):
+    for conninfo in (postgres, lone_node.conninfo()):
+        for change, state in [("ADD CHECK (VALUE > 0)", "00000"), ("ADD CHECK (VALUE > 5)", "23514")]:
+            payer, migration = sessions(conninfo)
+            other = Peer(conninfo)
+            assert (
+                payer.run(
+                    "CREATE TABLE fees (fee amount); CREATE DOMAIN tag AS text; CREATE TABLE tags (tag tag)"
+                ).state
+                == "00000"
+            )
+            assert payer.run("BEGIN; INSERT INTO fees VALUES (5)").state == "00000"
+            statement = Statement(f"ALTER DOMAIN amount {change}")
+            migration.send(statement)
+            await_wait(migration, other)
+            assert other.run("DROP TABLE books.tags; DROP DOMAIN books.tag").state == "00000"
+            payer.run("COMMIT")
+            assert migration.receive(statement).state == state, change
+
+
 def under_an_old_snapshot(conninfo, meanwhile, statement, access="READ WRITE"):
     other, old = sessions(conninfo)
     old.run(f"BEGIN ISOLATION LEVEL REPEATABLE READ {access}; SELECT 1")

@@ -99,19 +99,22 @@ class DomainEditor {
     return name;
   }
 
-  [[nodiscard]] bool governs(const Column& column) const {
-    return std::ranges::count(lineage(change_.catalog(), column.domain), domain_.oid, &UserType::oid) > 0;
+  // `catalog` is the column's own. A newer one may have lost both it and its domain.
+  [[nodiscard]] bool governs(const Catalog& catalog, const Column& column) const {
+    return std::ranges::count(lineage(catalog, column.domain), domain_.oid, &UserType::oid) > 0;
   }
 
   // Tests what the columns of this domain hold, and keeps their writers out until the commit.
   void verify_columns(const std::function<NewConstraints(const std::string& column)>& constraints) {
-    for (const auto& [oid, seen] : change_.catalog().tables) {
-      if (std::ranges::none_of(seen->columns, [this](const Column& column) { return governs(column); }))
+    const Catalog& before = change_.catalog();
+    for (const auto& [oid, seen] : before.tables) {
+      if (std::ranges::none_of(seen->columns, [&](const Column& column) { return governs(before, column); }))
         continue;
       change_.lock(oid, txn::LockMode::kBlockWrites);
-      const Table* table = change_.catalog().find_table(oid);
+      const Catalog& locked = change_.catalog();
+      const Table* table = locked.find_table(oid);
       for (std::uint16_t i = 0; table != nullptr && i < std::ssize(table->columns); ++i) {
-        if (governs(table->columns[i]))
+        if (governs(locked, table->columns[i]))
           verify_rows(change_.runtime, *table, constraints(table->columns[i].name));
       }
     }
