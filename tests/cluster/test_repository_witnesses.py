@@ -121,7 +121,7 @@ def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, f
         add_ballast(shard)
         shard.await_archive()
         shard.await_replay()
-        goal = position(shard.status()["saved_lsn"])
+        goal = shard.saved()
         repo.rename(folder / "copy")
         shutil.copytree(stale, repo)
 
@@ -134,7 +134,7 @@ def test_log_that_went_into_a_stale_copy_outlives_its_primarys_term(new_shard, f
             shard.run("cluster", "down")
             shard.run("cluster", "up")
             shard.sql("CREATE TABLE later (id int)")
-            later = position(shard.status()["saved_lsn"])
+            later = shard.saved()
             for name in ("n1", "n2", "n3"):
                 await_checkpoint(shard, name, later)
         else:
@@ -161,7 +161,7 @@ def test_a_full_disk_frees_no_log_that_a_copy_could_make_it_miss(new_shard, fold
         shard.primary()
         machine["repository_errno"] = errno.EIO
         add_ballast(shard)
-        goal = position(shard.status()["saved_lsn"])
+        goal = shard.saved()
         await_checkpoint(shard, "n1", goal)
         copy = snapshot(repo, folder / "copy")
         machine["disk_full"] = 1

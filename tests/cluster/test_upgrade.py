@@ -188,7 +188,7 @@ def test_either_version_deletes_archived_log_under_the_other(new_shard, monkeypa
 
     def deletes_log_under(primary):
         assert shard.primary() == primary
-        saved = position(shard.status()["saved_lsn"])
+        saved = shard.saved()
 
         def deleted():
             shard.sql("INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 200)")

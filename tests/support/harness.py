@@ -155,9 +155,14 @@ class Shard:
             lambda: all(position(node["replayed_lsn"] or "0/0") >= goal for node in self.status()["nodes"]),
         )
 
+    def saved(self):
+        return position(eventually("the primary answers", lambda: self.status()["saved_lsn"]))
+
     def await_archive(self):
-        goal = position(self.status()["saved_lsn"])
-        eventually("the archive has caught up", lambda: position(self.status()["archived_lsn"]) >= goal)
+        goal = self.saved()
+        eventually(
+            "the archive has caught up", lambda: position(self.status()["archived_lsn"] or "0/0") >= goal
+        )
 
 
 class LocalShard(Shard):
