@@ -28,4 +28,6 @@ If the copy was mounted again before the next count, it passed, and was counted 
 
 **Limit.** A count that failed is tried again. If one swap catches its herald, and a second one the count itself, the copy has both. Each must fall between two requests.
 
+**Sibling.** The pulse and the second look counted side by side, often with the same number, so one swap could catch both puts. A node's counts now take turns, for at most a minute each. `Tally.CountsTakeTurns` failed before.
+
 **Rejected.** Skipping a count that may have strayed: an even one is a prefix of the next, and skipping past all of those can double the count each time.

@@ -14,6 +14,7 @@ constexpr std::uint64_t kEnd = 1ULL << 34U;  // Five centuries of seconds.
 // Puts an adopted place ahead of the one that it replaces, even if the primary had missed the last counts
 // there.
 constexpr std::uint64_t kLeap = 1U << 16U;
+constexpr Duration kLongestTurn = 1min;  // A request that hangs must not hold up all later counts.
 
 std::string key_of(std::uint64_t count) { return "tally/" + numbered_name<1>({count}); }
 
@@ -77,7 +78,25 @@ Result<bool> Tally::is_current(Store& store, const std::stop_token& stop) {
   return false;
 }
 
+// Two at once would store the same count, and one swap could catch the herald of one and the count of the
+// other.
 Result<bool> Tally::advance(Store& store, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (now() < turn_until_) {
+    const Instant awaited = turn_until_;
+    turn_ended_.wait_until(lock, stop, awaited, [&] { return turn_until_ != awaited; });
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  }
+  const Instant own = turn_until_ = now() + kLongestTurn;
+  lock.unlock();
+  Result<bool> advanced = advance_alone(store, stop);
+  lock.lock();
+  if (turn_until_ == own) turn_until_ = {};
+  turn_ended_.notify_all();
+  return advanced;
+}
+
+Result<bool> Tally::advance_alone(Store& store, const std::stop_token& stop) {
   std::uint64_t stored = written_.exchange(0);
   const bool adopted = TRY(store.has(kAdoptedKey, stop));
   const bool is_news = adopted || stored == 0 || stored != known_ || !TRY(store.has(key_of(stored), stop));

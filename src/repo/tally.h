@@ -9,6 +9,7 @@
 #include <functional>
 
 #include "repo/store.h"
+#include "runtime/sync.h"
 
 namespace tideline::repo {
 
@@ -33,9 +34,14 @@ class Tally {
   [[nodiscard]] static Result<> adopt(Store& store, const std::stop_token& stop);
 
  private:
+  Result<bool> advance_alone(Store& store, const std::stop_token& stop);
+
   const std::function<void(const std::stop_token&)> ask_shard_;
   std::atomic<std::uint64_t> known_ = 0;
   std::atomic<std::uint64_t> written_ = 0;  // By the last advance(), if that succeeded.
+  Mutex mutex_;
+  CondVar turn_ended_;
+  Instant turn_until_;  // Of the advance() under way. Guarded by mutex_.
 };
 
 }  // namespace tideline::repo

@@ -200,6 +200,19 @@ TEST(Tally, EveryEarlierCountPassesAndNoLaterOne) {
   }
 }
 
+// Else one swap could catch the herald of the one, and the same count of the other.
+TEST(Tally, CountsTakeTurns) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(store->create({}));
+  Tally primary;
+  must(parallel_for("count", 4, 20, [&](std::size_t) -> Result<> {
+    EXPECT_TRUE(TRY(primary.advance(*store, {})));
+    return {};
+  }));
+  EXPECT_EQ(primary.known(), 20);
+}
+
 TEST(Tally, ACountFromBeforeHeraldsPassesAndIsCarriedOn) {
   const ScratchDir dir;
   const auto store = must(Store::open({.url = dir.path()}));
