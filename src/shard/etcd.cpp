@@ -36,6 +36,13 @@ Bytes bytes_in(const Json& entry, const char* field) {
 // follows how slow it has lately been.
 constexpr Duration kLeastPatience = 300ms;
 constexpr Duration kPatienceForMetrics = 2s;
+// A login costs etcd much more than a request, so one slow answer must not bring on another.
+constexpr int kTimeoutsForAToken = 3;
+
+struct Login {
+  std::string token;
+  int timeouts = 0;  // In a row.
+};
 
 // One request to one endpoint.
 struct Attempt {
@@ -153,7 +160,7 @@ std::string decimal_of(std::string_view hexadecimal) {
 
 class Gateway final : public Etcd {
  public:
-  explicit Gateway(EtcdOptions options) : options_(std::move(options)), tokens_(options_.endpoints.size()) {}
+  explicit Gateway(EtcdOptions options) : options_(std::move(options)), logins_(options_.endpoints.size()) {}
 
   void set_password(std::string password) override {
     const std::scoped_lock lock(mutex_);
@@ -305,19 +312,25 @@ class Gateway final : public Etcd {
     return fail(last);
   }
 
-  // A token lapses when it is idle or etcd restarts; a refusal is the only way to learn that.
+  // A token lapses when it is idle or etcd restarts, and is then refused. But an etcd that has lost its data
+  // waits until it is as far as it was when it gave that token, and never answers.
   Result<Json> call_logged_in(const std::string& method, const Json& request, const Attempt& attempt) {
     std::unique_lock lock(mutex_);
-    std::string token = tokens_[attempt.endpoint];
+    Login& login = logins_[attempt.endpoint];
+    std::string token = login.timeouts < kTimeoutsForAToken ? login.token : "";
     lock.unlock();
     if (!token.empty() || options_.user.empty()) {
       auto answer = post(method, token, request, attempt);
+      lock.lock();
+      if (answer) login.timeouts = 0;
+      if (!answer && answer.error().code == ErrorCode::kTimeout && !token.empty()) ++login.timeouts;
+      lock.unlock();
       if (answer || answer.error().code != ErrorCode::kDenied || options_.user.empty()) return answer;
       if (answer.error().message.contains("permission denied")) return answer;  // The token was good.
     }
     token = TRY(log_in(attempt));
     lock.lock();
-    tokens_[attempt.endpoint] = token;
+    login = {token};
     lock.unlock();
     return post(method, token, request, attempt);
   }
@@ -361,7 +374,7 @@ class Gateway final : public Etcd {
   std::atomic<std::size_t> preferred_ = 0;
   std::atomic<Duration> patience_ = kLeastPatience;
   Mutex mutex_;
-  std::vector<std::string> tokens_;                // By endpoint. Guarded by mutex_.
+  std::vector<Login> logins_;                      // By endpoint. Guarded by mutex_.
   std::vector<std::unique_ptr<Connection>> idle_;  // Guarded by mutex_.
 };
 

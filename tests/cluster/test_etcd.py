@@ -1,5 +1,7 @@
 """The etcd of a shard on real machines: its own, as they come and go, and a shared one."""
 
+import contextlib
+import http.client
 import http.server
 import json
 import re
@@ -12,6 +14,8 @@ import harness
 import pytest
 from harness import Payments, eventually, tideline
 from real_shard import Machines
+
+from bench.tools import free_ports
 
 
 def test_etcd_outlives_every_machine_that_it_began_on(machines):
@@ -135,6 +139,57 @@ def test_a_shared_etcd_with_users_needs_a_certificate_without_a_common_name(fold
         guest.install(node)
         guest.start(node, "serve")
     guest.run("status", "--wait", "90s")
+
+
+def test_nodes_log_in_anew_to_an_etcd_that_has_lost_its_data(folder, spawn):
+    port = free_ports(2)
+    url = f"http://127.0.0.1:{port}"
+    listen = [f"--{use}-client-urls={url}" for use in ("listen", "advertise")]
+    listen += [f"--listen-peer-urls=http://127.0.0.1:{port + 1}"]
+
+    def etcdctl(words):
+        command = ["etcdctl", f"--endpoints={url}", "--command-timeout=60s", *words.split()]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    def start_etcd(name):
+        etcd = spawn(name, "etcd", f"--data-dir={folder / name}", "--bcrypt-cost=4", *listen)
+        eventually("etcd answers", lambda: etcdctl("endpoint health"))
+        return etcd
+
+    def demand_logins():
+        for words in ("user add root:dummy", "user grant-role root root", "auth enable"):
+            assert etcdctl(words)
+
+    etcd = start_etcd("first")
+    # A token names the length of etcd's log, which the second must not reach soon.
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as client:
+        for _ in range(300):
+            client.request("POST", "/v3/kv/put", '{"key": "eA=="}')
+            client.getresponse().read()
+    demand_logins()
+    (folder / "password").touch(0o600)
+    (folder / "password").write_text("dummy")
+    shard = Machines(folder, spawn, "ledger", ["etcd_user=root", f"etcd_password_file={folder / 'password'}"])
+    tideline(*shard.init, "--repo", folder / "repo", "--etcd", url)
+    tideline("init", "--out", shard.kit, "--register")
+    for node in ("n1", "n2", "n3"):
+        shard.install(node)
+        shard.start(node, "serve")
+    shard.run("status", "--wait", "90s")
+    eventually(
+        "each keeps a copy", lambda: all((shard.data(n) / "shard.json").exists() for n in ("n1", "n2", "n3"))
+    )
+    etcd.kill()
+    etcd.wait()
+    start_etcd("second")
+    demand_logins()
+
+    def recovered():
+        done = shard.run("recover-etcd", check=False)
+        return done.returncode == 0 or "nothing to recover" in done.stderr
+
+    eventually("the record is back", recovered)
+    shard.run("status", "--wait", "90s")
 
 
 def test_init_spreads_etcd_over_zones_or_says_that_it_cannot(folder):
