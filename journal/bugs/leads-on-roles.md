@@ -21,5 +21,9 @@
 | `node replace` fails after the removal | Real by reading: a second run finds no such member. The first now says to go on with `node add`, and `node bar` if need be |
 | `node add` of a member that is down rewrites its folder | [Real, and fixed](adding-a-member-again-dropped-its-settings.md) |
 | Two switchovers at once | Nothing went wrong in 40 pairs under load. 51 commands handed over, and 29 were refused because one was under way or no primary stood yet. No payment was lost or left in doubt |
+| The shard's own etcd stays split after an older disk | [Real, and open](etcd-ran-on-but-was-outvoted.md) |
+| A node accepts a forgotten record's rival once its generation has caught up, and rewinds towards an older timeline | Seen once the rival had wrongly gone on, which [is fixed](heard-node-spoke-for-its-etcd.md). A refusal was not tried: a node that `recover-etcd` left out must be able to do just that when it is added again |
+| A standby that is cut off with its primary keeps watch for ten seconds, not five | Real by reading, and open: the primary's five come before its own. It matters only if an election, a write and a machine's return on an older disk all fit into those. Not reproduced |
+| `status` says `waiting for , since` | Real by reading, and open: the silent member answered while the archive was read. The next try hears it |
 | A `settings set` is too large for etcd | Not by reading: settings are in the repository, and each is stored as a parsed value |
 | A later edit of a shard-wide setting does not win | [Real, and fixed](later-edit-of-a-setting-lost.md) |
