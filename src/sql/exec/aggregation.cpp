@@ -98,7 +98,8 @@ class Aggregation final : public Operator {
     }
     for (const Aggregate& aggregate : aggregates_) {
       const Expr& call = *aggregate.call;
-      const bool counts = slots().passes(call.filter);
+      // As a value, like PostgreSQL: an AND goes on past a NULL.
+      const bool counts = !call.filter || slots().evaluate(*call.filter).is_true();
       for (const ExprPtr& argument : call.args)
         *row++ = counts ? slots().evaluate(*argument, input_arena_) : Value();
       if (call.filter) *row++ = Value::boolean(counts);

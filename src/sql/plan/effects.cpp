@@ -1,6 +1,7 @@
 #include "sql/plan/effects.h"
 
 #include <algorithm>
+#include <array>
 
 #include "sql/exec/subquery.h"
 #include "sql/expr/function.h"
@@ -38,6 +39,18 @@ std::size_t operators_in(const Execution& execution, const Expr& expr) {
   return total;
 }
 
+// Not every volatile term is: one that reads the clock may guard the next, and one that changes a setting may
+// be read by it. Those that read a sequence must stay with those that draw from it.
+bool is_worth_postponing(const Execution& execution, const Expr& term) {
+  constexpr std::array<std::string_view, 6> kNames{
+      "nextval", "setval", "currval", "lastval", "pg_cancel_backend", "pg_terminate_backend"};
+  return any_node(term, [&](const Expr& node) {
+    if (node.kind == ExprKind::kSubquery) return execution.subqueries[node.index]->has_effects;
+    const std::string_view name = function_name(node);
+    return name.contains("_advisory_") || std::ranges::count(kNames, name) > 0;
+  });
+}
+
 }  // namespace
 
 bool has_effects(const Execution& execution, const Expr& expr) {
@@ -48,8 +61,6 @@ bool has_effects(const Execution& execution, const Expr& expr) {
 
 std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vector<ExprPtr> terms) {
   if (execution.effects == 0) return terms;
-  const auto is_effect = [&](const ExprPtr& term) { return has_effects(execution, *term); };
-  const std::size_t first_effect = std::ranges::find_if(terms, is_effect) - terms.begin();
   struct Placed {
     std::size_t place;
     std::size_t cost;
@@ -60,10 +71,8 @@ std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vec
   for (std::size_t i = terms.size(); i-- > 0;) {
     const std::size_t cost = operators_in(execution, *terms[i]);
     const auto later = std::span(least_cost_from).subspan(i + 1);
-    // A stable term may read what an effect has set, so it must not be left in front of that.
-    const bool moves =
-        is_effect(terms[i]) || (i > first_effect && terms[i]->volatility == Volatility::kStable);
-    const std::size_t passed = moves ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
+    const std::size_t passed =
+        is_worth_postponing(execution, *terms[i]) ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
     least_cost_from[i] = std::min(cost, later.front());
     placed[i] = {i + passed, cost, std::move(terms[i])};
   }

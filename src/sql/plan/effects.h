@@ -9,8 +9,8 @@ namespace tideline::sql {
 // Whether it is volatile, or has a subquery that is or that locks rows.
 [[nodiscard]] bool has_effects(const Execution& execution, const Expr& expr);
 
-// Moves each term that has effects behind the cheaper ones, so that it runs only for the rows that they pass.
-// Immutable terms keep their order, since one may guard the next against an error.
+// Moves each term that takes a lock or uses a sequence behind the cheaper ones, so that it runs only for the
+// rows that they pass. The others keep their order, since one may guard the next against an error.
 [[nodiscard]] std::vector<ExprPtr> with_effects_postponed(const Execution& execution,
                                                           std::vector<ExprPtr> terms);
 

@@ -54,6 +54,9 @@ SELECT id, currval('draws') FROM queued WHERE nextval('draws') + id + id + id + 
 SELECT count(*) FROM queued WHERE nextval('draws') + id + id > 0 AND queue + 0 > 0 AND 1 / queue > 0
 SELECT id FROM queued WHERE set_config('application_name', id::text, true) IS NOT NULL AND current_setting('application_name') || '' || '' = id::text AND queue = 3
 SELECT id FROM queued WHERE state = 'new' AND 1 / (id - 1) = 0
+SELECT count(*) FILTER (WHERE state = 'new' AND nextval('draws') > 0), currval('draws') FROM queued
+SELECT count(*) FROM queued WHERE nextval('draws') > 0 AND due > now() - interval '1 day' AND state::int > 6
+SELECT count(*) FROM queued WHERE due > clock_timestamp() - interval '1 day' AND state::int > 6
 SELECT min(id), max(id), currval('draws') FROM queued WHERE nextval('draws') > 0
 SELECT queue FROM queued GROUP BY queue HAVING nextval('draws') + queue > 0 AND max(id) = 20
 UPDATE queued SET state = 'taken' WHERE nextval('draws') + id > 0 AND queue = 1
