@@ -7,7 +7,7 @@ was issued twice. If the old one had been dropped, the payment got `42P01`, whic
 
 **Cause.** The name is read in the snapshot's catalog, but no snapshot covers a draw.
 
-**Fix.** `40001` if the sequence is gone, or if its name, with or without its schema, now means another relation. A mere rename or `RESTART` is still no conflict.
+**Fix.** `40001` if the sequence is gone, if its schema has been renamed, or if its name now means another relation. Its own rename or `RESTART` is still no conflict.
 
 **Test.** `test_an_old_snapshot_draws_from_no_sequence_that_was_replaced` in `tests/differential/test_changed_names.py`.
 

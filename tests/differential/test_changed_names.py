@@ -187,6 +187,26 @@ def test_an_old_snapshot_draws_from_no_sequence_that_was_replaced(lone_node):
             assert other.run("DROP SCHEMA IF EXISTS retired, first CASCADE").state == "00000"
 
 
+def test_an_old_snapshot_writes_to_no_table_that_was_replaced(lone_node):
+    copy = "CREATE SCHEMA first; CREATE TABLE first.notes (state text)"
+    retire = "ALTER SCHEMA books RENAME TO retired"
+    for meanwhile, own, name, state in [
+        (f"{copy}; {retire}; ALTER SCHEMA first RENAME TO books", "", "books.notes", "40001"),
+        (retire, "", "books.notes", "40001"),
+        (copy, "", "notes", "40001"),
+        ("CREATE SCHEMA first; CREATE TABLE first.other ()", "", "notes", "00000"),
+        ("CREATE TABLE other ()", copy, "books.notes", "00000"),
+        ("CREATE TABLE other ()", retire, "retired.notes", "00000"),
+    ]:
+        for write in (f"INSERT INTO {name} VALUES ('new')", f"DELETE FROM {name}"):
+            other, old = sessions(lone_node.conninfo())
+            old.run("SET search_path = first, books; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            assert other.run(meanwhile).state == "00000"
+            assert old.run(f"{own}; {write}").state == state, (meanwhile, own, write)
+            old.run("ROLLBACK")
+            assert other.run("DROP SCHEMA IF EXISTS retired, first CASCADE").state == "00000"
+
+
 def test_an_old_snapshot_draws_from_a_sequence_that_it_has_replaced_itself(lone_node):
     own = "ALTER SEQUENCE numbers RENAME TO retired; CREATE SEQUENCE numbers START 7"
     draws = "SELECT nextval('numbers'), nextval('retired')"

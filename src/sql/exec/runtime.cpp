@@ -97,6 +97,21 @@ void Runtime::require_unchanged(const Catalog& seen, const Object& table) {
   }
 }
 
+void Runtime::require_not_replaced(const Catalog& seen, const Object& relation) {
+  const Catalog& latest = *latest_catalog();
+  if (&latest == &seen) return;
+  const auto is_it = [&](const RelationName* found) {
+    return found != nullptr && found->oid == relation.oid;
+  };
+  const auto is_another = [&](const RelationName* found) { return found != nullptr && !is_it(found); };
+  const bool is_gone = !latest.tables.contains(relation.oid) && !latest.sequences.contains(relation.oid);
+  if (is_gone || schema_name(latest, relation.schema) != schema_name(seen, relation.schema) ||
+      is_another(latest.find_name(relation.schema, relation.name)) ||
+      (is_it(resolve(seen, "", relation.name)) && is_another(resolve(latest, "", relation.name)))) {
+    throw changed_definition(relation);
+  }
+}
+
 void Runtime::require_rows_of_snapshot(const Table& table) const {
   if (std::ranges::count(mode.newer_tables, table.tree) == 0) return;
   throw SqlError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update")
@@ -209,23 +224,12 @@ void Runtime::warn(SqlState state, std::string message) {
   if (settings.effects().wants_warnings) send_notice("WARNING", state, std::move(message));
 }
 
-// Whether it is gone, or a name that the snapshot has for it now means something else.
-bool Runtime::was_replaced(const Sequence& seen, const Catalog& latest) const {
-  const Catalog& then = *statement_view_.catalog;
-  const auto is_it = [&](const RelationName* found) { return found != nullptr && found->oid == seen.oid; };
-  const auto is_another = [&](const RelationName* found) { return found != nullptr && !is_it(found); };
-  const std::optional<Oid> schema = find_schema(latest, schema_name(then, seen.schema));
-  return latest.find_sequence(seen.oid) == nullptr ||
-         (schema && is_another(latest.find_name(*schema, seen.name))) ||
-         (is_it(resolve(then, "", seen.name)) && is_another(resolve(latest, "", seen.name)));
-}
-
 const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
   must(transaction.lock_table(oid, txn::LockMode::kRead));
-  const Catalog& latest = *latest_catalog();
   // No snapshot covers a draw: its successor may give the same numbers.
-  const Sequence* seen = mode.repeatable() && &latest != &catalog() ? catalog().find_sequence(oid) : nullptr;
-  if (seen != nullptr && was_replaced(*seen, latest)) throw changed_definition(*seen);
+  if (const Sequence* seen = mode.repeatable() ? catalog().find_sequence(oid) : nullptr)
+    require_not_replaced(catalog(), *seen);
+  const Catalog& latest = *latest_catalog();
   const Sequence* sequence = latest.find_sequence(oid);
   if (sequence == nullptr) {
     const auto name = latest.name_of(oid);

@@ -72,6 +72,8 @@ class Runtime final : public Environment {
   // Throws 40001 if the table is no longer as `seen` has it, for a writer would miss a new index. Likewise
   // if a column's domain has another default.
   void require_unchanged(const Catalog& seen, const Object& table);
+  // Throws 40001 if it is gone, its schema has been renamed, or its name in `seen` now means another.
+  void require_not_replaced(const Catalog& seen, const Object& relation);
   // Throws 40001 for one of TransactionMode::newer_tables.
   void require_rows_of_snapshot(const Table& table) const;
 
@@ -173,7 +175,6 @@ class Runtime final : public Environment {
   [[nodiscard]] const Catalog& rights(const Catalog& in) const;
   [[nodiscard]] const Object* with_rights(const Catalog& in,
                                           const Object& object) const;  // Null once dropped.
-  [[nodiscard]] bool was_replaced(const Sequence& seen, const Catalog& latest) const;
   const Sequence& open_sequence(Oid oid, Privileges any_of);
   void send_notice(std::string_view severity, SqlState state, std::string message);
 

@@ -50,7 +50,10 @@ void take_locks(std::span<const RelationLock> locks, Runtime& runtime) {
 void require_writable_as_seen(std::span<const RelationLock> locks, const Catalog& seen, Runtime& runtime) {
   if (!runtime.mode.repeatable()) return;
   for (const auto& [relation, mode] : locks) {
-    if (mode != txn::LockMode::kRead) runtime.require_unchanged(seen, *seen.find_table(relation));
+    if (mode == txn::LockMode::kRead) continue;
+    const Table& table = *seen.find_table(relation);
+    runtime.require_unchanged(seen, table);
+    runtime.require_not_replaced(seen, table);
   }
 }
 
