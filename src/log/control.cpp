@@ -203,7 +203,9 @@ Result<std::optional<Copy>> open_twin(const Path& data_dir, Slot& slot) {
 
 Result<> create_in_empty_folder(const Path& data_dir) {
   for (const char* folder : {"pages", "log"}) {
-    if (path_exists(data_dir / folder) && !TRY(list_directory(data_dir / folder)).empty()) {
+    if (!path_exists(data_dir / folder)) continue;
+    for (const std::string& name : TRY(list_directory(data_dir / folder))) {
+      if (name == "lost+found") continue;  // It is a new disk.
       return fail(ErrorCode::kCorrupt, "{} has {} but no control file", data_dir.string(), folder);
     }
   }

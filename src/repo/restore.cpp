@@ -52,6 +52,13 @@ Result<> remove_contents(const Path& folder) {
   return sync_directory(folder);
 }
 
+// An empty disk may be mounted for the log or the pages.
+bool is_empty_part(const Path& folder) {
+  if (folder.filename() != "log" && folder.filename() != "pages") return false;
+  const auto names = list_directory(folder);
+  return names && std::ranges::all_of(*names, [](const std::string& name) { return name == "lost+found"; });
+}
+
 class Restore {
  public:
   Restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, Path data_dir,
@@ -240,7 +247,8 @@ Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& option
     TRY(check_state(*state, data_dir, options));
   } else if (path_exists(data_dir)) {
     for (const std::string& name : TRY(list_directory(data_dir))) {
-      if (name != "lost+found" && name != "lock" && name != "control.new") return not_empty(data_dir);
+      if (name != "lost+found" && name != "lock" && name != "control.new" && !is_empty_part(data_dir / name))
+        return not_empty(data_dir);
     }
   }
   Path nearest = data_dir;

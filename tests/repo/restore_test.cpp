@@ -273,6 +273,20 @@ TEST(Restore, LeavesOtherPeoplesFilesAlone) {
   EXPECT_THAT(keys_in(home.path()), testing::ElementsAre("notes"));
 }
 
+TEST(Restore, TakesAFolderWithEmptyDisksForItsLogAndPages) {
+  Shard shard;
+  shard.commit_many(5);
+  shard.archive_all();
+  const ScratchDir data;
+  must(make_directories(data.path() / "pages"));
+  must(make_directories(data.path() / "log/lost+found"));
+  must(replace_file(data.path() / "log/notes", "mine"));
+  EXPECT_TRUE(fails_with(shard.restore_into(data.path(), must(shard.plan())), ErrorCode::kExists));
+  must(remove_file(data.path() / "log/notes"));
+  must(shard.restore_into(data.path(), must(shard.plan())));
+  EXPECT_EQ(must(Control::peek(data.path())).condition, Condition::kSound);
+}
+
 TEST(Restore, FailsIfTheLogVanishesAfterThePlan) {
   Shard shard;
   shard.commit_many(5);
