@@ -64,6 +64,10 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | A failed SQL check is cleared by position alone | [Real, and fixed](bugs/another-history-cleared-a-failure.md) |
 | `log --table` misses a late rename | [Fixed](bugs/log-missed-ddl-and-former-names.md), but for what 0.3.0 logged |
 | A rollback from an older backup, by `--backup`, fails the next verification | Not seen in 12 runs, with dropped tables between full and incremental backups, and with later incrementals from each node. The next parent is the newest backup, so every change since its start was replayed |
+| `restore` refuses a folder with an empty `log/` | [Real, and fixed](bugs/restore-refused-an-empty-log-disk.md) |
+| `backup create` gives up after 30 s | [Real, and open](bugs/repository-leads-and-limits.md) |
+| With a long `archive_interval`, `settings reset` hangs after a restart | By reading, it waits until the last primary's pulse has been silent for three beats, about three minutes at most, so that a copy cannot set the original's retention. Not run |
+| `rollback --without` leaves the node in `admin_seeds` | So it does, by reading. `recover-etcd` then asks for that node until it is left out again, or the setting is edited. Not run, and not changed |
 | `log --limit 1500` is slow | It asks a node to describe each commit, at about 1 ms each: 0.4, 0.8, 1.5 and 2.7 s for 375, 750, 1,500 and 3,000. Left as it is |
 
 Other leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and

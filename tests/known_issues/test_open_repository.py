@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import subprocess
 
 import harness
 import pytest
@@ -42,6 +43,19 @@ def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
         restorable = eventually("status has read the repository", lambda: shard.status()["restorable"])
         with shows_the_bug():
             assert position(restorable["to_lsn"]) <= week.position(week.LOST)
+
+
+@known_issue("`backup create` waits only 30 s for a repository that is away when it begins")
+def test_a_backup_waits_for_a_repository_that_is_away_at_its_start(lone_node, spawn):
+    lone_node.await_archive()
+    (lone_node.dir / "repo").rename(lone_node.dir / "away")
+    command = spawn("backup", harness.PROGRAM, "backup", "create", *lone_node.flags)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        command.wait(45)
+    (lone_node.dir / "away").rename(lone_node.dir / "repo")
+    status = command.wait(harness.PATIENCE_S)
+    with shows_the_bug():
+        assert status == 0
 
 
 def pages_of_a_new_backup(shard):
