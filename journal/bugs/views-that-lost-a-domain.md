@@ -13,6 +13,11 @@
 In the last, the two expressions are one for `same_expr`, on which indexes and stored views rely. PostgreSQL tells them apart only where
 no operator has converted the value, so a simple rule would refuse `amount + 1` under that grouping, which is valid.
 
-**Tests.** `tests/differential/cases/views_over_domains.sql`. The last of `tests/known_issues/test_open_dumps.py` is expected to fail.
+**The fix refused too much,** as the tester of the fixes found. PostgreSQL keeps the domain in `(array_agg(amount))[1]`, `(ARRAY[amount])[1]` and
+`unnest(ARRAY[amount])`, and we did not. That had also broken the dump of such a view, both ways. `domain_of` now follows these. It does not follow an array
+out of a subquery, nor a function in `FROM`: those stay **open**, with no test, and can be refused where 0.3.0 took them.
+The element also still lacks the scale of a domain over `numeric(12, 2)`, so PostgreSQL's dump of such a view does not load here, as under 0.3.0. That was not tried.
+
+**Tests.** `tests/differential/cases/views_over_domains.sql`. The last two of `tests/known_issues/test_open_dumps.py` are expected to fail.
 
 **Cost.** Tideline now refuses such a recursive view in its own older dumps too. The changelog says how to mend one.

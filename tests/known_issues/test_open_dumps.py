@@ -47,3 +47,16 @@ def test_a_view_that_groups_by_the_base_type_of_a_domain_loads(lone_node, postgr
     ours, theirs = outcome(lone_node.conninfo()), outcome(postgres)
     with shows_the_bug():
         assert ours == theirs
+
+
+@known_issue("an element of an array lacks its domain's scale, so the dump of such a view does not load")
+def test_a_view_of_an_element_replaces_its_stub(lone_node):
+    lone_node.sql("CREATE DOMAIN cents AS numeric(12, 2); CREATE TABLE entries (amount cents)")
+    lone_node.sql("CREATE VIEW latest AS SELECT NULL::cents AS amount")
+    refusal = None
+    try:
+        lone_node.sql("CREATE OR REPLACE VIEW latest AS SELECT (array_agg(amount))[1] AS amount FROM entries")
+    except psycopg.errors.InvalidTableDefinition as error:
+        refusal = error
+    with shows_the_bug():
+        assert refusal is None

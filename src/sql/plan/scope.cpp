@@ -53,6 +53,16 @@ std::span<const ExprPtr> enum_operands(const Expr& node) {
   return all.first(compares_first ? 1 : 0);
 }
 
+// What an element may be, if it is taken from an array that is made on the spot. A view casts a domain over
+// an enum before it goes into one.
+std::span<const ExprPtr> sources_of_element(const Expr& node) {
+  if ((node.kind != ExprKind::kSubscript && function_name(node) != "unnest") || is_enum(node.type.id))
+    return {};
+  const Expr& array = *node.args[0];
+  if (array.kind == ExprKind::kArray) return array.args;
+  return std::span(array.args).first(function_name(array) == "array_agg" ? 1 : 0);
+}
+
 }  // namespace
 
 void Names::add(Relation& relation) {
@@ -187,6 +197,11 @@ Oid QueryScope::domain_of(const Expr& expr) const {
   if (function_name(expr) == kDomainCheck) return static_cast<Oid>(expr.args[1]->constant.get().as_integer());
   if (expr.kind == kSubquery && expr.subquery == SubqueryKind::kScalar)
     return planning.execution.subqueries[expr.index]->query().columns[0].domain;
+  if (const std::span<const ExprPtr> sources = sources_of_element(expr); !sources.empty()) {
+    const Oid domain = domain_of(*sources[0]);
+    const auto has_it = [&](const ExprPtr& source) { return domain_of(*source) == domain; };
+    return std::ranges::all_of(sources.subspan(1), has_it) ? domain : 0;
+  }
   const bool is_case = expr.kind == kCase || expr.kind == kCaseOf;
   if (!is_case && expr.kind != kCoalesce && expr.kind != kGreatest && expr.kind != kLeast) return 0;
   const Oid domain = domain_of(*expr.args.back());

@@ -14,4 +14,9 @@ SELECT * FROM unpaid
 -- As pg_dump writes a view that needs a key.
 BEGIN; CREATE VIEW stub AS SELECT NULL::int AS id, NULL::pence AS amount; CREATE VIEW over_stub AS SELECT * FROM stub
 CREATE OR REPLACE VIEW stub AS SELECT id, amount FROM nested GROUP BY id; SELECT * FROM over_stub ORDER BY id; ROLLBACK
-DROP VIEW rolled_up, passed_on, unpaid, staged; DROP TABLE nested; DROP DOMAIN pence, live_stage; DROP TYPE stage
+-- An element of an array that is made on the spot keeps its domain.
+CREATE VIEW picked AS WITH RECURSIVE w (a, b) AS (SELECT amount, amount FROM nested UNION SELECT (ARRAY[a])[1], unnest(ARRAY[a, b]) FROM w) SELECT * FROM w
+CREATE VIEW latest AS SELECT NULL::pence AS amount, NULL::bigint AS mixed; CREATE VIEW over_latest AS SELECT * FROM latest
+CREATE OR REPLACE VIEW latest AS SELECT (array_agg(amount ORDER BY id DESC))[1] AS amount, (ARRAY[amount, 0])[1] AS mixed FROM nested GROUP BY id
+SELECT atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'latest'::regclass ORDER BY attnum
+DROP VIEW picked, over_latest, latest, rolled_up, passed_on, unpaid, staged; DROP TABLE nested; DROP DOMAIN pence, live_stage; DROP TYPE stage
