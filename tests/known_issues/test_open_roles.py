@@ -94,6 +94,25 @@ def test_a_machine_restarts_before_the_first_election_while_another_is_off(folde
         assert at_first
 
 
+@known_issue("with its own etcd and two members away, an election waits if the other machines restart")
+def test_three_of_five_machines_restart_while_two_spare_ones_are_off(machines):
+    machines.run("pause")  # So that no spare one comes to lead.
+    machines.sql(Payments.TABLE)
+    for node in ("n4", "n5"):
+        machines.add(node, "add")
+    machines.power_off("n4", "n5")
+    eventually("the others save", lambda: not {"n4", "n5"} & set(machines.status()["sync_set"]))
+    machines.power_off("n1", "n2", "n3")
+    for node in ("n1", "n2", "n3"):
+        machines.start(node, "serve-etcd", "serve")
+    eventually(
+        "a decision",
+        lambda: machines.status()["primary"] or "n4 and n5, since" in machines.run("status").stdout,
+    )
+    with shows_the_bug():
+        assert machines.status()["primary"]
+
+
 @known_issue("after a crash, a single node waits for its repository")
 def test_a_single_node_crashes_while_its_repository_is_away(lone_node):
     lone_node.sql(Payments.TABLE)
