@@ -32,6 +32,15 @@ def recover_if_need_be(shard):
     )
 
 
+def start_patient_machines(folder, spawn, failover_timeout):
+    machines = Machines(folder, spawn, "ledger", [f"failover_timeout={failover_timeout}"])
+    tideline(*machines.init, "--repo", folder / "repo")
+    for node in ("n1", "n2", "n3"):
+        machines.install(node)
+    machines.start_all()
+    return machines
+
+
 def freeze(process):
     process.send_signal(signal.SIGSTOP)
     os.waitpid(process.pid, os.WUNTRACED)
@@ -208,6 +217,23 @@ def test_a_standby_on_an_older_disk_shows_nothing_from_a_deposed_primary(folder,
     assert "n2" not in machines.standbys()
 
 
+def test_a_standbys_last_answer_before_a_gap_does_not_mend_the_primarys_watch(folder, spawn):
+    """For all that n1 hears, n2 has led meanwhile, and n3 is on an older disk."""
+    machines = start_patient_machines(folder, spawn, "20s")
+    machines.await_sync_set("n2", "n3")
+    freeze(machines.processes["n2", "serve"])
+    time.sleep(0.5)  # For n1 to read what n2 has sent.
+    freeze(machines.processes["n1", "serve"])
+    frozen_at = time.monotonic()
+    machines.power_off("n3")
+    machines.start("n3", "serve-etcd")
+    eventually("n1 has missed a while", lambda: time.monotonic() > frozen_at + 5.5)
+    machines.processes["n1", "serve"].send_signal(signal.SIGCONT)
+    machines.start("n3", "serve")
+    await_doubt_or(machines, lambda: "n3" in machines.standbys())
+    assert "n3" not in machines.standbys()
+
+
 def test_a_node_that_answers_does_not_speak_for_its_member_of_etcd(folder, machines):
     machines.sql(Payments.TABLE)
     machines.add("n4", "add")
@@ -237,7 +263,7 @@ def outvote_n3s_frozen_etcd(machines):
 
 
 def await_doubt_or(machines, mistake):
-    """Members of etcd whose logs disagree may crash or hang, and then nobody gets as far as either."""
+    """Neither need come: members of etcd whose logs disagree may crash, and a long timeout delays doubt."""
     gives_up = time.monotonic() + 30
     eventually("a decision", lambda: doubts_etcd(machines) or mistake() or time.monotonic() > gives_up)
 
@@ -387,11 +413,7 @@ def test_a_disk_from_before_the_first_election_does_not_start_the_shard_anew(fol
 
 def test_an_older_disk_from_a_replacement_passes_over_no_write(folder, spawn):
     """The other nodes' settings do not say yet that n4 runs a member of etcd."""
-    machines = Machines(folder, spawn, "ledger", ["failover_timeout=10s"])
-    tideline(*machines.init, "--repo", folder / "repo")
-    for node in ("n1", "n2", "n3"):
-        machines.install(node)
-    machines.start_all()
+    machines = start_patient_machines(folder, spawn, "10s")
     machines.sql(Payments.TABLE)
     machines.await_sync_set("n2", "n3")
     primary = machines.conninfo("n1")

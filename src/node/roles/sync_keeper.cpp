@@ -71,8 +71,9 @@ bool SyncKeeper::step(const std::stop_token& stop) {
   }
 
   const Seats wanted = choose(record);
-  if (set_.steady() && wanted != set_.recorded() && !may_change(record, stop)) return false;
-  set_.aim_for(wanted);
+  // Also for a change that has begun, since a gap may have come after that.
+  const bool held = !set_.in_doubt() && wanted != set_.recorded() && !may_change(record, stop);
+  set_.aim_for(held ? set_.recorded() : wanted);
   count();
   if (set_.steady()) return false;
   if (!set_.in_doubt() && !std::ranges::all_of(set_.wanted(), is_absent) &&
@@ -85,7 +86,8 @@ bool SyncKeeper::step(const std::stop_token& stop) {
 
 // Cut off for a while, this node may have been deposed in a record that etcd has since forgotten.
 bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& stop) {
-  if (!starved_ || links_.records.vigil().unbroken(now())) return true;
+  if (links_.records.vigil().unbroken(now())) return true;
+  if (!starved_) return false;  // Soon a fresh answer mends the watch, or it starves.
   std::vector<NodeReport> reports =
       probe_members(standing_, links_, record, Mandate::kTakeOver, config_.failover_timeout, stop);
   for (NodeReport& report : reports) {
@@ -137,20 +139,25 @@ Seats SyncKeeper::choose(const ShardRecord& record) {
   const Lsn timeline_start = storage_.log().history().entries().back().start;
   std::vector<StandbyFitness> standbys;
   bool starved = !recorded.empty();
+  Instant heard_at = recorded.empty() ? now() : Instant();
   bool any_leaver_present = false;
   for (const StandbyProgress& standby : standbys_of(record, sender_)) {
     // With an empty set no commit waits, and this node's pages may be the only ones yet.
     if (!recorded.empty() || !rebuilding(standby))
       standbys.push_back({standby.name, fitness_of(standby, timeline_start), standby.incarnation});
     const bool counted = std::ranges::count(recorded, Seat{standby.name, standby.incarnation}) > 0;
-    if (counted && standby.present) starved = false;
+    if (counted && standby.present) {
+      starved = false;
+      heard_at = std::max(heard_at, standby.last_heard);
+    }
     if (contains(leaving, standby.name) && standby.present) any_leaver_present = true;
   }
   if (starved_.exchange(starved) != starved) {
     const std::scoped_lock lock(mutex_);
     doubt_.clear();
   }
-  if (!starved) links_.records.vigil().heard_partner(now());
+  // Not now(): one answer that has waited in a buffer keeps a standby present for half a timeout.
+  if (!starved) links_.records.vigil().heard_partner(heard_at);
 
   ShardRecord remaining = record;
   std::erase_if(remaining.members, [&](const Member& member) { return contains(leaving, member.name); });
