@@ -52,6 +52,15 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | An enum of 100,000 labels cannot rename one | [Real, and fixed](bugs/full-enum-could-not-rename.md) |
 | `tideline log` fails while a node of 0.2.1 leads | Not tried. This version's tools refuse 0.2.1, so a shard [goes to 0.3.0 first](../CHANGELOG.md#upgrading-from-030) |
 
+## Later leads on SQL
+
+| Lead | Outcome |
+|---|---|
+| A subquery that locks rows, used as a guard, is now tested after a cast | The tester of the fixes saw 6 such errors in 2,817 generated queries, which 0.3.0 and PostgreSQL did not give, and kept no script. In seven written forms we failed only where PostgreSQL does. Neither promises an order; `CASE` does |
+| A qualified name gets `40001` at `REPEATABLE READ` when its like appears earlier on the `search_path` | Seen for a sequence, by the same tester. A retry passes. Not changed |
+| `Parse` of `FETCH` or `EXECUTE` fails before the cursor or statement exists | Seen by the tester of clients; PostgreSQL takes it. Not changed |
+| `pg_dump` on a standby fails beside drops and renames, with "relation does not exist" | 7 runs of 326. Probably the race that PostgreSQL also has before its `LOCK`; not traced |
+
 ## Later leads on backups
 
 | Lead | Outcome |
