@@ -77,9 +77,10 @@ def test_the_successor_that_an_operator_names_leads_a_while_before_it_gives_way(
     restart(shard, "n3", "log.sync=sleep:100")
     with Payments(shard.conninfo()):
         eventually("n3 limps", lambda: limps(shard, "n3"))
+        # With one standby that is well, no primary gives way any more.
+        eventually("failover is on", lambda: shard.run("resume", check=False).returncode == 0)
         asked_at = time.monotonic()
         shard.run("switchover", "--to", "n3", check=False)
-        eventually("failover is on", lambda: shard.run("resume", check=False).returncode == 0)
         eventually("it gives way, or never led", lambda: shard.status()["primary"] not in (None, "n3"))
         said = (shard.dir / "n3.log").read_text()
         took_s = time.monotonic() - asked_at
