@@ -77,6 +77,11 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | `backup create` gives up after 30 s | [Real, and open](bugs/repository-leads-and-limits.md) |
 | With a long `archive_interval`, `settings reset` hangs after a restart | By reading, it waits until the last primary's pulse has been silent for three beats, about three minutes at most, so that a copy cannot set the original's retention. Not run |
 | `rollback --without` leaves the node in `admin_seeds` | So it does, by reading. `recover-etcd` then asks for that node until it is left out again, or the setting is edited. Not run, and not changed |
+| `restore-point` on a slow S3 | [Real, and open](bugs/slow-s3-holds-a-restore-point.md) |
+| While a standby archives for a primary that cannot write the repository, points are confirmed and log is freed without a count | Seen. Whether an old copy that is swapped in just then passes was not tried |
+| A backup goes on when its count times out, after 15 s | By reading; not run |
+| `--reuse` trusts a folder from a 0.3.0 incremental once that backup has expired | By reading; not run |
+| A node with no tally file, on a disk that stays wholly full, frees no log | By reading. In one run its start made room |
 | `log --limit 1500` is slow | It asks a node to describe each commit, at about 1 ms each: 0.4, 0.8, 1.5 and 2.7 s for 375, 750, 1,500 and 3,000. Left as it is |
 
 Other leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and

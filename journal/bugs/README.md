@@ -6,17 +6,22 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
 - [A count that went into an old copy made it the repository](a-count-went-into-an-old-copy.md)
 - [A fresh copy of the repository passed for it](a-fresh-copy-of-the-repository.md)
+- [A node with a full disk freed its log, and then took an old copy of the repository](a-full-disk-forgot-the-count.md)
 - [A helper of a backup sometimes got no share](a-helper-without-a-share.md)
 - [A mistyped `backup verify --to-name` condemned all incrementals](a-mistyped-verification.md)
 - [A restore point in lost log made its name mean an earlier one](a-name-in-lost-log.md)
+- [A new node let the others delete log that only a stale copy had](a-new-node-skipped-unseen-log.md)
 - [`restore-point` succeeded for a point that only a stale copy had](a-restore-point-in-a-stale-copy.md)
 - [A stall of the watcher passed for the silence of the watched](a-stall-passed-for-silence.md)
 - [Any answer with status 200 counted as a stored object](a-strangers-200.md)
 - [No election followed a loss that was accepted](accepted-loss-was-doubted.md)
+- [`node add` of a member that was down dropped that one's own settings](adding-a-member-again-dropped-its-settings.md)
 - [At REPEATABLE READ, pg_advisory_unlock answered without a proof](advisory-unlock-had-no-proof.md)
+- [A verification of an abandoned history cleared a failure of the present one](another-history-cleared-a-failure.md)
 - [Answers that left without their proof](answers-without-proof.md)
 - [Any role could hold up every change of roles](any-role-held-up-role-changes.md)
 - [What an abandoned history had archived counted for the new one](archived-mark-outlived-its-history.md)
+- [A test's fault action ran on after the test had ended](armed-fault-outlived-by-its-action.md)
 - [An array was taken for a key to read ahead (already mended)](array-taken-for-a-key.md)
 - [Found by the audit](audit.md)
 - [A backup failed on a history that the nodes were about to put back](backup-did-not-wait-for-a-history.md)
@@ -27,6 +32,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A large UPDATE drew twice from a sequence](batch-drew-twice.md)
 - [A batch of short statements ignored a cancel, and committed](batch-ignored-cancels.md)
 - [`discarded` named another table for a commit that it listed in brief](brief-list-named-another-table.md)
+- [A deposed primary took an answer from its buffer for proof that it still led](buffered-answer-mended-the-watch.md)
 - [Incrementals built on a backup whose damage was known](building-on-a-damaged-backup.md)
 - [A slow link carried the same log again and again](burst-on-a-slow-link.md)
 - [A scheduled backup began again when it was cancelled](cancelled-backup-began-again.md)
@@ -39,6 +45,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Three kinds of copy still passed for a restart of the original](copies-that-passed-for-a-restart.md)
 - [A stray copy of a single node elected itself](copy-of-a-single-node-led.md)
 - [A copy that ran while the original was down took over the repository](copy-passed-for-a-stopped-original.md)
+- [A cursor on a standby failed when a migration dropped its enum](cursor-lost-its-enum.md)
 - [A cut listing of versions brought expired objects back](cut-listing-of-versions.md)
 - [Damage that `compare` found stayed, and damaged patches were not found](damage-that-compare-found.md)
 - [A damaged report let an older "passed" stand](damaged-report-was-skipped.md)
@@ -54,12 +61,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A deposed primary honoured a revoked right, and a lost advisory lock](deposed-primary-honoured-a-revoked-right.md)
 - [Describe took the transaction's snapshot](describe-took-the-snapshot.md)
 - [A crash in detaching a thread](detached-threads.md)
+- [A domain's new check failed beside an unrelated drop](domain-met-an-unrelated-drop.md)
 - [A parameter that was declared as a domain was not rounded](domain-parameter-was-not-rounded.md)
 - [After ADD COLUMN, drivers failed every read until they reconnected](drivers-did-not-prepare-again.md)
 - [A rewind's dry run passed where the rewind failed](dry-run-of-a-rewind.md)
 - [Dumps with a domain over an enum, or with a sequence of another owner, did not load](dump-of-a-domain-over-an-enum.md)
 - [`pg_dump --create` omitted a grant](dump-omitted-database-grant.md)
 - [Definitions that gave a dump that does not load](dumps-that-did-not-load.md)
+- [A condition had its effect on rows that a cheaper one leaves out](effect-before-a-cheaper-condition.md)
 - [Sequences were drawn from in another order than in PostgreSQL](effects-in-another-order.md)
 - [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
 - [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
@@ -69,6 +78,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A statement that had long ended timed out at Sync](ended-statement-timed-out.md)
 - [Nodes took etcd's members from settings that were out of date](etcd-host-missing-from-settings.md)
 - [An older disk lost archived writes where a machine of etcd was no member](etcd-host-that-was-no-member.md)
+- [One older disk lost a saved write, although most of etcd had run on](etcd-ran-on-but-was-outvoted.md)
 - [A snapshot of etcd passed over writes while the archive was away](etcd-snapshot-with-the-archive-away.md)
 - [The Java and Go examples destroyed money that an account paid to itself](examples-destroyed-money.md)
 - [EXCLUSIVE mode did not keep a key's check out](exclusive-mode-let-key-checks-pass.md)
@@ -95,6 +105,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A test left the growth of the page files to chance](growth-left-to-chance.md)
 - [A half-built index made a row impossible to correct](half-built-index-held-rows.md)
 - [Faults that an operator met in 0.2.1 (6eb3df9)](healthy-but-not.md)
+- [One older disk lost saved writes, because every node on a machine of etcd answered](heard-node-spoke-for-its-etcd.md)
 - [The history outgrew the control file](history-outgrew-the-control-file.md)
 - [An identity gave a value twice after a rolled-back `SET GENERATED`](identity-gave-a-value-twice.md)
 - [Idle plans each kept a whole catalog](idle-plans-kept-catalogs.md)
@@ -143,11 +154,14 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A named NOT NULL could not be dropped](not-null-names.md)
 - [A full btrfs disk ended the node as it stored notes of pages](notes-on-a-full-btrfs-disk.md)
 - [DEFAULT NULL was stored as a default](null-was-stored-as-a-default.md)
+- [After an etcd with users had lost its data, `recover-etcd` timed out until the nodes restarted](old-etcd-token-blocked-recovery.md)
 - [A prepared payment waited for a table that it no longer named](old-plan-locked-a-renamed-table.md)
 - [0.3.0 opened a folder in which 0.4.0 had run](old-release-opened-a-newer-folder.md)
+- [An old snapshot drew from a sequence that had been replaced](old-snapshot-drew-from-a-replaced-sequence.md)
 - [At REPEATABLE READ, a statement kept the columns of its snapshot](old-snapshot-prepared-old-columns.md)
 - [At REPEATABLE READ, a query was prepared with the types of its snapshot for good](old-snapshot-prepared-old-types.md)
 - [An old snapshot used a domain's old default and constraints](old-snapshot-used-an-old-domain.md)
+- [An old snapshot wrote to a table that a swap of schemas had retired](old-snapshot-wrote-to-a-retired-table.md)
 - [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
 - [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
 - [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
@@ -161,6 +175,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
 - [Pages outgrew a paused standby's disk](pages-outgrew-a-standby.md)
 - [A statement that waited for a migration kept the old types](parse-took-no-locks.md)
+- [Under `pause`, a damaged page that a query meets leaves no primary](paused-primary-meets-damage.md)
 - [Under `pause`, a primary did not mend a damaged page](paused-primary-was-not-mended.md)
 - [After CREATE INDEX CONCURRENTLY, a pipeline ran on at READ COMMITTED](pipeline-kept-the-builds-isolation.md)
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
@@ -174,6 +189,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After `recover-etcd --without`, standbys that lagged elected a primary without the holder of saved writes](recovered-record-trusted-laggards.md)
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
+- [A reload before a node had joined left it the old S3 key](reload-before-joining.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
 - [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
@@ -188,9 +204,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Bugs in the repository](repository.md)
 - [Elections waited for a witness that etcd had not gone back, although it had never stopped](restart-waited-for-a-witness.md)
 - [A standby that had restarted and caught up could not vouch for its seat](restarted-standby-did-not-vouch.md)
+- [`restore` refused a folder that had only an empty disk for its log](restore-refused-an-empty-log-disk.md)
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
+- [`restore --reuse` kept the stale pages of a wrong restore by 0.3.0](reuse-kept-a-wrong-restore.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [A reused folder kept the old shard's notice](reused-folder-kept-a-notice.md)
 - [Bugs found by a review](review.md)
@@ -202,6 +220,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
 - [The room of a standby that may not save writes admitted them](room-of-an-ineligible-standby.md)
 - [Room that was not measured, or not kept](room-on-other-disks.md)
+- [A `rollback` that root ran left a shard that could not start](root-ran-a-rollback.md)
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
@@ -210,11 +229,13 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [One mistyped size kept every node from starting](setting-too-large-for-any-node.md)
 - [After a rollback the primary ran without the shard's settings](settings-after-a-rollback.md)
 - [Noise that all nodes shared moved the role](shared-noise-moved-the-role.md)
+- [An untyped parameter took one column's rounding into another](shared-parameter-was-rounded.md)
 - [Shelving read the header of a page that was being loaded](shelving-read-a-loading-page.md)
 - [A remount made a listing short](short-listings.md)
 - [Silence taken for absence](silence-taken-for-absence.md)
 - [One file was believed on its own word](single-files.md)
 - [A slow election passed for a step of the clock](slow-election-passed-for-a-clock-step.md)
+- [A slow S3 holds up `restore-point`](slow-s3-holds-a-restore-point.md)
 - [A slow or far standby never saved a write](slow-standbys-saved-nothing.md)
 - [Bugs found by comparing with PostgreSQL](sql-differential.md)
 - [Sessions' stacks could take the last mapping](stacks-took-the-last-mapping.md)
@@ -226,6 +247,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The torture run's relays cut every link by themselves](stalling-relays.md)
 - [On a standby, a described query failed beside a migration](standby-described-then-bound.md)
 - [A standby's query failed with `40001` after a restart, a failover or a short lag](standby-queries-lost-their-snapshots.md)
+- [A standby on an older disk showed fewer commits than before](standby-went-back-with-its-etcd.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
@@ -253,6 +275,8 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)
 - [A commit that was under way at the stop held a rollback up](unsaved-commit-held-a-rollback-up.md)
 - [A step of the clock that no commits surrounded gave a wrong restore](unseen-clock-steps.md)
+- [A number was read as text by `concat`, which could end the node](untyped-argument-was-read-as-text.md)
+- [An update tested the domains of columns that it did not set](update-tested-untouched-domains.md)
 - [An upsert that set a key to its own value passed FOR KEY SHARE](upsert-passed-key-sharers.md)
 - [Behind the example HAProxy file, a vanished client kept its locks](vanished-client-behind-haproxy.md)
 - [A verification beside an expiry failed falsely](verification-beside-expiry.md)
@@ -262,9 +286,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A view read its `regtype` and `regnamespace` literals anew each time](view-reread-object-names.md)
 - [A statement took no lock on a view](view-was-never-locked.md)
 - [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
+- [Views that lost or changed a domain did not load from a dump](views-that-lost-a-domain.md)
 - [DDL that had waited took the old meaning of labels, types and sequences](waiting-ddl-took-old-names.md)
 - [A statement that had waited skipped rows, or wrote another row](waiting-writer-lost-its-row.md)
 - [A row was built outside `query_memory`](wide-row-was-not-counted.md)
 - [What the last check of 0.3.0 found](witness.md)
 - [Work that neither yielded nor stopped, in 0.3.0](work-that-held-workers.md)
 - [The cap on writing transactions looked like a final refusal](writers-cap-looked-final.md)
+- [About 250 written cases compared only two refusals](written-cases-did-not-run.md)

@@ -26,16 +26,20 @@ class ArchiveWithAHole(ImaginedArchive):
         return [name for name in super().names_in(folder) if name != self.name(self.LOST)]
 
 
+def lone_node_on(bucket, new_shard, folder):
+    key = folder / "key"
+    key.touch(0o600)
+    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
+    settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
+    return new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
+
+
 @known_issue(
     "in a large archive, status calls a range restorable until the patrol has reached its lost object"
 )
 def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
-    key = folder / "key"
-    key.touch(0o600)
-    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
     with StandIn() as bucket:
-        settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
-        shard = new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
+        shard = lone_node_on(bucket, new_shard, folder)
         shard.run("backup", "create")
         shard.run("cluster", "stop", "n1")
         shard_id = re.search(b"[0-9a-f]{16}", bucket.objects["ledger/repository"])[0].decode()
@@ -43,6 +47,19 @@ def test_status_leaves_out_what_an_old_lost_object_spoils(new_shard, folder):
         restorable = eventually("status has read the repository", lambda: shard.status()["restorable"])
         with shows_the_bug():
             assert position(restorable["to_lsn"]) <= week.position(week.LOST)
+
+
+@known_issue("`restore-point` gives up on a slow S3, since its second look makes many requests in series")
+def test_a_restore_point_is_confirmed_on_a_slow_s3(new_shard, folder):
+    with StandIn() as bucket:
+        shard = lone_node_on(bucket, new_shard, folder)
+        shard.run("restore-point", "fast")
+        bucket.latency_s = bucket.listing_latency_s = 2
+        done = shard.run("restore-point", "slow", check=False)
+        bucket.latency_s = bucket.listing_latency_s = 0
+        shard.run("cluster", "stop", "n1")
+    with shows_the_bug():
+        assert "not archived yet" not in done.stderr
 
 
 @known_issue("`backup create` waits only 30 s for a repository that is away when it begins")
