@@ -62,14 +62,16 @@ no longer lets a run of 7 s borrow from the standby. And checkpoints aim at a qu
 The drill's `ledger` on an idle 32-core machine: five nodes, a million accounts, 2 GiB of cache, 10,000 a second offered for 15 s, 200,000 diverged rows.
 Three runs each, alternated. The gap also holds the speed work that came before the fixes.
 
-| | `d8d19d6` | `c4e3e39` |
+| | `d8d19d6` | `eaef651` |
 |---|---|---|
-| Top rate, a second | 63,518; 64,931; 58,225 | 65,400; 67,241; 56,737 |
-| Quiet p99, ms | 2.7; 2.8; 3.4 | 3.2; 2.4; 2.7 |
-| Rejoin, s | 0.3; 0.4; 0.4 | 0.4; 0.5; 0.4 |
-| p99 in it, ms | 4.6; 4.0; 4.9 | **9.7; 10.8; 11.8** |
-| Backup, s | 0.4; 0.4; 0.3 | **0.7 in each** |
+| Top rate, a second | 66,244; 61,147; 63,434 | 66,670; 62,777; 64,154 |
+| Quiet p99, ms | 2.7; 2.8; 2.8 | 2.5; 2.9; 2.4 |
+| Rejoin, s | 0.4 in each | 0.5; 0.4; 0.4 |
+| p99 in it, ms | 5.2; 4.7; 6.6 | **11.8; 8.8; 9.0** |
+| Backup, s | 0.4; 0.3; 0.3 | **0.7 in each** |
 | Peak memory, GiB | 0.83 | **1.1** |
+
+An earlier set, on `c4e3e39`, was alike: 56,737 to 67,241 a second, and a p99 of 9.7 to 11.8 ms in the rejoin.
 
 ## Fault runs
 
@@ -93,6 +95,12 @@ Torture runs are several shards side by side on a crowded machine, with their se
 | The three failures at scale | `ea24cb7` | | A checkpoint of 300 s at 40,042 a second; 20 rewinds; 100,000 pages | None |
 | Torture | `5dd3d27` | 27300 to 27303 | | [27303](bugs/a-count-went-into-an-old-copy.md) |
 | Torture, stopped after its first round | `4b23166` | The even ones, 27300 to 27310 | | [27302](bugs/slow-election-passed-for-a-clock-step.md) |
+| Torture | `27f8f37` | 27400 to 27407 | 2,749 s, 1,561 faults, 476,176 writes | None |
+| Simulation | `4f91d2c` | 800, from 2801000 | | None |
+| Torture | `eaef651` | 27300 to 27311 | 4,585 s, 1,581 faults, 364,110 writes | None |
+| Simulation | `eaef651` | 1,000, from 2802000 | | None |
+| From a record, by a tester who wrote no fix; it reaches 76 of the 191 listed promises | `eaef651` | 71548, 71551 to 71553 | 162 episodes, 108,975 writes | None |
+| Two of the three failures at scale | `eaef651` | | 20 rewinds; 100,000 pages | None |
 
 - **Seed 27200** reported a `wrong successor`. The named node did take over, and gave way 0.3 s later because its disk was slow on the crowded machine. Nothing was lost. [Fixed since](bugs/named-successor-gave-way-at-once.md).
 - **Seed 2703298** was stuck. A standby restarted as it joined the sync set, etcd's answer was late, and the primary was then lost. Both standbys wait for its log, since the record named the former process. [Fixed since](bugs/restarted-standby-did-not-vouch.md).

@@ -31,6 +31,10 @@ Right means that no name is there twice, the dump loads, and `DROP CONSTRAINT` f
 On 4e35859, as crowded, 193 were right. Of the above, `scans_never_yield`, `drop_many_tables` and `grown_shard_still_saves_on_one_disk` were. Two others were not.
 `blocked-payments-are-healthy` failed its set-up, and was right on a quiet machine. `slow_standby_bloats_all` is wrong there too: the pages grow by 143 MiB, where it allows 128. That [is fixed](bugs/starved-standby-grew-all-pages.md).
 
+On `4f91d2c` and on `eaef651`, at a load of up to 280, 192 were right each time. The others were those of the table, except that `grown_shard_still_saves_on_one_disk` was right both times,
+and `failed_sync_spoils_incremental` the second time, when `blocked-payments-are-healthy` failed its set-up. `pulses_clog_locked_bucket` ran out of time.
+`slow_standby_bloats_all` is close to its limit: the pages grew by 143 MiB in the first run, its load failed to start in the second, and they grew by 107 MiB in three more.
+
 **`failed_sync_spoils_incremental` on ext4.** It fails one write of a block of `positions.1`, and then changes 300 rows. But those changes now stay pending edits, and new notes go to their journal, from which
 a pass reaches that block only as a generation fills. So the carried-over script inserts rows until the write has failed. It ran three times for each of `positions.1`, its twin, the seals and the
 journal, shortly before 622ec45. In all twelve the incremental backup restored rightly, and `verify` and `compare` passed. In eleven the node ended at the failed sync.

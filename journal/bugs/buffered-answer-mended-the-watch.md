@@ -13,3 +13,5 @@ and told its watch that it was hearing that standby at that very moment.
 **Test.** `test_a_standbys_last_answer_before_a_gap_does_not_mend_the_primarys_watch`. It builds what n1 hears, and not the election behind it, which takes a cut network.
 
 **Cost.** After a primary has stalled for five seconds, a change of its sync set waits two more, or up to half a timeout if the set stays silent.
+
+**A later tester** lost nothing in 25 runs, against 7 of 10 without the fix. By reading, an answer that is first read over two seconds after the gap, as after a second stall, may still mend the watch; that was not tried.
