@@ -1,6 +1,6 @@
 # Each target installs what a fresh Debian 12 machine lacks. ARGS goes to the demo, the benchmarks,
-# pytest, the torture run or scripts/lint.sh.
-.PHONY: build test torture demo bench package lint sanitize sanitize-address sanitize-thread clean
+# pytest, scripts/stress.py, the torture run or scripts/lint.sh.
+.PHONY: build test stress torture demo bench package lint sanitize sanitize-address sanitize-thread clean
 .NOTPARALLEL:
 
 ifndef JOBS
@@ -30,6 +30,10 @@ test: build/build.ninja
 	ninja -C build -j $(JOBS)
 	$(CTEST) build
 	$(PYTHON) -m pytest -n auto --dist loadgroup --durations 20 $(ARGS)
+
+stress: build/build.ninja
+	@scripts/install.sh build run test
+	$(PYTHON) scripts/stress.py $(ARGS)
 
 torture: build
 	@scripts/install.sh run

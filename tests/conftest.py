@@ -48,6 +48,14 @@ def pytest_collection_modifyitems(items):
     items.sort(key=rank)
 
 
+def pytest_terminal_summary(terminalreporter):
+    """Repeats each failure's own last lines, which the nodes' logs have pushed far from the end."""
+    for report in [*terminalreporter.getreports("failed"), *terminalreporter.getreports("error")]:
+        terminalreporter.section(f"last lines of {report.nodeid}", "-")
+        for line in report.longreprtext.splitlines()[-12:]:
+            terminalreporter.line(line[:300])
+
+
 @pytest.fixture(autouse=True)
 def ports():
     """Set up first, so a test's ports stay reserved until all its programs have stopped."""
