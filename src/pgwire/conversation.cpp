@@ -92,7 +92,7 @@ std::optional<Message> Conversation::next_request() {
   const auto request = inbox.read(may_block ? session_->idle_deadline() : kNever);
   // After a failure it only says why, which a second Link::cut_off() must still allow.
   if (may_block && request) link_.set_activity(Activity::kWorking);
-  if (may_block) session_->note_pause();
+  if (may_block) session_->client_paused();
 
   if (!request) {
     end_for_read_failure(request.error());

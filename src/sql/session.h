@@ -95,7 +95,7 @@ class Session {
   // Stops the running statement, or else the next of the same query text or pipeline, or its commit.
   virtual void cancel() = 0;
   // The next request had to be waited for, so no cancel up to now was meant for it.
-  virtual void note_pause() {}
+  virtual void client_paused() {}
   // Unique among the engine's sessions and below 2^31: the process id of BackendKeyData.
   [[nodiscard]] virtual std::uint32_t id() const = 0;
 };

@@ -13,7 +13,7 @@ constexpr Duration kLongestWait = 1s;
 
 }  // namespace
 
-void Backlog::note_round(std::uint64_t chores_done, bool more_are_due) {
+void Backlog::report_round(std::uint64_t chores_done, bool more_are_due) {
   const std::lock_guard lock(mutex_);
   if (!more_are_due) caught_up_at_ = now();
   behind_ = now() - caught_up_at_ >= kLongestBurst;

@@ -13,7 +13,7 @@ namespace tideline::txn {
 class Backlog {
  public:
   // After each round of clean-up.
-  void note_round(std::uint64_t chores_done, bool more_are_due);
+  void report_round(std::uint64_t chores_done, bool more_are_due);
   [[nodiscard]] bool behind() const { return behind_.load(std::memory_order_relaxed); }
 
   // For the chores of a session's last transaction. Hold no row.

@@ -60,7 +60,7 @@ class BatchWriter {
   Result<Obstacle> write_leaf() {
     const WriteNode leaf =
         TRY(tree_.find<true>({writes_[done_].key}, state_.hints.of(tree_.id(), writes_[done_].key)));
-    state_.hints.note(tree_.id(), writes_[done_].key, leaf.number());
+    state_.hints.remember(tree_.id(), writes_[done_].key, leaf.number());
     const WriteLatch versions = state_.lane.has_room(0) ? WriteLatch(state_.lane.last_page()) : WriteLatch();
     const std::size_t first = done_;
     const bool copied = done_ + kWritesWorthACopy < writes_.size() &&
@@ -146,7 +146,7 @@ class BatchWriter {
       return Obstacle::kLeafIsFull;
     }
     records_ += draft.record;
-    draft.note_written(waypoints, tree_.cache());
+    draft.add_waypoint(waypoints, tree_.cache());
     ++state_.reader.own.writes;
     state_.summary.add(tree_.id(), operation, write.key);
     return Obstacle::kNone;

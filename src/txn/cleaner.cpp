@@ -154,7 +154,7 @@ Result<> Cleaner::follow_lanes() {
   }
   has_backlog_ = has_backlog_ || !turns.empty();
   // Holding writers back helps only if their chores are what takes the time.
-  primary_.backlog.note_round(chores_done_, !turns.empty() && chores_done_ >= kPagesPerRound);
+  primary_.backlog.report_round(chores_done_, !turns.empty() && chores_done_ >= kPagesPerRound);
   chores_done_ = 0;
   return outcome;
 }

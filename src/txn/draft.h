@@ -32,7 +32,7 @@ class VersionDraft {
   // Holds until the lane's next make_room().
   void compose(const LaneWriter& lane, Waypoints& waypoints, const Place& place, const NewVersion& version);
   // Call once the version is in its leaf, and before that is logged.
-  void note_written(Waypoints& waypoints, const PageCache& cache) const {
+  void add_waypoint(Waypoints& waypoints, const PageCache& cache) const {
     if (rank_ > 0) waypoints.add(row_.tree, row_.key, rank_, stored, cache.applied());
   }
 

@@ -18,7 +18,7 @@ struct Aftermath {
   std::optional<Move> move;
 };
 
-// A handle that holds nothing. Call it without latches, except where noted.
+// A handle that holds nothing. Call it without latches, except where it says otherwise.
 class RowHistory {
  public:
   RowHistory(VersionReader& reader, const Snapshot::View& view) : reader_(reader), view_(view) {}

@@ -14,7 +14,7 @@ void LeafHints::expect(TreeId tree, ByteView key, std::size_t known_bytes) {
     next_ = 0;
   }
   if (key.size() > kMaxKeyBytes) return;
-  // A row that is written and then read is found again by note().
+  // A row that is written and then read is found again by remember().
   for (const Expected& earlier : std::span(expected_).last(std::min<std::size_t>(expected_.size(), 2))) {
     if (earlier.tree == tree && key_of(earlier, earlier.key_bytes) == key) return;
   }

@@ -28,14 +28,14 @@ class LeafHints {
   }
 
   // Where a descent ended. That helps the same key again, and keys that come in order.
-  void note(TreeId tree, ByteView key, PageNumber leaf) {
+  void remember(TreeId tree, ByteView key, PageNumber leaf) {
     Recent& recent = recent_[serial_of(tree) % recent_.size()];
     const Start start(key);
     const bool same_leaf = recent.tree == tree && recent.leaf == leaf;
     recent = {tree, leaf, start, same_leaf && (recent.repeated || recent.key != start)};
   }
 
-  // Notes a key that will soon be looked for, of which only the first `known_bytes` are certain.
+  // Remembers a key that will soon be looked for, of which only the first `known_bytes` are certain.
   void expect(TreeId tree, ByteView key, std::size_t known_bytes);
   // Finds the leaves of those since the last call.
   void read_expected(PageCache& cache);

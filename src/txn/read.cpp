@@ -8,7 +8,7 @@ Result<bool> TransactionState::copy_newest(const Snapshot::View& view, TreeId tr
                                            PageNumber hint, Row& row) {
   auto leaf = Tree(database.cache, tree).find<false>({key}, hint != 0 ? hint : hints.of(tree, key));
   if (!leaf) return reader.explain(view, leaf.error());
-  hints.note(tree, key, leaf->number());
+  hints.remember(tree, key, leaf->number());
   const auto index = leaf->node().find(key);
   if (index) {
     // In this order, as the key may lie in the row's old value.

@@ -14,7 +14,7 @@ enum class Recalled : std::uint8_t {
 
 [[nodiscard]] std::unexpected<Error> snapshot_too_old();
 
-// One thread's. Call it without latches, except where noted.
+// One thread's. Call it without latches, except where it says otherwise.
 class VersionReader {
  public:
   using View = Snapshot::View;

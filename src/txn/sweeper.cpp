@@ -26,8 +26,8 @@ Result<> RowSweeper::sweep(Lsn horizon, TransactionId settled, TransactionId end
   for (std::span<const Chore> rest = chores_; !rest.empty();) {
     const Chore& chore = rest.front();
     if (!chore.committed)
-      note_left(chore,
-                TRY(remover_.undo(chore.row.tree, chore.row.key, chore.writer, 0, &chore.row, chore.at)));
+      keep_if_tombstone(
+          chore, TRY(remover_.undo(chore.row.tree, chore.row.key, chore.writer, 0, &chore.row, chore.at)));
     rest = rest.subspan(chore.committed ? TRY(remove_tombstones(rest, ended)) : 1);
   }
   for (const Uncovered& found : uncovered_) {
@@ -76,7 +76,7 @@ Result<std::size_t> RowSweeper::remove_tombstones(std::span<const Chore> chores,
       if (header.writer == chore.writer && header.has(RowHeader::kErased)) {
         leaf.erase(*index);
       } else {
-        note_left(chore, header);
+        keep_if_tombstone(chore, header);
       }
     }
     // Their own chores will come much later, and would each read this leaf again.
@@ -89,7 +89,7 @@ Result<std::size_t> RowSweeper::remove_tombstones(std::span<const Chore> chores,
 }
 
 // An undone insertion brings back a tombstone, whose own turn may have come while it was covered.
-void RowSweeper::note_left(const Chore& chore, const std::optional<RowHeader>& left) {
+void RowSweeper::keep_if_tombstone(const Chore& chore, const std::optional<RowHeader>& left) {
   if (left && left->has(RowHeader::kErased)) uncovered_.push_back({&chore, *left});
 }
 

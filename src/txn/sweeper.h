@@ -40,7 +40,7 @@ class RowSweeper {
   void read_leaves_ahead();
   // Gives how many of these chores it did: the first, and those after it that share its leaf.
   Result<std::size_t> remove_tombstones(std::span<const Chore> chores, TransactionId ended);
-  void note_left(const Chore& chore, const std::optional<RowHeader>& left);
+  void keep_if_tombstone(const Chore& chore, const std::optional<RowHeader>& left);
 
   PageCache& cache_;
   RowRemover remover_;

@@ -42,7 +42,7 @@ bool holds_any(const Waiter& holder, std::uint64_t table) {
   return holds_against(holder, {table, LockMode::kExclusive});
 }
 
-void note_lock(Waiter& waiter, TableLock lock) {
+void list_lock(Waiter& waiter, TableLock lock) {
   const std::lock_guard guard(waiter.table_latch);
   if (waiter.table_locks.size() >= kFewLocks) waiter.many_table_locks.insert(lock);
   waiter.table_locks.push_back(lock);
@@ -65,8 +65,8 @@ std::atomic<std::uint32_t>& Waits::strong_locks(std::uint64_t table) const {
 Result<> Waits::lock_table(Waiter& waiter, TableLock lock, Duration patience) {
   if (any_lock_on(waiter, lock.table, [&](TableLock held) { return held == lock; })) return {};
   if (!is_strong(lock.mode)) {
-    // A strong locker counts itself and then looks at our notes, so one of us sees the other.
-    note_lock(waiter, lock);
+    // A strong locker counts itself and then looks at our list, so one of us sees the other.
+    list_lock(waiter, lock);
     if (strong_locks(lock.table).load() == 0) return {};
     release_tables(waiter, waiter.table_locks.size() - 1);
   }
@@ -129,7 +129,7 @@ Result<> Waits::wait_for_table(Waiter& waiter, TableLock lock, Duration patience
     after_table_release(lock);
     return granted;
   }
-  note_lock(waiter, lock);
+  list_lock(waiter, lock);
   if (std::ranges::count(table.holders, &waiter) == 0) table.holders.push_back(&waiter);
   if (table.strong == 0 && table.queue.empty()) tables_.erase(lock.table);
   return {};

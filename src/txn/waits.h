@@ -1,7 +1,7 @@
 // All waiting for other transactions: row, table and advisory locks, and the search for deadlocks.
 //
 // A row's lock is its header, so taking and releasing one costs nothing here. A weak table lock is
-// only noted by its holder, unless a strong one is about. The mutex is for those that must wait.
+// only listed by its holder, unless a strong one is about. The mutex is for those that must wait.
 #pragma once
 
 #include <array>

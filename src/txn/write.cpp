@@ -193,7 +193,7 @@ Result<std::optional<RowHeader>> RowWriter::put(Newest& newest, ByteView key, co
   NodeEditor leaf(change, newest.leaf.latch);
   newest.index ? leaf.replace(*newest.index, draft.stored) : leaf.append(key, draft.stored);
   lane.append(change, versions, draft.record);
-  draft.note_written(primary_->waypoints, tree_.cache());
+  draft.add_waypoint(primary_->waypoints, tree_.cache());
   change.commit();
   newest.leaf.latch.release();
   ++reader_.own.writes;
@@ -236,7 +236,7 @@ Result<Insertion> RowWriter::insert(ByteView key, const NewVersion& version, Row
         continue;
       }
       if (!TRY(put(newest, key, version))) continue;
-      state_.hints.note(tree_.id(), key, hint);
+      state_.hints.remember(tree_.id(), key, hint);
       return Insertion::kDone;
     }
     TRY(report_existing(newest, key, existing));
@@ -281,7 +281,7 @@ Result<bool> RowWriter::erase_key(ByteView key, const NewVersion& version) {
   for (PageNumber hint = state_.hints.of(tree_.id(), key);;) {
     Newest newest = TRY(latch_newest(key, hint));
     hint = newest.leaf.number();
-    state_.hints.note(tree_.id(), key, hint);
+    state_.hints.remember(tree_.id(), key, hint);
     if (!newest.exists()) return false;
     if (TRY(put(newest, key, version))) return true;
   }

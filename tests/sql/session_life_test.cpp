@@ -41,7 +41,7 @@ TEST_F(SessionLife, ACancelWhileTheClientIsAwaitedStopsNothing) {
   EXPECT_EQ(sql("INSERT INTO t VALUES (1); COMMIT"), "COMMIT");
   ASSERT_TRUE(session.parse("", "INSERT INTO t VALUES (2)", {}));
   session.cancel();
-  session.note_pause();
+  session.client_paused();
   EXPECT_EQ(sql.execute(""), "INSERT 0 1");
   EXPECT_TRUE(session.sync());
 }

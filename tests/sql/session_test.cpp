@@ -166,7 +166,7 @@ TEST_F(SessionTest, ListsSessionsWithoutPasswords) {
 bool is_held(TestSession& client) {
   client.session->cancel();
   const Outcome<> released = client.session->release_output();
-  client.session->note_pause();
+  client.session->client_paused();
   if (!released) client.error = released.error();
   return !released;
 }

@@ -6,20 +6,20 @@ namespace tideline::txn {
 namespace {
 
 void fall_behind(Backlog& backlog) {
-  for (; !backlog.behind(); sleep_for(50ms)) backlog.note_round(0, true);
+  for (; !backlog.behind(); sleep_for(50ms)) backlog.report_round(0, true);
 }
 
 TEST(Backlog, HoldsBackOnlyThoseWhoLeaveChoresAndOnlyWhileCleanUpIsBehind) {
   const Instant began = now();
   Backlog backlog;
-  backlog.note_round(0, true);
+  backlog.report_round(0, true);
   EXPECT_TRUE(!backlog.behind() || now() - began >= 1s);
   fall_behind(backlog);
   backlog.wait_for_turn(0);
   const Instant asked = now();
   backlog.wait_for_turn(10);
   EXPECT_GE(now() - asked, 1s);
-  backlog.note_round(0, false);
+  backlog.report_round(0, false);
   EXPECT_FALSE(backlog.behind());
 }
 

@@ -264,16 +264,16 @@ void TableEditor::drop_keys_to(const Index& index, bool cascade) {
 }
 
 void TableEditor::retype_foreign_keys(std::uint16_t column, bool keeps_values) {
-  const auto note = [&](const ForeignKey& key, Oid child, Oid other) {
+  const auto add_retyped = [&](const ForeignKey& key, Oid child, Oid other) {
     (void)lock_related(other, txn::LockMode::kRead);
     retyped_keys_[key.oid] = child;
     if (!keeps_values && !key.not_valid) unverified_keys_.emplace(child, key.oid);
   };
   for (const ForeignKey& key : table_.foreign_keys) {
-    if (std::ranges::count(key.columns, column) > 0) note(key, table_.oid, key.parent);
+    if (std::ranges::count(key.columns, column) > 0) add_retyped(key, table_.oid, key.parent);
   }
   for_each_key_to_here([&](const Table& child, const ForeignKey& key) {
-    if (std::ranges::count(parent_columns(table_, key), column) > 0) note(key, child.oid, child.oid);
+    if (std::ranges::count(parent_columns(table_, key), column) > 0) add_retyped(key, child.oid, child.oid);
   });
 }
 

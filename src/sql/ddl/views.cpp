@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/text.h"
 
@@ -77,7 +77,7 @@ bool lock_what_it_needs(SchemaChange& change, const View& view) {
   return std::ranges::all_of(view.needs(), [&](Oid oid) { return record(seen, oid) == record(latest, oid); });
 }
 
-std::vector<OutputColumn> bind_query(Runtime& runtime, const Node& query, ViewNotes& notes) {
+std::vector<OutputColumn> bind_query(Runtime& runtime, const Node& query, ViewRecorder& recorder) {
   Execution execution(runtime);
   execution.catalog = runtime.shared_catalog();
   ParameterTypes no_parameters;
@@ -85,19 +85,19 @@ std::vector<OutputColumn> bind_query(Runtime& runtime, const Node& query, ViewNo
                           .parameters = no_parameters,
                           .is_top = false,
                           .defines_view = true,
-                          .view_notes = &notes};
+                          .view_recorder = &recorder};
   return plan_select(planning, *query.select_stmt, nullptr).query->columns;
 }
 
 // Binds what is to be stored, and compares that with what was written.
-void require_same_meaning(Runtime& runtime, const View& view, const ViewNotes& written,
+void require_same_meaning(Runtime& runtime, const View& view, const ViewRecorder& written,
                           const std::vector<OutputColumn>& columns) {
   try {
     const Script stored(view_query(view, runtime), runtime.memory);
-    ViewNotes notes(runtime, stored.text(), stored.text());
-    if (std::ranges::equal(bind_query(runtime, *stored.statements()[0], notes), columns, {},
+    ViewRecorder recorder(runtime, stored.text(), stored.text());
+    if (std::ranges::equal(bind_query(runtime, *stored.statements()[0], recorder), columns, {},
                            &OutputColumn::type, &OutputColumn::type) &&
-        notes.means_the_same(written))
+        recorder.means_the_same(written))
       return;
   } catch (SqlError& error) {
     error.location = -1;  // It is not in the client's text.
@@ -111,13 +111,13 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
   Runtime& runtime = change.runtime;
   for (;;) {
     (void)runtime.take_snapshot();
-    ViewNotes notes(runtime, runtime.statement_text, query_of_view(runtime.statement_text, statement));
-    const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, notes);
+    ViewRecorder recorder(runtime, runtime.statement_text, query_of_view(runtime.statement_text, statement));
+    const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, recorder);
     View view = before;
     name_columns(view, columns, strings_of(NODES(statement, aliases)));
-    notes.fill(view, *statement.query);
+    recorder.fill(view, *statement.query);
     if (lock_what_it_needs(change, view)) {
-      require_same_meaning(runtime, view, notes, columns);
+      require_same_meaning(runtime, view, recorder, columns);
       require_same_domains(change, before, columns);
       return view;
     }

@@ -180,7 +180,7 @@ class Aggregation final : public Operator {
     const std::size_t before = accumulator.outside_bytes();
     accumulator.add(arguments);
     outside_bytes_ += std::max(accumulator.outside_bytes(), before) - before;
-    execution().note_buffer(charged_, outside_bytes_);
+    execution().charge_buffer(charged_, outside_bytes_);
   }
 
   void add_unsorted(const Aggregate& aggregate, std::span<const Value> arguments) {

@@ -96,7 +96,7 @@ struct Execution {
   void keep_plan(MemoryCharge memory);
 
   // Operators keep their buffers for as long as the plan lives. These two charge for those that grow large.
-  void note_buffer(std::size_t& charged, std::size_t bytes) {
+  void charge_buffer(std::size_t& charged, std::size_t bytes) {
     if (bytes > charged + kUnchargedBytes) [[unlikely]] {
       buffers_.add(bytes - charged);
       charged = bytes;

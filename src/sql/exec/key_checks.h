@@ -41,7 +41,7 @@ class KeyChecks {
 
   void add(const ForeignKey& key, const KeyEvent& event);
   // For a write that may leave the key nothing to check. PostgreSQL queues a check anyway, which bars DDL.
-  void note_write(const ForeignKey& key, Oid child) {
+  void mark_pending(const ForeignKey& key, Oid child) {
     if (is_deferred(key)) open_backlog(key, child);
   }
   void end_statement() {

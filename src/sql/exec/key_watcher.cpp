@@ -67,7 +67,7 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
 
 void KeyWatcher::inserted(const Value* row, ByteView row_key) {
   for (const Watch& watch : as_child_) {
-    execution_.runtime().key_checks.note_write(*watch.key, watch.child);
+    execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
     add_for_child(watch, row, row_key);
   }
 }
@@ -87,7 +87,8 @@ void KeyWatcher::updated(const Value* before, const Value* after, ByteView row_k
       add_for_parent(watch, before, after);
   }
   for (const Watch& watch : as_child_) {
-    if (own && watch.needs_parent(after)) execution_.runtime().key_checks.note_write(*watch.key, watch.child);
+    if (own && watch.needs_parent(after))
+      execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
     if ((own && (moved || watch.key->not_valid)) ||

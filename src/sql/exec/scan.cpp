@@ -139,7 +139,7 @@ bool TableScan::read_row_of_entry() {
 inline bool TableScan::read_row() {
   if (!(secondary_ && !path_.index_only ? read_row_of_entry() : (row_ = next_entry()) != nullptr))
     return false;
-  execution().note_buffer(charged_, row_->large.bytes.size());
+  execution().charge_buffer(charged_, row_->large.bytes.size());
   arena_.reset();
   Value* values = slots().from(source_.first);
   if (entry_decoder_) {

@@ -63,7 +63,7 @@ void Subquery::run(const Expr& expr, const EvalContext& context) {
       arena_.reset();
       while (query_->next()) {
         elements.push_back(query_->row()[0].copy_to(arena_));
-        query_->slots.execution.note_buffer(charged_, elements.capacity() * sizeof(Value));
+        query_->slots.execution.charge_buffer(charged_, elements.capacity() * sizeof(Value));
         check_value_size(elements.size() + arena_.reserved_bytes() / 2);
       }
       result_.set(make_array(elements, arena_));
@@ -73,7 +73,7 @@ void Subquery::run(const Expr& expr, const EvalContext& context) {
     case SubqueryKind::kAll:
       collect_members(expr, context);
   }
-  query_->slots.execution.note_buffer(
+  query_->slots.execution.charge_buffer(
       charged_, result_.capacity() + least_.capacity() + greatest_.capacity() + key_.capacity());
   has_run_ = true;
 }

@@ -40,7 +40,7 @@ class RunningAggregate : public Operator {
     for (const ExprPtr& argument : window_.aggregate->args)
       arguments_.push_back(slots().evaluate(*argument, arena_));
     accumulator_->add(arguments_);
-    execution().note_buffer(charged_, accumulator_->outside_bytes());
+    execution().charge_buffer(charged_, accumulator_->outside_bytes());
   }
 
   void put_result() { slots()[window_.slot] = accumulator_->result(arena_); }

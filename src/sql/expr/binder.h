@@ -63,7 +63,7 @@ class Scope {
   virtual ExprPtr column(std::span<const std::string_view> names, int location);
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
   // Once it has been read as its type.
-  virtual void note_literal(const Expr& /*constant*/, std::string_view /*written*/) {}
+  virtual void record_literal(const Expr& /*constant*/, std::string_view /*written*/) {}
   // Told of each kAggregate and kSetCall. Returns if they are allowed here, else throws.
   virtual void allow_aggregate(int location);
   virtual void allow_set_call(int location);

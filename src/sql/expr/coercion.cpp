@@ -127,7 +127,7 @@ ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
         parameters_.literals && depends_on_settings(type.id) ? read_once(*parameters_.literals) : read();
     if (value.has_bytes()) environment_.grow_plan(std::ssize(value.as_bytes()));
     ExprPtr constant = make_constant(type, value, expr.location);
-    scope_.note_literal(*constant, literal.as_bytes());
+    scope_.record_literal(*constant, literal.as_bytes());
     return constant;
   } catch (SqlError& error) {
     error.location = expr.location;

@@ -48,7 +48,7 @@ class CopyInput final : public Operator, public RowOrigin {
     const std::optional<ByteView> piece = must(std::move(data));
     // The reader keeps a row's pieces in a buffer that doubles.
     row_bytes_ += piece.value_or("").size();
-    execution().note_buffer(charged_, 2 * row_bytes_);
+    execution().charge_buffer(charged_, 2 * row_bytes_);
     return piece;
   }
 
@@ -83,7 +83,7 @@ class CopyOutput final : public Operator {
     for (; query_->next(); ++rows) {
       std::size_t row_bytes = 0;
       for (const Value value : query_->row()) row_bytes += value.is_large() ? value.as_bytes().size() : 0;
-      execution().note_buffer(charged_, 2 * row_bytes);
+      execution().charge_buffer(charged_, 2 * row_bytes);
       writer->row(query_->row(), data);
       send();
     }

@@ -130,7 +130,7 @@ class Explain final : public Operator {
  private:
   void append(std::string_view text) {
     tick();
-    execution().note_buffer(charged_, 2 * (bytes_ += text.size()));
+    execution().charge_buffer(charged_, 2 * (bytes_ += text.size()));
     lines_.back() += text;
   }
   void add_line(std::size_t indent, std::string_view text) {

@@ -5,7 +5,7 @@
 #include <array>
 
 #include "sql/expr/function.h"
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/plan/with.h"
 #include "sql/system/objects.h"
@@ -89,7 +89,7 @@ class FromBinder {
   Names bind(const Node& item, const Names& preceding, JoinGroup& group) {
     if (NODE_IS(item, JOIN_EXPR)) return bind_join(*item.join_expr, preceding, group);
     Relation& relation = bind_relation(item, preceding);
-    if (ViewNotes* notes = scope_.planning.view_notes) notes->note_name(relation);
+    if (ViewRecorder* recorder = scope_.planning.view_recorder) recorder->record_name(relation);
     group.add(relation);
     Names names;
     names.add(relation);
@@ -119,7 +119,8 @@ class FromBinder {
     const Oid oid = resolve(name);
     Relation& relation = add_stored(oid);
     apply_alias(relation, name.alias);
-    if (ViewNotes* notes = scope_.planning.view_notes) notes->note_relation(name, oid, relation);
+    if (ViewRecorder* recorder = scope_.planning.view_recorder)
+      recorder->record_relation(name, oid, relation);
     return relation;
   }
 
@@ -264,7 +265,7 @@ class FromBinder {
       const VisibleColumn from_right = take_column(right, name, "right");
       std::array sides{scope_.reference(from_left), scope_.reference(from_right)};
       other.conditions.push_back(scope_.binder.bind_operator("=", sides[0], sides[1]));
-      scope_.note_enum_operands(*other.conditions.back());
+      scope_.record_enum_operands(*other.conditions.back());
       VisibleColumn& merged = names.columns.emplace_back(right_join ? from_right : from_left);
       merged.merged = scope_.binder.unify(sides, "JOIN/USING");
     }

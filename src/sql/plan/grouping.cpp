@@ -4,7 +4,7 @@
 
 #include "sql/exec/gather.h"
 #include "sql/plan/explained.h"
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 
 namespace tideline::sql {
 namespace {
@@ -88,7 +88,7 @@ void Grouping::require_grouped(Slot slot, int location) {
                    relation->name, column.name)
         .at(location);
   }
-  if (ViewNotes* notes = scope_.planning.view_notes) notes->note_grouping_key(*primary);
+  if (ViewRecorder* recorder = scope_.planning.view_recorder) recorder->record_grouping_key(*primary);
   keys_.push_back({slot, make_column(column.type, slot)});
 }
 

@@ -113,7 +113,7 @@ class JoinBuilder {
     });
   }
 
-  void note_known_row(const AccessPath& path) {
+  void add_known_row(const AccessPath& path) {
     if (path.index == nullptr || !path.whole_keys) return;
     Execution::KnownRow row{path.table, path.index, {}};
     for (const auto& [kind, value] : path.parts) {
@@ -127,7 +127,7 @@ class JoinBuilder {
                            const WantedOrder& order) {
     scan_ = nullptr;
     if (relation.table != nullptr && choice.arms.empty()) {
-      note_known_row(choice.path);
+      add_known_row(choice.path);
       std::vector<ExprPtr> filter;
       split_and(all_of(choice.rest), filter);
       for (ExprPtr& term : filter)

@@ -8,7 +8,7 @@
 namespace tideline::sql {
 
 class QueryScope;
-class ViewNotes;
+class ViewRecorder;
 struct CommonTable;
 
 // What the levels of one statement share while it is planned.
@@ -37,10 +37,10 @@ struct Planning {
   bool is_top = true;
   std::size_t expression_depth = 0;  // How many subqueries in expressions it lies in.
   std::size_t view_depth = 0;
-  Oid owner = 0;                    // Of the view that it lies in.
-  bool defines_view = false;        // Then nothing is read, and nobody needs any privilege.
-  const BoundView* view = nullptr;  // That it lies in.
-  ViewNotes* view_notes = nullptr;  // While the text of a new view is bound.
+  Oid owner = 0;                          // Of the view that it lies in.
+  bool defines_view = false;              // Then nothing is read, and nobody needs any privilege.
+  const BoundView* view = nullptr;        // That it lies in.
+  ViewRecorder* view_recorder = nullptr;  // While the text of a new view is bound.
 };
 
 struct PlannedStatement {

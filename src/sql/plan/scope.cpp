@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "sql/expr/function.h"
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 #include "sql/plan/window.h"
 
 namespace tideline::sql {
@@ -143,7 +143,7 @@ void QueryScope::make_target(Relation& relation) const { relation.key = slots().
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {
   clause_ = clause;
   ExprPtr bound = binder.bind(node);
-  note_enum_operands(*bound);
+  record_enum_operands(*bound);
   if (bound->volatility == Volatility::kVolatile) {
     planning.execution.is_volatile = true;
     ++planning.execution.effects;
@@ -212,23 +212,23 @@ Oid QueryScope::domain_of(const Expr& expr) const {
   return domain;
 }
 
-void QueryScope::note_enum_operands(const Expr& root) const {
-  if (planning.view_notes == nullptr) return;
-  const auto note_output = [&](const Expr& subquery) {
+void QueryScope::record_enum_operands(const Expr& root) const {
+  if (planning.view_recorder == nullptr) return;
+  const auto record_output = [&](const Expr& subquery) {
     const Query& query = planning.execution.subqueries[subquery.index]->query();
     if (query.columns[0].domain != 0 && is_enum(query.columns[0].type.id))
-      planning.view_notes->note_enum_operand(*query.outputs[0]);
+      planning.view_recorder->record_enum_operand(*query.outputs[0]);
   };
   (void)any_node(root, [&](const Expr& node) {
     if (node.kind == ExprKind::kSubquery && node.subquery != SubqueryKind::kScalar &&
         node.subquery != SubqueryKind::kExists)
-      note_output(node);
+      record_output(node);
     for (const ExprPtr& operand : enum_operands(node)) {
       if (!is_enum(operand->type.id) || domain_of(*operand) == 0) continue;
       if (operand->kind == ExprKind::kSubquery) {
-        note_output(*operand);
+        record_output(*operand);
       } else {
-        planning.view_notes->note_enum_operand(*operand);
+        planning.view_recorder->record_enum_operand(*operand);
       }
     }
     return false;
@@ -256,7 +256,8 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
       continue;
     }
     const auto [starred, levels_up] = expand_star(*target.val->column_ref);
-    if (planning.view_notes != nullptr) planning.view_notes->note_star(*target.val->column_ref, starred);
+    if (planning.view_recorder != nullptr)
+      planning.view_recorder->record_star(*target.val->column_ref, starred);
     for (const VisibleColumn& column : starred)
       add(reference(column, levels_up, target.location), column.description().name);
     planning.execution.runtime().grow_plan(std::ssize(starred) * std::ptrdiff_t{sizeof(Expr)});
@@ -269,7 +270,7 @@ ExprPtr QueryScope::reference(const VisibleColumn& column, int location) {
 
 ExprPtr QueryScope::reference(const VisibleColumn& column, std::uint16_t levels_up, int location) {
   column.relation->used[column.column] = true;
-  if (planning.view_notes != nullptr) planning.view_notes->note_use(column, levels_up, location);
+  if (planning.view_recorder != nullptr) planning.view_recorder->record_use(column, levels_up, location);
   const auto slot = static_cast<Slot>(column.relation->first + column.column);
   QueryScope* inside = this;
   for (std::uint16_t level = 1; level < levels_up; ++level, inside = inside->parent_)
@@ -335,8 +336,8 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
       if (matches > 1) {
         throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", name).at(location);
       }
-      if (planning.view_notes != nullptr)
-        planning.view_notes->note_qualifier(location, qualifier.size(), *relation);
+      if (planning.view_recorder != nullptr)
+        planning.view_recorder->record_qualifier(location, qualifier.size(), *relation);
       const auto found = std::ranges::find(relation->columns, name, &OutputColumn::name);
       return reference({relation, static_cast<std::size_t>(found - relation->columns.begin()), {}}, levels_up,
                        location);
@@ -381,8 +382,8 @@ BoundSubquery QueryScope::add_subquery(PlannedSelect planned) const {
   return bound;
 }
 
-void QueryScope::note_literal(const Expr& constant, std::string_view written) {
-  if (planning.view_notes != nullptr) planning.view_notes->note_literal(constant, written);
+void QueryScope::record_literal(const Expr& constant, std::string_view written) {
+  if (planning.view_recorder != nullptr) planning.view_recorder->record_literal(constant, written);
 }
 
 void QueryScope::allow_aggregate(int location) {
@@ -412,7 +413,7 @@ ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {
   const Clause enclosing = clause_;
   Window& window = windows.emplace_back(bind_window(*this, call));
   clause_ = enclosing;
-  note_enum_operands(*window.aggregate);
+  record_enum_operands(*window.aggregate);
   window.slot = add_slot(window.aggregate);
   return make_column(window.aggregate->type, window.slot, 0, call.location);
 }

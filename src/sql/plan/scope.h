@@ -125,12 +125,12 @@ class QueryScope final : public Scope {
   [[nodiscard]] const QueryScope* reader() const { return read_by != nullptr ? read_by : parent_; }
 
   [[nodiscard]] Oid domain_of(const Expr& expr) const;
-  // For a new view: tells its notes where a domain stands for its enum.
-  void note_enum_operands(const Expr& root) const;
+  // For a new view: tells its recorder where a domain stands for its enum.
+  void record_enum_operands(const Expr& root) const;
 
   ExprPtr column(std::span<const std::string_view> parts, int location) override;
   BoundSubquery subquery(const Node& select, int location) override;
-  void note_literal(const Expr& constant, std::string_view written) override;
+  void record_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
   void allow_set_call(int location) override;
   ExprPtr window_call(const PgQuery__FuncCall& call) override;

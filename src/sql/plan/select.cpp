@@ -14,7 +14,7 @@
 #include "sql/plan/grouping.h"
 #include "sql/plan/rejoin.h"
 #include "sql/plan/sizes.h"
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 #include "sql/plan/window.h"
 #include "sql/plan/with.h"
 
@@ -378,8 +378,8 @@ class SelectPlanner final : public BoundSelect {
                        "relation \"{}\" in FOR UPDATE clause not found in FROM clause",
                        name->range_var->relname);
       }
-      if (ViewNotes* notes = scope_.planning.view_notes)
-        notes->note_qualifier(name->range_var->location, 1, *found);
+      if (ViewRecorder* recorder = scope_.planning.view_recorder)
+        recorder->record_qualifier(name->range_var->location, 1, *found);
       lock(*found);
     }
     if (clause.n_locked_rels > 0) return;

@@ -17,7 +17,7 @@ const ListedRelation& mentioned_relation(const View& view, const Mention& mentio
   throw SqlError(sqlstate::kUndefinedTable, "a relation of view \"{}\" does not exist", view.name);
 }
 
-// Notes in `relations` where it has put each.
+// Records in `relations` where it has put each.
 std::string fill_gaps(const View& view, Runtime& runtime,
                       const std::function<std::string(const Mention&)>& relation_text,
                       std::map<int, const Mention*>& relations) {
@@ -175,7 +175,7 @@ Relation& add_view(QueryScope& scope, const View& view) {
   if (++planning.view_depth > execution.catalog->views.size() + 1)
     throw SqlError(kInvalidObjectDefinition, "infinite recursion detected in view \"{}\"", view.name);
   planning.common_tables = nullptr;
-  planning.view_notes = nullptr;
+  planning.view_recorder = nullptr;
   planning.owner = planning.defines_view ? listing_of(*execution.catalog).system_owner
                                          : execution.runtime().owner_of(*execution.catalog, view);
   const ActingRole acting(execution.runtime(), planning.owner);

@@ -213,8 +213,9 @@ void WithClause::bind_recursion(CommonTable& table, const PgQuery__CommonTableEx
   table.columns = unify_branches(level, branches, "UNION");
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     // Any query could run, but PostgreSQL would not load a view that loses the domain.
-    const Oid lost_domain =
-        scope_.planning.view_notes != nullptr && table.columns[i].domain == 0 ? itself.columns[i].domain : 0;
+    const Oid lost_domain = scope_.planning.view_recorder != nullptr && table.columns[i].domain == 0
+                                ? itself.columns[i].domain
+                                : 0;
     if (table.columns[i].type == itself.columns[i].type && lost_domain == 0) continue;
     const UserType* domain = find_user_type(*scope_.planning.execution.catalog, lost_domain);
     throw SqlError(sqlstate::kDatatypeMismatch,

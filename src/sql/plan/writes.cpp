@@ -174,7 +174,7 @@ class InsertPlanner {
     for (std::size_t i = 0; i < table_.columns.size(); ++i) {
       if (!plan_.values[i]) plan_.values[i] = default_of(table_.columns[i]);
     }
-    note_known_rows();
+    add_known_rows();
     scope_.names.add(write_.target);
     if (insert_.on_conflict_clause != nullptr) plan_.on_conflict = bind_conflict(*insert_.on_conflict_clause);
     write_.bind_returning(NODES(insert_, returning_list));
@@ -195,12 +195,12 @@ class InsertPlanner {
     return plain_values ? plan_values(NODES(select, values_lists)) : plan_query(select);
   }
 
-  void note_value(std::uint16_t column, const ExprPtr& value, std::size_t row = 0) {
+  void add_known_value(std::uint16_t column, const ExprPtr& value, std::size_t row = 0) {
     if (Execution::KnownRow::can_hold(*value)) known_values_[row][column] = value;
   }
 
   // If the column is copied from the key of a row that parameters name.
-  void note_copied_key(std::uint16_t column, const OutputColumn& source) {
+  void add_copied_key(std::uint16_t column, const OutputColumn& source) {
     if (source.type.id != table_.columns[column].type.id) return;
     for (const Execution::KnownRow& row : scope_.planning.execution.known_rows) {
       for (std::size_t part = 0; row.table->oid == source.table && part < row.values.size(); ++part) {
@@ -212,8 +212,8 @@ class InsertPlanner {
   }
 
   // `columns` are this table's, for the parts of `index`.
-  void note_known_row(const KnownValues& known, const Table& table, const Index& index,
-                      std::span<const std::uint16_t> columns) {
+  void add_known_row(const KnownValues& known, const Table& table, const Index& index,
+                     std::span<const std::uint16_t> columns) {
     Execution::KnownRow row{&table, &index, {}};
     for (const KeyPart& part : index.parts) {
       const auto found = known.find(columns[row.values.size()]);
@@ -226,13 +226,13 @@ class InsertPlanner {
       scope_.planning.execution.known_rows.push_back(std::move(row));
   }
 
-  void note_known_rows() {
+  void add_known_rows() {
     std::vector<std::uint16_t> columns;
     for (const KnownValues& known : std::views::values(known_values_)) {
       for (const Index& index : table_.indexes) {
         columns.clear();
         for (const KeyPart& part : index.parts) columns.push_back(part.column);
-        note_known_row(known, table_, index, columns);
+        add_known_row(known, table_, index, columns);
       }
     }
     for (const ForeignKey& key : table_.foreign_keys) {
@@ -240,7 +240,7 @@ class InsertPlanner {
       columns.resize(key.columns.size());
       for (std::size_t i = 0; i < columns.size(); ++i) columns[key.parent_parts[i]] = key.columns[i];
       for (const KnownValues& known : std::views::values(known_values_))
-        note_known_row(known, parent, referenced_index(parent, key), columns);
+        add_known_row(known, parent, referenced_index(parent, key), columns);
     }
   }
 
@@ -292,7 +292,7 @@ class InsertPlanner {
     }
     // A batch reads ahead by itself.
     for (std::size_t row = 0; row < std::min<std::size_t>(rows.size(), kRowsBeforeBatches); ++row) {
-      for (std::size_t i = 0; i < columns_.size(); ++i) note_value(columns_[i], rows[row][i], row);
+      for (std::size_t i = 0; i < columns_.size(); ++i) add_known_value(columns_[i], rows[row][i], row);
     }
     if (rows.size() > 1) return make_values(scope_.slots(), add_source_slots(), std::move(rows));
     for (std::size_t i = 0; i < columns_.size(); ++i) plan_.values[columns_[i]] = rows[0][i];
@@ -306,8 +306,8 @@ class InsertPlanner {
     write_.count_is_given = source.is_one_row_by_key;
     for (std::size_t i = 0; i < columns_.size(); ++i) {
       query->outputs[i] = given_value(query->outputs[i], table_.columns[columns_[i]]);
-      note_value(columns_[i], query->outputs[i]);
-      note_copied_key(columns_[i], query->columns[i]);
+      add_known_value(columns_[i], query->outputs[i]);
+      add_copied_key(columns_[i], query->columns[i]);
     }
     return make_query_scan(scope_.slots(), add_source_slots(), std::move(query));
   }

@@ -109,7 +109,7 @@ std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks
     if (!prepared.parameters.literals) prepared.parameters.literals.emplace();
     (void)runtime_.take_snapshot();
     std::unique_ptr<Plan> plan = prepared.plan(runtime_);
-    prepared.note_description(*plan);
+    prepared.keep_description(*plan);
     if (locks == Locks::kLeftToPortal || prepared.lock_as_described(runtime_)) return plan;
   }
 }

@@ -91,7 +91,7 @@ Diagnostic Connection::handle_failure(const SqlError& error, std::string_view ro
   if (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow)
     diagnostic.severity = "FATAL";
   if (killed_.stop_requested()) diagnostic = fatal(sqlstate::kAdminShutdown, terminated().message);
-  if (running_) note_end(diagnostic.sqlstate);
+  if (running_) end_statement(diagnostic.sqlstate);
   abort_transaction();
   return diagnostic;
 }
@@ -548,14 +548,14 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
         must(runtime_.client.data_row(
             results_.encode(portal.plan().statement.query->columns, portal.formats, row)));
       if (++rows != row_limit || !sends_rows) continue;
-      note_end("suspended");
+      end_statement("suspended");
       block_.statement_completed();
       portals_.leave(false);
       return PortalState::kSuspended;
     }
     finish(portal, rows);
   }
-  note_end(tag_);
+  end_statement(tag_);
   if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
@@ -567,7 +567,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   return PortalState::kComplete;
 }
 
-void Connection::note_end(std::string_view outcome) {
+void Connection::end_statement(std::string_view outcome) {
   running_ = false;
   statement_ended_ = now();
   const Duration took = statement_ended_ - runtime_.statement_started;
@@ -657,7 +657,7 @@ Diagnostic Connection::idle_timeout() const {
   return fatal(kIdleInTransactionTimeout, "terminating connection due to idle-in-transaction timeout");
 }
 
-void Connection::note_pause() {
+void Connection::client_paused() {
   paused_ = true;
   // The last statement's time ran out with it, but its answer may have yet to wait.
   runtime_.transaction.set_limits(limits_from(now()));

@@ -46,7 +46,7 @@ class Connection final : public Session {
   [[nodiscard]] Instant stall_deadline() const override;
   [[nodiscard]] Diagnostic idle_timeout() const override;
   void cancel() override;
-  void note_pause() override;
+  void client_paused() override;
   [[nodiscard]] std::uint32_t id() const override { return id_; }
 
   // These two are for other threads.
@@ -79,7 +79,7 @@ class Connection final : public Session {
   // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.
   void begin_preparing(const Prepared& prepared);
   void end_preparing() { spent_preparing_ = now() - runtime_.statement_started; }
-  void note_end(std::string_view outcome);
+  void end_statement(std::string_view outcome);
   void become_idle();
   [[nodiscard]] Instant transaction_deadline() const;
   std::shared_ptr<Script> parse_text(std::string_view text);

@@ -15,7 +15,7 @@ constexpr std::ptrdiff_t kMostForeignPlans = 16;
 std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>& rows) {
   if (rows.empty()) return nullptr;
   auto known = std::make_shared<KnownKeys>();
-  const auto note_parameter = [&](const Expr& node) {
+  const auto add_parameter = [&](const Expr& node) {
     if (node.kind == ExprKind::kParameter && std::ranges::count(known->parameters, node.index) == 0)
       known->parameters.push_back(node.index);
     return false;
@@ -24,7 +24,7 @@ std::shared_ptr<const KnownKeys> keys_of(const std::vector<Execution::KnownRow>&
     KnownKey key{index->primary ? table->tree : index->tree, {}, values.size() == index->parts.size()};
     for (std::size_t i = 0; i < values.size(); ++i) {
       key.parts.push_back({values[i], index->parts[i].type, index->parts[i].order});
-      (void)any_node(*values[i], note_parameter);
+      (void)any_node(*values[i], add_parameter);
     }
     known->keys.push_back(std::move(key));
   }
@@ -145,7 +145,7 @@ std::shared_ptr<const KnownKeys> Prepared::known_keys() const {
   return known_keys_;
 }
 
-void Prepared::note_description(const Plan& plan) {
+void Prepared::keep_description(const Plan& plan) {
   described_catalog_ = plan.execution.catalog;
   described_rights_ = plan.newer_rights;
   described_locks_ = plan.locks;

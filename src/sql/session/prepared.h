@@ -97,7 +97,7 @@ class Prepared {
   [[nodiscard]] std::shared_ptr<const KnownKeys> known_keys() const;
 
   // Its types and columns are those of this plan.
-  void note_description(const Plan& plan);
+  void keep_description(const Plan& plan);
   // Whether that of this session would give the same ones, and the same rights.
   [[nodiscard]] bool was_described_as_for(const Runtime& runtime) const;
   // Locks its tables, so that its description holds until the transaction ends. False if that is out of date,

@@ -13,7 +13,7 @@ class HashIndex {
   struct Bucket {
     const char* record = nullptr;  // A SpillRecord, which the caller keeps.
     std::uint32_t hash = 0;
-    std::uint32_t note = 0;  // The caller's.
+    std::uint32_t payload = 0;  // The caller's.
   };
 
   static std::uint32_t hash_of(ByteView key) {

@@ -24,7 +24,7 @@ class KeyedStore {
 
     std::optional<ByteView> next() {
       if (next_.record == nullptr) return std::nullopt;
-      return SpillRecord::read(std::exchange(next_, store_->duplicates_[next_.note]).record).payload;
+      return SpillRecord::read(std::exchange(next_, store_->duplicates_[next_.payload]).record).payload;
     }
 
    private:
@@ -65,7 +65,7 @@ class KeyedStore {
   Sorter records_;
   MemoryCharge index_memory_;  // The buckets or the fences.
   HashIndex index_;
-  // A bucket's note is the place here of the next record with its key. The first is empty.
+  // A bucket's payload is the place here of the next record with its key. The first is empty.
   std::vector<HashIndex::Bucket> duplicates_;
   Matches matches_;
 

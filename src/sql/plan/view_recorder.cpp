@@ -1,4 +1,4 @@
-#include "sql/plan/view_notes.h"
+#include "sql/plan/view_recorder.h"
 
 #include <fmt/format.h>
 
@@ -82,29 +82,29 @@ bool has_stray_number(const Catalog& catalog, Value regtypes, int location) {
 
 }  // namespace
 
-ViewNotes::ViewNotes(const Runtime& runtime, std::string_view statement, std::string_view query)
+ViewRecorder::ViewRecorder(const Runtime& runtime, std::string_view statement, std::string_view query)
     : runtime_(runtime), statement_(statement), query_(query), tokens_(whole_tokens(query)) {}
 
-std::size_t ViewNotes::token_at(int location) const {
+std::size_t ViewRecorder::token_at(int location) const {
   if (location < query_.data() - statement_.data()) throw unsupported("TABLE in a view");
   return std::ranges::lower_bound(tokens_, statement_.data() + location, {}, &std::string_view::data) -
          tokens_.begin();
 }
 
-ViewNotes::Edit& ViewNotes::replace(int location, std::size_t tokens) {
+ViewRecorder::Edit& ViewRecorder::replace(int location, std::size_t tokens) {
   const std::string_view last = tokens_.at(token_at(location) + tokens - 1);
   Edit& edit = edits_[location];
   edit.end = static_cast<std::size_t>(last.data() + last.size() - statement_.data());
   return edit;
 }
 
-void ViewNotes::note_binding(int location, Binding binding) {
+void ViewRecorder::record_binding(int location, Binding binding) {
   if (location < 0) return;
   std::vector<Binding>& known = bindings_[location];
   if (std::ranges::count(known, binding) == 0) known.push_back(binding);  // A subquery may be bound twice.
 }
 
-void ViewNotes::note_relation(const PgQuery__RangeVar& name, Oid oid, Relation& relation) {
+void ViewRecorder::record_relation(const PgQuery__RangeVar& name, Oid oid, Relation& relation) {
   const std::size_t first = token_at(name.location);
   const auto is = [&](std::size_t at, std::string_view word) {
     return at < tokens_.size() && lowercase(tokens_[at]) == word;
@@ -121,7 +121,7 @@ void ViewNotes::note_relation(const PgQuery__RangeVar& name, Oid oid, Relation& 
 
   relation.location = name.location;
   if (relation.schema != 0) unaliased_.insert(name.location);
-  note_binding(name.location, {.relation = oid});
+  record_binding(name.location, {.relation = oid});
   Edit& edit = replace(name.location, end - first);
   if (edit.mention) return;
   edit.mention = {.oid = oid, .alias = relation.name, .columns = columns_of(*runtime_.shared_catalog(), oid)};
@@ -131,43 +131,43 @@ void ViewNotes::note_relation(const PgQuery__RangeVar& name, Oid oid, Relation& 
     throw unsupported("in a view, aliases for the columns of a catalog or a sequence", name.location);
 }
 
-void ViewNotes::note_name(const Relation& relation) {
+void ViewRecorder::record_name(const Relation& relation) {
   names_[relation.name].insert(relation.schema != 0 ? bindings_.at(relation.location)[0].relation : 0);
 }
 
-void ViewNotes::note_qualifier(int location, std::size_t names, const Relation& relation) {
+void ViewRecorder::record_qualifier(int location, std::size_t names, const Relation& relation) {
   qualifiers_[location] = {names, relation.location, relation.name};
 }
 
-void ViewNotes::note_use(const VisibleColumn& column, std::uint16_t levels_up, int location) {
-  note_binding(location,
-               {.levels_up = levels_up, .slot = static_cast<Slot>(column.relation->first + column.column)});
+void ViewRecorder::record_use(const VisibleColumn& column, std::uint16_t levels_up, int location) {
+  record_binding(location,
+                 {.levels_up = levels_up, .slot = static_cast<Slot>(column.relation->first + column.column)});
   const auto edit = edits_.find(column.relation->location);
   if (edit != edits_.end() && edit->second.mention && column.column < edit->second.mention->columns.size())
     edit->second.mention->columns[column.column].used = true;
 }
 
 // Columns that a table gains later are not the view's.
-void ViewNotes::note_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns) {
+void ViewRecorder::record_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns) {
   const auto is_stored = [](const VisibleColumn& column) { return column.relation->location >= 0; };
   if (star.location >= 0 && !columns.empty() && std::ranges::none_of(columns, is_stored)) return;
-  Star& noted = stars_[star.location] = {star.n_fields};
+  Star& recorded = stars_[star.location] = {star.n_fields};
   for (const VisibleColumn& column : columns) {
     const OutputColumn& described = column.description();
     const bool converted = column.merged && column.merged->id != described.type.id;
-    noted.columns.push_back({{1, column.relation->location, column.relation->name},
-                             described.name,
-                             converted ? std::optional(column.merged->id) : std::nullopt});
+    recorded.columns.push_back({{1, column.relation->location, column.relation->name},
+                                described.name,
+                                converted ? std::optional(column.merged->id) : std::nullopt});
   }
 }
 
-void ViewNotes::note_literal(const Expr& constant, std::string_view written) {
+void ViewRecorder::record_literal(const Expr& constant, std::string_view written) {
   Literal& literal = literals_[constant.location];
   literal.written = written;
   literal.values[constant.type.id] = constant.constant;
 }
 
-void ViewNotes::note_enum_operand(const Expr& operand) {
+void ViewRecorder::record_enum_operand(const Expr& operand) {
   if (operand.kind != ExprKind::kColumn || operand.location < 0 || stars_.contains(operand.location)) {
     throw unsupported("in a view, using this value of a domain as its enum", operand.location)
         .with_hint("Cast it to the enum.");
@@ -176,7 +176,7 @@ void ViewNotes::note_enum_operand(const Expr& operand) {
 }
 
 // A schema cannot tell two tables apart for good, since either may be renamed or moved.
-void ViewNotes::make_aliases_unique() {
+void ViewRecorder::make_aliases_unique() {
   for (const int location : unaliased_) {
     std::optional<Mention>& mention = edits_.at(location).mention;
     if (!mention || names_.at(mention->alias).size() == 1) continue;
@@ -187,13 +187,13 @@ void ViewNotes::make_aliases_unique() {
   }
 }
 
-const std::string& ViewNotes::alias_of(const Qualifier& qualifier) const {
+const std::string& ViewRecorder::alias_of(const Qualifier& qualifier) const {
   if (qualifier.relation < 0) return qualifier.name;
   const std::optional<Mention>& mention = edits_.at(qualifier.relation).mention;
   return mention ? mention->alias : qualifier.name;
 }
 
-void ViewNotes::spell_out(int location, const Star& star) {
+void ViewRecorder::spell_out(int location, const Star& star) {
   std::vector<std::string> items;
   for (const StarredColumn& column : star.columns) {
     const std::string name = quote_identifier(column.name);
@@ -205,7 +205,7 @@ void ViewNotes::spell_out(int location, const Star& star) {
   replace(location, dotted_tokens(star.names)).text = fmt::format("{}", fmt::join(items, ", "));
 }
 
-void ViewNotes::fix_value(int location, const Literal& literal) {
+void ViewRecorder::fix_value(int location, const Literal& literal) {
   const auto may_change = [](TypeId type) { return names_an_object(type) || depends_on_settings(type); };
   if (std::ranges::none_of(std::views::keys(literal.values), may_change)) return;
   // A number means the same for ever, and need not be any type's.
@@ -230,7 +230,7 @@ void ViewNotes::fix_value(int location, const Literal& literal) {
   edit.text = quote_literal(*fitting);
 }
 
-void ViewNotes::cast_column(int location, TypeId type) {
+void ViewRecorder::cast_column(int location, TypeId type) {
   std::size_t last = token_at(location);
   while (last + 2 < tokens_.size() && tokens_[last + 1] == ".") last += 2;
   Edit& name = replace(static_cast<int>(tokens_.at(last).data() - statement_.data()), 1);
@@ -239,7 +239,7 @@ void ViewNotes::cast_column(int location, TypeId type) {
                                         Mention{.kind = Mention::Kind::kType, .oid = static_cast<Oid>(type)}};
 }
 
-void ViewNotes::fix_type(const Node& node) {
+void ViewRecorder::fix_type(const Node& node) {
   if (!NODE_IS(node, TYPE_CAST)) return;
   const PgQuery__TypeName& written = *node.type_cast->type_name;
   const std::vector<std::string> names = strings_of(NODES(written, names));
@@ -254,7 +254,7 @@ void ViewNotes::fix_type(const Node& node) {
   if (of_array) edit.text = "[]";
 }
 
-int ViewNotes::end_of_target(int location) const {
+int ViewRecorder::end_of_target(int location) const {
   constexpr std::string_view kFollowers =
       " , ) from where group having window order limit offset fetch for union intersect except ";
   std::size_t at = token_at(location);
@@ -269,7 +269,7 @@ int ViewNotes::end_of_target(int location) const {
 }
 
 // The type may be renamed. Call it after fix_type().
-void ViewNotes::fix_name(const Node& node) {
+void ViewRecorder::fix_name(const Node& node) {
   const auto is_mentioned = [this](const PgQuery__TypeName& type) { return edits_.contains(type.location); };
   if (!is_named_after_type(node, is_mentioned)) return;
   if (!NODE_IS(node, RES_TARGET)) throw unsupported("in a view, a cast in FROM without an alias");
@@ -278,7 +278,7 @@ void ViewNotes::fix_name(const Node& node) {
                  " AS " + quote_identifier(column_heading(*node.res_target->val))};
 }
 
-void ViewNotes::fill(View& view, const Node& query) {
+void ViewRecorder::fill(View& view, const Node& query) {
   make_aliases_unique();
   for (const auto& [location, qualifier] : qualifiers_) {
     if (qualifier.names > 1 || alias_of(qualifier) != qualifier.name)
@@ -307,7 +307,7 @@ void ViewNotes::fill(View& view, const Node& query) {
   view.grouping_keys.assign(grouping_keys_.begin(), grouping_keys_.end());
 }
 
-bool ViewNotes::means_the_same(const ViewNotes& other) const {
+bool ViewRecorder::means_the_same(const ViewRecorder& other) const {
   const auto same_value = [](const auto& one, const auto& another) {
     return one.first == another.first && identical(one.second.get(), another.second.get());
   };

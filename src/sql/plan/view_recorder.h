@@ -7,28 +7,28 @@
 namespace tideline::sql {
 
 // What binding finds out about the text of a new view. All locations are in its statement's text.
-class ViewNotes {
+class ViewRecorder {
  public:
   // `query` is a part of `statement`.
-  ViewNotes(const Runtime& runtime, std::string_view statement, std::string_view query);
+  ViewRecorder(const Runtime& runtime, std::string_view statement, std::string_view query);
 
-  void note_relation(const PgQuery__RangeVar& name, Oid oid, Relation& relation);
-  void note_name(const Relation& relation);  // Of anything in a FROM list.
+  void record_relation(const PgQuery__RangeVar& name, Oid oid, Relation& relation);
+  void record_name(const Relation& relation);  // Of anything in a FROM list.
   // The first `names` of a dotted name stand for this relation.
-  void note_qualifier(int location, std::size_t names, const Relation& relation);
-  void note_use(const VisibleColumn& column, std::uint16_t levels_up, int location);
-  void note_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns);
-  void note_literal(const Expr& constant, std::string_view written);
+  void record_qualifier(int location, std::size_t names, const Relation& relation);
+  void record_use(const VisibleColumn& column, std::uint16_t levels_up, int location);
+  void record_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns);
+  void record_literal(const Expr& constant, std::string_view written);
   // A value of a domain over an enum, where PostgreSQL needs the enum. A column gets a cast; all else is
   // refused.
-  void note_enum_operand(const Expr& operand);
-  void note_grouping_key(const Index& key) { grouping_keys_.insert(key.constraint_oid); }
+  void record_enum_operand(const Expr& operand);
+  void record_grouping_key(const Index& key) { grouping_keys_.insert(key.constraint_oid); }
 
   // Sets the text, the mentions and the grouping keys.
   void fill(View& view, const Node& query);
   // Whether each name of the two texts is bound to the same thing, and each literal has the same values.
   // This is the stored text, so it must need no further cast.
-  [[nodiscard]] bool means_the_same(const ViewNotes& other) const;
+  [[nodiscard]] bool means_the_same(const ViewRecorder& other) const;
 
  private:
   // Takes the place of a stretch of the text.
@@ -65,7 +65,7 @@ class ViewNotes {
 
   [[nodiscard]] std::size_t token_at(int location) const;
   Edit& replace(int location, std::size_t tokens);
-  void note_binding(int location, Binding binding);
+  void record_binding(int location, Binding binding);
   void make_aliases_unique();
   [[nodiscard]] const std::string& alias_of(const Qualifier& qualifier) const;
   void spell_out(int location, const Star& star);
