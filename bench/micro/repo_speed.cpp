@@ -9,11 +9,11 @@
 #include <map>
 #include <random>
 
-#include "repo/archive_reader.h"
-#include "repo/archiver.h"
-#include "repo/backup.h"
+#include "repo/archive/archive_reader.h"
+#include "repo/archive/archiver.h"
+#include "repo/backup/backup.h"
 #include "repo/minio.h"
-#include "repo/restore.h"
+#include "repo/restore/restore.h"
 #include "runtime/task.h"
 #include "support/storage.h"
 

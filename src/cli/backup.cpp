@@ -6,13 +6,13 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/restore.h"
+#include "node/archiving/sql_check.h"
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
-#include "node/duties/sql_check.h"
-#include "repo/claim.h"
-#include "repo/expire.h"
-#include "repo/inspection.h"
-#include "repo/verify.h"
+#include "repo/archive/claim.h"
+#include "repo/restore/verify.h"
+#include "repo/upkeep/expire.h"
+#include "repo/upkeep/inspection.h"
 
 namespace tideline::cli {
 namespace {

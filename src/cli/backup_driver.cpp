@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cli/output.h"
-#include "node/duties/standby_backup.h"
+#include "node/archiving/standby_backup.h"
 
 namespace tideline::cli {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/shard_link.h"
-#include "repo/backup.h"
+#include "repo/backup/backup.h"
 
 namespace tideline::cli {
 

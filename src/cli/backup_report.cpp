@@ -6,8 +6,8 @@
 #include "cli/output.h"
 #include "cli/restore.h"
 #include "cli/shard_link.h"
-#include "repo/abandoned.h"
-#include "repo/verify_record.h"
+#include "repo/backup/verify_record.h"
+#include "repo/restore/abandoned.h"
 
 namespace tideline::cli {
 namespace {

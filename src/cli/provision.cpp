@@ -7,7 +7,7 @@
 
 #include "base/ids.h"
 #include "node/config/repo_settings.h"
-#include "repo/repository.h"
+#include "repo/store/repository.h"
 
 namespace tideline::cli {
 namespace {

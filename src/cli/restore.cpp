@@ -8,7 +8,7 @@
 #include "cli/shard_link.h"
 #include "node/config/repo_settings.h"
 #include "node/config/units.h"
-#include "node/duties/settings_keeper.h"
+#include "node/parts/settings_keeper.h"
 #include "runtime/task.h"
 
 namespace tideline::cli {

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "cli/command.h"
-#include "repo/restore.h"
+#include "repo/restore/restore.h"
 
 namespace tideline::cli {
 

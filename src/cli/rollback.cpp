@@ -6,14 +6,14 @@
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
+#include "node/archiving/home.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
-#include "node/duties/settings_keeper.h"
+#include "node/parts/settings_keeper.h"
 #include "node/roles/archived_log.h"
-#include "node/watches/home.h"
-#include "repo/abandoned.h"
-#include "repo/archive_index.h"
-#include "repo/claim.h"
+#include "repo/archive/archive_index.h"
+#include "repo/archive/claim.h"
+#include "repo/restore/abandoned.h"
 #include "runtime/fault.h"
 
 namespace tideline::cli {
@@ -117,7 +117,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   record.stopped_at.reset();
   if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
   record.lossy_timeline = record.restored_timeline = timeline.number;
-  record.begin_era();
+  record.begin_epoch();
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   if (record.members.size() == 1) Home(config.data_dir).hear(TRY(repo::read_pulses(*repository, {})));

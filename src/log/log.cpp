@@ -105,15 +105,15 @@ class SegmentedLog final : public Log {
     return keeper_.page_growth().since(position);
   }
 
-  Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) override {
-    const std::size_t size = record_bytes(note_bytes, edit_bytes);
+  Reservation reserve(std::size_t payload_bytes, std::size_t edit_bytes) override {
+    const std::size_t size = record_bytes(payload_bytes, edit_bytes);
     CHECK(size <= kMaxRecordBytes);
     return ring_.reserve(size);
   }
 
   using Log::fill;
-  void fill(Reservation place, RecordKind kind, ByteView note, const EditWriter& write_edits) override {
-    ring_.fill(place, timeline_, kind, note, write_edits);
+  void fill(Reservation place, RecordKind kind, ByteView payload, const EditWriter& write_edits) override {
+    ring_.fill(place, timeline_, kind, payload, write_edits);
     if (place.start.offset() / kShippingBytes != place.end.offset() / kShippingBytes)
       written_.raise(ring_.follow_links());
   }

@@ -93,16 +93,16 @@ class Log : public LogSource {
 
   // Takes the next place, and waits only for the local flush, when the ring is full. Callers may
   // hold latches. It cannot fail: writes are admitted beforehand, and a failed sync ends the process.
-  [[nodiscard]] virtual Reservation reserve(std::size_t note_bytes, std::size_t edit_bytes) = 0;
-  virtual void fill(Reservation place, RecordKind kind, ByteView note, const EditWriter& write_edits) = 0;
-  void fill(Reservation place, RecordKind kind, ByteView note, ByteView edits) {
-    CHECK(place.start + record_bytes(note.size(), edits.size()) == place.end);
-    fill(place, kind, note, [edits](char* out) { store_raw(out, edits); });
+  [[nodiscard]] virtual Reservation reserve(std::size_t payload_bytes, std::size_t edit_bytes) = 0;
+  virtual void fill(Reservation place, RecordKind kind, ByteView payload, const EditWriter& write_edits) = 0;
+  void fill(Reservation place, RecordKind kind, ByteView payload, ByteView edits) {
+    CHECK(place.start + record_bytes(payload.size(), edits.size()) == place.end);
+    fill(place, kind, payload, [edits](char* out) { store_raw(out, edits); });
   }
   // A record without page edits. Gives its end.
-  Lsn append(RecordKind kind, ByteView note) {
-    const Reservation place = reserve(note.size(), 0);
-    fill(place, kind, note, ByteView());
+  Lsn append(RecordKind kind, ByteView payload) {
+    const Reservation place = reserve(payload.size(), 0);
+    fill(place, kind, payload, ByteView());
     return place.end;
   }
 

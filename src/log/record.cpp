@@ -7,17 +7,17 @@
 namespace tideline {
 namespace {
 
-// A record is this header, a 32-bit note length if the note is long, the note, and the edits. The
+// A record is this header, a 32-bit payload length if the payload is long, the payload, and the edits. The
 // format's version is in the header of the segment, archive object or connection that carries it.
 struct RecordHeader {
   std::uint32_t crc;  // Of all that follows it.
   std::uint32_t size : 19;
   std::uint32_t kind : 3;
-  std::uint32_t note_size : 10;
+  std::uint32_t payload_size : 10;
 };
 static_assert(sizeof(RecordHeader) == 8 && kMaxRecordBytes < (1U << 19));
 
-constexpr std::size_t kLongNote = (1U << 10) - 1;
+constexpr std::size_t kLongPayload = (1U << 10) - 1;
 
 std::uint32_t checksum_of(ByteView record, Lsn start, Timeline timeline) {
   const std::uint64_t mixed = (start.offset() ^ timeline.id) * 0x9E3779B97F4A7C15 + timeline.number;
@@ -38,20 +38,22 @@ std::optional<Record> parse(ByteView bytes, Lsn start) {
   Decoder in(bytes.substr(0, size));
   const auto header = in.get<RecordHeader>();
   const auto kind = static_cast<RecordKind>(header.kind);
-  const ByteView note =
-      in.get_raw(header.note_size == kLongNote ? in.get<std::uint32_t>() : header.note_size);
+  const ByteView payload =
+      in.get_raw(header.payload_size == kLongPayload ? in.get<std::uint32_t>() : header.payload_size);
   if (!in.ok() || kind < RecordKind::kPages || kind > RecordKind::kRestorePoint) return std::nullopt;
-  return Record{kind, start, start + size, note, in.rest()};
+  return Record{kind, start, start + size, payload, in.rest()};
 }
 
 }  // namespace
 
-void CommitNote::encode(Bytes& out) const { Encoder(out).put(time).put_varint(transaction).put_raw(summary); }
+void CommitPayload::encode(Bytes& out) const {
+  Encoder(out).put(time).put_varint(transaction).put_raw(summary);
+}
 
-Result<CommitNote> CommitNote::decode(ByteView note) {
-  Decoder in(note);
-  const CommitNote decoded{in.get<WallTime>(), in.get_varint(), in.rest()};
-  if (!in.ok()) return fail(ErrorCode::kCorrupt, "a commit record is damaged: its note is too short");
+Result<CommitPayload> CommitPayload::decode(ByteView payload) {
+  Decoder in(payload);
+  const CommitPayload decoded{in.get<WallTime>(), in.get_varint(), in.rest()};
+  if (!in.ok()) return fail(ErrorCode::kCorrupt, "a commit record is damaged: its payload is too short");
   return decoded;
 }
 
@@ -64,24 +66,24 @@ std::optional<Record> RecordCursor::next() {
   return record;
 }
 
-std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes) {
-  return sizeof(RecordHeader) + (note_bytes >= kLongNote ? sizeof(std::uint32_t) : 0) + note_bytes +
+std::size_t record_bytes(std::size_t payload_bytes, std::size_t edit_bytes) {
+  return sizeof(RecordHeader) + (payload_bytes >= kLongPayload ? sizeof(std::uint32_t) : 0) + payload_bytes +
          edit_bytes;
 }
 
-void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView note,
+void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView payload,
                    const EditWriter& write_edits) {
   RecordHeader header{};
   header.size = out.size();
   header.kind = static_cast<std::uint32_t>(kind);
-  header.note_size = std::min(note.size(), kLongNote);
+  header.payload_size = std::min(payload.size(), kLongPayload);
   store(out.data(), header);
   char* next = out.data() + sizeof header;
-  if (note.size() >= kLongNote) {
-    store(next, static_cast<std::uint32_t>(note.size()));
+  if (payload.size() >= kLongPayload) {
+    store(next, static_cast<std::uint32_t>(payload.size()));
     next += sizeof(std::uint32_t);
   }
-  write_edits(store_raw(next, note));
+  write_edits(store_raw(next, payload));
   store(out.data(), checksum_of(view_of(out), start, timeline));
 }
 

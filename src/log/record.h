@@ -17,9 +17,9 @@ inline constexpr std::size_t kMaxRecordBytes = 256 * kKiB;
 
 enum class RecordKind : std::uint8_t {
   kPages = 1,
-  kCommit = 2,         // The note is a CommitNote.
-  kTimelineStart = 3,  // The note is the wall time.
-  kRestorePoint = 4,   // The note is the name.
+  kCommit = 2,         // The payload is a CommitPayload.
+  kTimelineStart = 3,  // The payload is the wall time.
+  kRestorePoint = 4,   // The payload is the name.
 };
 
 // Views into the bytes that were parsed.
@@ -27,17 +27,17 @@ struct Record {
   RecordKind kind;
   Lsn start;
   Lsn end;
-  ByteView note;
+  ByteView payload;
   ByteView edits;  // Page edits, in the encoding of pages/edit.h. The log does not look inside.
 };
 
-struct CommitNote {
+struct CommitPayload {
   WallTime time;
   std::uint64_t transaction = 0;
   ByteView summary;  // What it wrote, for people; txn's encoding.
 
   void encode(Bytes& out) const;
-  static Result<CommitNote> decode(ByteView note);
+  static Result<CommitPayload> decode(ByteView payload);
 };
 
 // Walks whole records that were verified when they were read or received.
@@ -53,11 +53,11 @@ class RecordCursor {
 };
 
 // The bytes that a record takes in the log.
-std::size_t record_bytes(std::size_t note_bytes, std::size_t edit_bytes);
+std::size_t record_bytes(std::size_t payload_bytes, std::size_t edit_bytes);
 // Stores a record's edits from this address on. It must not wait.
 using EditWriter = std::function<void(char*)>;
 // Fills `out`, of record_bytes(), with a record as it stands at `start` of `timeline`.
-void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView note,
+void encode_record(ByteSpan out, Lsn start, Timeline timeline, RecordKind kind, ByteView payload,
                    const EditWriter& write_edits);
 
 // The length of the longest prefix of verified `records` that ends at a record boundary.

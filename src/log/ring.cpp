@@ -83,15 +83,15 @@ void LogRing::warm_after(Reservation place) const {
   }
 }
 
-void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note,
+void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteView payload,
                    const EditWriter& write_edits) {
   warm_after(place);
   if (const auto [first, wrapped] = view(place.start, place.end); wrapped.empty()) [[likely]] {
-    encode_record({const_cast<char*>(first.data()), first.size()}, place.start, timeline, kind, note,
+    encode_record({const_cast<char*>(first.data()), first.size()}, place.start, timeline, kind, payload,
                   write_edits);
   } else {
     Bytes record(first.size() + wrapped.size(), '\0');
-    encode_record(record, place.start, timeline, kind, note, write_edits);
+    encode_record(record, place.start, timeline, kind, payload, write_edits);
     copy_in(place.start, record);
   }
   // The link's slot is free once its last user, a window earlier, has been followed.

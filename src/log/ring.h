@@ -27,7 +27,7 @@ class LogRing {
   void reset(Lsn end, ByteView last_block);
 
   [[nodiscard]] Reservation reserve(std::size_t bytes);
-  void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView note,
+  void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView payload,
             const EditWriter& write_edits);
   // For a sole writer with encoded records. They count as urgent.
   void append(ByteView records);

@@ -1,25 +1,25 @@
 #include "node/node.h"
 
 #include "log/tightest_disk.h"
+#include "node/archiving/repository_watch.h"
+#include "node/archiving/verify_duty.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/housekeeping.h"
-#include "node/duties/verify_duty.h"
-#include "node/links.h"
-#include "node/repairs.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/service.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 #include "node/roles/handover.h"
 #include "node/roles/leader.h"
 #include "node/roles/manual_rewind.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
-#include "node/service.h"
-#include "node/standing.h"
-#include "node/storage.h"
 #include "node/watches/page_check.h"
-#include "node/watches/repository_watch.h"
 #include "node/watches/room_watch.h"
 #include "node/watches/self_check.h"
-#include "repo/restore.h"
+#include "repo/restore/restore.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -36,10 +36,10 @@ class RunningNode final : public Node {
         standing_(config_.name,
                   [this](NodeReport& report) {
                     storage_.describe(report);
-                    const Vigil& vigil = links_.records.vigil();
-                    report.vigilant = vigil.unbroken(now());
-                    report.vigil_broken = vigil.broken(now());
-                    report.awaits_vigil = !vigil.has_begun();
+                    const RecordMonitor& monitor = links_.records.monitor();
+                    report.monitors_record = monitor.unbroken(now());
+                    report.monitor_broken = monitor.broken(now());
+                    report.awaits_monitor = !monitor.has_begun();
                     report.notice = links_.notice.newest();
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
@@ -170,7 +170,7 @@ class RunningNode final : public Node {
       TRY(record.add_member(member));
       if (barred) (void)record.set_barred(member.name, true);  // Unless it is needed to save writes.
       // One that was cut off may hold an old record, whose notices must stay open.
-      if (links_.records.vigil().unbroken(now())) record.begin_era();
+      if (links_.records.monitor().unbroken(now())) record.begin_epoch();
       return links_.joined ? give_notice(links_, before, record, standing_.stopping()) : Result<>();
     });
   }

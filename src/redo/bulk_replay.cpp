@@ -68,7 +68,7 @@ class Replay {
       // A sync that failed must not be tried again.
       if (!worked && (noting_ || worked.error().code == ErrorCode::kIo)) return worked;
       if (worked && dealt_ == job_.to) return finish();
-      const Result<> noted = job_.note_standing(standing());
+      const Result<> noted = job_.store_progress(standing());
       TRY(worked);
       TRY(noted);
       if (lacks_room_for_ != 0) TRY(make_room());
@@ -271,7 +271,7 @@ class Replay {
     site.called = false;
     uncalled_bytes_ += site.waiting_bytes;
     if (is_many(site.waiting_bytes)) call(site);
-    return closing_ ? note_standing_if_due(lock) : Result<>();
+    return closing_ ? store_progress_if_due(lock) : Result<>();
   }
 
   // Gives whether the zone was written.
@@ -305,24 +305,24 @@ class Replay {
     }
   }
 
-  Result<> note_standing_if_due(Lock& lock) {
+  Result<> store_progress_if_due(Lock& lock) {
     if (unnoted_bytes_ < job_.noting_bytes || noting_) return {};
     noting_ = true;
     unnoted_bytes_ = 0;
-    const Standing now = standing();
+    const SliceProgress now = standing();
     lock.unlock();
-    Result<> noted = job_.note_standing(now);
+    Result<> noted = job_.store_progress(now);
     lock.lock();
     noting_ = !noted;
     return noted;
   }
 
-  Standing standing() const {
+  SliceProgress standing() const {
     const auto later = [&](std::optional<Lsn> reached, PageId page) {
       if (!reached) return kept_.of(page);
       return std::optional(std::max(*reached, kept_.of(page).value_or(job_.base.position)));
     };
-    Standing now{.slice_pages = kept_.slice_pages};
+    SliceProgress now{.slice_pages = kept_.slice_pages};
     for (const Site& site : sites_) {
       const bool current = !site.called && !site.owes && site.waiting.empty() && site.zone.torn.empty();
       for (std::uint64_t page = 0; page < zone_pages_; page += now.slice_pages)
@@ -341,7 +341,7 @@ class Replay {
 
   // Pages are judged only now, since a later edit may overwrite whatever was wrong.
   Result<> finish() const {
-    Standing end = standing();
+    SliceProgress end = standing();
     Result<> verdict;
     for (const Site& site : std::views::reverse(sites_)) {
       const std::vector<bool>& torn = site.zone.torn;
@@ -358,7 +358,7 @@ class Replay {
                            "page {} of the backup does not fit the log; restore from an earlier backup",
                            number_of(page));
     }
-    TRY(job_.note_standing(end));
+    TRY(job_.store_progress(end));
     return verdict;
   }
 
@@ -369,7 +369,7 @@ class Replay {
   // For lists and homes. Each thread has two zones of its own.
   const std::uint64_t shared_bytes_ =
       job_.memory_bytes - std::min(job_.memory_bytes / 4 * 3, 2 * job_.threads * zone_bytes_);
-  Standing kept_ = job_.kept;
+  SliceProgress kept_ = job_.kept;
   ListMemory memory_;
   Spill spill_{job_.scratch};
   std::deque<Worker> workers_;

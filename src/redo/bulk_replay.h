@@ -30,9 +30,9 @@ struct BulkReplay {
   std::function<Result<Stretch>(Lsn)> find_stretch;
   Lsn to;
   PageFiles& files;
-  Standing kept;  // What `files` hold at first. Its slices are the base's, if it has any.
+  SliceProgress kept;  // What `files` hold at first. Its slices are the base's, if it has any.
   // Called now and then, for a later run to carry on from. What it says holds once `files` are synced.
-  std::function<Result<>(const Standing&)> note_standing;
+  std::function<Result<>(const SliceProgress&)> store_progress;
   std::uint64_t noting_bytes;  // The least work that is worth such a call.
   Path scratch;                // A folder that it makes and removes, on the disk of `files`.
   std::uint64_t memory_bytes;  // Besides what loading takes.

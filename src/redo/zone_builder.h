@@ -7,7 +7,7 @@
 #include "base/memory.h"
 #include "pages/files.h"
 #include "pages/source.h"
-#include "redo/standing.h"
+#include "redo/slice_progress.h"
 
 namespace tideline {
 
@@ -40,7 +40,7 @@ class ZoneBuilder {
  public:
   // What a zone is before its first write.
   struct Origin {
-    const Standing& kept;
+    const SliceProgress& kept;
     const BaseReader& base;    // For the other slices.
     Lsn base_position;         // It has every change up to here.
     std::uint64_t used_pages;  // Below this the files need not be blank.

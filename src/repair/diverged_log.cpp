@@ -68,7 +68,7 @@ Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
     if (record.end <= ceiling)
       TRY(for_each_edit(record.edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
     if (record.kind == RecordKind::kCommit) {
-      const CommitNote note = TRY(CommitNote::decode(record.note));
+      const CommitPayload note = TRY(CommitPayload::decode(record.payload));
       found.discarded.commits.push_back(
           {record.end, note.time, note.transaction, hide_created_trees(note.summary, found.discarded)});
     }

@@ -65,7 +65,7 @@ struct DiscardedCommit {
   Lsn position;
   WallTime time;
   std::uint64_t transaction;
-  Bytes summary;  // CommitNote::summary.
+  Bytes summary;  // CommitPayload::summary.
 };
 struct Discarded {
   Lsn fork;

@@ -9,19 +9,20 @@
 
 #include "runtime/clock.h"
 #include "runtime/futex.h"
+#include "runtime/guarded_by.h"
 
 namespace tideline {
 
-class Mutex {
+class CAPABILITY("mutex") Mutex {
  public:
-  void lock() {
+  void lock() ACQUIRES() NOT_ANALYSED {
     if (!try_lock()) lock_slow();
   }
-  bool try_lock() {
+  bool try_lock() ACQUIRES_IF(true) {
     std::uint32_t state = kFree;
     return state_.compare_exchange_strong(state, kHeld, std::memory_order_acquire);
   }
-  void unlock() {
+  void unlock() RELEASES() {
     const auto* address = &state_;  // The next owner may destroy the mutex.
     if (state_.exchange(kFree, std::memory_order_release) == kAwaited) futex_wake(address, 1);
   }
@@ -34,6 +35,19 @@ class Mutex {
   void lock_slow();
 
   std::atomic<std::uint32_t> state_ = kFree;
+};
+
+// Holds a Mutex for its scope, and may let go meanwhile. Unlike with the standard library's guards, the
+// linter sees what it holds, so a class whose fields are GUARDED_BY a mutex uses this one.
+class SCOPED_CAPABILITY MutexLock {
+ public:
+  explicit MutexLock(Mutex& mutex) ACQUIRES(mutex) : held_(mutex) {}
+  ~MutexLock() RELEASES() {}  // NOLINT(modernize-use-equals-default): the annotation needs a body.
+  void lock() ACQUIRES() { held_.lock(); }
+  void unlock() RELEASES() { held_.unlock(); }
+
+ private:
+  std::unique_lock<Mutex> held_;
 };
 
 // Calls `action` when a stop is requested. Destruction waits for a call under way, so the action must not
@@ -76,42 +90,42 @@ class CondVar {
   void notify_one() { notify(1); }
   void notify_all() { notify(INT_MAX); }
 
-  template <class Lock>
-  void wait(Lock& lock) {
+  template <class Guard>
+  void wait(Guard& lock) {
     wait_until(lock, kNever);
   }
-  template <class Lock>
-  void wait_for(Lock& lock, Duration at_most) {
+  template <class Guard>
+  void wait_for(Guard& lock, Duration at_most) {
     wait_until(lock, deadline_in(at_most));
   }
-  template <class Lock>
-  void wait_until(Lock& lock, Instant deadline) {
+  template <class Guard>
+  void wait_until(Guard& lock, Instant deadline) {
     sleep(lock, {}, deadline);
   }
 
-  template <class Lock, class Predicate>
-  void wait(Lock& lock, Predicate holds) {
+  template <class Guard, class Predicate>
+  void wait(Guard& lock, Predicate holds) {
     while (!holds()) wait(lock);
   }
-  template <class Lock, class Predicate>
-  bool wait_for(Lock& lock, Duration at_most, Predicate holds) {
+  template <class Guard, class Predicate>
+  bool wait_for(Guard& lock, Duration at_most, Predicate holds) {
     return wait_until(lock, deadline_in(at_most), std::move(holds));
   }
-  template <class Lock, class Predicate>
-  bool wait_until(Lock& lock, Instant deadline, Predicate holds) {
+  template <class Guard, class Predicate>
+  bool wait_until(Guard& lock, Instant deadline, Predicate holds) {
     return wait_until(lock, std::stop_token(), deadline, std::move(holds));
   }
 
-  template <class Lock, class Predicate>
-  bool wait(Lock& lock, const std::stop_token& stop, Predicate holds) {
+  template <class Guard, class Predicate>
+  bool wait(Guard& lock, const std::stop_token& stop, Predicate holds) {
     return wait_until(lock, stop, kNever, std::move(holds));
   }
-  template <class Lock, class Predicate>
-  bool wait_for(Lock& lock, const std::stop_token& stop, Duration at_most, Predicate holds) {
+  template <class Guard, class Predicate>
+  bool wait_for(Guard& lock, const std::stop_token& stop, Duration at_most, Predicate holds) {
     return wait_until(lock, stop, deadline_in(at_most), std::move(holds));
   }
-  template <class Lock, class Predicate>
-  bool wait_until(Lock& lock, const std::stop_token& stop, Instant deadline, Predicate holds) {
+  template <class Guard, class Predicate>
+  bool wait_until(Guard& lock, const std::stop_token& stop, Instant deadline, Predicate holds) {
     while (!holds()) {
       if (stop.stop_requested() || (deadline != kNever && now() >= deadline)) return false;
       sleep(lock, stop, deadline);
@@ -127,8 +141,8 @@ class CondVar {
     futex_wake(address, count);
   }
 
-  template <class Lock>
-  void sleep(Lock& lock, const std::stop_token& stop, Instant deadline) {
+  template <class Guard>
+  void sleep(Guard& lock, const std::stop_token& stop, Instant deadline) NOT_ANALYSED {
     ++sleepers_;
     const std::uint32_t seen = notices_.load();
     lock.unlock();

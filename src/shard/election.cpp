@@ -160,7 +160,7 @@ ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports 
   for (const NodeReport& report : reports) newest = std::max(newest, report.history.newest().number);
   record.claimed = {newest + 1, id};
   record.claimant = claimant;
-  record.begin_era();
+  record.begin_epoch();
   return record;
 }
 
@@ -180,7 +180,7 @@ Result<> record_leadership(ShardRecord& record, Timeline timeline, const Seat& p
   }
   record.growing = record.growing && sync_set.empty() && record.primary == primary.name;
   if (!sync_set.empty()) record.closed_at.reset();
-  record.begin_era();
+  record.begin_epoch();
   record.timeline = timeline;
   record.primary = primary.name;
   record.awaits_archive = false;

@@ -25,10 +25,10 @@ struct NodeReport {
   Lsn ceiling;  // Its log cannot be cut below here without a rewind.
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
-  bool sound = false;     // Replay alone makes its pages usable.
-  bool vigilant = false;  // For these three, see Vigil. 0.3.0 sets none.
-  bool vigil_broken = false;
-  bool awaits_vigil = false;
+  bool sound = false;            // Replay alone makes its pages usable.
+  bool monitors_record = false;  // For these three, see RecordMonitor. 0.3.0 sets none.
+  bool monitor_broken = false;
+  bool awaits_monitor = false;
 
   // These decide only when to try, and who.
   bool leading = false;  // It is primary on `promised`, or campaigns for it.

@@ -95,7 +95,7 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
     return has_unknown_host || std::ranges::count(etcd_hosts, name) > 0;
   };
   // Following a primary that was itself cut off makes a node trusted, but shows nothing of the record.
-  const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_vigil; };
+  const auto restarted = [](const NodeReport& node) { return !node.trusted || node.awaits_monitor; };
   const auto may_be_older = [&](const NodeReport& node) {
     return restarted(node) && hosts_etcd(node.name) && !ran_on.all && !ran_on.members.contains(node.name);
   };
@@ -131,8 +131,8 @@ Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_
   return unheard.size() > 1 ? Doubt::kSlight : Doubt::kNone;
 }
 
-bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository) {
-  return doubt <= Doubt::kSlight || (by_vigil && doubt != Doubt::kUntilHeard) ||
+bool is_dispelled(Doubt doubt, bool by_monitor, bool by_repository) {
+  return doubt <= Doubt::kSlight || (by_monitor && doubt != Doubt::kUntilHeard) ||
          (by_repository && doubt == Doubt::kUnlessWitnessed);
 }
 

@@ -49,13 +49,13 @@ struct ArchivedLog {
 enum class Doubt : std::uint8_t {
   kNone,             // Any two nodes that could have saved a write include one that is heard.
   kSlight,           // A glance at the archive, which need not answer.
-  kUnlessWitnessed,  // The repository must agree, or a node must have kept its Vigil.
-  kUnlessWatched,    // Only the Vigil will do: a later change need have left no other trace.
+  kUnlessWitnessed,  // The repository must agree, or a node must have kept its RecordMonitor.
+  kUnlessWatched,    // Only the RecordMonitor will do: a later change need have left no other trace.
   kUntilHeard,       // One older disk could explain all that is heard, and has taken etcd back with it.
 };
 // `etcd_hosts` are the members of the shard's own etcd, which go by the names of their machines' nodes.
 [[nodiscard]] Doubt doubt_about(const ShardRecord& record, Reports reports, const Names& etcd_hosts,
                                 const RanOn& ran_on = {});
-[[nodiscard]] bool is_dispelled(Doubt doubt, bool by_vigil, bool by_repository);
+[[nodiscard]] bool is_dispelled(Doubt doubt, bool by_monitor, bool by_repository);
 
 }  // namespace tideline

@@ -31,7 +31,7 @@ Names savers_of(const ShardRecord& record) {
 }
 
 bool is_open(std::uint64_t notice, const ShardRecord& record) {
-  return notice != 0 && notice >= record.era_start();
+  return notice != 0 && notice >= record.epoch_start();
 }
 
 bool needs_notice(const ShardRecord& record, const ShardRecord& next, const Names& etcd_hosts) {

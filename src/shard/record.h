@@ -17,7 +17,7 @@
 namespace tideline {
 
 inline constexpr std::size_t kMaxMembers = 16;
-inline constexpr std::uint64_t kGenerationsAnEra = 1'000'000;
+inline constexpr std::uint64_t kGenerationsAnEpoch = 1'000'000;
 
 struct Member {
   std::string name;
@@ -94,9 +94,9 @@ struct ShardRecord {
   [[nodiscard]] bool electing() const { return claimed != timeline; }
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
-  // its era, so it cannot make an old record pass for a later one.
-  void begin_era() { generation = era_start() + kGenerationsAnEra; }
-  [[nodiscard]] std::uint64_t era_start() const { return generation - generation % kGenerationsAnEra; }
+  // its epoch, so it cannot make an old record pass for a later one.
+  void begin_epoch() { generation = epoch_start() + kGenerationsAnEpoch; }
+  [[nodiscard]] std::uint64_t epoch_start() const { return generation - generation % kGenerationsAnEpoch; }
 
   // The rules for membership. Each changes nothing when it fails.
   [[nodiscard]] Result<> add_member(const Member& added);

@@ -122,7 +122,7 @@ class Engine {
   virtual bool cancel_session(std::uint32_t id) = 0;  // Only its statement.
   virtual void kill_all_sessions() = 0;
 
-  // Names the tables and keys of a CommitNote's summary, by the catalog as it is now.
+  // Names the tables and keys of a CommitPayload's summary, by the catalog as it is now.
   [[nodiscard]] virtual std::vector<DescribedWrite> describe_commit(ByteView summary) = 0;
 };
 

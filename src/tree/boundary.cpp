@@ -12,7 +12,7 @@ namespace {
 using Seam = std::vector<PagePin>;
 
 // The shortest start of the leaf's first key that lies above its low fence, and so is no longer than that.
-Bytes next_boundary(Node leaf) {
+Bytes next_boundary(TreeNode leaf) {
   ByteView first = leaf.key(0);
   for (std::size_t index = 1; index < leaf.count(); ++index) first = std::min(first, leaf.key(index));
   return Bytes(first.substr(0, std::ranges::mismatch(leaf.low(), first).in2 - first.begin() + 1));
@@ -53,17 +53,17 @@ Result<> Tree::move_stale_boundary(ByteView key) const {
 
   std::vector<WriteLatch> latches;
   latches.reserve(seam.size());
-  const Node top(latches.emplace_back(seam[0]).body());
+  const TreeNode top(latches.emplace_back(seam[0]).body());
   if (!is_at(top, {boundary}, seam.size() / 2)) return {};
   const std::size_t parting = top.child_index({boundary});
   if (parting == 0 || top.key(parting) != boundary) return {};
   for (std::size_t place = 1; place < seam.size(); ++place) {
     const bool is_left = place % 2 == 1;
-    const Node parent(latches[place <= 2 ? 0 : place - 2].body());
+    const TreeNode parent(latches[place <= 2 ? 0 : place - 2].body());
     if (page_id(parent.child(parent.child_index({boundary, is_left}))) != seam[place].id()) return {};
     latches.emplace_back(seam[place]);
   }
-  const Node leaf(latches.back().body());
+  const TreeNode leaf(latches.back().body());
   if (!leaf.has_stale_low()) return {};
 
   const Bytes moved = next_boundary(leaf);

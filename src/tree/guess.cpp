@@ -15,13 +15,13 @@ void visit(PageCache& cache, const LeafGuess& guess, Look look) {
   const auto pin = cache.pin(page_id(guess.page));
   if (!pin) return look(nullptr);
   const ReadLatch latch(*pin);
-  const Node node(latch.body());
+  const TreeNode node(latch.body());
   look(node.belongs_to(guess.tree) && (guess.level == kRoot || guess.level == node.level()) ? &node
                                                                                             : nullptr);
 }
 
 // A node that does not cover the key still names a page of its tree, which is all that a hint must be.
-void step_down(LeafGuess& guess, const Node* node) {
+void step_down(LeafGuess& guess, const TreeNode* node) {
   const bool inner = node != nullptr && node->level() > 0;
   guess.page = inner ? node->child(node->child_index({guess.key})) : 0;
   guess.level = inner ? node->level() - 1 : 0;
@@ -32,7 +32,7 @@ void leave_roots(PageCache& cache, std::span<LeafGuess> guesses) {
   for (LeafGuess& guess : guesses) guess = {guess.tree, guess.key, root_of(guess.tree), kRoot};
   for (std::size_t first = 0; first < guesses.size(); ++first) {
     if (guesses[first].level != kRoot) continue;
-    visit(cache, guesses[first], [&](const Node* root) {
+    visit(cache, guesses[first], [&](const TreeNode* root) {
       for (LeafGuess& guess : guesses.subspan(first)) {
         if (guess.tree == guesses[first].tree) step_down(guess, root);
       }
@@ -57,7 +57,7 @@ void guess_and_warm_leaves(PageCache& cache, std::span<LeafGuess> guesses) {
   while (prefetch(cache, guesses, false)) {
     for (LeafGuess& guess : guesses) {
       if (guess.level == 0) continue;
-      visit(cache, guess, [&](const Node* node) {
+      visit(cache, guess, [&](const TreeNode* node) {
         if (node != nullptr) node->warm_slots();
         step_down(guess, node);
       });

@@ -5,7 +5,7 @@
 namespace tideline {
 namespace {
 
-bool worth_merging(Node left, Node right) {
+bool worth_merging(TreeNode left, TreeNode right) {
   // The two fences that meet are dropped, but in an inner node one becomes a key.
   const std::size_t dropped = kEmptyNodeBytes + left.high().size() * (left.level() == 0 ? 2 : 1);
   const std::size_t together = left.used_bytes() + right.used_bytes() - dropped;
@@ -14,7 +14,7 @@ bool worth_merging(Node left, Node right) {
   return together <= (one_is_useless ? kPageBodyBytes : kPageBodyBytes * 3 / 4);
 }
 
-NodeImage merged(const WriteLatch& survivor, Node other, bool survivor_is_left) {
+NodeImage merged(const WriteLatch& survivor, TreeNode other, bool survivor_is_left) {
   auto image = load<NodeImage>(survivor.body());
   NodeEditor both(image);
   survivor_is_left ? both.set_high(other.high()) : both.set_low(other.low());
@@ -66,22 +66,22 @@ Result<bool> Tree::merge_children(Space& space, ReadNode parent, ByteView key, b
   const PagePin right_map = TRY(cache_.pin(Space::map_of(pages[1])));
 
   const WriteLatch above(parent.pin);
-  const Node parent_node(above.body());
+  const TreeNode parent_node(above.body());
   const bool still_there = parent_node.belongs_to(id_) && parent_node.level() > 0 &&
                            second < parent_node.count() && parent_node.child(second - 1) == pages[0] &&
                            parent_node.child(second) == pages[1];
   if (!still_there) return false;
   const WriteLatch left(left_pin);
   const WriteLatch right(right_pin);
-  const Node left_node(left.body());
-  const Node right_node(right.body());
+  const TreeNode left_node(left.body());
+  const TreeNode right_node(right.body());
   if (!worth_merging(left_node, right_node)) return false;
 
   // The emptier leaf moves, as that logs less.
   const bool keep_left = left_node.level() > 0 || left_node.used_bytes() >= right_node.used_bytes();
   const WriteLatch& survivor = keep_left ? left : right;
   const WriteLatch& emptied = keep_left ? right : left;
-  const NodeImage image = merged(survivor, Node(emptied.body()), keep_left);
+  const NodeImage image = merged(survivor, TreeNode(emptied.body()), keep_left);
 
   const WriteLatch map(keep_left ? right_map : left_map);
   Change change(cache_);

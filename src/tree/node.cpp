@@ -88,21 +88,21 @@ class Boundaries {
 
 }  // namespace
 
-std::uint16_t Node::digest_of(ByteView key) const {
+std::uint16_t TreeNode::digest_of(ByteView key) const {
   if (level() == 0) return hash_of(key);
   const ByteView lower = low();
   const std::size_t shared = std::ranges::mismatch(lower, high()).in1 - lower.begin();
   return static_cast<std::uint16_t>(head_of(key.substr(std::min(shared, key.size()))) >> 48);
 }
 
-bool Node::covers(const Target& target) const {
+bool TreeNode::covers(const Target& target) const {
   const ByteView upper = high();
   if (!target.just_before) return !before(target.key, low()) && (upper.empty() || before(target.key, upper));
   if (target.key.empty()) return upper.empty();
   return before(low(), target.key) && (upper.empty() || !before(upper, target.key));
 }
 
-std::size_t Node::used_bytes() const {
+std::size_t TreeNode::used_bytes() const {
   const std::size_t slots = kFenceSlots + count();
   Eight sums{};
   std::size_t number = 0;
@@ -114,7 +114,7 @@ std::size_t Node::used_bytes() const {
   return used;
 }
 
-std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, ByteView until) const {
+std::span<const std::uint16_t> TreeNode::sorted(EntryOrder& order, ByteView from, ByteView until) const {
   if (from <= low()) from = {};
   if (!high().empty() && high() <= until) until = {};
   std::size_t size = 0;
@@ -138,18 +138,18 @@ std::span<const std::uint16_t> Node::sorted(EntryOrder& order, ByteView from, By
 }
 
 // The header, the first slots and, as a rule, the fences.
-void Node::warm_ends() const {
+void TreeNode::warm_ends() const {
   warm_lines({body_, 4 * kCacheLineBytes});
   warm_line(body_ + kPageBodyBytes - 1);
 }
 
-void Node::warm_slots() const {
+void TreeNode::warm_slots() const {
   warm_lines({body_, slot_offset(kFenceSlots + count())});
   warm_line(low().data());
   warm_line(high().data());
 }
 
-std::optional<std::size_t> Node::find(ByteView wanted) const {
+std::optional<std::size_t> TreeNode::find(ByteView wanted) const {
   const std::uint16_t hash = hash_of(wanted);
   for (std::size_t first = 0, entries = count(); first < entries; first += kGroupSlots) {
     if (first + kGroupSlots <= entries) {
@@ -164,7 +164,7 @@ std::optional<std::size_t> Node::find(ByteView wanted) const {
   return std::nullopt;
 }
 
-bool Node::has_stale_low() const {
+bool TreeNode::has_stale_low() const {
   const ByteView fence = low();
   for (std::size_t index = 0, entries = count(); index < entries; ++index) {
     if (key(index).starts_with(fence)) return false;
@@ -172,7 +172,7 @@ bool Node::has_stale_low() const {
   return count() > 0;
 }
 
-std::size_t Node::child_index(Target target) const {
+std::size_t TreeNode::child_index(Target target) const {
   std::size_t first = 0;
   std::size_t past = count();
   if (target.just_before && target.key.empty()) return past - 1;

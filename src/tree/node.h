@@ -72,9 +72,9 @@ using EntryOrder = std::array<std::uint16_t, kMaxEntries>;
 using NodeImage = std::array<char, kPageBodyBytes>;
 
 // A view of a page body. Only belongs_to() is safe on a page that might be anything.
-class Node {
+class TreeNode {
  public:
-  explicit Node(const char* body) : body_(body) {}
+  explicit TreeNode(const char* body) : body_(body) {}
 
   [[nodiscard]] bool belongs_to(TreeId tree) const {
     return kind_of(body_) == PageKind::kNode && header().tree_serial == serial_of(tree);
@@ -136,10 +136,11 @@ class Node {
 // Edits a latched page through a Change, or an image in memory. Whatever grows needs has_room()
 // first. Arguments must not point into the node. What a cell leaves behind is zeroed, so that no backup holds
 // it.
-class NodeEditor : public Node {
+class NodeEditor : public TreeNode {
  public:
-  NodeEditor(Change& change, const WriteLatch& page) : Node(page.body()), change_(&change), page_(&page) {}
-  explicit NodeEditor(NodeImage& image) : Node(image.data()), image_(image.data()) {}
+  NodeEditor(Change& change, const WriteLatch& page)
+      : TreeNode(page.body()), change_(&change), page_(&page) {}
+  explicit NodeEditor(NodeImage& image) : TreeNode(image.data()), image_(image.data()) {}
 
   // Makes a zeroed body an empty node without bounds.
   void start(TreeId tree, unsigned level);

@@ -36,7 +36,7 @@ Result<bool> LeafScan::advance() {
     }
   }
 
-  const Node node = leaf();
+  const TreeNode node = leaf();
   entry_count_ = node.sorted(order_, from_, until_).size();
   if (forward_) {
     finished_ = node.high().empty() || (!until_.empty() && until_ <= node.high());
@@ -55,7 +55,7 @@ Result<> LeafScan::read_ahead() {
   {
     const ReadNode parent = TRY(tree_.find<false>(target(), 0, 1));
     if (!parent.latch) return {};
-    const Node node = parent.node();
+    const TreeNode node = parent.node();
     for (std::size_t index = node.child_index(target()); upcoming_.size() < window_;) {
       upcoming_.push_back(page_id(node.child(index)));
       if (forward_) {

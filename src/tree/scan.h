@@ -17,7 +17,7 @@ class LeafScan {
   // Moves to the next leaf, which may have no entry in the range. False at the end.
   [[nodiscard]] Result<bool> advance();
 
-  [[nodiscard]] Node leaf() const { return Node(image_.data()); }
+  [[nodiscard]] TreeNode leaf() const { return TreeNode(image_.data()); }
   [[nodiscard]] PageNumber leaf_number() const { return number_; }
   [[nodiscard]] Lsn leaf_position() const { return position_; }
   // Those in the range, in the order of the scan.

@@ -18,7 +18,7 @@ ByteView separator_between(ByteView left, ByteView right) {
   return right.substr(0, std::ranges::mismatch(left, right).in2 - right.begin() + 1);
 }
 
-std::size_t balanced_cut(Node node, std::span<const std::uint16_t> order) {
+std::size_t balanced_cut(TreeNode node, std::span<const std::uint16_t> order) {
   const std::size_t half = node.entries_bytes() / 2;
   std::size_t kept = 0;
   for (std::size_t bytes = 0; kept < order.size() && bytes < half; ++kept) {
@@ -29,7 +29,7 @@ std::size_t balanced_cut(Node node, std::span<const std::uint16_t> order) {
 }
 
 // Whether keys seem to arrive in rising order, so that those below `rank` will stay as they are.
-bool is_appending(Node node, std::span<const std::uint16_t> order, std::size_t rank) {
+bool is_appending(TreeNode node, std::span<const std::uint16_t> order, std::size_t rank) {
   constexpr std::size_t kRun = 3;
   if (node.high().empty() && rank >= order.size() * 7 / 8) return true;
   if (node.level() > 0 || rank < kRun) return false;
@@ -39,7 +39,7 @@ bool is_appending(Node node, std::span<const std::uint16_t> order, std::size_t r
   return true;
 }
 
-Cut choose_cut(Node node, std::span<const std::uint16_t> order, ByteView key) {
+Cut choose_cut(TreeNode node, std::span<const std::uint16_t> order, ByteView key) {
   const std::size_t rank =
       std::ranges::lower_bound(order, key, {}, [&](std::uint16_t index) { return node.key(index); }) -
       order.begin();
@@ -82,17 +82,17 @@ Result<std::size_t> Tree::split_child(Space& space, ReadNode parent, ByteView ke
   {
     // All who append to a full leaf come here at once. Only the first should stop the parent's readers.
     const ReadLatch left(left_pin);
-    if (const Node node(left.body()); !is_at(node, {key}, level) || node.has_room(bytes)) return 0;
+    if (const TreeNode node(left.body()); !is_at(node, {key}, level) || node.has_room(bytes)) return 0;
   }
   Space::Claim claim = TRY(space.reserve(serial_of(id_)));
 
   const WriteLatch above(parent.pin);
-  const Node parent_node(above.body());
+  const TreeNode parent_node(above.body());
   if (!is_at(parent_node, {key}, level + 1)) return 0;
   const std::size_t index = parent_node.child_index({key});
   if (parent_node.child(index) != left_page) return 0;
   const WriteLatch left(left_pin);
-  const Node full(left.body());
+  const TreeNode full(left.body());
   if (full.has_room(bytes)) return 0;
 
   EntryOrder storage;
@@ -131,7 +131,7 @@ Result<> Tree::push_root_down(Space& space, unsigned level) const {
   const PagePin root_pin = TRY(cache_.pin(page_id(root_of(id_))));
   Space::Claim claim = TRY(space.reserve(serial_of(id_)));
   const WriteLatch root(root_pin);
-  if (!is_at(Node(root.body()), {}, level)) return {};
+  if (!is_at(TreeNode(root.body()), {}, level)) return {};
 
   const WriteLatch child(claim.page());
   const WriteLatch map(claim.map());

@@ -7,7 +7,7 @@ namespace {
 
 void read_children_ahead(PageCache& cache, ReadLatch parent, std::size_t first) {
   std::array<PageId, 32> pages{};
-  const Node node(parent.body());
+  const TreeNode node(parent.body());
   const std::size_t count = std::min(pages.size(), node.count() - first);
   for (std::size_t i = 0; i < count; ++i) pages[i] = page_id(node.child(first + i));
   parent.release();
@@ -38,15 +38,15 @@ Result<LatchedNode<kExclusive>> Tree::find(Target target, PageNumber hint, unsig
 
   while (true) {
     PagePin pin = TRY(cache_.pin(page_id(page)));
-    if (expected) Node(page_body(pin.frame().page)).warm_ends();
+    if (expected) TreeNode(page_body(pin.frame().page)).warm_ends();
     if (expected == level) {
       PageLatch<kExclusive> latch(pin);
-      if (is_at(Node(latch.body()), target, level)) {
+      if (is_at(TreeNode(latch.body()), target, level)) {
         return LatchedNode<kExclusive>{std::move(pin), std::move(latch)};
       }
     } else {
       ReadLatch latch(pin);
-      const Node node(latch.body());
+      const TreeNode node(latch.body());
       if (!expected) {
         if (!node.belongs_to(id_)) {
           latch.release();
@@ -97,7 +97,7 @@ Result<> Tree::destroy(Space& space) const {
     // The other pages stay as they are, but no descent reaches them any more.
     const PagePin pin = TRY(cache_.pin(page_id(root_of(id_))));
     const WriteLatch root(pin);
-    if (Node(root.body()).belongs_to(id_)) {
+    if (TreeNode(root.body()).belongs_to(id_)) {
       Change change(cache_);
       change.set(root, 0, PageKind::kBlank);
       change.commit();

@@ -12,7 +12,7 @@ struct LatchedNode {
   PagePin pin;
   PageLatch<kExclusive> latch;
 
-  [[nodiscard]] Node node() const { return Node(latch.body()); }
+  [[nodiscard]] TreeNode node() const { return TreeNode(latch.body()); }
   [[nodiscard]] PageNumber number() const { return static_cast<PageNumber>(pin.id()); }
 };
 
@@ -53,7 +53,7 @@ class Tree {
   [[nodiscard]] PageCache& cache() const { return cache_; }
 
  private:
-  [[nodiscard]] bool is_at(Node node, Target target, unsigned level) const {
+  [[nodiscard]] bool is_at(TreeNode node, Target target, unsigned level) const {
     return node.belongs_to(id_) && node.level() == level && node.covers(target);
   }
   Result<> split(Space& space, ByteView key, std::size_t bytes, unsigned level) const;

@@ -15,7 +15,7 @@ bool is_insertion(const BatchWrite& write) {
   return write.action == BatchWrite::kInsert || write.action == BatchWrite::kLoad;
 }
 
-ByteView greatest_key(Node node) {
+ByteView greatest_key(TreeNode node) {
   ByteView greatest;
   for (std::size_t index = 0; index < node.count(); ++index) greatest = std::max(greatest, node.key(index));
   return greatest;
@@ -82,7 +82,7 @@ class BatchWriter {
   }
 
   // Keys often come in order: past all of the leaf's, or each in a slot just after the last.
-  std::size_t find(Node node, ByteView key) {
+  std::size_t find(TreeNode node, ByteView key) {
     if (greatest_key_ && *greatest_key_ < key) {
       greatest_key_ = key;
       return kAbsent;

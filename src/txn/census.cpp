@@ -19,7 +19,7 @@ Result<std::optional<Place>> place_of(const Tree& tree, unsigned level, Target t
                                       bool roughly = false) {
   const ReadNode found = TRY(tree.find<false>(target, 0, level));
   if (!found.latch) return std::nullopt;
-  const Node node = found.node();
+  const TreeNode node = found.node();
   const bool at_end = target.just_before && target.key.empty();
   Place place{.count = static_cast<double>(node.count()),
               .covers_end = node.high().empty() || (!until.empty() && until <= node.high())};
@@ -86,7 +86,7 @@ Result<std::optional<Bytes>> first_key(Database& database, TreeId id, KeyRange r
   Bytes from(range.from);
   for (int leaves = 0; leaves < kMostLeaves; ++leaves) {
     const ReadNode found = TRY(tree.find<false>({from}));
-    const Node leaf = found.node();
+    const TreeNode leaf = found.node();
     std::optional<ByteView> least;
     for (std::size_t i = 0; i < leaf.count(); ++i) {
       if (const ByteView key = leaf.key(i); key >= from && (!least || key < *least)) least = key;

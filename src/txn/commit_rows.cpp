@@ -53,7 +53,7 @@ std::optional<std::vector<CommitRow>> CommitRow::decode(ByteView listing) {
 void CommitRowFinder::note(PageId id) {
   const char* page = pages_(id);
   if (page == nullptr || kind_of(body_of(page)) != PageKind::kNode) return;
-  const Node node(body_of(page));
+  const TreeNode node(body_of(page));
   if (node.level() != 0) return;
   Place& place = places_[id];
   if (const auto former = leaves_.find(place); former != leaves_.end() && former->second == id)
@@ -72,7 +72,7 @@ const char* CommitRowFinder::leaf_of(TreeId tree, ByteView key) const {
   for (int passed = 0; passed < kStaleFencesPassed && next != leaves_.begin(); ++passed) {
     const char* page = pages_((--next)->second);
     if (page == nullptr) continue;
-    const Node node(body_of(page));
+    const TreeNode node(body_of(page));
     if (node.belongs_to(tree) && node.level() == 0 && node.covers({key})) return page;
   }
   return nullptr;
@@ -128,8 +128,8 @@ std::optional<CommitRow> CommitRowFinder::net_change(std::span<const Version> ve
   CommitRow row{
       .write = {serial_of(first.tree), existed ? Operation::kUpdate : Operation::kInsert, Bytes(first.key)}};
   const char* page = leaf_of(first.tree, first.key);
-  const auto index = page != nullptr ? Node(body_of(page)).find(first.key) : std::nullopt;
-  Bytes stored(index ? Node(body_of(page)).value(*index) : ByteView());
+  const auto index = page != nullptr ? TreeNode(body_of(page)).find(first.key) : std::nullopt;
+  Bytes stored(index ? TreeNode(body_of(page)).value(*index) : ByteView());
   if (stored.empty() || header_of(stored).writer != writer) {
     if (page != nullptr && page_position(page) <= position) return std::nullopt;
     row.certain = false;

@@ -28,7 +28,7 @@ struct Cursor::State {
     gathered.reset(window_bytes);
     window_bytes = std::min(4 * window_bytes, PastRows::kMaxBytes);
     do {
-      const Node leaf = leaves->leaf();
+      const TreeNode leaf = leaves->leaf();
       for (const std::uint16_t index : std::exchange(unread, {}))
         gathered.add(leaf.key(index), leaf.value(index), leaves->leaf_number());
     } while (!gathered.full() && TRY(next_leaf()));

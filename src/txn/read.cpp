@@ -47,7 +47,7 @@ Result<std::optional<Bytes>> Transaction::key_after(TreeId tree, ByteView key, s
   for (Bytes reached(key);;) {
     const ReadNode parent = TRY(Tree(state_->database.cache, tree).find<false>({reached}, 0, 1));
     if (!parent.latch) return std::nullopt;
-    const Node node = parent.node();
+    const TreeNode node = parent.node();
     const std::size_t index = node.child_index({reached}) + leaves;
     if (index < node.count()) return Bytes(node.key(index));
     if (node.high().empty()) return std::nullopt;

@@ -64,7 +64,7 @@ class TransactionState {
 
   // Kept only so that they are not allocated again.
   VersionDraft draft;
-  Bytes commit_note;
+  Bytes commit_payload;
   Bytes large_reference;
   std::vector<PageNumber> large_pages;
 };

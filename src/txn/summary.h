@@ -1,4 +1,4 @@
-// What a commit wrote, for people: the `summary` of a CommitNote.
+// What a commit wrote, for people: the `summary` of a CommitPayload.
 #pragma once
 
 #include <cstdint>

@@ -166,19 +166,19 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
 }
 
 Lsn TransactionState::log_commit() {
-  commit_note.clear();
-  CommitNote{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_note);
+  commit_payload.clear();
+  CommitPayload{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_payload);
   const WriteLatch status(lane.status_page());
   Change change(database.cache);
   change.stamp_position(status, lane.status().offset + offsetof(StatusRecord, commit));
-  if (!meta_page) return change.commit(RecordKind::kCommit, commit_note);
+  if (!meta_page) return change.commit(RecordKind::kCommit, commit_payload);
 
   Primary& writable = *database.primary.load();
   const WriteLatch meta(meta_page);
   const std::uint64_t version = load<Meta>(meta.body()).catalog_version + 1;
   change.set(meta, offsetof(Meta, catalog_version), version);
   writable.catalog_state.store(2 * version - 1);
-  const Lsn position = change.commit(RecordKind::kCommit, commit_note);
+  const Lsn position = change.commit(RecordKind::kCommit, commit_payload);
   writable.catalog_commit.store(position);
   writable.catalog_state.store(2 * version);
   return position;

@@ -99,7 +99,7 @@ TEST(Record, TheCursorStaysWithinArbitraryBytes) {
     std::ranges::generate(bytes, [&] { return static_cast<char>(random() % 3 == 0 ? random() % 64 : 0); });
     RecordCursor cursor(bytes, {});
     while (const auto record = cursor.next()) {
-      ASSERT_EQ(record_bytes(record->note.size(), record->edits.size()),
+      ASSERT_EQ(record_bytes(record->payload.size(), record->edits.size()),
                 record->end.bytes_since(record->start));
     }
     ASSERT_LE(cursor.position().offset(), bytes.size());
@@ -107,11 +107,11 @@ TEST(Record, TheCursorStaysWithinArbitraryBytes) {
   }
 }
 
-TEST(Record, ACommitNoteKeepsItsFields) {
-  const CommitNote note{wall_now(), 1ULL << 40, "summary"};
+TEST(Record, ACommitPayloadKeepsItsFields) {
+  const CommitPayload note{wall_now(), 1ULL << 40, "summary"};
   Bytes bytes;
   note.encode(bytes);
-  const CommitNote decoded = must(CommitNote::decode(bytes));
+  const CommitPayload decoded = must(CommitPayload::decode(bytes));
   EXPECT_TRUE(decoded.time == note.time && decoded.transaction == note.transaction &&
               decoded.summary == "summary");
 }

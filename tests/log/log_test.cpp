@@ -33,7 +33,7 @@ TEST(Log, KeepsWhatConcurrentWritersAppendInTheirOrder) {
   std::vector<std::uint32_t> next(kWriters);
   RecordCursor cursor(before, first);
   while (const auto record = cursor.next()) {
-    const auto [writer, i] = load<std::array<std::uint32_t, 2>>(record->note.data());
+    const auto [writer, i] = load<std::array<std::uint32_t, 2>>(record->payload.data());
     ASSERT_EQ(i, next[writer]++);
     ASSERT_EQ(record->edits, Bytes(i % 700, static_cast<char>(i)));
   }
@@ -74,7 +74,7 @@ TEST(Log, CarriesTheLargestRecordAndLongNotes) {
   node.reopen();
   const Bytes all = node.contents();
   RecordCursor cursor(all, {});
-  while (const auto record = cursor.next()) ASSERT_TRUE(record->note == note && record->edits == edits);
+  while (const auto record = cursor.next()) ASSERT_TRUE(record->payload == note && record->edits == edits);
   EXPECT_EQ(cursor.position(), end);
 }
 

@@ -1,4 +1,4 @@
-#include "node/duties/archive_rota.h"
+#include "node/archiving/archive_rota.h"
 
 #include <gmock/gmock.h>
 

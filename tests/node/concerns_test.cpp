@@ -1,4 +1,4 @@
-#include "node/watches/concerns.h"
+#include "node/parts/concerns.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,6 @@
 // A node frees log before it follows, if it has no room to get that far.
 #include "log/fixture.h"
-#include "node/storage.h"
+#include "node/parts/storage.h"
 #include "runtime/fault.h"
 
 namespace tideline {

@@ -1,4 +1,4 @@
-#include "node/roles/standbys.h"
+#include "node/peers/standbys.h"
 
 #include "node/roles/standby_holds.h"
 #include "support/support.h"

@@ -1,9 +1,9 @@
-#include "node/standing.h"
+#include "node/parts/standing.h"
 #include "support/fuzz.h"
 
 #include <future>
 
-#include "node/lender.h"
+#include "node/common/lender.h"
 #include "node/peers/messages.h"
 #include "runtime/task.h"
 #include "support/support.h"
@@ -97,7 +97,7 @@ TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
   const Bytes report =
       encode(NodeReport{.name = "n1", .history = History().branch(kFirst, Lsn()).branch(kSecond, Lsn(9))});
   const Bytes fence = encode(Fence{kSecond, "n2"});
-  const Bytes range = encode(LogRange{Lsn(1), Lsn(2)});
+  const Bytes range = encode(LogRequest{Lsn(1), Lsn(2)});
   std::mt19937_64 random(1);
   for (int round = 0; round < 50'000; ++round) {
     if (const auto decoded = decode_report(mutate(report, random))) {
@@ -107,7 +107,7 @@ TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
       ASSERT_EQ(must(decode_fence(encode(*decoded))).claimant, decoded->claimant);
     }
     const Bytes damaged = mutate(range, random);
-    ASSERT_EQ(decode_log_range(damaged).has_value(), damaged.size() == range.size());
+    ASSERT_EQ(decode_log_request(damaged).has_value(), damaged.size() == range.size());
   }
 }
 

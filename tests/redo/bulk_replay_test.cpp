@@ -68,7 +68,7 @@ class BulkReplayTest : public testing::Test {
       records->resize(TRY(primary.log->read(start, Lsn::max(), *records)));
       return BulkReplay::Stretch{start + records->size(), [records] { return ByteView(*records); }};
     };
-    const auto note_standing = [&](const Standing& standing) -> Result<> {
+    const auto store_progress = [&](const SliceProgress& standing) -> Result<> {
       TRY(fault_point("test.note"));
       noted = standing;
       return {};
@@ -78,7 +78,7 @@ class BulkReplayTest : public testing::Test {
                                          .to = primary.log->end(),
                                          .files = *files,
                                          .kept = kept,
-                                         .note_standing = note_standing,
+                                         .store_progress = store_progress,
                                          .noting_bytes = noting_bytes,
                                          .scratch = scratch,
                                          .memory_bytes = memory_bytes,
@@ -98,8 +98,8 @@ class BulkReplayTest : public testing::Test {
   Lsn from;
   const ScratchDir dir;
   Path scratch;
-  Standing kept;
-  Standing noted;
+  SliceProgress kept;
+  SliceProgress noted;
   std::uint64_t noting_bytes = kGiB;
 };
 

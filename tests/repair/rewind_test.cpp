@@ -86,7 +86,7 @@ class Rewind : public testing::Test {
     fork_ = old_.log->end();
     change_pages(*old_.cache, random_, diverged, records);
     Bytes note;
-    CommitNote{wall_now(), 42, "a payment"}.encode(note);
+    CommitPayload{wall_now(), 42, "a payment"}.encode(note);
     old_.log->append(RecordKind::kCommit, note);
     old_.close();
     old_.open_log();
@@ -486,7 +486,7 @@ TEST_F(Rewind, ABriefListNamesNoTreeWhoseNumberTheNewHistoryGivesAgain) {
   for (int row = 0; row < 20; ++row) builder.add(make_tree_id(70, 0), Operation::kUpdate, "payment");
   builder.add(make_tree_id(71, 0), Operation::kErase, "refund");
   Bytes note;
-  CommitNote{wall_now(), 43, builder.finish()}.encode(note);
+  CommitPayload{wall_now(), 43, builder.finish()}.encode(note);
   ASSERT_TRUE(old_.log->flushed().wait(old_.log->append(RecordKind::kCommit, note)));
   must(rewind_from(next_));
   const Discarded discarded = must(read_discarded(old_.dir.path()));
@@ -502,7 +502,7 @@ TEST_F(Rewind, ResyncSaysHowMuchOfWhatItDiscardsItCannotList) {
   diverge();
   const Lsn start = old_.log->end();
   Bytes note;
-  CommitNote{wall_now(), 43, "the last payment"}.encode(note);
+  CommitPayload{wall_now(), 43, "the last payment"}.encode(note);
   ASSERT_TRUE(old_.log->flushed().wait(old_.log->append(RecordKind::kCommit, note)));
   old_.log.reset();
   must(old_.control->update([&](ControlState& state) {

@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "repo/archive_index.h"
-#include "repo/archive_reader.h"
-#include "repo/claim.h"
-#include "repo/expire.h"
+#include "repo/archive/archive_index.h"
+#include "repo/archive/archive_reader.h"
+#include "repo/archive/claim.h"
 #include "repo/fixture.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

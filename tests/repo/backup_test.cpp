@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "repo/claim.h"
+#include "repo/archive/claim.h"
 #include "repo/fixture.h"
 
 namespace tideline::repo {

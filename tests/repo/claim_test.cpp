@@ -1,10 +1,10 @@
 // A copy of a whole shard has the original's id, key and history, and starts a timeline as a failover would.
-#include "repo/claim.h"
+#include "repo/archive/claim.h"
 
 #include <gmock/gmock.h>
 
-#include "repo/expire.h"
 #include "repo/fixture.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

@@ -1,13 +1,13 @@
-#include "repo/expire.h"
+#include "repo/upkeep/expire.h"
 
 #include <gmock/gmock.h>
 
-#include "repo/archive_index.h"
+#include "repo/archive/archive_index.h"
+#include "repo/backup/manifest.h"
 #include "repo/fixture.h"
-#include "repo/manifest.h"
-#include "repo/names.h"
-#include "repo/scheduler.h"
-#include "repo/verify.h"
+#include "repo/restore/verify.h"
+#include "repo/store/names.h"
+#include "repo/upkeep/scheduler.h"
 
 namespace tideline::repo {
 namespace {

@@ -7,11 +7,11 @@
 
 #include "base/checksum.h"
 #include "log/fixture.h"
-#include "repo/archiver.h"
-#include "repo/backup.h"
-#include "repo/folder_store.h"
-#include "repo/presence.h"
-#include "repo/restore.h"
+#include "repo/archive/archiver.h"
+#include "repo/archive/presence.h"
+#include "repo/backup/backup.h"
+#include "repo/restore/restore.h"
+#include "repo/store/folder_store.h"
 #include "runtime/fault.h"
 #include "support/storage.h"
 
@@ -162,7 +162,7 @@ class Shard {
       sums_[number_of(latch.id())] = crc32c({latch.body(), kPageBodyBytes});
     }
     Bytes note;
-    CommitNote{.time = time, .transaction = states_.size() + 1}.encode(note);
+    CommitPayload{.time = time, .transaction = states_.size() + 1}.encode(note);
     const Lsn end = change.commit(RecordKind::kCommit, note);
     states_[end] = sums_;
     return end;

@@ -1,8 +1,8 @@
 // Seeded fuzzing of what the repository decodes.
-#include "repo/chunk.h"
-#include "repo/codec.h"
+#include "repo/archive/chunk.h"
+#include "repo/backup/manifest.h"
 #include "repo/fixture.h"
-#include "repo/manifest.h"
+#include "repo/store/codec.h"
 #include "support/fuzz.h"
 
 namespace tideline::repo {

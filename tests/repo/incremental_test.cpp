@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "repo/archive_index.h"
-#include "repo/backup_pages.h"
+#include "repo/archive/archive_index.h"
+#include "repo/backup/backup_pages.h"
+#include "repo/backup/manifest.h"
 #include "repo/fixture.h"
-#include "repo/manifest.h"
-#include "repo/verify.h"
+#include "repo/restore/verify.h"
 
 namespace tideline::repo {
 namespace {

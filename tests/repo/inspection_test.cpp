@@ -1,10 +1,10 @@
-#include "repo/inspection.h"
+#include "repo/upkeep/inspection.h"
 
 #include <gmock/gmock.h>
 
-#include "repo/expire.h"
+#include "repo/archive/refill.h"
 #include "repo/fixture.h"
-#include "repo/refill.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

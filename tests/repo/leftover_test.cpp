@@ -1,4 +1,4 @@
-#include "repo/leftover.h"
+#include "repo/archive/leftover.h"
 
 #include <gtest/gtest.h>
 

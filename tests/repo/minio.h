@@ -10,7 +10,7 @@
 
 #include "base/certificates.h"
 #include "log/fixture.h"
-#include "repo/store.h"
+#include "repo/store/store.h"
 #include "runtime/net.h"
 
 namespace tideline::repo {

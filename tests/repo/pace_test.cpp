@@ -1,4 +1,4 @@
-#include "repo/pace.h"
+#include "repo/store/pace.h"
 
 #include "runtime/clock.h"
 #include "support/support.h"

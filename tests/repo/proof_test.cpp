@@ -1,12 +1,12 @@
 // Nothing is deleted, or called absent or damaged, on one doubtful answer.
 #include <gmock/gmock.h>
 
-#include "repo/expire.h"
+#include "repo/backup/manifest.h"
 #include "repo/fixture.h"
-#include "repo/manifest.h"
-#include "repo/names.h"
-#include "repo/reader_lease.h"
-#include "repo/verify.h"
+#include "repo/restore/reader_lease.h"
+#include "repo/restore/verify.h"
+#include "repo/store/names.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

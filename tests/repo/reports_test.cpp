@@ -1,13 +1,13 @@
 // What status, a plan and a verification say must be what a restore then finds.
 #include <gmock/gmock.h>
 
-#include "repo/abandoned.h"
-#include "repo/claim.h"
-#include "repo/commit_list.h"
-#include "repo/expire.h"
+#include "repo/archive/claim.h"
+#include "repo/archive/refill.h"
 #include "repo/fixture.h"
-#include "repo/inspection.h"
-#include "repo/refill.h"
+#include "repo/restore/abandoned.h"
+#include "repo/restore/commit_list.h"
+#include "repo/upkeep/expire.h"
+#include "repo/upkeep/inspection.h"
 
 namespace tideline::repo {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "repo/claim.h"
-#include "repo/expire.h"
+#include "repo/archive/claim.h"
 #include "repo/fixture.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <ranges>
 
-#include "repo/expire.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
-#include "repo/s3_client.h"
+#include "repo/store/s3_client.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::repo {
 namespace {

@@ -1,7 +1,7 @@
-#include "repo/second_look.h"
+#include "repo/archive/second_look.h"
 
+#include "repo/archive/refill.h"
 #include "repo/fixture.h"
-#include "repo/refill.h"
 
 namespace tideline::repo {
 namespace {

@@ -1,10 +1,10 @@
 // One suite for both stores.
 #include <gmock/gmock.h>
 
-#include "repo/expire.h"
 #include "repo/fixture.h"
 #include "repo/minio.h"
-#include "repo/verify.h"
+#include "repo/restore/verify.h"
+#include "repo/upkeep/expire.h"
 #include "runtime/task.h"
 
 namespace tideline::repo {

@@ -2,9 +2,9 @@
 // is lost.
 #include <gmock/gmock.h>
 
-#include "repo/expire.h"
 #include "repo/fixture.h"
-#include "repo/inspection.h"
+#include "repo/upkeep/expire.h"
+#include "repo/upkeep/inspection.h"
 
 namespace tideline::repo {
 namespace {

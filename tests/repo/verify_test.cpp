@@ -1,4 +1,4 @@
-#include "repo/verify.h"
+#include "repo/restore/verify.h"
 
 #include <gmock/gmock.h>
 

@@ -3,8 +3,8 @@
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
+#include "shard/record_monitor.h"
 #include "shard/sync_set.h"
-#include "shard/vigil.h"
 #include "support/support.h"
 
 namespace tideline {
@@ -21,7 +21,7 @@ History second_from(std::uint64_t start) { return first().branch(kSecond, Lsn(st
 ShardRecord on(Timeline timeline) {
   ShardRecord record = ShardRecord::fresh("main", {{"n1"}, {"n2"}, {"n3"}, {"n4"}});
   record.claimed = record.timeline = timeline;
-  record.generation = 7 * kGenerationsAnEra;
+  record.generation = 7 * kGenerationsAnEpoch;
   return record;
 }
 
@@ -141,7 +141,7 @@ TEST(Losses, TwoUnheardMembersAndAnOlderDiskMayBeAllTheWitnessesOfANotice) {
 
 TEST(Losses, FollowingAPrimaryThatWasCutOffClearsNoOlderDisk) {
   std::vector reports{running("n2"), running("n3"), running("n4")};
-  reports[0].awaits_vigil = true;
+  reports[0].awaits_monitor = true;
   ShardRecord record = on(kFirst);
   record.sync_set = {"n3"};
   EXPECT_EQ(doubt_about(record, reports, {"n1", "n2", "n3"}), Doubt::kUnlessWitnessed);
@@ -192,47 +192,47 @@ TEST(Continuity, NeedsTheSameProcessesForMostMembersOfBothTimes) {
   EXPECT_EQ(ran_on({}, {}), "");
 }
 
-TEST(Vigil, EndsWithAGapUntilAPartnerIsHeardAfresh) {
+TEST(RecordMonitor, EndsWithAGapUntilAPartnerIsHeardAfresh) {
   const Instant start = Instant() + 1h;
-  Vigil vigil([] { return Duration(); });
-  vigil.read_record(start);
-  EXPECT_FALSE(vigil.unbroken(start));
-  vigil.heard_partner(start);
-  for (int second = 1; second <= 20; ++second) vigil.read_record(start + second * 1s);
-  EXPECT_TRUE(vigil.unbroken(start + 21s));
-  EXPECT_FALSE(vigil.unbroken(start + 30s));
-  vigil.heard_partner(start + 30s);
-  vigil.read_record(start + 33s);
-  EXPECT_FALSE(vigil.unbroken(start + 33s));
-  vigil.heard_partner(start + 34s);
-  EXPECT_TRUE(vigil.unbroken(start + 34s));
+  RecordMonitor monitor([] { return Duration(); });
+  monitor.read_record(start);
+  EXPECT_FALSE(monitor.unbroken(start));
+  monitor.heard_partner(start);
+  for (int second = 1; second <= 20; ++second) monitor.read_record(start + second * 1s);
+  EXPECT_TRUE(monitor.unbroken(start + 21s));
+  EXPECT_FALSE(monitor.unbroken(start + 30s));
+  monitor.heard_partner(start + 30s);
+  monitor.read_record(start + 33s);
+  EXPECT_FALSE(monitor.unbroken(start + 33s));
+  monitor.heard_partner(start + 34s);
+  EXPECT_TRUE(monitor.unbroken(start + 34s));
 }
 
-TEST(Vigil, ASuspensionOfTheMachineIsAGap) {
+TEST(RecordMonitor, ASuspensionOfTheMachineIsAGap) {
   static Duration suspended;
   suspended = {};
   const Instant start = Instant() + 1h;
-  Vigil vigil([] { return suspended; });
-  vigil.heard_partner(start);
+  RecordMonitor monitor([] { return suspended; });
+  monitor.heard_partner(start);
   suspended = 1min;
-  EXPECT_FALSE(vigil.unbroken(start));
-  vigil.heard_partner(start + 1s);
-  EXPECT_FALSE(vigil.unbroken(start + 1s));
-  vigil.heard_partner(start + 4s);
-  EXPECT_TRUE(vigil.unbroken(start + 4s));
+  EXPECT_FALSE(monitor.unbroken(start));
+  monitor.heard_partner(start + 1s);
+  EXPECT_FALSE(monitor.unbroken(start + 1s));
+  monitor.heard_partner(start + 4s);
+  EXPECT_TRUE(monitor.unbroken(start + 4s));
 }
 
-TEST(Vigil, ANewPrimaryBelievesItsNewStreamsAtOnceButNotAfterALaterGap) {
+TEST(RecordMonitor, ANewPrimaryBelievesItsNewStreamsAtOnceButNotAfterALaterGap) {
   const Instant start = Instant() + 1h;
-  Vigil vigil([] { return Duration(); });
-  vigil.heard_partner(start);
-  vigil.read_record(start + 10s);
-  vigil.streams_begin(start + 10100ms);
-  EXPECT_FALSE(vigil.unbroken(start + 10100ms));
-  vigil.heard_partner(start + 10200ms);
-  EXPECT_TRUE(vigil.unbroken(start + 10300ms));
-  vigil.heard_partner(start + 20s);
-  EXPECT_FALSE(vigil.unbroken(start + 20s));
+  RecordMonitor monitor([] { return Duration(); });
+  monitor.heard_partner(start);
+  monitor.read_record(start + 10s);
+  monitor.streams_begin(start + 10100ms);
+  EXPECT_FALSE(monitor.unbroken(start + 10100ms));
+  monitor.heard_partner(start + 10200ms);
+  EXPECT_TRUE(monitor.unbroken(start + 10300ms));
+  monitor.heard_partner(start + 20s);
+  EXPECT_FALSE(monitor.unbroken(start + 20s));
 }
 
 TEST(Losses, OnlyTheLastPrimarysStopShowsThatAllIsArchived) {

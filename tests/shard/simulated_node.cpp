@@ -5,7 +5,7 @@
 
 namespace tideline::simulation {
 
-Seat Shard::seat_of(const Node& node) const {
+Seat Shard::seat_of(const SimulatedNode& node) const {
   return {
       node.name,
       Incarnation{keeps(Omission::kRecordingIncarnations) && !goes_by_names_ ? node.memory.incarnation : 1}};
@@ -18,7 +18,7 @@ Lsn Shard::flushed_by(const Tenure& tenure, const Seat& seat) const {
              : Lsn();
 }
 
-NodeReport Shard::report(const Node& node) const {
+NodeReport Shard::report(const SimulatedNode& node) const {
   return {.name = node.name,
           .incarnation = seat_of(node).incarnation,
           .promised = node.memory.allegiance.promised(),
@@ -31,35 +31,35 @@ NodeReport Shard::report(const Node& node) const {
           .leading = node.memory.tenure || node.memory.campaign};
 }
 
-void Shard::stop_turn(Node& node) {
+void Shard::stop_turn(SimulatedNode& node) {
   node.memory.campaign.reset();
   node.memory.tenure.reset();
   node.memory.stream.reset();
   node.memory.allegiance.disconnected();
 }
 
-void Shard::promise(Node& node, Timeline timeline) {
+void Shard::promise(SimulatedNode& node, Timeline timeline) {
   Allegiance& allegiance = node.memory.allegiance;
   if (timeline == allegiance.promised() || !allegiance.promise(timeline)) return;
   if (keeps(Omission::kStoppingAtAFence) || !node.memory.stream) stop_turn(node);
 }
 
-void Shard::learn(Node& node, const ShardRecord& record) {
+void Shard::learn(SimulatedNode& node, const ShardRecord& record) {
   promise(node, record.claimed);
   node.memory.allegiance.read_from_etcd(record.claimed);
   if (!node.memory.record || record.revision > node.memory.record->revision) node.memory.record = record;
 }
 
-void Shard::read_etcd(Node& node) {
+void Shard::read_etcd(SimulatedNode& node) {
   if (node.cut_off) return;
-  send(node, [this, record = etcd_](Node& reader) { learn(reader, record); });
+  send(node, [this, record = etcd_](SimulatedNode& reader) { learn(reader, record); });
 }
 
-void Shard::claim(Node& node, bool rehearse) {
+void Shard::claim(SimulatedNode& node, bool rehearse) {
   if (!node.memory.record || node.disk.unusable || node.cut_off) return;
   const ShardRecord& record = *node.memory.record;
   std::vector<NodeReport> probed;
-  for (const Node& other : nodes_) {
+  for (const SimulatedNode& other : nodes_) {
     const bool silent = other.disk.unusable && !keeps(Omission::kReportingInEveryState);
     const bool asked = other.name == node.name ? &other == &node : other.has_address;
     if (asked && other.up && !other.cut_off && !silent) probed.push_back(report(other));
@@ -71,7 +71,7 @@ void Shard::claim(Node& node, bool rehearse) {
   stop_turn(node);
   ShardRecord next = with_claim(record, node.name, probed, ++next_id_);
   if (may_abandon_timeline(record, probed)) next.lossy_timeline = next.claimed.number;
-  send_swap(node, next, [this](Node& self, const ShardRecord& claim) {
+  send_swap(node, next, [this](SimulatedNode& self, const ShardRecord& claim) {
     learn(self, claim);
     if (self.memory.allegiance.promised() != claim.claimed || shipped_.contains(claim.claimed.id)) return;
     stop_turn(self);
@@ -80,14 +80,14 @@ void Shard::claim(Node& node, bool rehearse) {
   });
 }
 
-void Shard::fence_others(Node& node) {
+void Shard::fence_others(SimulatedNode& node) {
   const Timeline timeline = node.memory.campaign->claim.claimed;
-  for (Node& other : nodes_) {
+  for (SimulatedNode& other : nodes_) {
     if (other.name == node.name || !other.has_address || other.cut_off) continue;
-    send(other, [this, timeline, &node](Node& fenced) {
+    send(other, [this, timeline, &node](SimulatedNode& fenced) {
       promise(fenced, timeline);
       if (fenced.disk.unusable && !keeps(Omission::kReportingInEveryState)) return;
-      send(node, [timeline, answer = report(fenced)](Node& self) {
+      send(node, [timeline, answer = report(fenced)](SimulatedNode& self) {
         std::optional<Campaign>& campaign = self.memory.campaign;
         if (!campaign || campaign->claim.claimed != timeline) return;
         if (answer.promised != timeline) return campaign.reset();
@@ -97,7 +97,7 @@ void Shard::fence_others(Node& node) {
   }
 }
 
-bool Shard::adopt(Node& node, const History& history, bool may_rewind) {
+bool Shard::adopt(SimulatedNode& node, const History& history, bool may_rewind) {
   const Lsn fork = std::min(node.disk.history.fork_from(history), end_of(node.disk.log));
   if (node.disk.unusable || (!may_rewind && !can_adopt(report(node), history))) return false;
   node.disk.log.resize(fork.offset());
@@ -106,7 +106,7 @@ bool Shard::adopt(Node& node, const History& history, bool may_rewind) {
   return true;
 }
 
-void Shard::conclude(Node& node) {
+void Shard::conclude(SimulatedNode& node) {
   if (!node.memory.campaign) return;
   const ShardRecord& claim = node.memory.campaign->claim;
   const bool abandons = claim.lossy_timeline == claim.claimed.number &&
@@ -123,7 +123,7 @@ void Shard::conclude(Node& node) {
   if (best.name != node.name) {
     if (!adopt(node, best.history, false)) return;
     // The owner may have restarted or followed another since. A record verifies under one history only.
-    const Node& owner = named(best.name);
+    const SimulatedNode& owner = named(best.name);
     while (end_of(log) < tip_of(campaign.claim, best).end) {
       const std::uint64_t expected = best.history.timeline_from(end_of(log)).id;
       if (!owner.up || owner.disk.log.size() <= log.size() || owner.disk.log[log.size()] != expected) return;
@@ -140,18 +140,19 @@ void Shard::conclude(Node& node) {
     node.memory.tenure->first_set.emplace();
 }
 
-void Shard::connect(Node& node) {
+void Shard::connect(SimulatedNode& node) {
   const std::size_t index = below(nodes_.size());
-  Node& primary = nodes_[index];
+  SimulatedNode& primary = nodes_[index];
   if (primary.name == node.name || !primary.up || !primary.memory.tenure) return;
   const Tenure& tenure = *primary.memory.tenure;
   if (node.memory.stream && node.memory.stream->timeline == tenure.timeline) return;
   send(node, [this, stream = Stream{++next_id_, index, tenure.timeline}, history = primary.disk.history,
               log_end = end_of(shipped_[tenure.timeline.id]), recorded = tenure.sync.has_value()](
-                 Node& self) { greet(self, stream, history, log_end, recorded); });
+                 SimulatedNode& self) { greet(self, stream, history, log_end, recorded); });
 }
 
-void Shard::greet(Node& node, const Stream& stream, const History& history, Lsn log_end, bool recorded) {
+void Shard::greet(SimulatedNode& node, const Stream& stream, const History& history, Lsn log_end,
+                  bool recorded) {
   Allegiance& allegiance = node.memory.allegiance;
   if (!keeps(Omission::kReadingEtcdBeforeFollowing)) allegiance.read_from_etcd({});
   if (keeps(Omission::kPromisingByFollowing)) promise(node, stream.timeline);
@@ -168,7 +169,7 @@ void Shard::greet(Node& node, const Stream& stream, const History& history, Lsn 
   acknowledge(node);
 }
 
-void Shard::receive(Node& node) {
+void Shard::receive(SimulatedNode& node) {
   if (!node.memory.stream) return;
   const Records& shipped = shipped_[node.memory.stream->timeline.id];
   Records& log = node.disk.log;
@@ -177,17 +178,17 @@ void Shard::receive(Node& node) {
   acknowledge(node);
 }
 
-void Shard::acknowledge(Node& node) {
+void Shard::acknowledge(SimulatedNode& node) {
   const Stream stream = *node.memory.stream;
   node.memory.allegiance.flushed(end_of(node.disk.log));
   if (node.memory.allegiance.trusted()) node.disk.owed = {};
   if (node.memory.allegiance.trusted() && keeps(Omission::kFlushingBeforeTrust) &&
       keeps(Omission::kDistrustAfterRestart))
     found_again(node);
-  Node& primary = nodes_[stream.primary];
+  SimulatedNode& primary = nodes_[stream.primary];
   const std::uint64_t probe = primary.memory.tenure ? primary.memory.tenure->probe : 0;
   send(primary, [this, stream, probe, seat = seat_of(node), flushed = end_of(node.disk.log),
-                 owed = node.disk.owed](Node& self) {
+                 owed = node.disk.owed](SimulatedNode& self) {
     std::optional<Tenure>& tenure = self.memory.tenure;
     if (!tenure || tenure->timeline != stream.timeline) return;
     Standby& standby = tenure->standbys[seat.name];
@@ -201,7 +202,7 @@ void Shard::acknowledge(Node& node) {
 }
 
 // Its pages become the primary's. Without the step, it starts a new log at some archived position.
-void Shard::resync(Node& node) {
+void Shard::resync(SimulatedNode& node) {
   if (!node.memory.stream) return;
   stop_turn(node);
   node.disk.ceiling = {};
@@ -211,7 +212,7 @@ void Shard::resync(Node& node) {
 }
 
 // A record is shipped before it is flushed, so a crash can leave it on a standby alone.
-void Shard::write(Node& node) {
+void Shard::write(SimulatedNode& node) {
   if (!node.memory.tenure || !node.memory.tenure->sync || node.memory.tenure->sync->recorded().empty())
     return;
   Records& shipped = shipped_[node.memory.tenure->timeline.id];
@@ -221,7 +222,7 @@ void Shard::write(Node& node) {
   raise_saved(node);
 }
 
-void Shard::read(Node& node) {
+void Shard::read(SimulatedNode& node) {
   if (!node.memory.tenure || !node.memory.tenure->sync) return;
   node.memory.tenure->read_began_under = etcd_.timeline.number;
   node.memory.tenure->probe = ++next_id_;
@@ -242,7 +243,7 @@ Seats Shard::counted(const Tenure& tenure) const {
   return tenure.sync->counted();
 }
 
-void Shard::raise_saved(Node& node) {
+void Shard::raise_saved(SimulatedNode& node) {
   Tenure& tenure = *node.memory.tenure;
   Lsn best;
   for (const Seat& seat : counted(tenure)) best = std::max(best, flushed_by(tenure, seat));
@@ -252,7 +253,7 @@ void Shard::raise_saved(Node& node) {
   check_saved(node, saved);
 }
 
-void Shard::record_timeline(Node& node) {
+void Shard::record_timeline(SimulatedNode& node) {
   if (!node.memory.tenure || node.memory.tenure->sync) return;
   Tenure& tenure = *node.memory.tenure;
   ShardRecord record = *node.memory.record;
@@ -275,13 +276,13 @@ void Shard::record_timeline(Node& node) {
   }
   if (!record_leadership(record, tenure.timeline, seat_of(node), *tenure.first_set)) return;
   note_closed(record, node.disk.history);
-  send_swap(node, record, [this](Node& self, const ShardRecord& recorded) {
+  send_swap(node, record, [this](SimulatedNode& self, const ShardRecord& recorded) {
     learn(self, recorded);
     record_timeline(self);
   });
 }
 
-void Shard::change_sync_set(Node& node) {
+void Shard::change_sync_set(SimulatedNode& node) {
   if (!node.memory.tenure || !node.memory.tenure->sync) return;
   Tenure& tenure = *node.memory.tenure;
   SyncSet& sync = *tenure.sync;
@@ -304,7 +305,7 @@ void Shard::change_sync_set(Node& node) {
   if (!record_leadership(record, tenure.timeline, seat_of(node), sync.wanted())) return;
   sync.begin_swap();
   tenure.swapped_revision = record.revision;
-  send_swap(node, record, [this](Node& self, const ShardRecord& swapped) { learn(self, swapped); });
+  send_swap(node, record, [this](SimulatedNode& self, const ShardRecord& swapped) { learn(self, swapped); });
 }
 
 }  // namespace tideline::simulation

@@ -67,7 +67,7 @@ struct Memory {
   std::optional<Stream> stream;
 };
 
-struct Node {
+struct SimulatedNode {
   std::string name;
   bool up = true;
   bool has_address = true;  // Only one process of a name does, and so hears probes and fences.
@@ -87,53 +87,54 @@ class Shard {
   std::uint64_t below(std::uint64_t bound) { return random_() % bound; }
   bool keeps(Omission step) const { return omission_ != step; }
   // `deliver` runs later, or never, or twice, and only in the receiver's present incarnation.
-  void send(Node& to, std::function<void(Node&)> deliver);
-  void send_swap(Node& from, ShardRecord next, std::function<void(Node&, const ShardRecord&)> on_success);
+  void send(SimulatedNode& to, std::function<void(SimulatedNode&)> deliver);
+  void send_swap(SimulatedNode& from, ShardRecord next,
+                 std::function<void(SimulatedNode&, const ShardRecord&)> on_success);
   void deliver_one();
-  void restart(Node& node);
-  void act(Node& node, std::size_t action);
+  void restart(SimulatedNode& node);
+  void act(SimulatedNode& node, std::size_t action);
   void settle();
   [[nodiscard]] std::string describe() const;
-  void check_saved(const Node& primary, Lsn saved);
+  void check_saved(const SimulatedNode& primary, Lsn saved);
   void check_record();
   void violate(std::string what);
-  Node& named(const std::string& name);
-  [[nodiscard]] bool lost_its_disk(const Node& node) const {
+  SimulatedNode& named(const std::string& name);
+  [[nodiscard]] bool lost_its_disk(const SimulatedNode& node) const {
     return &node == lost_disk_ || &node == second_lost_disk_;
   }
-  void found_again(const Node& node);
-  void copy_folder(Node& node);
+  void found_again(const SimulatedNode& node);
+  void copy_folder(SimulatedNode& node);
 
   // The nodes.
-  NodeReport report(const Node& node) const;
-  void promise(Node& node, Timeline timeline);
-  void stop_turn(Node& node);
-  void learn(Node& node, const ShardRecord& record);
-  void read_etcd(Node& node);
-  void claim(Node& node, bool rehearse);
-  void fence_others(Node& node);
-  void conclude(Node& node);
-  bool adopt(Node& node, const History& history, bool may_rewind);
-  void connect(Node& node);
-  void greet(Node& node, const Stream& stream, const History& history, Lsn log_end, bool recorded);
-  void receive(Node& node);
-  void acknowledge(Node& node);
-  void write(Node& node);
-  void read(Node& node);
+  NodeReport report(const SimulatedNode& node) const;
+  void promise(SimulatedNode& node, Timeline timeline);
+  void stop_turn(SimulatedNode& node);
+  void learn(SimulatedNode& node, const ShardRecord& record);
+  void read_etcd(SimulatedNode& node);
+  void claim(SimulatedNode& node, bool rehearse);
+  void fence_others(SimulatedNode& node);
+  void conclude(SimulatedNode& node);
+  bool adopt(SimulatedNode& node, const History& history, bool may_rewind);
+  void connect(SimulatedNode& node);
+  void greet(SimulatedNode& node, const Stream& stream, const History& history, Lsn log_end, bool recorded);
+  void receive(SimulatedNode& node);
+  void acknowledge(SimulatedNode& node);
+  void write(SimulatedNode& node);
+  void read(SimulatedNode& node);
   void answer_read(Tenure& tenure);
-  Seat seat_of(const Node& node) const;
+  Seat seat_of(const SimulatedNode& node) const;
   Lsn flushed_by(const Tenure& tenure, const Seat& seat) const;
   Seats counted(const Tenure& tenure) const;
-  void resync(Node& node);
-  void raise_saved(Node& node);
-  void record_timeline(Node& node);
-  void change_sync_set(Node& node);
+  void resync(SimulatedNode& node);
+  void raise_saved(SimulatedNode& node);
+  void record_timeline(SimulatedNode& node);
+  void change_sync_set(SimulatedNode& node);
 
   std::mt19937_64 random_;
   const Omission omission_;
   bool calm_ = false;
-  std::deque<Node> nodes_;  // The members, and then perhaps a twin of one.
-  Node* twin_ = nullptr;
+  std::deque<SimulatedNode> nodes_;  // The members, and then perhaps a twin of one.
+  SimulatedNode* twin_ = nullptr;
   const bool draws_twin_ = below(4) == 0;
   // As under a record that version 0.2.1 wrote. Only trust then tells a restarted node from the one that was
   // counted.
@@ -142,8 +143,8 @@ class Shard {
   std::vector<std::function<void()>> in_flight_;
   std::map<std::uint64_t, Records> shipped_;  // By timeline id; it outlives the primary, as packets do.
   Records saved_;
-  const Node* lost_disk_ = nullptr;  // Until it is trusted again.
-  const Node* second_lost_disk_ = nullptr;
+  const SimulatedNode* lost_disk_ = nullptr;  // Until it is trusted again.
+  const SimulatedNode* second_lost_disk_ = nullptr;
   bool lost_disk_was_empty_ = false;
   bool lost_two_disks_ = false;
   std::uint64_t next_id_ = 0;

@@ -56,23 +56,23 @@ Shard::Shard(std::uint64_t seed, Omission omission)
   etcd_.primary = nodes_.front().name;
 }
 
-Node& Shard::named(const std::string& name) {
-  return *std::ranges::find_if(nodes_,
-                               [&](const Node& node) { return node.name == name && node.has_address; });
+SimulatedNode& Shard::named(const std::string& name) {
+  return *std::ranges::find_if(
+      nodes_, [&](const SimulatedNode& node) { return node.name == name && node.has_address; });
 }
 
-void Shard::found_again(const Node& node) {
+void Shard::found_again(const SimulatedNode& node) {
   if (second_lost_disk_ == &node) second_lost_disk_ = nullptr;
   if (lost_disk_ == &node) lost_disk_ = std::exchange(second_lost_disk_, nullptr);
 }
 
 // The first time, a copy starts beside its original. From then on the two take each other's address, and
 // the primary lets either stream. Each is an old disk to the other, so no other disk is lost meanwhile.
-void Shard::copy_folder(Node& node) {
+void Shard::copy_folder(SimulatedNode& node) {
   if (twin_ != nullptr) {
-    for (Node& each : nodes_) each.has_address = each.has_address != (each.name == twin_->name);
+    for (SimulatedNode& each : nodes_) each.has_address = each.has_address != (each.name == twin_->name);
   } else if (draws_twin_ && lost_disk_ == nullptr && !node.disk.unusable && !etcd_.sync_set.empty()) {
-    twin_ = &nodes_.emplace_back(Node{.name = node.name, .has_address = false, .disk = node.disk});
+    twin_ = &nodes_.emplace_back(SimulatedNode{.name = node.name, .has_address = false, .disk = node.disk});
     restart(*twin_);
     ++outcome_.twins;
   }
@@ -82,15 +82,15 @@ void Shard::violate(std::string what) {
   if (!outcome_.violation) outcome_.violation = std::move(what);
 }
 
-void Shard::send(Node& to, std::function<void(Node&)> deliver) {
+void Shard::send(SimulatedNode& to, std::function<void(SimulatedNode&)> deliver) {
   in_flight_.emplace_back([&to, incarnation = to.memory.incarnation, deliver = std::move(deliver)] {
     if (to.up && to.memory.incarnation == incarnation) deliver(to);
   });
 }
 
 // The request takes effect even if its sender is long gone, and the answer may be lost.
-void Shard::send_swap(Node& from, ShardRecord next,
-                      std::function<void(Node&, const ShardRecord&)> on_success) {
+void Shard::send_swap(SimulatedNode& from, ShardRecord next,
+                      std::function<void(SimulatedNode&, const ShardRecord&)> on_success) {
   in_flight_.emplace_back([this, &from, incarnation = from.memory.incarnation, next = std::move(next),
                            on_success = std::move(on_success)] {
     if (next.revision != etcd_.revision) return;
@@ -103,7 +103,7 @@ void Shard::send_swap(Node& from, ShardRecord next,
     ++etcd_.revision;
     check_record();
     if (from.memory.incarnation != incarnation) return;
-    send(from, [on_success, stored = etcd_](Node& self) { on_success(self, stored); });
+    send(from, [on_success, stored = etcd_](SimulatedNode& self) { on_success(self, stored); });
   });
 }
 
@@ -118,7 +118,7 @@ void Shard::deliver_one() {
   if (fate != 1) message();
 }
 
-void Shard::restart(Node& node) {
+void Shard::restart(SimulatedNode& node) {
   node.up = true;
   node.memory = {.incarnation = ++next_id_};
   // Beyond the assumptions, a second disk may go where both losses can be seen. The shard may then wait.
@@ -136,7 +136,7 @@ void Shard::restart(Node& node) {
   if (!keeps(Omission::kDistrustAfterRestart)) node.memory.allegiance.became_primary();
 }
 
-void Shard::check_saved(const Node& primary, Lsn saved) {
+void Shard::check_saved(const SimulatedNode& primary, Lsn saved) {
   const Records records(primary.disk.log.begin(),
                         primary.disk.log.begin() + static_cast<std::ptrdiff_t>(saved.offset()));
   if (starts_with(records, saved_)) {
@@ -153,7 +153,7 @@ void Shard::check_record() {
   if (!starts_with(shipped_[etcd_.timeline.id], saved_))
     violate("the recorded timeline lacks a saved record");
   const auto holds_all = [&](const std::string& name) {
-    return std::ranges::any_of(nodes_, [&](const Node& node) {
+    return std::ranges::any_of(nodes_, [&](const SimulatedNode& node) {
       return node.name == name && (lost_its_disk(node) || starts_with(node.disk.log, saved_));
     });
   };
@@ -163,7 +163,7 @@ void Shard::check_record() {
   }
 }
 
-void Shard::act(Node& node, std::size_t action) {
+void Shard::act(SimulatedNode& node, std::size_t action) {
   if (action == kDeliver) return deliver_one();
   if (!node.up) return action == kStart ? restart(node) : void();
   switch (action) {
@@ -194,7 +194,8 @@ void Shard::act(Node& node, std::size_t action) {
       node.memory = {.incarnation = ++next_id_};
       return;
     case kCutOff:
-      node.cut_off = !node.cut_off && std::ranges::count_if(nodes_, &Node::cut_off) < std::ssize(nodes_) / 2;
+      node.cut_off =
+          !node.cut_off && std::ranges::count_if(nodes_, &SimulatedNode::cut_off) < std::ssize(nodes_) / 2;
       return;
     case kResync:
       resync(node);
@@ -206,7 +207,7 @@ void Shard::act(Node& node, std::size_t action) {
       return;
     case kDamage:  // To its pages, so the log stays.
       if (etcd_.members.size() < 4 || twin_ != nullptr || etcd_.sync_set.empty()) return;
-      if (std::ranges::any_of(nodes_, [](const Node& each) { return each.disk.unusable; })) return;
+      if (std::ranges::any_of(nodes_, [](const SimulatedNode& each) { return each.disk.unusable; })) return;
       node.disk.unusable = true;
       return stop_turn(node);
     default:
@@ -220,7 +221,7 @@ std::string Shard::describe() const {
                   etcd_.timeline.number, etcd_.primary, fmt::join(etcd_.sync_set, " "));
   if (etcd_.closed_at)
     text += fmt::format(", closed at {}@{}", etcd_.closed_at->timeline.number, etcd_.closed_at->end.offset());
-  for (const Node& node : nodes_) {
+  for (const SimulatedNode& node : nodes_) {
     const NodeReport state = report(node);
     text +=
         fmt::format("\n  {}: promised {}, log {}@{}, ceiling {}, trusted {}, sound {}, leading {}", node.name,
@@ -235,13 +236,13 @@ void Shard::settle() {
   calm_ = true;
   in_flight_.clear();
   if (twin_ != nullptr) {  // An operator stops it, and its disk is gone with it.
-    Node& original = *std::ranges::find(nodes_, twin_->name, &Node::name);
+    SimulatedNode& original = *std::ranges::find(nodes_, twin_->name, &SimulatedNode::name);
     *std::exchange(twin_, nullptr) = {.up = false, .has_address = false};
     original.has_address = true;
     original.up = false;
     lost_disk_ = &original;
   }
-  for (Node& node : nodes_) {
+  for (SimulatedNode& node : nodes_) {
     if (!node.up && node.has_address) restart(node);
     node.cut_off = false;
     if (node.memory.stream) stop_turn(node);  // Its primary may have dropped the connection.
@@ -250,18 +251,18 @@ void Shard::settle() {
   for (std::size_t round = 0; round < kCalmRounds && saved_.size() <= saved_before + 2; ++round) {
     for (const Action action : {kReadEtcd, kClaimWisely, kConclude, kConnect, kConnect, kConnect, kReceive,
                                 kRecord, kChangeSyncSet, kWrite}) {
-      for (Node& node : nodes_) {
+      for (SimulatedNode& node : nodes_) {
         act(node, action);
         while (!in_flight_.empty()) deliver_one();
       }
     }
-    for (Node& node : nodes_) {
+    for (SimulatedNode& node : nodes_) {
       const bool timed_out = node.memory.tenure && !node.memory.tenure->sync && round % 10 == 9;
       if (timed_out) stop_turn(node);
     }
   }
   // A primary that starts alone may have the only copy of the log that it began from.
-  const auto has_that_log = [&](const Node& node) {
+  const auto has_that_log = [&](const SimulatedNode& node) {
     const LogTip closed_at = *etcd_.closed_at;
     return end_of(node.disk.log) >= closed_at.end &&
            node.disk.history.timeline_until(closed_at.end) == closed_at.timeline;

@@ -1,6 +1,6 @@
 #include "simulation/mounts.h"
 
-#include "repo/archive_index.h"
+#include "repo/archive/archive_index.h"
 
 namespace tideline::simulation {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "repo/expire.h"
-#include "repo/incremental_check.h"
+#include "repo/restore/incremental_check.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline::simulation {
 namespace {

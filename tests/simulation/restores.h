@@ -1,7 +1,7 @@
 // Backups, and the second promise.
 #pragma once
 
-#include "repo/restore.h"
+#include "repo/restore/restore.h"
 #include "simulation/load.h"
 #include "simulation/turnover.h"
 

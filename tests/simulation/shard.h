@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "repo/repository.h"
+#include "repo/store/repository.h"
 #include "simulation/etcd.h"
 #include "simulation/host.h"
 #include "simulation/ledger.h"

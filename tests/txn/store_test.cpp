@@ -301,7 +301,7 @@ TEST_F(StoreTest, ACommitRecordListsItsFirstWrites) {
   const ByteView bytes(buffer.data(), must(node.storage.log->read(start, end, buffer.span())));
   const Record record = RecordCursor(bytes, start).next().value();
   ASSERT_EQ(record.kind, RecordKind::kCommit);
-  const ByteView encoded = must(CommitNote::decode(record.note)).summary;
+  const ByteView encoded = must(CommitPayload::decode(record.payload)).summary;
   const CommitSummary summary = must(CommitSummary::decode(encoded));
   EXPECT_EQ(summary.total_writes, 202);
   ASSERT_EQ(summary.writes.size(), CommitSummary::kMaxWrites);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/config/config.h"
-#include "repo/options.h"
+#include "repo/store/options.h"
 #include "txn/summary.h"
 
 namespace tideline {

@@ -5,8 +5,8 @@
 #pragma once
 
 #include "node/config/config.h"
-#include "repo/expire.h"
-#include "repo/stored_settings.h"
+#include "repo/store/stored_settings.h"
+#include "repo/upkeep/expire.h"
 
 namespace tideline {
 

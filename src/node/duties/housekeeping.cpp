@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/logging.h"
+#include "node/common/waiting.h"
 #include "node/config/units.h"
-#include "node/waiting.h"
 #include "runtime/held_folder.h"
 #include "runtime/task.h"
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "node/links.h"
-#include "node/repairs.h"
-#include "node/storage.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/storage.h"
 #include "replication/page_service.h"
 
 namespace tideline {

@@ -7,10 +7,10 @@ namespace {
 
 constexpr std::array kReportFlags = {&NodeReport::trusted, &NodeReport::sound, &NodeReport::leading,
                                      &NodeReport::hears_primary, &NodeReport::serving};
-constexpr std::array kLaterFlags = {&NodeReport::vigilant,      &NodeReport::copying,
-                                    &NodeReport::reaches_etcd,  &NodeReport::preparing,
-                                    &NodeReport::knows_archive, &NodeReport::short_of_room,
-                                    &NodeReport::vigil_broken,  &NodeReport::awaits_vigil};
+constexpr std::array kLaterFlags = {&NodeReport::monitors_record, &NodeReport::copying,
+                                    &NodeReport::reaches_etcd,    &NodeReport::preparing,
+                                    &NodeReport::knows_archive,   &NodeReport::short_of_room,
+                                    &NodeReport::monitor_broken,  &NodeReport::awaits_monitor};
 
 Result<> finish(const Decoder& in) {
   if (in.finished()) return {};
@@ -135,11 +135,11 @@ Result<Fence> decode_fence(ByteView bytes) {
   return fence;
 }
 
-Bytes encode(const LogRange& range) { return Bytes(bytes_of(range)); }
+Bytes encode(const LogRequest& range) { return Bytes(bytes_of(range)); }
 
-Result<LogRange> decode_log_range(ByteView bytes) {
+Result<LogRequest> decode_log_request(ByteView bytes) {
   Decoder in(bytes);
-  const auto range = in.get<LogRange>();
+  const auto range = in.get<LogRequest>();
   TRY(finish(in));
   return range;
 }

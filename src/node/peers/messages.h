@@ -10,7 +10,7 @@ enum class Request : MessageType {
   kProbe = 1,        // Gives a NodeReport.
   kFence = 2,        // A Fence; gives a NodeReport, made after the promise.
   kAwaitLeader = 3,  // Gives a NodeReport, once the node's campaign has reached streaming or ended.
-  kReadLog = 4,      // A LogRange; gives whole records.
+  kReadLog = 4,      // A LogRequest; gives whole records.
   kTakeOver = 5,     // The Timeline to take over from, or nothing; gives nothing, once the node is primary.
   kStartBackup = 6,  // A repo::BackupRequest as JSON; gives nothing.
   kBackupProgress = 7,  // A backup's id; gives a repo::BackupProgress as JSON.
@@ -30,16 +30,16 @@ struct Fence {
   std::string claimant;
 };
 
-struct LogRange {
+struct LogRequest {
   Lsn from;
   Lsn limit;
 };
 
 [[nodiscard]] Bytes encode(const NodeReport& report);
 [[nodiscard]] Bytes encode(const Fence& fence);
-[[nodiscard]] Bytes encode(const LogRange& range);
+[[nodiscard]] Bytes encode(const LogRequest& range);
 [[nodiscard]] Result<NodeReport> decode_report(ByteView bytes);
 [[nodiscard]] Result<Fence> decode_fence(ByteView bytes);
-[[nodiscard]] Result<LogRange> decode_log_range(ByteView bytes);
+[[nodiscard]] Result<LogRequest> decode_log_request(ByteView bytes);
 
 }  // namespace tideline

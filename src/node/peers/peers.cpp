@@ -1,7 +1,7 @@
 #include "node/peers/peers.h"
 
 #include "node/config/settings.h"
-#include "node/roles/standbys.h"
+#include "node/peers/standbys.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -20,7 +20,7 @@ class PeerLog final : public LogSource {
       : peers_(peers), member_(std::move(member)), stop_(std::move(stop)) {}
 
   Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
-    const LogRange range{from, std::min(limit, from + into.size())};
+    const LogRequest range{from, std::min(limit, from + into.size())};
     const Bytes records =
         TRY(peers_.call(member_, Request::kReadLog, encode(range), now() + kLogReadPatience, stop_));
     if (records.size() > into.size()) return fail(ErrorCode::kCorrupt, "{} sent too much log", member_.name);

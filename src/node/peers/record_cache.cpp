@@ -54,7 +54,7 @@ Result<ShardRecord> RecordCache::note(Result<ShardRecord> record) {
   }
   last_read_ = now();
   answers_ = true;
-  vigil_.read_record(now());
+  monitor_.read_record(now());
   on_read_(*record);
   return record;
 }
@@ -121,7 +121,7 @@ Result<> RecordCache::ask_for_etcd_hosts(const std::stop_token& stop) {
 
 void RecordCache::note_etcd_processes(const std::stop_token& stop) {
   const EtcdProcesses seen = store_.etcd().processes(stop);
-  if (refresh(stop) && vigil_.unbroken(now())) (void)store_.continuity_of(shard_).note(seen, stop);
+  if (refresh(stop) && monitor_.unbroken(now())) (void)store_.continuity_of(shard_).note(seen, stop);
 }
 
 std::optional<ShardRecord> RecordCache::known() const {

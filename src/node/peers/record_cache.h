@@ -5,12 +5,12 @@
 #include <mutex>
 #include <optional>
 
+#include "node/common/waiting.h"
 #include "node/config/config.h"
-#include "node/waiting.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/record.h"
-#include "shard/vigil.h"
+#include "shard/record_monitor.h"
 
 namespace tideline {
 
@@ -38,7 +38,7 @@ class RecordCache {
   // while, and those that etcd named when it was last asked. One that has yet to start has an empty name.
   [[nodiscard]] Names etcd_hosts() const;
   [[nodiscard]] Result<> ask_for_etcd_hosts(const std::stop_token& stop);
-  // See Continuity. The first is for the primary, and does nothing unless it has kept its Vigil.
+  // See Continuity. The first is for the primary, and does nothing unless it has kept its RecordMonitor.
   void note_etcd_processes(const std::stop_token& stop);
   [[nodiscard]] RanOn etcd_ran_on(const std::stop_token& stop) const {
     return store_.continuity_of(shard_).ran_on(stop);
@@ -54,7 +54,7 @@ class RecordCache {
   [[nodiscard]] bool answers() const { return answers_; }
   // When etcd last gave or took a record.
   [[nodiscard]] Instant last_read() const { return last_read_; }
-  [[nodiscard]] Vigil& vigil() { return vigil_; }
+  [[nodiscard]] RecordMonitor& monitor() { return monitor_; }
   // From now on, a thread keeps the copy in the data folder current.
   void start_copying();
 
@@ -71,7 +71,7 @@ class RecordCache {
   const std::function<void(const ShardRecord&)> on_read_;
   std::atomic<Instant> last_read_{};
   std::atomic<bool> answers_ = false;
-  Vigil vigil_;
+  RecordMonitor monitor_;
   std::atomic<std::uint64_t> copied_generation_ = 0;
 
   mutable Mutex mutex_;  // Guards the next four.

@@ -1,9 +1,9 @@
 #include "node/roles/archived_log.h"
 
-#include "node/time_limit.h"
-#include "repo/claim.h"
-#include "repo/end_witnesses.h"
-#include "repo/notices.h"
+#include "node/common/time_limit.h"
+#include "repo/archive/claim.h"
+#include "repo/restore/end_witnesses.h"
+#include "repo/store/notices.h"
 
 namespace tideline {
 namespace {

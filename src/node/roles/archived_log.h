@@ -1,7 +1,7 @@
 // The repository's half of the rule in shard/losses.h.
 #pragma once
 
-#include "node/links.h"
+#include "node/parts/links.h"
 #include "shard/losses.h"
 
 namespace tideline {

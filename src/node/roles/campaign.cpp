@@ -7,7 +7,7 @@
 #include "node/roles/archived_log.h"
 #include "node/roles/record_check.h"
 #include "repair/executor.h"
-#include "repo/archive_reader.h"
+#include "repo/archive/archive_reader.h"
 #include "runtime/fault.h"
 
 namespace tideline {

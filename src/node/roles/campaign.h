@@ -1,10 +1,10 @@
 // The steps of I10 that a candidate takes, around the decisions of shard/election.h.
 #pragma once
 
-#include "node/links.h"
-#include "node/service.h"
-#include "node/standing.h"
-#include "node/storage.h"
+#include "node/parts/links.h"
+#include "node/parts/service.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 
 namespace tideline {
 

@@ -1,10 +1,10 @@
 #include "node/roles/follower.h"
 
 #include "base/logging.h"
-#include "node/duties/archive_deputy.h"
+#include "node/archiving/archive_deputy.h"
+#include "node/common/waiting.h"
+#include "node/peers/standbys.h"
 #include "node/roles/page_sources.h"
-#include "node/roles/standbys.h"
-#include "node/waiting.h"
 #include "repair/executor.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
@@ -138,7 +138,7 @@ class Follower {
   void hear(const NodeReport& leader) {
     if (!leader.needs.empty()) storage_.set_needs(leader.needs);
     standing_.led_under(leader.record_generation);
-    primary_in_doubt_ = leader.vigil_broken;
+    primary_in_doubt_ = leader.monitor_broken;
   }
 
   RepairFacts facts() const {
@@ -364,7 +364,7 @@ class Follower {
                              [this](const PrimaryProgress& primary) {
                                standing_.hears_primary_until(primary.last_heard + config_.failover_timeout);
                                if (!primary_in_doubt_)
-                                 links_.records.vigil().heard_partner(primary.last_heard);
+                                 links_.records.monitor().heard_partner(primary.last_heard);
                                heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived,
@@ -415,7 +415,7 @@ class Follower {
   // An older disk takes this machine's member of etcd back too, which may then name a deposed primary. What
   // that one has saved does not cover what this node showed before.
   void await_primary_beyond_doubt(const std::stop_token& stop) {
-    if (!config_.etcd_peers.contains(config_.name) || links_.records.vigil().has_begun()) return;
+    if (!config_.etcd_peers.contains(config_.name) || links_.records.monitor().has_begun()) return;
     while (primary_in_doubt_ && !stop.stop_requested() && !service_.instance()->failure()) {
       standing_.set_reason(following() + ", which was cut off, and has yet to show that it still leads",
                            false);

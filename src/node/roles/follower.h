@@ -1,10 +1,10 @@
 #pragma once
 
-#include "node/links.h"
-#include "node/repairs.h"
-#include "node/service.h"
-#include "node/standing.h"
-#include "node/storage.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/service.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 #include "shard/role.h"
 
 namespace tideline {

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/logging.h"
-#include "node/peers/peer_service.h"
+#include "node/common/time_limit.h"
 #include "node/roles/leader.h"
+#include "node/roles/peer_service.h"
 #include "node/roles/record_check.h"
-#include "node/time_limit.h"
 #include "runtime/fault.h"
 
 namespace tideline {

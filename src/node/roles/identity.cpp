@@ -1,6 +1,6 @@
 #include "node/roles/identity.h"
 
-#include "node/roles/standbys.h"
+#include "node/peers/standbys.h"
 
 namespace tideline {
 namespace {

@@ -2,7 +2,7 @@
 // chooses; what makes the choice safe is the incarnation in the shard's record (shard/README.md).
 #pragma once
 
-#include "node/links.h"
+#include "node/parts/links.h"
 
 namespace tideline {
 

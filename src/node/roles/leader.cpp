@@ -3,14 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/logging.h"
+#include "node/archiving/link_order.h"
+#include "node/archiving/standby_backup.h"
 #include "node/config/repo_settings.h"
-#include "node/duties/link_order.h"
-#include "node/duties/standby_backup.h"
+#include "node/peers/standbys.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
-#include "node/roles/standbys.h"
 #include "repair/damaged_pages.h"
-#include "repo/archive_reader.h"
+#include "repo/archive/archive_reader.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
@@ -74,7 +74,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
       return repo::read_archive(repository, history, stop);
     };
   }
-  links_.records.vigil().streams_begin(elected_at_);
+  links_.records.monitor().streams_begin(elected_at_);
   sender_ = LogSender::start(*links_.peer_server, log, std::move(options));
   close_sender_.emplace(turn_.stop, [this] { sender_->close(); });
   standing_.set_activity(Standing::Activity::kLeading);

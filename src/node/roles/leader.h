@@ -3,18 +3,18 @@
 #include <map>
 #include <memory>
 
-#include "node/duties/archive_duty.h"
-#include "node/links.h"
-#include "node/peers/presence.h"
-#include "node/repairs.h"
+#include "node/archiving/archive_duty.h"
+#include "node/archiving/presence.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/service.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
+#include "node/peers/standbys.h"
 #include "node/roles/campaign.h"
 #include "node/roles/standby_holds.h"
-#include "node/roles/standbys.h"
 #include "node/roles/sync_keeper.h"
-#include "node/service.h"
-#include "node/standing.h"
-#include "node/storage.h"
-#include "repo/scheduler.h"
+#include "repo/upkeep/scheduler.h"
 #include "runtime/sync.h"
 
 namespace tideline {

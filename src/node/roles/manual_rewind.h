@@ -1,9 +1,9 @@
 #pragma once
 
-#include "node/links.h"
-#include "node/repairs.h"
-#include "node/standing.h"
-#include "node/storage.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 
 namespace tideline {
 

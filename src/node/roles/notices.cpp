@@ -4,9 +4,9 @@
 
 #include <set>
 
+#include "node/common/time_limit.h"
 #include "node/config/settings.h"
-#include "node/time_limit.h"
-#include "repo/notices.h"
+#include "repo/store/notices.h"
 #include "shard/notice.h"
 
 namespace tideline {
@@ -80,9 +80,9 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
   if (!links.repository || !needs_notice(record, next, etcd_hosts(links.config))) return {};
   Result<> given = Notice(links, record).give(stop);
   if (given) return given;
-  // Those who did store it would go on doubting this era.
+  // Those who did store it would go on doubting this epoch.
   ShardRecord retracted = record;
-  if (next.era_start() > record.era_start()) retracted.begin_era();
+  if (next.epoch_start() > record.epoch_start()) retracted.begin_epoch();
   (void)links.records.swap(retracted, TimeLimit(kLongestRetraction, {}).token());
   return given;
 }

@@ -1,7 +1,7 @@
 // Gives the notices of shard/notice.h.
 #pragma once
 
-#include "node/links.h"
+#include "node/parts/links.h"
 
 namespace tideline {
 

@@ -24,14 +24,15 @@ Names hosts_of_etcd(Links& links, const ShardRecord& record, Reports probed, con
 Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const std::stop_token& stop) {
   const Names hosts = hosts_of_etcd(links, record, probed, stop);
   const Doubt doubt = doubt_about(record, probed, hosts);
-  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), false)) return doubt;
+  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), false)) return doubt;
   return std::max(doubt_about(record, probed, hosts, links.records.etcd_ran_on(stop)), Doubt::kSlight);
 }
 
 Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
                          const std::optional<ArchivedLog>& archive) {
   if (doubt > Doubt::kSlight && archive && is_open(archive->notice, record)) doubt = Doubt::kUntilHeard;
-  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::vigilant), archive.has_value())) return {};
+  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), archive.has_value()))
+    return {};
   return fail(
       ErrorCode::kUnavailable,
       "waiting for {}{}, since nothing else shows that etcd has not gone back in time; remove what is "
@@ -77,7 +78,7 @@ bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
 
 bool silence_matters(const Links& links, const ShardRecord& record, Reports probed, const NodeReport& own) {
   const Doubt doubt = doubt_about(record, probed, links.records.etcd_hosts());
-  return !is_dispelled(doubt, own.vigilant, false);
+  return !is_dispelled(doubt, own.monitors_record, false);
 }
 
 Result<> check_against_members(const ShardRecord& record, Reports probed) {
@@ -104,7 +105,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
     if (proof == Proof::kWitness) TRY(require_no_stray_copy(links, record));
     const bool sole_witness =
         record.members.size() == 1 ||
-        (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::vigilant));
+        (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::monitors_record));
     const Duration patience =
         links.config.failover_timeout + (sole_witness ? kWaitForSoleWitness : Duration());
     const std::optional<ArchivedLog> seen =

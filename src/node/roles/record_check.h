@@ -2,8 +2,8 @@
 // gone back in time look current, so these come first.
 #pragma once
 
-#include "node/links.h"
-#include "node/standing.h"
+#include "node/parts/links.h"
+#include "node/parts/standing.h"
 
 namespace tideline {
 

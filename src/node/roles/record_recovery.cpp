@@ -109,7 +109,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     record.sync_set.push_back(report.name);
     record.incarnations[report.name] = kAbsent;
   }
-  record.begin_era();
+  record.begin_epoch();
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)
     record.lossy_timeline = record.claimed.number;

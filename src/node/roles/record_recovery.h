@@ -1,7 +1,7 @@
 #pragma once
 
-#include "node/links.h"
-#include "node/standing.h"
+#include "node/parts/links.h"
+#include "node/parts/standing.h"
 
 namespace tideline {
 

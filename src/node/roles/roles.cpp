@@ -3,17 +3,17 @@
 #include <set>
 
 #include "base/logging.h"
+#include "node/common/waiting.h"
 #include "node/config/repo_settings.h"
 #include "node/duties/mending.h"
-#include "node/missing_volume.h"
-#include "node/peers/peer_service.h"
+#include "node/parts/missing_volume.h"
 #include "node/roles/follower.h"
 #include "node/roles/handover.h"
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
-#include "node/waiting.h"
+#include "node/roles/peer_service.h"
 #include "node/watches/health_watch.h"
-#include "repo/restore.h"
+#include "repo/restore/restore.h"
 #include "runtime/backoff.h"
 
 namespace tideline {

@@ -2,11 +2,11 @@
 // each.
 #pragma once
 
-#include "node/links.h"
-#include "node/repairs.h"
-#include "node/service.h"
-#include "node/standing.h"
-#include "node/storage.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/service.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 
 namespace tideline {
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "node/roles/standbys.h"
-#include "node/waiting.h"
+#include "node/common/waiting.h"
+#include "node/peers/standbys.h"
 
 namespace tideline {
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include "base/logging.h"
+#include "node/peers/standbys.h"
 #include "node/roles/campaign.h"
 #include "node/roles/notices.h"
 #include "node/roles/record_check.h"
-#include "node/roles/standbys.h"
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -86,13 +86,13 @@ bool SyncKeeper::step(const std::stop_token& stop) {
 
 // Cut off for a while, this node may have been deposed in a record that etcd has since forgotten.
 bool SyncKeeper::may_change(const ShardRecord& record, const std::stop_token& stop) {
-  if (links_.records.vigil().unbroken(now())) return true;
+  if (links_.records.monitor().unbroken(now())) return true;
   if (!starved_) return false;  // Soon a fresh answer mends the watch, or it starves.
   std::vector<NodeReport> reports =
       probe_members(standing_, links_, record, Mandate::kTakeOver, config_.failover_timeout, stop);
   for (NodeReport& report : reports) {
     // Having followed this node shows nothing.
-    if (report.name != config_.name) report.trusted = report.vigilant = false;
+    if (report.name != config_.name) report.trusted = report.monitors_record = false;
   }
   const Proof proof = leaving().empty() ? Proof::kWitness : Proof::kNoneAgainst;
   const Result<> current = check_record_is_current(standing_, links_, record, reports, proof, stop);
@@ -157,7 +157,7 @@ Seats SyncKeeper::choose(const ShardRecord& record) {
     doubt_.clear();
   }
   // Not now(): one answer that has waited in a buffer keeps a standby present for half a timeout.
-  if (!starved) links_.records.vigil().heard_partner(heard_at);
+  if (!starved) links_.records.monitor().heard_partner(heard_at);
 
   ShardRecord remaining = record;
   std::erase_if(remaining.members, [&](const Member& member) { return contains(leaving, member.name); });

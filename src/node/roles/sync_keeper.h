@@ -2,10 +2,10 @@
 
 #include <mutex>
 
-#include "node/links.h"
-#include "node/standing.h"
-#include "node/storage.h"
-#include "node/waiting.h"
+#include "node/common/waiting.h"
+#include "node/parts/links.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/sync_set.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/storage.h"
+#include "node/parts/storage.h"
 #include "runtime/device.h"
 #include "shard/health.h"
 

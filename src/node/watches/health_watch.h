@@ -1,10 +1,10 @@
 #pragma once
 
+#include "node/parts/standing.h"
+#include "node/peers/peer_watch.h"
 #include "node/peers/record_cache.h"
-#include "node/standing.h"
 #include "node/watches/gauges.h"
 #include "node/watches/load_trial.h"
-#include "node/watches/peer_watch.h"
 
 namespace tideline {
 

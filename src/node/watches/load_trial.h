@@ -2,8 +2,8 @@
 
 #include <atomic>
 
+#include "node/common/waiting.h"
 #include "node/config/config.h"
-#include "node/waiting.h"
 #include "runtime/steal.h"
 #include "runtime/task.h"
 #include "shard/health.h"

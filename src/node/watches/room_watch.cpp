@@ -1,8 +1,8 @@
 #include "node/watches/room_watch.h"
 
 #include "base/logging.h"
+#include "node/common/waiting.h"
 #include "node/roles/leader.h"
-#include "node/waiting.h"
 
 namespace tideline {
 namespace {

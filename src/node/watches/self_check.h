@@ -1,8 +1,8 @@
 #pragma once
 
-#include "node/links.h"
-#include "node/standing.h"
-#include "node/status.h"
+#include "node/parts/links.h"
+#include "node/parts/standing.h"
+#include "node/parts/status.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/rehearsal.h"

@@ -1,0 +1,77 @@
+#include "node/archiving/archive_deputy.h"
+
+#include "node/archiving/link_order.h"
+#include "node/config/repo_settings.h"
+
+namespace tideline {
+namespace {
+
+constexpr int kSilentTimeouts = 10;
+
+Result<> consider(Storage& storage, Links& links, const Message& offer, const std::stop_token& stop) {
+  Decoder in(offer.payload);
+  const auto timeline = in.get<Timeline>();
+  const auto archived = in.get<Lsn>();
+  const Log& log = storage.log();
+  if (offer.type != kArchiveOffer || !in.ok()) return fail(ErrorCode::kCorrupt, "malformed offer to archive");
+  if (timeline != log.history().newest()) return fail(ErrorCode::kConflict, "it follows another timeline");
+  if (in.rest() != links.config.repo) return fail(ErrorCode::kInvalid, "its `repo` is {}", links.config.repo);
+  // It would leave a gap that another node could fill.
+  if (log.start() > std::max(archived, storage.archived()))
+    return fail(ErrorCode::kNotFound, "it lacks the log before {}", log.start());
+  return links.repository->connect_to_write(stop);
+}
+
+// Ends only in an error.
+Result<> deputise(Storage& storage, Links& links, PeerConnection& primary, const std::stop_token& stop) {
+  const auto deadline = [&] { return now() + kSilentTimeouts * links.config.failover_timeout; };
+  TRY(consider(storage, links, TRY(primary.receive(deadline())), stop));
+  TRY(primary.send(kArchiveOffer, {}, deadline()));
+  for (std::optional<ArchiveWork> work;;) {
+    const Message ask = TRY(primary.receive(deadline()));
+    if (!work) work.emplace(storage, links, repo::Archiver::IfAbsent::kWait);
+    TRY(primary.send(kArchiveAsk, work->ask(Decoder(ask.payload).get<Lsn>()).encode(), deadline()));
+  }
+}
+
+}  // namespace
+
+Bytes ArchiveReport::encode() const {
+  Bytes bytes;
+  Encoder(bytes).put(archived).put(drained).put_sized(failure);
+  return bytes;
+}
+
+Result<ArchiveReport> ArchiveReport::decode(ByteView bytes) {
+  Decoder in(bytes);
+  ArchiveReport report{in.get<Lsn>(), in.get<Lsn>(), std::string(in.get_sized())};
+  if (!in.ok()) return fail(ErrorCode::kCorrupt, "malformed report on archiving");
+  return report;
+}
+
+ArchiveWork::ArchiveWork(Storage& storage, Links& links, repo::Archiver::IfAbsent if_absent)
+    : archiver_(repo::Archiver::start(links.repository, storage.log(), archive_options(links.config),
+                                      if_absent, leftover_for_archive(storage.log(), *links.others))) {
+  drainer_ = start_task("archive-drain", [this, &saved = storage.log().saved()](const std::stop_token& stop) {
+    while (wanted_.wait(drained_.get() + 1, kNever, stop)) {
+      const Lsn wanted = wanted_.get();
+      if (!saved.wait(wanted, kNever, stop) || !archiver_->drain(kNever, stop)) return;
+      drained_.raise(wanted);
+    }
+  });
+}
+
+ArchiveReport ArchiveWork::ask(Lsn drain_to) {
+  wanted_.raise(drain_to);
+  const Lsn drained = drained_.get();
+  const repo::ArchiveStatus status = archiver_->status();
+  return {status.archived, drained, status.failure ? status.failure->message : ""};
+}
+
+std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links) {
+  if (!links.repository) return nullptr;
+  return links.peer_server->serve(Purpose::kArchiveDuty,
+                                  std::bind_front(deputise, std::ref(storage), std::ref(links)));
+}
+
+}  // namespace tideline

@@ -1,0 +1,45 @@
+// A standby's side of the duty to archive, which lasts as long as the primary's connection.
+//
+//   primary: Offer ->, <- an empty answer or an error, then Ask -> and <- ArchiveReport in turn
+//
+// The first Ask starts the work.
+#pragma once
+
+#include "node/parts/links.h"
+#include "node/parts/storage.h"
+#include "replication/peer_server.h"
+#include "repo/archive/archiver.h"
+#include "runtime/task.h"
+
+namespace tideline {
+
+inline constexpr MessageType kArchiveOffer =
+    1;                                         // The timeline, how far it is archived, the repository's URL.
+inline constexpr MessageType kArchiveAsk = 2;  // The position to drain to.
+
+struct ArchiveReport {
+  Lsn archived;
+  Lsn drained;
+  std::string failure;  // Empty while all is well.
+
+  [[nodiscard]] Bytes encode() const;
+  static Result<ArchiveReport> decode(ByteView bytes);
+};
+
+// An archiver that is asked without waiting, so that it can be asked from afar.
+class ArchiveWork {
+ public:
+  ArchiveWork(Storage& storage, Links& links, repo::Archiver::IfAbsent if_absent);
+  [[nodiscard]] ArchiveReport ask(Lsn drain_to);
+
+ private:
+  std::unique_ptr<repo::Archiver> archiver_;
+  Watermark wanted_;
+  Watermark drained_;
+  Task drainer_;
+};
+
+// Null without a repository. The log must be neither cut nor closed while the service lives.
+[[nodiscard]] std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links);
+
+}  // namespace tideline

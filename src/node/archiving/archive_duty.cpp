@@ -1,0 +1,141 @@
+#include "node/archiving/archive_duty.h"
+
+#include "base/logging.h"
+#include "node/peers/standbys.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kTick = 100ms;
+// A new primary has enough to do, and its standbys are there within this time.
+constexpr Duration kWaitForStandbys = 500ms;
+
+}  // namespace
+
+ArchiveDuty::ArchiveDuty(Storage& storage, Links& links, const LogSender& sender, IfAbsent if_absent)
+    : config_(links.config),
+      storage_(storage),
+      links_(links),
+      sender_(sender),
+      if_absent_(if_absent),
+      rota_(links.config.name, links.config.archive_interval),
+      task_(start_task("archive-duty", [this](const std::stop_token& stop) { run(stop); })) {}
+
+bool ArchiveDuty::drain(Instant deadline, const std::stop_token& stop) {
+  const Lsn saved = storage_.log().saved().get();
+  wanted_.raise(saved);
+  bell_.ring();
+  return drained_.wait(saved, deadline, stop);
+}
+
+repo::ArchiveStatus ArchiveDuty::status() const {
+  const std::lock_guard lock(mutex_);
+  repo::ArchiveStatus status{.archived = archived_.get()};
+  if (!unarchived_.empty()) status.delay = now() - unarchived_.front().first;
+  if (!failure_.empty()) status.failure = Error{ErrorCode::kUnavailable, failure_};
+  return status;
+}
+
+std::string ArchiveDuty::holder() const {
+  const std::lock_guard lock(mutex_);
+  return holder_;
+}
+
+void ArchiveDuty::run(const std::stop_token& stop) {
+  note_saved();
+  if (known_archived() > Lsn() && links_.records.known()->members.size() > 1)
+    bell_.sleep(kWaitForStandbys, stop);
+  for (Backoff pause(1ms, kTick); !stop.stop_requested();) {
+    const std::string name = rota_.choose(candidates(), now());
+    Result<> outcome = name == rota_.holder() ? Result<>() : appoint(name, stop);
+    if (outcome) outcome = check_on_holder(stop);
+    if (!outcome && !stop.stop_requested()) {
+      report_info("archive.passed_over", "{} cannot archive: {}", name, outcome.error().message);
+      rota_.fail(name, now());
+    } else if (bell_.sleep(pause.next(), stop)) {
+      pause.reset();
+    }
+  }
+}
+
+Lsn ArchiveDuty::known_archived() const { return std::max(archived_.get(), storage_.archived()); }
+
+std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
+  std::vector<ArchiveRota::Candidate> fit;
+  if (known_archived() == Lsn()) return fit;  // Only the primary may begin an archive.
+  const ShardRecord record = *links_.records.known();
+  for (const StandbyProgress& standby : standbys_of(record, sender_)) {
+    // The holder may fall behind for a moment. The archive's delay tells when that matters.
+    const bool close = standby.keeps_up || (standby.connected && standby.name == rota_.holder());
+    if (!close || !standby.serving || standby.limps) continue;
+    const std::size_t burdens =
+        (record.is_sync(standby.name) ? 1 : 0) + (links_.others->too_weak(standby.name) ? 1 : 0);
+    fit.push_back({standby.name, burdens * kMaxMembers + standby.feeds});
+  }
+  return fit;
+}
+
+// The old holder goes on until the new one has agreed.
+Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& stop) {
+  if (name == config_.name) {
+    deputy_.reset();
+    own_work_.emplace(storage_, links_, known_archived() == Lsn() ? if_absent_ : IfAbsent::kWait);
+  } else {
+    TRY(fault_point("archive.before_offer"));
+    const ShardRecord record = *links_.records.known();
+    const Member* member = record.member(name);
+    if (member == nullptr) return fail(ErrorCode::kNotFound, "it is no longer a member");
+    auto deputy = TRY(PeerConnection::connect(links_.peers->self(), peer_route(config_, *member),
+                                              Purpose::kArchiveDuty, now() + config_.failover_timeout, stop));
+    Bytes offer;
+    Encoder(offer).put(storage_.log().history().newest()).put(known_archived()).put_raw(config_.repo);
+    TRY(call(*deputy, kArchiveOffer, offer, stop));
+    own_work_.reset();
+    deputy_ = std::move(deputy);
+  }
+  rota_.appoint(name, now());
+  report_info("archive.duty", "{} archives", name);
+  const std::lock_guard lock(mutex_);
+  holder_ = name;
+  return {};
+}
+
+Result<Bytes> ArchiveDuty::call(PeerConnection& deputy, MessageType type, ByteView payload,
+                                const std::stop_token& stop) const {
+  const OnStop interrupt(stop, [&] { deputy.shutdown(); });
+  return deputy.call(type, payload, now() + config_.failover_timeout * (type == kArchiveOffer ? 3 : 1));
+}
+
+Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
+  const Lsn wanted = wanted_.get() > drained_.get() ? wanted_.get() : Lsn();
+  const ArchiveReport report =
+      own_work_ ? own_work_->ask(wanted)
+                : TRY(ArchiveReport::decode(TRY(call(*deputy_, kArchiveAsk, bytes_of(wanted), stop))));
+  const bool progressed = report.archived > archived_.get();
+  archived_.raise(report.archived);
+  note_saved();
+  {
+    const std::lock_guard lock(mutex_);
+    // A new holder that has not failed yet is no news.
+    if (!report.failure.empty() || report.archived > Lsn()) failure_ = report.failure;
+  }
+  drained_.raise(report.drained);
+  rota_.observe({status().delay, progressed, !report.failure.empty()}, now());
+  return {};
+}
+
+// Samples thin out with the delay, so that an outage of any length takes little memory.
+void ArchiveDuty::note_saved() {
+  const Lsn saved = storage_.log().saved().get();
+  const std::lock_guard lock(mutex_);
+  while (!unarchived_.empty() && unarchived_.front().second <= archived_.get()) unarchived_.pop_front();
+  if (saved <= archived_.get()) return;
+  if (unarchived_.empty() ||
+      (saved > unarchived_.back().second &&
+       now() - unarchived_.back().first >= (now() - unarchived_.front().first) / 100)) {
+    unarchived_.emplace_back(now(), saved);
+  }
+}
+
+}  // namespace tideline

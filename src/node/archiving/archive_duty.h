@@ -1,0 +1,62 @@
+// Sees to it that some node archives the primary's log: a standby if one is fit, or else the primary.
+//
+// Every archiver begins at the archive's end, in a folder of its own, and takes only saved log. So the duty
+// may move at any moment, and be held twice, and leave no gap.
+#pragma once
+
+#include <deque>
+
+#include "node/archiving/archive_deputy.h"
+#include "node/archiving/archive_rota.h"
+#include "node/common/waiting.h"
+#include "node/parts/links.h"
+#include "node/parts/storage.h"
+#include "replication/sender.h"
+
+namespace tideline {
+
+// Thread-safe.
+class ArchiveDuty final : public repo::Archiver {
+ public:
+  // `if_absent` is for the primary alone, and only until something is archived.
+  ArchiveDuty(Storage& storage, Links& links, const LogSender& sender, IfAbsent if_absent);
+
+  const Watermark& archived() const override { return archived_; }
+  bool drain(Instant deadline, const std::stop_token& stop) override;
+  repo::ArchiveStatus status() const override;
+  // Who was given it last; empty before that.
+  [[nodiscard]] std::string holder() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  [[nodiscard]] Lsn known_archived() const;
+  [[nodiscard]] std::vector<ArchiveRota::Candidate> candidates() const;
+  Result<> appoint(const std::string& name, const std::stop_token& stop);
+  Result<> check_on_holder(const std::stop_token& stop);
+  Result<Bytes> call(PeerConnection& deputy, MessageType type, ByteView payload,
+                     const std::stop_token& stop) const;
+  void note_saved();
+
+  const Config& config_;
+  Storage& storage_;
+  Links& links_;
+  const LogSender& sender_;
+  const IfAbsent if_absent_;
+  Watermark archived_;
+  Watermark wanted_;
+  Watermark drained_;
+  Doorbell bell_;
+
+  ArchiveRota rota_;  // These three are the task's.
+  std::optional<ArchiveWork> own_work_;
+  std::unique_ptr<PeerConnection> deputy_;
+
+  mutable Mutex mutex_;  // Guards the next three.
+  std::string holder_;
+  std::string failure_;
+  std::deque<std::pair<Instant, Lsn>> unarchived_;  // When each position was first seen saved.
+
+  Task task_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,34 @@
+#include "node/archiving/presence.h"
+
+#include <algorithm>
+
+namespace tideline {
+
+std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, LogSender& sender,
+                                               const ArchiveDuty& archiver) {
+  Log& log = storage.log();
+  const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
+  repo::Presence::Primary primary{
+      .history = log.history(),
+      .lossy_timeline = links.records.known()->lossy_timeline,
+      .interval = interval,
+      .saved = [&log] { return log.saved().get(); },
+      .members_need =
+          [&] {
+            return links.records.known()->members.size() == 1 ? Lsn::max() : storage.needed_by_members();
+          },
+      .confirm_role =
+          [&sender, interval](const std::stop_token& stop) {
+            return sender.confirm_leadership(sender.ask_leadership(), now() + interval, stop);
+          },
+      .archived = [&archiver] { return archiver.status().archived; },
+      .log_end = [&log] { return log.end(); },
+      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, links.tally_keeper.get()),
+      .settle = [&links] { links.tally_keeper->home().settle(); },
+      .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
+      .seen_before =
+          storage.released() != Lsn() ? storage.released() : links.tally_keeper->seen_at_least(log.start())};
+  return std::make_unique<repo::Presence>(links.repository, std::move(primary));
+}
+
+}  // namespace tideline

@@ -1,0 +1,120 @@
+#include "node/archiving/repository_watch.h"
+
+#include "base/logging.h"
+#include "node/common/waiting.h"
+#include "node/config/repo_settings.h"
+#include "repo/archive/refill.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kTick = 500ms;
+constexpr int kArchiveIntervalsBetweenLooks = 10;
+constexpr Duration kLongestGap = 1min;
+constexpr int kTicksBetweenMendings = 10;
+constexpr int kStandbysLookLessOften = 3;
+// At the default interval, that passes over a week's archive at peak in four hours.
+constexpr std::int64_t kListingsForEachLook = 24;
+
+}  // namespace
+
+RepositoryWatch::RepositoryWatch(Storage& storage, Standing& standing, Links& links)
+    : config_(links.config),
+      storage_(storage),
+      standing_(standing),
+      links_(links),
+      options_(repository_options(links.config)),
+      task_(start_task("repo-watch", [this](const std::stop_token& stop) { watch(stop); })) {}
+
+// They are used once the old ones fail.
+void RepositoryWatch::reload(const Config& config) {
+  const std::scoped_lock lock(mutex_);
+  options_ = repository_options(config);
+  options_.url = config_.repo;
+}
+
+repo::RepositoryOptions RepositoryWatch::options() const {
+  const std::scoped_lock lock(mutex_);
+  repo::RepositoryOptions options = options_;
+  options.shard_id = links_.records.known()->id;
+  return options;
+}
+
+void RepositoryWatch::describe(NodeStatus& status) const {
+  const std::scoped_lock lock(mutex_);
+  if (status.state == NodeState::kPrimary) status.repository = inspection_;
+  status.repository_error = error_;
+}
+
+void RepositoryWatch::watch(const std::stop_token& stop) {
+  if (config_.repo.empty()) return;
+  const Duration gap = std::min(config_.archive_interval * kArchiveIntervalsBetweenLooks, kLongestGap);
+  repo::Inspector inspector;
+  NodeState looked_as = NodeState::kCatchingUp;
+  std::uint64_t ticks_without_archive = 0;
+  for (Instant due; sleep_for(kTick, stop);) {
+    const Standing::View view = standing_.view();
+    if (!view.serving()) continue;
+    if (!storage_.knows_of_archive()) {
+      // It may have stopped before it noted its archive, which it cannot find again if a history is lost.
+      if (view.state == NodeState::kPrimary && ++ticks_without_archive % kTicksBetweenMendings == 0)
+        (void)refill(*links_.repository, Lsn(), stop);
+      continue;
+    }
+    const bool new_role = std::exchange(looked_as, view.state) != view.state;
+    if (!new_role && now() < due) continue;
+    const bool leads = view.state == NodeState::kPrimary;
+    if (new_role) {
+      inspector = repo::Inspector();
+      const std::scoped_lock lock(mutex_);
+      inspection_.reset();
+    }
+    const Result<> looked = [&]() -> Result<> {
+      if (!repository_) {
+        repository_ = TRY(repo::Repository::open(options(), links_.tally_keeper->tally()));
+      }
+      if (leads) return inspect(inspector, stop);
+      TRY(repo::check_writable(*repository_, stop));
+      return refill(*repository_, Lsn(), stop);
+    }();
+    if (!looked) repository_.reset();
+    if (!looked && looked.error().code == ErrorCode::kStopped) continue;
+    due = now() + (!looked ? std::min<Duration>(gap, 2s) : leads ? gap : gap * kStandbysLookLessOften);
+    const std::scoped_lock lock(mutex_);
+    if (!looked && error_.empty()) report_warning("archive.unreadable", "{}", looked.error().message);
+    error_ = looked ? "" : looked.error().message;
+  }
+}
+
+Result<> RepositoryWatch::inspect(repo::Inspector& inspector, const std::stop_token& stop) {
+  const auto look = [&] {
+    // After an accepted loss of data, the archive may once have been ahead of this log.
+    const Lsn archived = std::min(storage_.archived(), standing_.report().end);
+    return inspector.look(*repository_, archived, kListingsForEachLook, stop);
+  };
+  auto found = look();
+  if (found ? !found->losses.gaps.empty() : repo::is_about_contents(found.error())) {
+    if (refill(*repository_, found ? found->losses.gaps.front().from : Lsn(), stop)) found = look();
+  }
+  const std::vector<std::string> losses = TRY(found).losses.describe();
+  const std::scoped_lock lock(mutex_);
+  const auto known = inspection_ ? inspection_->losses.describe() : std::vector<std::string>();
+  for (const std::string& loss : losses) {
+    if (std::ranges::find(known, loss) == known.end()) report_error("archive.lost", "{}", loss);
+  }
+  inspection_ = *std::move(found);
+  return {};
+}
+
+Result<> RepositoryWatch::refill(repo::Repository& repository, Lsn from, const std::stop_token& stop) {
+  const auto log = storage_.borrow_log();
+  if (!log) return fail(ErrorCode::kStopped, "the log is closed");
+  const EitherStop either(stop, log.recalled());
+  const std::uint64_t bytes = TRY(repo::refill_archive(repository, *log, from, storage_.archived(),
+                                                       archive_options(config_), either.token()));
+  if (bytes > 0)
+    report_warning("archive.refilled", "put back {} bytes of log that the repository had lost", bytes);
+  return {};
+}
+
+}  // namespace tideline

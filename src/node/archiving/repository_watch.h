@@ -1,0 +1,40 @@
+#pragma once
+
+#include "node/parts/links.h"
+#include "node/parts/standing.h"
+#include "node/parts/storage.h"
+#include "repo/upkeep/inspection.h"
+#include "runtime/task.h"
+
+namespace tideline {
+
+// The primary looks for what the repository has lost. Every node puts lost log back while it has it.
+// A standby also tries whether it could archive.
+class RepositoryWatch {
+ public:
+  explicit RepositoryWatch(Storage& storage, Standing& standing, Links& links);
+
+  void reload(const Config& config);
+  void describe(NodeStatus& status) const;
+
+ private:
+  [[nodiscard]] repo::RepositoryOptions options() const;
+  void watch(const std::stop_token& stop);
+  Result<> inspect(repo::Inspector& inspector, const std::stop_token& stop);
+  Result<> refill(repo::Repository& repository, Lsn from, const std::stop_token& stop);
+
+  const Config& config_;
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  // Not the node's own, which keeps to the first repository that it meets, and so would refuse one begun
+  // anew.
+  std::shared_ptr<repo::Repository> repository_;
+  mutable Mutex mutex_;  // Guards the next three.
+  repo::RepositoryOptions options_;
+  std::optional<repo::Inspection> inspection_;
+  std::string error_;
+  Task task_;
+};
+
+}  // namespace tideline

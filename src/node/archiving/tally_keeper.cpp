@@ -1,0 +1,146 @@
+#include "node/archiving/tally_keeper.h"
+
+#include "base/checksum.h"
+
+namespace tideline {
+namespace {
+
+constexpr const char* kFile = "repository-tally";
+constexpr Format kFormat{"TLRTALLY", 1};
+constexpr Duration kGap = 1s;
+
+// A full disk must be able to free its log, so the file is then written in place. It is within one sector.
+Result<> store(const Path& path, std::uint64_t count, TallyKeeper::Seen seen) {
+  Bytes payload;
+  Encoder(payload).put(count).put(seen.timeline).put(seen.before);
+  const Bytes contents = kFormat.seal(payload);
+  if (auto replaced = replace_file(path, contents); replaced || replaced.error().code != ErrorCode::kDiskFull)
+    return replaced;
+  const File file = TRY(File::open(path, {.write = true}));
+  TRY(file.write_at(0, contents));
+  TRY(file.sync());
+  return sync_directory(path.parent_path());
+}
+
+}  // namespace
+
+TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peers)
+    : config_(config),
+      records_(records),
+      peers_(peers),
+      tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
+  const Bytes stored = read_file(config_.data_dir / kFile).value_or(Bytes());
+  Decoder in(kFormat.open(stored).value_or(ByteView()));
+  tally_->learn(in.get<std::uint64_t>());
+  seen_earlier_ = {in.get<Timeline>(), in.get<Lsn>()};
+  task_ = start_task("tally-keeper",
+                     [this, count = tally_->known()](const std::stop_token& stop) { run(count, stop); });
+}
+
+void TallyKeeper::run(std::uint64_t stored_count, const std::stop_token& stop) {
+  const Path file = config_.data_dir / kFile;
+  if (!config_.repo.empty() && !path_exists(file)) (void)store(file, 0, {});  // While there is room.
+  for (Seen stored = seen_earlier_; !stop.stop_requested();) {
+    if (!heard_.sleep(kGap, stop)) ask_shard(stop);
+    const Seen heard = heard_seen();
+    const Seen seen = heard != Seen() ? heard : seen_earlier_;
+    const std::uint64_t count = tally_->known();
+    if (count != 0 && (count != stored_count || seen != stored) && !store(file, count, seen)) continue;
+    stored_count = count;
+    stored = seen;
+    const std::scoped_lock lock(mutex_);
+    stored_seen_ = heard;
+  }
+}
+
+Lsn TallyKeeper::seen_at_least(Lsn log_start) const {
+  const Seen heard = heard_seen();
+  const Seen seen = heard != Seen() ? heard : seen_earlier_;
+  return seen != Seen() ? std::min(seen.before, log_start) : log_start;
+}
+
+void TallyKeeper::hear_seen(Seen seen) {
+  const std::scoped_lock lock(mutex_);
+  heard_seen_ = std::max(heard_seen_, seen);
+}
+
+TallyKeeper::Seen TallyKeeper::heard_seen() const {
+  const std::scoped_lock lock(mutex_);
+  return heard_seen_;
+}
+
+Lsn TallyKeeper::seen_in(Timeline timeline) const {
+  const std::scoped_lock lock(mutex_);
+  return stored_seen_.timeline == timeline ? stored_seen_.before : Lsn();
+}
+
+Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
+  const Bytes reply = TRY(peers_.call(member, Request::kTally, {}, now() + config_.failover_timeout, stop));
+  Decoder in(reply);
+  tally_->learn(in.get<std::uint64_t>());
+  if (!in.finished() && in.get<std::uint8_t>() != 0) note_no_archive();
+  if (!in.finished()) home_.hear(in.get<Home::State>());
+  if (!in.finished()) hear_seen({in.get<Timeline>(), in.get<Lsn>()});
+  return {};
+}
+
+void TallyKeeper::ask_to_count_up(const Member& primary, const std::stop_token& stop) {
+  if (const auto reply = peers_.call(primary, Request::kTally, "+", kNever, stop))
+    tally_->learn(Decoder(*reply).get<std::uint64_t>());
+}
+
+Result<> TallyKeeper::hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop) {
+  {
+    const std::scoped_lock lock(mutex_);
+    leader_ = leader;
+    leaders_timeline_ = timeline;
+  }
+  if (has_followed_) return {};
+  if (auto asked = ask(leader, stop); !asked && asked.error().code != ErrorCode::kUnsupported) return asked;
+  has_followed_ = true;
+  heard_.ring();
+  return {};
+}
+
+void TallyKeeper::ask_shard(const std::stop_token& stop) {
+  const ShardRecord record = *records_.known();
+  std::unique_lock lock(mutex_);
+  const Member leader = leader_;
+  const Timeline followed = leaders_timeline_;
+  lock.unlock();
+  if (followed > record.timeline) return ask_primary(leader, followed, stop);
+  if (record.primary != config_.name) {
+    if (const Member* primary = record.member(record.primary)) ask_primary(*primary, record.timeline, stop);
+    return;
+  }
+  // A node that leads straight after its start may have an old folder, and so asks all the others.
+  if ((has_followed_ || has_canvassed_) && tally_->known() != 0) return;
+  canvass(record, stop);
+}
+
+void TallyKeeper::ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop) {
+  if (timeline.number == unaware_timeline_) return;
+  if (const auto asked = ask(primary, stop); asked || asked.error().code != ErrorCode::kUnsupported) return;
+  unaware_timeline_ = timeline.number;
+  hear_seen({timeline, Lsn::max()});  // It takes no second look.
+}
+
+bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
+  if (home_.state() != Home::State::kSettled) canvass(*records_.known(), stop);
+  // No member knows of an earlier home, as after an upgrade. Silence does not show that.
+  const bool heard = has_canvassed_ || records_.known()->members.size() == 1;
+  if (home_.state() == Home::State::kUnknown && heard && !stop.stop_requested()) home_.settle();
+  return home_.state() == Home::State::kMoved;
+}
+
+void TallyKeeper::canvass(const ShardRecord& record, const std::stop_token& stop) {
+  const std::vector<Member>& members = record.members;
+  (void)parallel_for("tally-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
+    if (members[index].name == config_.name) return {};
+    if (const auto asked = ask(members[index], stop); asked || asked.error().code == ErrorCode::kUnsupported)
+      has_canvassed_ = true;
+    return {};
+  });
+}
+
+}  // namespace tideline

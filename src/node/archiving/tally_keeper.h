@@ -1,0 +1,75 @@
+#pragma once
+
+#include "node/archiving/home.h"
+#include "node/peers/peers.h"
+#include "node/peers/record_cache.h"
+#include "repo/store/tally.h"
+
+namespace tideline {
+
+// Keeps a node's repo::Tally up with the primary's, and over restarts. Thread-safe.
+class TallyKeeper {
+ public:
+  // How much of a timeline's log its primary has seen in the repository; see repo::SecondLook.
+  struct Seen {
+    Timeline timeline;
+    Lsn before;
+    auto operator<=>(const Seen&) const = default;
+  };
+
+  TallyKeeper(const Config& config, RecordCache& records, Peers& peers);
+
+  [[nodiscard]] const std::shared_ptr<repo::Tally>& tally() const { return tally_; }
+  // Before a node follows, since it may lead a moment later. Only its first leader is asked at once.
+  [[nodiscard]] Result<> hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop);
+
+  // The tally must already have the count of that look.
+  void hear_seen(Seen seen);
+  [[nodiscard]] Seen heard_seen() const;
+  // It rises once that count is on this node's disk. So the node takes no copy for the repository that lacks
+  // log which it has deleted, even after a crash. Zero if nothing has been heard.
+  [[nodiscard]] Lsn seen_in(Timeline timeline) const;
+  // Where a primary looks on from after a restart. No node deletes log that has not been seen, but a new
+  // node's log may begin past that.
+  [[nodiscard]] Lsn seen_at_least(Lsn log_start) const;
+
+  // Has the primary call Repository::outdate_copies(), and learns the count.
+  void ask_to_count_up(const Member& primary, const std::stop_token& stop);
+
+  // Whether a primary, this node or one that it followed, knew that the shard had never archived. Unless the
+  // node has heard of an archive since, it has deleted no log since either.
+  [[nodiscard]] bool began_without_archive() const { return began_without_archive_; }
+  void note_no_archive() { began_without_archive_ = true; }
+
+  [[nodiscard]] Home& home() { return home_; }
+  // Whether this node, and every member that answers, is in a new home.
+  [[nodiscard]] bool all_have_moved(const std::stop_token& stop);
+
+ private:
+  void run(std::uint64_t stored_count, const std::stop_token& stop);
+  void ask_shard(const std::stop_token& stop);
+  void ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop);
+  void canvass(const ShardRecord& record, const std::stop_token& stop);
+  // kUnsupported from a node of 0.3.0.
+  Result<> ask(const Member& member, const std::stop_token& stop);
+
+  const Config& config_;
+  RecordCache& records_;
+  Peers& peers_;
+  const std::shared_ptr<repo::Tally> tally_;
+  Seen seen_earlier_;  // As heard before this node's restart.
+  Home home_{config_.data_dir};
+  std::atomic<bool> began_without_archive_ = false;
+  std::atomic<bool> has_followed_ = false;
+  std::atomic<bool> has_canvassed_ = false;
+  std::atomic<std::uint64_t> unaware_timeline_ = 0;  // One whose primary is of 0.3.0, and keeps no tally.
+  mutable Mutex mutex_;                              // Guards the next four.
+  Member leader_;  // The last one followed. Without etcd, the record may not name it.
+  Timeline leaders_timeline_;
+  Seen heard_seen_;
+  Seen stored_seen_;
+  Doorbell heard_;
+  Task task_;
+};
+
+}  // namespace tideline

@@ -1,0 +1,106 @@
+#include "node/parts/instance.h"
+
+#include "base/scram.h"
+#include "node/config/settings.h"
+#include "pages/parts.h"
+#include "repair/damaged_pages.h"
+#include "replication/page_service.h"
+#include "tree/space.h"
+
+namespace tideline {
+
+Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage) {
+  auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
+  storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
+  return std::make_unique<Instance>(config, std::move(cache));
+}
+
+Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache)
+    : config_(config),
+      cache_(std::move(cache)),
+      replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
+      database_(*cache_, {.standby_hold_time = config.standby_hold_time,
+                          .standby_hold_bytes = config.standby_hold_log,
+                          .admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}
+
+Instance::~Instance() { interrupt(); }
+
+void Instance::interrupt() {
+  database_.interrupt();
+  cache_->interrupt();
+}
+
+void Instance::note_damage(std::vector<PageId> pages) {
+  const std::scoped_lock lock(mutex_);
+  noted_damage_ = std::move(pages);
+}
+
+std::vector<PageId> Instance::damaged_pages() const {
+  if (const std::scoped_lock lock(mutex_); !noted_damage_.empty()) return noted_damage_;
+  const std::optional<PageId> page = cache_->parts().loader.first_damaged();
+  return page ? std::vector{*page} : std::vector<PageId>();
+}
+
+std::optional<Error> Instance::failure() const {
+  if (const std::scoped_lock lock(mutex_); !noted_damage_.empty())
+    return Error{ErrorCode::kCorrupt, describe_damage(noted_damage_)};
+  if (auto damage = cache_->damage()) return damage;
+  return replayer_ ? replayer_->failure() : std::nullopt;
+}
+
+Result<> Instance::admit_write(bool frees_space) const {
+  TRY(cache_->log().await_buffer_room());
+  return frees_space ? cache_->log().admit_deletion() : cache_->log().admit();
+}
+
+Result<> Instance::open_sql() {
+  if (sql_) return {};
+  sql::EngineOptions options{.temporary_dir = config_.data_dir / "temporary", .commit_times = &commit_times_};
+  options.slow_statement_time = config_.slow_statement_time;
+  options.query_memory_bytes =
+      config_.query_memory != 0 ? config_.query_memory : std::max(kGiB, config_.cache_size / 4);
+  // The database is writable only once there is a sender.
+  options.leadership = {.ask = [this] { return sender_.load()->ask_leadership(); },
+                        .confirm =
+                            [this](std::uint64_t ticket, Instant deadline, const std::stop_token& stop) {
+                              return sender_.load()->confirm_leadership(ticket, deadline, stop);
+                            }};
+  sql_ = TRY(sql::Engine::open(database_, std::move(options)));
+  return {};
+}
+
+Result<bool> Instance::ready_for_clients() {
+  if (!TRY(database_.formatted())) return false;
+  TRY(open_sql());
+  const auto role = sql_->find_role(config_.superuser);
+  if (!role && role.error().code != ErrorCode::kUnavailable) return fail(role.error());
+  return role.has_value();
+}
+
+void Instance::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repository>& repository,
+                            repo::BackupSource source) {
+  if (page_service_) return;
+  page_service_ = serve_pages(server, cache_->source());
+  if (!repository) return;
+  source.pages = &cache_->source();
+  source.checkpoint = [this](Duration spread, const std::stop_token& stop) {
+    return cache_->checkpoint(spread, stop);
+  };
+  source.takes_commits = [this] { return promoted(); };
+  source.free_pages = Space::free_pages;
+  backups_ = repo::BackupRunner::create(
+      repository, std::move(source),
+      {.archive_patience = repo::BackupOptions().archive_patience + config_.archive_interval});
+}
+
+Result<> Instance::promote(LogSender& sender, const std::string& shard_id) {
+  sender_ = &sender;
+  replayer_.reset();
+  cache_->start_writing();
+  TRY(database_.start_writing());
+  TRY(open_sql());
+  const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
+  return sql_->bootstrap(config_.superuser, verifier, shard_id);
+}
+
+}  // namespace tideline

@@ -1,0 +1,77 @@
+// All that a node derives from its log: the cache, replay, transactions, SQL, and what it serves
+// from them. A deposed primary destroys it whole (I11), and so does a rewind before it starts.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "node/config/config.h"
+#include "node/parts/storage.h"
+#include "pgwire/server.h"
+#include "redo/replayer.h"
+#include "replication/sender.h"
+#include "repo/backup/backup.h"
+#include "sql/engine.h"
+#include "txn/database.h"
+
+namespace tideline {
+
+// For the role thread. Once it serves, other threads may use its parts through a loan.
+class Instance {
+ public:
+  // Starts replaying saved log.
+  static Result<std::unique_ptr<Instance>> open(const Config& config, Storage& storage);
+  Instance(const Config& config, std::unique_ptr<PageCache> cache);
+  // Requires that no client session is left.
+  ~Instance();
+
+  // Until it is promoted.
+  [[nodiscard]] Replayer& replayer() const { return *replayer_; }
+
+  // Set once the pages or the log turn out to be damaged, or replay has stopped for another reason.
+  [[nodiscard]] std::optional<Error> failure() const;
+  // From any thread: makes that so.
+  void note_damage(std::vector<PageId> pages);
+  // Those that failure() is about, if any.
+  [[nodiscard]] std::vector<PageId> damaged_pages() const;
+
+  // Requires consistent pages. False until the first primary's catalog has been replayed.
+  [[nodiscard]] Result<bool> ready_for_clients();
+  // Offers the pages to peers and backups. `repository` may be null. It adds its own parts to `source`. Does
+  // nothing the second time.
+  void serve_copies(PeerServer& server, const std::shared_ptr<repo::Repository>& repository,
+                    repo::BackupSource source);
+
+  // Requires that replay has reached the log's end. `sender` must outlive this.
+  [[nodiscard]] Result<> promote(LogSender& sender, const std::string& shard_id);
+  [[nodiscard]] bool promoted() const { return sender_.load() != nullptr; }
+  // From any thread: fails every wait, now and later.
+  void interrupt();
+
+  [[nodiscard]] PageCache& cache() const { return *cache_; }
+  [[nodiscard]] txn::Database& database() { return database_; }
+  [[nodiscard]] sql::Engine& sql() const { return *sql_; }
+  [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
+  // Null without a repository.
+  [[nodiscard]] repo::BackupRunner* backups() const { return backups_.get(); }
+
+ private:
+  [[nodiscard]] Result<> open_sql();
+  [[nodiscard]] Result<> admit_write(bool frees_space) const;
+
+  const Config& config_;
+  std::atomic<LogSender*> sender_ = nullptr;
+  Histogram commit_times_;
+  mutable Mutex mutex_;
+  std::vector<PageId> noted_damage_;  // Guarded by mutex_.
+  // In the order of dependence.
+  const std::unique_ptr<PageCache> cache_;
+  std::unique_ptr<Replayer> replayer_;
+  txn::Database database_;
+  std::unique_ptr<sql::Engine> sql_;
+  std::unique_ptr<PeerService> page_service_;
+  std::unique_ptr<repo::BackupRunner> backups_;
+};
+
+}  // namespace tideline

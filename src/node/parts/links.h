@@ -1,0 +1,56 @@
+// A node's ways to the rest of its shard: etcd, the other members and the repository. Thread-safe.
+#pragma once
+
+#include "node/archiving/tally_keeper.h"
+#include "node/parts/settings_keeper.h"
+#include "node/peers/notice_file.h"
+#include "node/peers/peer_watch.h"
+#include "node/peers/peers.h"
+#include "node/peers/record_cache.h"
+#include "node/peers/strays.h"
+#include "replication/peer_server.h"
+#include "repo/store/repository.h"
+#include "shard/losses.h"
+
+namespace tideline {
+
+class Links {
+ public:
+  // See RecordCache for the last two.
+  Links(const Config& given, std::string shard_id, std::function<void(const ShardRecord&)> on_read)
+      : config(given), settings(given), records(given, std::move(shard_id), std::move(on_read)) {}
+
+  // For the role thread, once it knows the shard's id.
+  [[nodiscard]] Result<> join(const std::string& shard_id, Incarnation incarnation);
+  // New credentials for the repository, which may come before join().
+  void reload_repository(const Config& from_file);
+  [[nodiscard]] bool is_member(const ShardRecord& record) const {
+    return record.has(config.name, config.peer_address);
+  }
+
+  const Config& config;  // As at the start.
+  SettingsKeeper settings;
+  RecordCache records;
+  NoticeFile notice{config.data_dir};
+  Strays strays;
+  std::atomic<bool> address_confirmed = false;  // See identity.h.
+  std::atomic<bool> address_was_taken = false;  // Another process has answered at it.
+
+  // Archived log that the record could not account for. The repository may not show it a second time.
+  Mutex unexplained_mutex;
+  ArchivedLog unexplained;
+
+  // Set by join(). Other threads must see `joined` first.
+  std::shared_ptr<repo::Repository> repository;  // Null without one.
+  std::unique_ptr<PeerServer> peer_server;
+  std::unique_ptr<Peers> peers;
+  std::unique_ptr<PeerWatch> others;
+  std::unique_ptr<TallyKeeper> tally_keeper;
+  std::atomic<bool> joined = false;
+
+ private:
+  Mutex reloading_;  // Guards the next, and the setting of `repository`.
+  std::optional<repo::RepositoryOptions> reloaded_;
+};
+
+}  // namespace tideline

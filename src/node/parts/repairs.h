@@ -1,0 +1,36 @@
+#pragma once
+
+#include "node/node.h"
+#include "repair/plan.h"
+#include "runtime/sync.h"
+
+namespace tideline {
+
+// Which repair a node is asked for, how far it has got, and what its last rejoin took. Thread-safe.
+class Repairs {
+ public:
+  std::atomic<ResyncCause> resync_wanted = ResyncCause::kNone;
+  CopyProgress copy_progress;
+  std::atomic<std::uint64_t> mendings = 0;
+
+  void begin_rejoin();
+  // Keeps the costliest method since then.
+  void note_repair(RejoinMethod method, std::uint64_t bytes_copied);
+  [[nodiscard]] Rejoin finish_rejoin() const;
+
+  // Ends a resync that was asked for, and keeps the reason for whoever asked.
+  void give_up_resync(Error why);
+  [[nodiscard]] std::optional<Error> take_resync_failure();
+
+  [[nodiscard]] RewindSummary last_rewind() const;
+  void set_last_rewind(RewindSummary summary);
+
+ private:
+  mutable Mutex mutex_;
+  Instant rejoin_began_ GUARDED_BY(mutex_) = now();
+  Rejoin rejoin_ GUARDED_BY(mutex_);
+  RewindSummary last_rewind_ GUARDED_BY(mutex_);
+  std::optional<Error> resync_failure_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tideline

@@ -1,0 +1,86 @@
+#include "node/parts/service.h"
+
+#include "node/archiving/link_order.h"
+#include "node/archiving/standby_backup.h"
+#include "node/common/waiting.h"
+#include "node/duties/mending.h"
+#include "node/roles/leader.h"
+#include "repair/damaged_pages.h"
+
+namespace tideline {
+
+Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& repairs,
+                 std::unique_ptr<pgwire::Server> client_port)
+    : clients(std::move(client_port)),
+      config_(links.config),
+      storage_(storage),
+      standing_(standing),
+      links_(links),
+      repairs_(repairs) {
+  clients->detach(fmt::format("node {} is starting", config_.name));
+}
+
+Result<> Service::open_instance() {
+  if (!instance_) instance_ = TRY(Instance::open(config_, storage_));
+  replaying.offer(*instance_);
+  return {};
+}
+
+void Service::serve_copies() {
+  const auto hurry_archive = [this](const std::stop_token& stop) {
+    (void)ask_primary(*this, links_, Request::kHurryArchive, stop);
+  };
+  const auto confirmed_saved = [this](const std::stop_token& stop) -> Result<Lsn> {
+    const Result<Bytes> reply = ask_primary(*this, links_, Request::kConfirmSaved, stop);
+    if (!reply && reply.error().code == ErrorCode::kUnsupported) return Lsn();  // It is of 0.3.0.
+    return Decoder(TRY(reply)).get<Lsn>();
+  };
+  instance_->serve_copies(*links_.peer_server, links_.repository,
+                          {.hurry_archive = hurry_archive,
+                           .leftover = leftover_for_backups(standing_, *links_.others),
+                           .ask_helper = std::bind_front(ask_for_help, std::ref(links_)),
+                           .confirmed_saved = confirmed_saved,
+                           .restored_timeline = [this] { return links_.records.known()->restored_timeline; },
+                           .outdate_copies = std::bind_front(outdate_copies, std::ref(links_))});
+}
+
+void Service::let_clients_in(NodeState state, std::string reason) {
+  serving.offer(*instance_);
+  standing_.set_state(state, std::move(reason));
+  if (!std::exchange(clients_in_, true)) clients->attach(instance_->sql());
+}
+
+void Service::shut_clients_out(NodeState state, const std::string& reason) {
+  if (std::exchange(clients_in_, false)) repairs_.begin_rejoin();
+  standing_.set_state(state, reason);
+  clients->detach(fmt::format("node {} is {}", config_.name, name_of(state)));
+  serving.withdraw();
+}
+
+void Service::close_instance(NodeState state, const std::string& reason) {
+  if (instance_) instance_->interrupt();
+  shut_clients_out(state, reason);
+  replaying.withdraw();
+  instance_.reset();
+}
+
+Result<> Service::check_instance() {
+  const std::optional<Error> failure = instance_ ? instance_->failure() : std::nullopt;
+  if (!failure) return {};
+  if (failure->code == ErrorCode::kCorrupt) {
+    give_up_on(*failure);
+  } else {
+    close_instance(NodeState::kCatchingUp, failure->message);
+  }
+  return fail(*failure);
+}
+
+void Service::give_up_on(const Error& damage) {
+  standing_.end_turn();
+  const std::vector<PageId> pages = instance_ ? instance_->damaged_pages() : std::vector<PageId>();
+  const bool mendable = Mending::may_help(pages, *links_.records.known());
+  close_instance(mendable ? NodeState::kCatchingUp : NodeState::kUnusable, damage.message);
+  mark_unusable(storage_.control(), damage, pages);
+}
+
+}  // namespace tideline

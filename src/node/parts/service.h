@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "node/parts/instance.h"
+#include "node/parts/links.h"
+#include "node/parts/repairs.h"
+#include "node/parts/standing.h"
+
+namespace tideline {
+
+class Leader;
+
+// What a node offers: its instance, and the door that clients come in by. The functions are the role
+// thread's. Other threads reach what that owns through the lenders.
+class Service {
+ public:
+  Service(Storage& storage, Standing& standing, Links& links, Repairs& repairs,
+          std::unique_ptr<pgwire::Server> client_port);
+
+  const std::unique_ptr<pgwire::Server> clients;
+  Lender<Instance> replaying;  // While it is open; for its figures alone.
+  Lender<Instance> serving;    // While clients are let in.
+  Lender<Leader> leader;       // While this node is the recorded primary.
+
+  [[nodiscard]] Instance* instance() const { return instance_.get(); }
+  // Does nothing if it is open.
+  [[nodiscard]] Result<> open_instance();
+  void serve_copies();
+  void let_clients_in(NodeState state, std::string reason);
+  void shut_clients_out(NodeState state, const std::string& reason);
+  // Ends every session and drops the cache.
+  void close_instance(NodeState state, const std::string& reason);
+  // Closes the instance if it has failed, and marks the node unusable if the cause is damage.
+  [[nodiscard]] Result<> check_instance();
+  void give_up_on(const Error& damage);
+
+ private:
+  const Config& config_;
+  Storage& storage_;
+  Standing& standing_;
+  Links& links_;
+  Repairs& repairs_;
+  std::unique_ptr<Instance> instance_;
+  bool clients_in_ = false;
+};
+
+}  // namespace tideline

@@ -1,0 +1,128 @@
+#include "node/roles/peer_service.h"
+
+#include "node/archiving/standby_backup.h"
+#include "node/common/waiting.h"
+#include "node/roles/identity.h"
+#include "node/watches/disk_trial.h"
+#include "node/watches/processor_trial.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::uint64_t kLargestLogRead = 8 * kMiB;
+
+Result<Bytes> read_log(Storage& storage, Links& links, ByteView payload) {
+  const LogRequest range = TRY(decode_log_request(payload));
+  const auto log = storage.borrow_log();
+  if (!log) return fail(ErrorCode::kUnavailable, "the log of {} is closed", links.config.name);
+  Bytes records(
+      std::clamp<std::uint64_t>(range.limit.bytes_since(range.from), kMaxRecordBytes, kLargestLogRead), '\0');
+  records.resize(TRY(log->read(range.from, range.limit, records)));
+  return records;
+}
+
+Result<Bytes> answer_about_backup(Links& links, Service& service, const Message& message,
+                                  const std::stop_token& stop) {
+  const auto instance = service.serving.borrow();
+  if (!instance || instance->backups() == nullptr) {
+    return fail(ErrorCode::kUnavailable, "{} cannot take backups now", links.config.name);
+  }
+  if (static_cast<Request>(message.type) == Request::kHelpBackup) {
+    return instance->backups()->help(message.payload, EitherStop(stop, instance.recalled()).token());
+  }
+  if (static_cast<Request>(message.type) == Request::kBackupProgress) {
+    return TRY(instance->backups()->progress(std::string(message.payload))).to_json();
+  }
+  TRY(instance->backups()->start(TRY(repo::BackupRequest::from_json(message.payload))));
+  return Bytes();
+}
+
+Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service& service,
+                     const Message& message, const std::stop_token& stop) {
+  switch (static_cast<Request>(message.type)) {
+    case Request::kProbe:
+      return encode(standing.report());
+    case Request::kFence: {
+      const Fence fence = TRY(decode_fence(message.payload));
+      standing.promise(fence.timeline, fence.claimant);
+      TRY(fault_point("fence.promised"));
+      return encode(standing.report());
+    }
+    case Request::kAwaitLeader:
+      standing.wait(
+          [](const Standing::View& view) { return view.activity != Standing::Activity::kCampaigning; },
+          now() + links.config.failover_timeout / 2, stop);
+      return encode(standing.report());
+    case Request::kNotice:
+      TRY(links.notice.store(Decoder(message.payload).get<std::uint64_t>()));
+      return encode(standing.report());
+    case Request::kReadLog:
+      return read_log(storage, links, message.payload);
+    case Request::kTakeOver:
+      // A request that was held up must not depose whoever leads by now.
+      if (!message.payload.empty() && Decoder(message.payload).get<Timeline>() < standing.report().promised)
+        return fail(ErrorCode::kConflict, "another node has taken over meanwhile");
+      TRY(take_over(standing, links, Mandate::kHandOver));
+      return Bytes();
+    case Request::kStartBackup:
+    case Request::kBackupProgress:
+    case Request::kHelpBackup:
+      return answer_about_backup(links, service, message, stop);
+    case Request::kConfirmSaved:
+    case Request::kHurryArchive:
+      return answer_as_primary(service, static_cast<Request>(message.type), stop);
+    case Request::kTryDisk: {
+      Decoder in(message.payload);
+      const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);
+      TRY(try_disk(folder, in.get<Work>(), kTrialTime));
+      return Bytes();
+    }
+    case Request::kTryProcessor:
+      return Bytes(bytes_of(try_processor()));
+    case Request::kSettings:
+      return links.settings.answer(message.payload);
+    case Request::kTally: {
+      if (!message.payload.empty() && links.repository) (void)links.repository->outdate_copies(stop);
+      const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
+                          links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
+      const TallyKeeper::Seen seen = links.tally_keeper->heard_seen();  // Before the count that it rests on.
+      Bytes reply;
+      Encoder(reply)
+          .put(links.tally_keeper->tally()->known())
+          .put(static_cast<std::uint8_t>(is_new))
+          .put(links.tally_keeper->home().state())
+          .put(seen.timeline)
+          .put(seen.before);
+      return reply;
+    }
+    case Request::kWhoAnswers:
+      return Bytes(bytes_of(TRY(who_answers(links, std::string(message.payload), stop))));
+  }
+  return fail(ErrorCode::kUnsupported, "{} does not know request {}; upgrade it", links.config.name,
+              message.type);
+}
+
+}  // namespace
+
+std::unique_ptr<PeerService> serve_members(Storage& storage, Standing& standing, Links& links,
+                                           Service& service) {
+  return links.peer_server->serve(
+      Purpose::kNode, [&](PeerConnection& peer, const std::stop_token& stop) -> Result<> {
+        if (peer.peer_name() == links.config.name && peer.peer_incarnation() != standing.self().incarnation)
+          links.strays.note(peer.peer_name(), peer.peer_address().host);
+        while (true) {
+          const Message message = TRY(peer.receive());
+          const Bytes reply = TRY(answer(storage, standing, links, service, message, stop));
+          TRY(peer.send(message.type, reply, now() + 10s));
+        }
+      });
+}
+
+Result<> take_over(Standing& standing, Links& links, Mandate mandate, const Losses& losses) {
+  if (!links.joined)
+    return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
+  return TRY(standing.order(mandate, losses)).get();
+}
+
+}  // namespace tideline

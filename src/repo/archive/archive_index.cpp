@@ -1,0 +1,376 @@
+#include "repo/archive/archive_index.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "repo/archive/pulse.h"
+#include "repo/store/names.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kRememberedBatches = 16;
+constexpr std::size_t kListingsAtOnce = 32;
+constexpr int kChunksNearby = 10'000;
+
+constexpr std::string_view kClaimPrefix = "claim-";
+
+struct LogFolder {
+  std::vector<StreamName> streams;  // Newest first.
+  std::uint64_t claims = 0;
+};
+
+Result<LogFolder> list_log(Repository& repository, const std::stop_token& stop) {
+  const Listing listing = TRY(repository.list(kLogFolder, stop));
+  LogFolder found;
+  for (const std::string& name : std::views::reverse(listing.folders)) {
+    if (const auto stream = StreamName::parse(name)) found.streams.push_back(*stream);
+  }
+  for (const auto& [name, bytes] : listing.objects) {
+    const auto claim =
+        name.starts_with(kClaimPrefix) ? numbers_in<1>(name.substr(kClaimPrefix.size())) : std::nullopt;
+    if (claim) found.claims = claim->front();
+  }
+  return found;
+}
+
+std::string claim_key(std::uint64_t number) {
+  return fmt::format("{}/{}{}", kLogFolder, kClaimPrefix, numbered_name<1>({number}));
+}
+
+Result<Claim> load_claim(Repository& repository, std::uint64_t number, const std::stop_token& stop) {
+  const Bytes bytes = TRY(repository.get(claim_key(number), stop));
+  Decoder in(bytes);
+  Claim claim{TRY(History::decode(in.get_sized()))};
+  while (in.ok() && !in.finished()) claim.dismissed.push_back(in.get<Timeline>());
+  if (in.ok()) return claim;
+  return fail(ErrorCode::kCorrupt, "{} is damaged: it is malformed", claim_key(number));
+}
+
+Result<> require_one_timeline(const std::vector<StreamName>& streams) {
+  const auto other = std::ranges::adjacent_find(streams, std::not_equal_to(), &StreamName::timeline);
+  if (other == streams.end()) return {};
+  return fail(ErrorCode::kInvalid, "two histories have that timeline; choose {} or {}",
+              name_of(other[0].timeline), name_of(other[1].timeline));
+}
+
+Result<History> load_history(Repository& repository, const StreamName& stream, const std::stop_token& stop) {
+  auto history = History::decode(TRY(repository.get(stream.history_key(), stop)));
+  if (history && history->newest() == stream.timeline) return history;
+  return fail(ErrorCode::kCorrupt, "{} is damaged: it is not that timeline's history", stream.history_key());
+}
+
+}  // namespace
+
+bool Claim::allows(const History& other) const {
+  return (history.entries().empty() || descends(other, history.newest())) &&
+         std::ranges::none_of(dismissed, [&](Timeline rival) { return descends(other, rival); });
+}
+
+std::string Gap::describe() const {
+  // The whole name is known only of an object that is there.
+  const bool is_there = ChunkName::parse(object.substr(object.rfind('/') + 1)).has_value();
+  return fmt::format("the archive has a gap from {} to {}: {} is {}", from, to, object,
+                     is_there ? "damaged" : "missing");
+}
+
+Result<ArchiveIndex> ArchiveIndex::open(Repository& repository, History history,
+                                        const std::stop_token& stop) {
+  return over(TRY(list_log(repository, stop)).streams, repository, std::move(history), stop);
+}
+
+Result<ArchiveIndex> ArchiveIndex::over(const std::vector<StreamName>& streams, Repository& repository,
+                                        History history, const std::stop_token& stop) {
+  ArchiveIndex index(repository, std::move(history), stop);
+  for (const StreamName& name : streams) {
+    Lsn usable_end = TRY(index.usable_end_of(name));
+    for (const Stream& later : index.streams_) {
+      if (later.name.same_writer(name)) usable_end = std::min(usable_end, later.name.first);
+    }
+    index.streams_.push_back({name, usable_end});
+  }
+  return index;
+}
+
+Result<ArchiveIndex> ArchiveIndex::open_timeline(Repository& repository, std::uint64_t number,
+                                                 const std::stop_token& stop,
+                                                 std::optional<std::uint32_t> id_prefix) {
+  const LogFolder folder = TRY(list_log(repository, stop));
+  std::vector<StreamName> candidates = folder.streams;
+  Claim claim;
+  if (number != 0) {
+    std::erase_if(candidates, [&](const StreamName& stream) {
+      return stream.timeline.number != number || (id_prefix && id_prefix_of(stream.timeline) != *id_prefix);
+    });
+    TRY(require_one_timeline(candidates));
+  } else if (folder.claims != 0) {
+    claim = TRY(load_claim(repository, folder.claims, stop));
+  }
+  std::optional<History> chosen;
+  for (const StreamName& stream : candidates) {
+    if (stream.timeline < claim.history.newest()) break;
+    auto history = load_history(repository, stream, stop);
+    // A crash can leave a bare folder. But chunks without their history must not make an older
+    // timeline pass for the newest.
+    if (!history && history.error().code == ErrorCode::kNotFound) {
+      if (TRY(repository.list(stream.folder(), stop)).folders.empty()) continue;
+      history = load_history(repository, stream, stop);
+    }
+    chosen = TRY(std::move(history));
+    if (claim.allows(*chosen)) break;
+    chosen.reset();
+  }
+  if (!chosen && number != 0) return fail(ErrorCode::kNotFound, "the archive has no timeline {}", number);
+  ArchiveIndex index = TRY(over(folder.streams, repository, chosen.value_or(claim.history), stop));
+  index.claim_ = std::move(claim);
+  return index;
+}
+
+Result<> ArchiveIndex::record_claim(Repository& repository, const Claim& claim, const std::stop_token& stop) {
+  const std::uint64_t claims = TRY(list_log(repository, stop)).claims;
+  Bytes bytes;
+  Encoder(bytes).put_sized(claim.history.encode());
+  for (const Timeline timeline : claim.dismissed) Encoder(bytes).put(timeline);
+  return repository.put(claim_key(claims + 1), bytes, stop);
+}
+
+ArchiveIndex ArchiveIndex::copy_for_another_thread() const {
+  ArchiveIndex copy(*repository_, history_, stop_);
+  copy.streams_ = streams_;
+  copy.damaged_ = damaged_;
+  return copy;
+}
+
+Result<Lsn> ArchiveIndex::usable_end_of(const StreamName& name) {
+  const auto& entries = history_.entries();
+  auto entry = std::ranges::find(entries, name.timeline, &History::Entry::timeline);
+  if (entry != entries.end()) return ++entry == entries.end() ? Lsn::max() : entry->start;
+  const auto theirs = load_history(*repository_, name, stop_);
+  if (theirs) return theirs->fork_from(history_);
+  // Doing without this stream can only show as a gap.
+  const ErrorCode code = theirs.error().code;
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kCorrupt) return Lsn();
+  return fail(theirs.error());
+}
+
+Result<const std::vector<Lsn>*> ArchiveIndex::batches_of(Stream& stream) {
+  if (stream.batches) return &*stream.batches;
+  const Listing listing = TRY(repository_->list(stream.name.folder(), stop_));
+  for (const auto& object : listing.objects) {
+    stream.marked_end = StreamName::parse_end(object.name).value_or(stream.marked_end);
+  }
+  std::vector<Lsn>& starts = stream.batches.emplace();
+  for (const std::string& name : listing.folders) {
+    if (const auto start = numbers_in<1>(name)) starts.emplace_back(start->front());
+  }
+  return &starts;
+}
+
+Result<const std::vector<Chunk>*> ArchiveIndex::chunks(const StreamName& stream, Lsn batch) {
+  const std::string folder = stream.batch_folder(batch);
+  if (const auto known = listed_.find(folder); known != listed_.end()) return &known->second;
+  std::vector<Chunk> found = TRY(list_chunks(*repository_, stream, batch, stop_));
+  if (listed_.size() >= kRememberedBatches) listed_.clear();
+  return &(listed_[folder] = std::move(found));
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::first_past(Stream& stream, Lsn position) {
+  if (std::min(stream.usable_end, stream.spent) <= position) return std::nullopt;
+  const std::vector<Lsn>& starts = *TRY(batches_of(stream));
+  auto batch = std::ranges::upper_bound(starts, position);
+  if (batch != starts.begin()) --batch;
+  for (; batch != starts.end(); ++batch) {
+    const std::vector<Chunk>& listed = *TRY(chunks(stream.name, *batch));
+    const auto found = std::ranges::upper_bound(listed, position, {}, &Chunk::end);
+    if (found == listed.end()) continue;
+    if (found->start >= stream.usable_end) break;
+    Chunk chunk = *found;
+    chunk.usable_end = std::min(chunk.end, stream.usable_end);
+    return chunk;
+  }
+  stream.spent = position;
+  return std::nullopt;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::first_sound_past(Stream& stream, Lsn position) {
+  auto chunk = TRY(first_past(stream, position));
+  while (chunk && is_damaged(*chunk)) chunk = TRY(first_past(stream, chunk->end));
+  return chunk;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::damaged_at(Lsn position) {
+  for (Stream& stream : streams_) {
+    if (stream.name.first > position) continue;
+    auto chunk = TRY(first_past(stream, position));
+    if (chunk && chunk->start <= position && is_damaged(*chunk)) return chunk;
+  }
+  return std::nullopt;
+}
+
+// A damaged chunk was once uploaded whole, so it is a gap and not the end.
+Result<Lsn> ArchiveIndex::end() {
+  Lsn end = TRY(reach(TRY(confirmed())));
+  while (const auto chunk = TRY(damaged_at(end))) end = TRY(reach(chunk->usable_end));
+  return end;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
+  for (Stream& stream : streams_) {
+    if (stream.name.first > position) continue;
+    auto chunk = TRY(first_sound_past(stream, position));
+    if (chunk && chunk->start <= position) return chunk;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position) {
+  std::optional<Chunk> best = TRY(covering(position));
+  if (best) return best;
+  for (Stream& stream : std::views::reverse(streams_)) {
+    if (best && stream.name.first >= best->start) continue;
+    auto chunk = TRY(first_sound_past(stream, position));
+    if (chunk && (!best || chunk->start < best->start)) best = std::move(chunk);
+  }
+  return best;
+}
+
+Result<Lsn> ArchiveIndex::confirmed() {
+  Lsn highest;
+  for (Stream& stream : streams_) {
+    if (stream.usable_end <= highest) continue;
+    const std::vector<Lsn>& starts = *TRY(batches_of(stream));
+    highest = std::max(highest, std::min(stream.marked_end, stream.usable_end));
+    for (const Lsn batch : std::views::reverse(starts)) {
+      const std::vector<Chunk>& listed = *TRY(chunks(stream.name, batch));
+      if (listed.empty()) continue;
+      highest = std::max(highest, std::min(listed.back().confirmed, stream.usable_end));
+      break;
+    }
+  }
+  return highest;
+}
+
+Result<Lsn> ArchiveIndex::expired_before() {
+  Lsn highest;
+  for (const auto& object : TRY(repository_->list(kLogFolder, stop_)).objects) {
+    if (const auto position = numbers_in<1>(object.name)) highest = Lsn(position->front());
+  }
+  return highest;
+}
+
+Result<> ArchiveIndex::record_expiry(Lsn before) {
+  const auto key_of = [](Lsn position) {
+    return fmt::format("{}/{}", kLogFolder, numbered_name<1>({position.offset()}));
+  };
+  const Lsn recorded = TRY(expired_before());
+  if (before <= recorded) return {};
+  TRY(repository_->put(key_of(before), {}, stop_));
+  return repository_->remove(key_of(recorded), stop_);
+}
+
+Result<Lsn> ArchiveIndex::reach(Lsn from, Lsn until) {
+  while (from < until) {
+    auto chunk = TRY(covering(from));
+    if (!chunk && (until != Lsn::max() || TRY(at_or_after(from)))) {
+      // A listing taken during uploads may show a later chunk and miss an earlier one. Look once more.
+      listed_.clear();
+      for (Stream& stream : streams_) stream = {stream.name, stream.usable_end};
+      chunk = TRY(covering(from));
+    }
+    if (!chunk) break;
+    from = chunk->usable_end;
+  }
+  return from;
+}
+
+Result<> ArchiveIndex::require(Lsn from, Lsn to) {
+  const Lsn reached = TRY(reach(from, to));
+  if (reached >= to) return {};
+  const auto next = TRY(at_or_after(reached));
+  return fail(ErrorCode::kCorrupt, "{}", TRY(gap_between(reached, next ? next->start : to)).describe());
+}
+
+Result<bool> ArchiveIndex::require_quickly(Lsn from, Lsn to, std::size_t most_batches) {
+  std::vector<Lsn> starts = TRY(batch_starts(from, to));
+  const std::size_t checked = std::min(starts.size(), most_batches);
+  const std::size_t skipped = starts.size() - checked;
+  starts.push_back(to);
+  std::vector<Result<>> outcomes(checked);
+  (void)parallel_for("archive-list", kListingsAtOnce, checked, [&](std::size_t index) {
+    const std::size_t batch = index < checked / 2 ? index : index + skipped;
+    return outcomes[index] = copy_for_another_thread().require(starts[batch], starts[batch + 1]);
+  });
+  for (const Result<>& outcome : outcomes) TRY(outcome);
+  return skipped == 0;
+}
+
+Result<std::vector<Lsn>> ArchiveIndex::batch_starts(Lsn from, Lsn to) {
+  TRY(parallel_for("archive-list", kListingsAtOnce, streams_.size(), [&](std::size_t index) -> Result<> {
+    Stream& stream = streams_[index];
+    if (stream.name.first < to && stream.usable_end > from) TRY(batches_of(stream));
+    return {};
+  }));
+  std::set<Lsn> starts = {from};
+  for (const Stream& stream : streams_) {
+    for (const Lsn batch : stream.batches.value_or(std::vector<Lsn>())) {
+      if (batch > from && batch < std::min(to, stream.usable_end)) starts.insert(batch);
+    }
+  }
+  return std::vector(starts.begin(), starts.end());
+}
+
+Result<WallTime> ArchiveIndex::time_before(Lsn position) {
+  for (int seen = 0; seen < kChunksNearby && position > Lsn(); ++seen) {
+    const auto chunk = TRY(covering(Lsn(position.offset() - 1)));
+    if (!chunk) break;
+    if (chunk->latest != WallTime()) return chunk->latest;
+    position = chunk->start;
+  }
+  return WallTime();
+}
+
+Result<std::optional<Chunk>> ArchiveIndex::timed_chunk_by(Lsn position) {
+  Lsn before = position;
+  for (int seen = 0; seen < kChunksNearby && before > Lsn(); ++seen) {
+    auto chunk = TRY(covering(Lsn(before.offset() - 1)));
+    if (!chunk || (chunk->latest != WallTime() && chunk->usable_end <= position)) return chunk;
+    before = chunk->start;
+  }
+  return std::nullopt;
+}
+
+Lsn ArchiveIndex::indexed_from() const {
+  Lsn from;
+  for (const Stream& stream : streams_) {
+    if (!stream.name.indexed() && stream.name.first < stream.usable_end)
+      from = std::max(from, stream.usable_end);
+  }
+  return from;
+}
+
+Result<std::vector<Gap>> ArchiveIndex::gaps(Lsn from, Lsn to) {
+  std::vector<Gap> found;
+  while (from < to) {
+    const auto next = TRY(at_or_after(from));
+    const Lsn resumes = next ? std::min(next->start, to) : to;
+    if (resumes > from) found.push_back(TRY(gap_between(from, resumes)));
+    from = next ? next->usable_end : to;
+  }
+  return found;
+}
+
+Result<Gap> ArchiveIndex::gap_between(Lsn from, Lsn to) {
+  if (const auto chunk = TRY(damaged_at(from))) return Gap{from, to, chunk->key};
+  const auto writer = std::ranges::find_if(
+      streams_, [&](const Stream& stream) { return stream.name.first <= from && from < stream.usable_end; });
+  if (writer == streams_.end()) return Gap{from, to, "an object"};
+  const std::vector<Lsn>& starts = *TRY(batches_of(*writer));
+  const auto batch = std::ranges::upper_bound(starts, from);
+  const std::string folder =
+      writer->name.batch_folder(batch == starts.begin() ? writer->name.first : batch[-1]);
+  return Gap{from, to, fmt::format("{}/{:016x}-*", folder, from.offset())};
+}
+
+}  // namespace tideline::repo

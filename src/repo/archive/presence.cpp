@@ -1,0 +1,150 @@
+#include "repo/archive/presence.h"
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "repo/archive/archive_index.h"
+#include "repo/archive/claim.h"
+#include "runtime/backoff.h"
+
+namespace tideline::repo {
+
+Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
+    : repository_(std::move(repository)),
+      primary_(std::move(primary)),
+      pulse_{.history = primary_.history, .interval = primary_.interval, .place = primary_.place},
+      clock_(primary_.history, primary_.log_end ? primary_.log_end : primary_.saved, primary_.wall_clock),
+      second_look_(primary_.seen_before
+                       ? std::make_unique<SecondLook>(repository_, primary_.history, *primary_.seen_before,
+                                                      primary_.archived)
+                       : nullptr),
+      tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
+      task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
+
+// The archiver reports a repository that is away, and creates a new one.
+void Presence::run(const std::stop_token& stop) {
+  Backoff retry(std::min<Duration>(50ms, primary_.interval), primary_.interval);
+  for (bool connected = false; !stop.stop_requested();) {
+    const Instant began = now();
+    // The trial comes first, since a pile that an earlier release left could make every listing time out.
+    connected =
+        (connected || (repository_->connect_to_write(stop) && repository_->try_removal(stop))) && beat(stop);
+    if (connected) retry.reset();
+    sleep_for(connected ? began + primary_.interval - now() : retry.next(), stop);
+  }
+}
+
+Result<> Presence::beat(const std::stop_token& stop) {
+  const History& history = primary_.history;
+  pulse_.time = primary_.wall_clock();
+  pulse_.saved = primary_.saved();
+  // Until its first record is saved, a timeline may yet be abandoned.
+  if (pulse_.saved <= history.entries().back().start)
+    return fail(ErrorCode::kUnavailable, "nothing is saved");
+  pulse_.members_need = primary_.members_need();
+  pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
+  pulse_.rival = TRY(look_at_others(stop));
+  if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
+  // The original may be down, and so unable to speak for itself. Nor may a forced failover claim then.
+  const Timeline original = pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
+  pulse_.moved = original != Timeline();
+  if (pulse_.moved) pulse_.rival = original;
+  // What it has seen is no successor if its own shard still follows it afterwards.
+  TRY(primary_.confirm_role(stop));
+
+  if (!pulse_.admitted && pulse_.rival == Timeline()) {
+    const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
+    if (archive.history().newest().number < primary_.lossy_timeline) {
+      // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
+      // One look may miss its pulse, as when that is damaged.
+      if (others_run_ || watched_for_ < last_heard_ + pulse_.silence()) return {};
+      TRY(claim(*repository_, history, stop));
+      pulse_.admitted = true;
+    }
+  }
+
+  if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
+  ++pulse_.count;
+  TRY(store_pulse(*repository_, pulse_, stop));
+  // A copy that is refused must not take the word of an original that is only late.
+  if (pulse_.admitted) {
+    for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));
+  }
+  if (std::exchange(in_conflict_, pulse_.in_conflict()) != pulse_.in_conflict() && in_conflict_) {
+    report_error("archive.conflict", "another history of this shard uses {}; see `tideline status`",
+                 repository_->url());
+  }
+  const std::lock_guard lock(mutex_);
+  tally_due_ = pulse_.admitted;
+  pulsed_.notify_one();
+  return {};
+}
+
+// Beside the pulses, which must not come late: finding the count takes many requests.
+void Presence::keep_tally(const std::stop_token& stop) {
+  for (std::unique_lock lock(mutex_); pulsed_.wait(lock, stop, [&] { return tally_due_; }); lock.lock()) {
+    tally_due_ = false;
+    lock.unlock();
+    (void)repository_->advance_tally(stop);
+  }
+}
+
+Result<Timeline> Presence::possible_original(const std::stop_token& stop) {
+  if (!primary_.all_have_moved || !primary_.all_have_moved(stop)) return Timeline();
+  const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop));
+  const auto other = std::ranges::find_if(archive.streams(), [&](const ArchiveIndex::Stream& stream) {
+    return stream.name.timeline != pulse_.timeline();
+  });
+  if (other != archive.streams().end() && archive.claim().history != primary_.history)
+    return other->name.timeline;
+  primary_.settle();
+  return Timeline();
+}
+
+bool Presence::may_be_predecessor(const Pulse& pulse) const {
+  const History& history = primary_.history;
+  if (pulse.timeline().number < primary_.lossy_timeline && !pulse.in_conflict()) return true;
+  const bool outlived_us = pulse.rival > pulse.timeline() && descends(history, pulse.rival);
+  return descends(history, pulse.timeline()) && history.fork_from(pulse.history) >= pulse.saved &&
+         !outlived_us;
+}
+
+// Its last pulse may have arrived after the claim.
+Result<bool> Presence::was_dismissed(Timeline timeline, const std::stop_token& stop) const {
+  const Claim last = TRY(ArchiveIndex::open_timeline(*repository_, 0, stop)).claim();
+  return std::ranges::find(last.dismissed, timeline) != last.dismissed.end();
+}
+
+Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
+  Timeline rival;
+  silent_.clear();
+  std::map<Timeline, Watched> watching;
+  const std::vector<Pulse> pulses = TRY(read_pulses(*repository_, stop));
+  // What held this look up, such as an outage of the repository, may have held up the others' pulses too.
+  const Instant looked_at = now();
+  watched_for_ += std::min(looked_at - std::exchange(last_look_, looked_at), primary_.interval);
+  for (const Pulse& pulse : pulses) {
+    const Timeline timeline = pulse.timeline();
+    if (timeline == pulse_.timeline()) continue;
+    if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
+    Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, watched_for_).first->second;
+    if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = watched_for_;
+    last_heard_ = std::max(last_heard_, seen.changed_at);
+    // A deposed primary may have had one pulse under way, but cannot have begun another.
+    const bool is_rival = !may_be_predecessor(pulse) || seen.count > seen.first_count + 1;
+    if (watched_for_ > seen.changed_at + pulse.silence() &&
+        (!is_rival || TRY(was_dismissed(timeline, stop)))) {
+      // Until this primary's own is stored, that pulse says what the replicas need.
+      silent_.push_back(timeline);
+      continue;
+    }
+    if (is_rival) rival = timeline;
+    watching.emplace(timeline, seen);
+  }
+  others_run_ = !watching.empty();
+  for (const Timeline timeline : silent_) watching.emplace(timeline, watched_.at(timeline));
+  watched_ = std::move(watching);
+  return rival;
+}
+
+}  // namespace tideline::repo

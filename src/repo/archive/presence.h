@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "repo/archive/clock_watch.h"
+#include "repo/archive/pulse.h"
+#include "repo/archive/second_look.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+
+// Keeps a primary's pulse and tally, and watches the others'. Destruction is prompt.
+class Presence {
+ public:
+  struct Primary {
+    History history;
+    std::uint64_t lossy_timeline = 0;  // Older ones were given up by an operator.
+    Duration interval = 2s;
+    std::function<Lsn()> saved;
+    std::function<Lsn()> members_need;
+    // Succeeds only if the node still led its own shard at some time after the call began.
+    std::function<Result<>(const std::stop_token&)> confirm_role;
+    std::function<Lsn()> archived;  // By its own archiver. Optional.
+    std::function<Lsn()> log_end;   // Without it, `saved` stands in.
+    std::function<WallTime()> wall_clock = wall_now;
+    // Both are optional. Whether no node is where it was, and the word that this is the shard all the same.
+    std::function<bool(const std::stop_token&)> all_have_moved;
+    std::function<void()> settle;
+    FolderIdentity place;            // See Pulse.
+    std::optional<Lsn> seen_before;  // With `archived`, this gives it a SecondLook.
+  };
+
+  Presence(std::shared_ptr<Repository> repository, Primary primary);
+
+  // See SecondLook.
+  [[nodiscard]] Lsn seen() const { return second_look_ ? second_look_->seen() : Lsn(); }
+  [[nodiscard]] bool wait_for_second_look(Lsn to, Instant deadline, const std::stop_token& stop) {
+    return !second_look_ || second_look_->wait(to, deadline, stop);
+  }
+
+ private:
+  // An earlier primary of this shard, or else the original of which this one is a copy.
+  struct Watched {
+    std::uint64_t first_count;
+    std::uint64_t count;
+    Duration changed_at;  // See watched_for_.
+  };
+
+  void run(const std::stop_token& stop);
+  void keep_tally(const std::stop_token& stop);
+  Result<> beat(const std::stop_token& stop);
+  [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
+  [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
+  // The last timeline that the repository has from before every node moved. Zero unless that is in doubt.
+  Result<Timeline> possible_original(const std::stop_token& stop);
+  // Gives a rival, if there is one.
+  Result<Timeline> look_at_others(const std::stop_token& stop);
+
+  const std::shared_ptr<Repository> repository_;
+  const Primary primary_;
+  Pulse pulse_;
+  ClockWatch clock_;
+  bool in_conflict_ = false;
+  std::map<Timeline, Watched> watched_;
+  std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
+  bool others_run_ = false;
+  Instant last_look_ = now();
+  Duration watched_for_{};  // Silence is measured by this, to which a look adds at most one interval.
+  Duration last_heard_{};   // Of any other primary.
+  Mutex mutex_;
+  CondVar pulsed_;
+  bool tally_due_ = false;  // Guarded by mutex_.
+  std::unique_ptr<SecondLook> second_look_;
+  Task tally_task_;
+  Task task_;
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,40 @@
+// A copy of the repository passes for it until the tally has moved on, and may lack log that counts as
+// archived.
+#pragma once
+
+#include "log/history.h"
+#include "repo/store/repository.h"
+#include "runtime/task.h"
+#include "runtime/watermark.h"
+
+namespace tideline::repo {
+
+// For the primary. Archived log may go only once this has made all earlier copies stale, and has then seen
+// that log in the place that is left. It waits for what is missing to be put back. Destruction is prompt.
+class SecondLook {
+ public:
+  // `archived` gives how much counts as archived, and the log before `from` has been seen already.
+  // Inspections come at least each minute, and put back all that some restore needs within `patience`.
+  SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from, std::function<Lsn()> archived,
+             Duration patience = 3min);
+
+  [[nodiscard]] Lsn seen() const { return seen_.get(); }
+  // Whether the log before `to` was seen in time.
+  [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
+    return seen_.wait(to, deadline, stop);
+  }
+
+ private:
+  void run(const std::stop_token& stop);
+  // Where the first gap begins, or else `to`, if earlier copies are now stale.
+  Result<Lsn> look(Lsn to, const std::stop_token& stop);
+
+  const std::shared_ptr<Repository> repository_;
+  const History history_;
+  const std::function<Lsn()> archived_;
+  const Duration patience_;
+  Watermark seen_;
+  Task task_;
+};
+
+}  // namespace tideline::repo

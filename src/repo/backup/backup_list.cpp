@@ -1,0 +1,158 @@
+#include "repo/backup/backup_list.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "repo/archive/archive_index.h"
+#include "repo/archive/pulse.h"
+#include "repo/backup/manifest.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kListThreads = 32;
+constexpr std::uint64_t kSlicesWorthListing = 1000;
+
+void apply_plan(const BackupPlan& plan, BackupInfo& info) {
+  info.parent = plan.parent;
+  info.start = plan.start.position;
+  info.timeline = plan.start.timeline;
+  info.start_timeline = plan.start.timeline.number;
+  info.started_at = plan.started_at;
+}
+
+// False for a folder that holds no backup any more.
+Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_token& stop) {
+  const BackupFolder folder(repository, info.id, stop);
+  // Leases first: a backup drops them only after it has written its outcome.
+  const BackupFolder::Contents contents = TRY(folder.contents());
+  if (contents.expired) return false;
+  const std::optional<LeaseName>& lease = contents.lease;
+  const auto outcome = folder.outcome();
+  if (outcome && *outcome && (*outcome)->complete()) {
+    apply_plan((*outcome)->plan, info);
+    // A run that slept through its own expiry may have written a manifest afterwards.
+    if (!contents.has_plan && !TRY(folder.plan())) {
+      return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kPlan));
+    }
+    info = info_of(info.id, **outcome);
+    return true;
+  }
+
+  if (lease) info.started_at = lease->began;
+  const auto plan = TRY(folder.plan());
+  if (plan) apply_plan(*plan, info);
+  const auto failed = TRY(outcome);
+  if (!plan && !lease) return false;
+  if (!failed && !lease && contents.has_piece_list) {
+    return fail(ErrorCode::kCorrupt, "{} is missing from the repository", folder.key(BackupFolder::kOutcome));
+  }
+  if (plan && plan->slice_count() <= kSlicesWorthListing) {
+    for (const Piece& piece : TRY(folder.stored_pieces(plan->slice_count())))
+      info.bytes += piece.stored_bytes;
+  } else if (lease) {
+    info.bytes =
+        Decoder(repository.get(folder.key(lease->to_string()), stop).value_or(Bytes())).get<std::uint64_t>();
+  }
+  if (failed) {
+    info.ended_at = failed->ended_at;
+    info.failure = failed->failure;
+  } else if (lease && lease->holds()) {
+    info.state = BackupState::kRunning;
+  } else {
+    info.failure = "it was interrupted, and nothing has carried it on";
+  }
+  return true;
+}
+
+}  // namespace
+
+BackupInfo info_of(std::string id, const Outcome& manifest) {
+  BackupInfo info{.id = std::move(id), .state = BackupState::kComplete};
+  apply_plan(manifest.plan, info);
+  info.exact = manifest.exact();
+  info.end = manifest.end.position;
+  info.timeline = manifest.end.timeline;
+  info.ended_at = manifest.ended_at;
+  info.bytes = manifest.stored_bytes;
+  info.bytes_read = manifest.bytes_read;
+  return info;
+}
+
+std::string_view name_of(BackupState state) {
+  switch (state) {
+    case BackupState::kRunning:
+      return "running";
+    case BackupState::kComplete:
+      return "complete";
+    case BackupState::kFailed:
+      break;
+  }
+  return "failed";
+}
+
+Result<std::vector<std::string>> list_backup_ids(Repository& repository, const std::stop_token& stop) {
+  std::vector<std::string> ids = TRY(repository.list(kBackupsFolder, stop)).folders;
+  std::erase_if(ids, [](const std::string& id) { return !check_backup_id(id); });
+  return ids;
+}
+
+Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::stop_token& stop) {
+  const std::vector<std::string> ids = TRY(list_backup_ids(repository, stop));
+  std::vector<BackupInfo> backups(ids.size());
+  TRY(parallel_for("backup-list", kListThreads, ids.size(), [&](std::size_t index) -> Result<> {
+    BackupInfo& info = backups[index] = {.id = ids[index]};
+    const auto present = describe(repository, info, stop);
+    if (!present && present.error().code == ErrorCode::kCorrupt) {
+      info.damaged = true;
+      info.failure = present.error().message;
+    } else if (!TRY(present)) {
+      info.id.clear();
+    }
+    return {};
+  }));
+  std::erase_if(backups, [](const BackupInfo& info) { return info.id.empty(); });
+  std::ranges::sort(backups, {}, [](const BackupInfo& info) {
+    return std::tuple(!info.start, info.start_timeline, info.start, info.started_at,
+                      std::string_view(info.id));
+  });
+  return backups;
+}
+
+Result<Overview> overview(Repository& repository, const std::stop_token& stop) {
+  TRY(repository.connect(stop));
+  Overview seen;
+  std::vector<Pulse> pulses;
+  const auto look_at_archive = [&]() -> Result<> {
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository, 0, stop));
+    seen.history = archive.history();
+    seen.archive_end = TRY(archive.end());
+    // A restore to the last commit's own time would need proof that no other shares it.
+    seen.last_time = std::max(TRY(archive.time_before(seen.archive_end)) - 1us, WallTime());
+    const auto from_zero = [](const ArchiveIndex::Stream& stream) { return stream.name.first == Lsn(); };
+    if (std::ranges::none_of(archive.streams(), from_zero)) return {};
+    const auto first = TRY(archive.covering(Lsn()));
+    seen.from_beginning = first || TRY(archive.expired_before()) == Lsn();
+    if (first) seen.first_time = first->latest;
+    return {};
+  };
+  // Side by side, since each is several round trips.
+  TRY(parallel_for("overview", 3, 3, [&](std::size_t part) -> Result<> {
+    if (part == 0) seen.backups = TRY(list_backups(repository, stop));
+    if (part == 1) pulses = TRY(read_pulses(repository, stop));
+    return part == 2 ? look_at_archive() : Result<>();
+  }));
+  // A backup may have completed after the archive's end was seen.
+  const auto is_ahead = [&](const BackupInfo& backup) {
+    return backup.state == BackupState::kComplete && backup.end > seen.archive_end;
+  };
+  if (std::ranges::any_of(seen.backups, is_ahead)) TRY(look_at_archive());
+  seen.conflict = conflict_among(pulses);
+  const auto pulse = std::ranges::find(pulses, seen.history, &Pulse::history);
+  if (pulse != pulses.end() && pulse->saved <= seen.archive_end)
+    seen.last_time = std::max(seen.last_time, pulse->time);
+  return seen;
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,68 @@
+// What a repository holds, for people.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/history.h"
+#include "repo/store/repository.h"
+
+namespace tideline::repo {
+
+inline constexpr const char* kScheduledSuffix = "-scheduled";
+
+enum class BackupState : std::uint8_t { kRunning, kComplete, kFailed };
+[[nodiscard]] std::string_view name_of(BackupState state);
+
+struct BackupInfo {
+  std::string id;
+  BackupState state = BackupState::kFailed;
+  std::string parent;        // Empty for a full backup.
+  std::optional<Lsn> start;  // Where replay begins. Absent in a backup's first moments.
+  std::uint64_t start_timeline = 0;
+  Lsn end;            // The end mark, once it is complete: the earliest position that it restores to.
+  Timeline timeline;  // Of the end mark, or else of the start.
+  WallTime started_at;
+  std::optional<WallTime> ended_at;
+  std::uint64_t bytes = 0;       // As stored.
+  std::uint64_t bytes_read = 0;  // Of pages, from the nodes.
+  std::string failure;
+  bool exact = true;     // See Outcome::exact().
+  bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
+
+  [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
+  // Whether it is complete, and its end mark is part of that history.
+  [[nodiscard]] bool restorable_on(const History& history) const {
+    return state == BackupState::kComplete && history.timeline_until(end) == timeline;
+  }
+  [[nodiscard]] bool abandoned_by(const History& history) const {
+    return state == BackupState::kComplete && !history.entries().empty() && !restorable_on(history);
+  }
+};
+
+struct Outcome;
+[[nodiscard]] BackupInfo info_of(std::string id, const Outcome& manifest);
+
+// Oldest first: in log order within a history, and those that were given up before their successors.
+[[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
+                                                           const std::stop_token& stop);
+
+// Every id that has a folder, with those that expiry has removed only in part.
+[[nodiscard]] Result<std::vector<std::string>> list_backup_ids(Repository& repository,
+                                                               const std::stop_token& stop);
+
+struct Overview {
+  History history;  // The newest that was archived.
+  Lsn archive_end;
+  // The times that the archive spans; zero if unknown. The first only while it goes back to the beginning.
+  WallTime first_time;
+  WallTime last_time;
+  bool from_beginning = false;  // It was begun with the shard, and expiry has left its first log.
+  std::vector<BackupInfo> backups;
+  std::optional<std::string> conflict;  // See conflict_among().
+};
+// It does not look for lost objects; an Inspector does.
+[[nodiscard]] Result<Overview> overview(Repository& repository, const std::stop_token& stop);
+
+}  // namespace tideline::repo

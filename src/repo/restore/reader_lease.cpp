@@ -1,0 +1,109 @@
+#include "repo/restore/reader_lease.h"
+
+#include <algorithm>
+
+#include "repo/store/names.h"
+#include "repo/store/patience.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kReadersFolder = "readers";
+constexpr auto kLease = 15min;
+constexpr Duration kReleasePatience = 1min;
+constexpr Duration kReleasePatienceAfterStop = 5s;
+
+struct Lease {
+  std::string key;
+  Lsn from;
+  WallTime until;
+
+  // Too far ahead is as suspect as past: one of the two clocks is wrong.
+  [[nodiscard]] bool lapsed() const { return until < wall_now() || until > wall_now() + 2 * kLease; }
+};
+
+Result<Duration> renewal_in(Repository& repository, const std::stop_token& stop) {
+  return TRY(repository.keeps_removed(stop)) ? Duration(1min) : 2s;
+}
+
+Result<std::vector<Lease>> list_leases(Repository& repository, const std::stop_token& stop) {
+  std::vector<Lease> leases;
+  for (const auto& object : TRY(repository.list(kReadersFolder, stop)).objects) {
+    if (const auto numbers = numbers_in<3>(object.name)) {
+      leases.push_back({fmt::format("{}/{}", kReadersFolder, object.name), Lsn(numbers->front()),
+                        time_of(numbers->back())});
+    }
+  }
+  return leases;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReaderLease>> ReaderLease::take(std::shared_ptr<Repository> repository, Lsn from,
+                                                       const std::stop_token& stop) {
+  const Duration renewal = TRY(renewal_in(*repository, stop));
+  Result<> taken = repository->prepare(stop);
+  auto lease = std::make_unique<ReaderLease>(std::move(repository), from, stop);
+  if (taken) taken = lease->renew(stop);
+  if (!taken) {
+    const ErrorCode code = taken.error().code;
+    if (code == ErrorCode::kStopped || code == ErrorCode::kUnavailable) return fail(taken.error());
+    return nullptr;
+  }
+  lease->renewer_ = start_task("reader-lease", [&lease = *lease, renewal](const std::stop_token& ended) {
+    while (sleep_for(renewal, ended)) (void)lease.renew(lease.impatience_.get_token());
+  });
+  return lease;
+}
+
+ReaderLease::~ReaderLease() {
+  const Task timer = stop_after(kReleasePatience, impatience_);
+  Task short_timer;
+  const OnStop hurry(stop_, [&] { short_timer = stop_after(kReleasePatienceAfterStop, impatience_); });
+  // A renewal that was abandoned could land after its removal, and hold expiry for the whole lease.
+  renewer_ = {};
+  if (!keys_.empty()) (void)repository_->remove_all(keys_, impatience_.get_token());
+}
+
+Result<> ReaderLease::renew(const std::stop_token& stop) {
+  const std::string name = numbered_name<3>({from_.offset(), nonce_, micros_of(wall_now() + kLease)});
+  const std::string key = fmt::format("{}/{}", kReadersFolder, name);
+  const Result<> stored = repository_->put(key, {}, stop);
+  if (stored || stored.error().code == ErrorCode::kStopped) keys_.push_back(key);
+  TRY(stored);
+  // Two stay, so that a listing which overlaps a renewal sees one.
+  for (; keys_.size() > 2; keys_.erase(keys_.begin())) TRY(repository_->remove(keys_.front(), stop));
+  return {};
+}
+
+Result<bool> is_being_read(Repository& repository, const std::stop_token& stop) {
+  const Duration lately = 5 * TRY(renewal_in(repository, stop));
+  return std::ranges::any_of(TRY(list_leases(repository, stop)), [&](const Lease& lease) {
+    return std::chrono::abs(lease.until - kLease - wall_now()) < lately;
+  });
+}
+
+Result<std::optional<Lsn>> held_by_readers(Repository& repository, bool tidy, const std::stop_token& stop) {
+  std::vector<Lease> leases = TRY(list_leases(repository, stop));
+  std::vector<Lease> lapsed;
+  std::ranges::copy_if(leases, std::back_inserter(lapsed), &Lease::lapsed);
+  if (!lapsed.empty()) {
+    // Clocks may differ, so a reader counts as gone only once it has also failed to renew.
+    // One look after each, since what holds a look up may hold up the renewals too.
+    for (int missed = 0; missed < 3; ++missed) {
+      if (!sleep_for(TRY(renewal_in(repository, stop)), stop)) return fail(ErrorCode::kStopped, "stopped");
+      leases = TRY(list_leases(repository, stop));
+    }
+  }
+  std::optional<Lsn> held;
+  for (const Lease& lease : leases) {
+    if (std::ranges::find(lapsed, lease.key, &Lease::key) == lapsed.end()) {
+      held = std::min(held.value_or(Lsn::max()), lease.from);
+    } else if (tidy) {
+      TRY(repository.remove(lease.key, stop));
+    }
+  }
+  return held;
+}
+
+}  // namespace tideline::repo

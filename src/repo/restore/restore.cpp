@@ -1,0 +1,264 @@
+#include "repo/restore/restore.h"
+
+#include <algorithm>
+
+#include "log/log.h"
+#include "redo/bulk_replay.h"
+#include "repo/archive/archive_stretches.h"
+#include "repo/backup/backup_pages.h"
+#include "repo/restore/reader_lease.h"
+#include "repo/restore/resume_point.h"
+#include "repo/restore/used_folder.h"
+#include "runtime/fault.h"
+#include "runtime/ownership.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::string_view kUnfinished = "a restore into this folder did not finish; run it again";
+constexpr const char* kScratchFolder = "replay";
+// All that a node keeps about its shard, besides its control state, pages and log.
+constexpr std::array kNodeFiles = {
+    "patches",        "temporary",  "archive-begun", "members-need", "repository-tally",
+    "shard-settings", "shard.json", "damaged-pages", "home",         "notice"};
+
+constexpr std::size_t kMaxThreads = 16;
+constexpr std::uint64_t kProgramBytes = 32 * kMiB;
+constexpr std::uint64_t kLoadingBytes = 18 * kMiB;  // For each thread: an object as stored, and its contents.
+// With its two zones and what it is sorting, a thread then takes half of the memory.
+constexpr std::uint64_t kMemoryForThread = 96 * kMiB;
+
+bool is_ours(const ControlState& state) {
+  return state.unusable_because == kUnfinished || state == ControlState();
+}
+
+std::unexpected<Error> not_empty(const Path& data_dir, std::string_view or_else = "") {
+  return fail(ErrorCode::kExists, "{} is not empty; restore into a new or empty folder{}", data_dir.string(),
+              or_else);
+}
+
+Result<> check_state(const ControlState& state, const Path& data_dir, const RestoreOptions& options) {
+  if (is_ours(state) || options.reuse) return {};
+  return not_empty(data_dir, ", or add --reuse to replace the state that it holds");
+}
+
+// The folder itself may be another disk.
+Result<> remove_contents(const Path& folder) {
+  if (!path_exists(folder)) return {};
+  for (const std::string& name : TRY(list_directory(folder))) {
+    if (name != "lost+found") TRY(remove_tree(folder / name));
+  }
+  return sync_directory(folder);
+}
+
+// An empty disk may be mounted for the log or the pages.
+bool is_empty_part(const Path& folder) {
+  if (folder.filename() != "log" && folder.filename() != "pages") return false;
+  const auto names = list_directory(folder);
+  return names && std::ranges::all_of(*names, [](const std::string& name) { return name == "lost+found"; });
+}
+
+class Restore {
+ public:
+  Restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, Path data_dir,
+          const RestoreOptions& options, Progress& progress, std::stop_token stop)
+      : repository_(from->patient()),
+        plan_(plan),
+        data_dir_(std::move(data_dir)),
+        options_(options),
+        progress_(progress),
+        stop_(std::move(stop)) {}
+
+  Result<> run() {
+    TRY(hold(plan_.needs_from()));
+    TRY(check_restore_folder(data_dir_, options_));
+    control_ = TRY(Control::open(data_dir_));
+    TRY(check_state(control_->state(), data_dir_, options_));
+    // From now on no node takes it for a new folder.
+    if (control_->state() == ControlState()) TRY(mark_unfinished());
+    for (const BackupInfo& backup : plan_.backups) TRY(pages_.add(backup.id));
+    ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, plan_.archive_history, stop_));
+
+    SliceProgress kept = is_ours(control_->state()) ? left_by_earlier_run() : TRY(survey());
+    TRY(drop_what_is_too_old(kept, archive));
+    TRY(claim_folder(kept));
+    TRY(fault_point("restore.begun"));
+    const Result<> replayed = replay(kept, archive);
+    if (!replayed && replayed.error().code == ErrorCode::kDiskFull) {
+      return fail(ErrorCode::kDiskFull, "the disk of {} is full; free space and restore again",
+                  data_dir_.string());
+    }
+    TRY(replayed);
+    return finish();
+  }
+
+ private:
+  Result<> hold(Lsn from) {
+    lease_ = TRY(ReaderLease::take(repository_, from, stop_));
+    if (!lease_) progress_.unprotected = true;
+    for (const BackupInfo& backup : plan_.backups) {
+      const BackupFolder::Contents contents = TRY(BackupFolder(*repository_, backup.id, stop_).contents());
+      if (contents.expired || (!contents.has_plan && !backup.damaged)) {
+        return fail(ErrorCode::kConflict, "backup {} has just expired; see what is left with `backup list`",
+                    backup.id);
+      }
+    }
+    return {};
+  }
+
+  // Its pages serve any target that lies at or past its own. The control file names that target too, since
+  // the notes of a run before it would not know how far the pages have gone.
+  SliceProgress left_by_earlier_run() const {
+    std::optional<ResumePoint> notes = ResumePoint::read(data_dir_);
+    const ControlState state = control_->state();
+    const bool fits = notes && state.unusable_because == kUnfinished &&
+                      notes->target.position == state.consistency_point &&
+                      notes->target.position <= plan_.target && notes->target.lies_on(plan_.history) &&
+                      notes->standing.slice_pages == pages_.slice_pages() &&
+                      PageFiles::open(*control_, notes->page_count).has_value();
+    return fits ? std::move(notes->standing) : SliceProgress();
+  }
+
+  Result<SliceProgress> survey() const {
+    return UsedFolder{*control_, *repository_, plan_, pages_.slice_pages(), threads_, options_}.survey(stop_);
+  }
+
+  // A slice from before the backup is worth keeping if the log in between is there, and smaller than all that
+  // it saves fetching.
+  Result<> drop_what_is_too_old(SliceProgress& kept, ArchiveIndex& archive) {
+    std::vector<Lsn> older;
+    for (const std::optional<Lsn>& slice : kept.slices) {
+      if (slice && *slice < plan_.replay_start) older.push_back(*slice);
+    }
+    std::ranges::sort(older, std::greater());
+    Lsn horizon = plan_.replay_start;
+    for (std::size_t i = 0; i < older.size(); ++i) {
+      if (plan_.replay_start.bytes_since(older[i]) < (i + 1) * kept.slice_pages * kPageBytes)
+        horizon = older[i];
+    }
+    if (horizon < plan_.needs_from()) TRY(hold(horizon));
+    if (const Result<> present = archive.require(horizon, plan_.replay_start); !present) {
+      if (!is_about_contents(present.error())) return present;
+      horizon = plan_.replay_start;
+    }
+    for (std::optional<Lsn>& slice : kept.slices) {
+      if (slice < horizon) slice.reset();
+    }
+    if (kept.beyond < horizon) kept.beyond.reset();
+    return {};
+  }
+
+  Result<> mark_unfinished() {
+    return control_->update([&](ControlState& state) {
+      state = {.condition = Condition::kUnusable,
+               .unusable_because = std::string(kUnfinished),
+               .consistency_point = plan_.target};
+    });
+  }
+
+  // In this order, so that wherever it stops, the folder is as it was or has no notes that mislead.
+  Result<> claim_folder(SliceProgress& kept) {
+    const auto slices = std::ranges::count_if(kept.slices, &std::optional<Lsn>::has_value);
+    if (slices == 0) kept = {};
+    progress_.kept = std::min(slices * kept.slice_pages * kPageBytes, plan_.page_bytes);
+    if (slices == 0 || !is_ours(control_->state())) TRY(ResumePoint::remove(data_dir_));
+    TRY(mark_unfinished());
+    if (slices == 0) TRY(remove_contents(data_dir_ / "pages"));
+    files_ = TRY(PageFiles::open(*control_, 0));
+    if (slices != 0) TRY(note(kept));
+    TRY(remove_contents(data_dir_ / "log"));
+    TRY(remove_tree(data_dir_ / kScratchFolder));
+    for (const char* name : kNodeFiles) TRY(remove_tree(data_dir_ / name));
+    return sync_directory(data_dir_);
+  }
+
+  Result<> note(const SliceProgress& standing) const {
+    const std::uint64_t page_count = TRY(files_->sync());
+    TRY(fault_point("restore.before_note"));
+    return ResumePoint{Mark::on(plan_.history, plan_.target), page_count, standing}.write(data_dir_);
+  }
+
+  Result<> replay(const SliceProgress& kept, ArchiveIndex& archive) {
+    progress_.done = 0;
+    progress_.total = plan_.page_bytes + plan_.target.bytes_since(kept.earliest(plan_.replay_start));
+    return BulkReplay{
+        .base = pages_.base(plan_.replay_start),
+        .find_stretch =
+            [&](Lsn from) { return find_stretch(*repository_, archive, from, plan_.target, stop_); },
+        .to = plan_.target,
+        .files = *files_,
+        .kept = kept,
+        .store_progress = std::bind_front(&Restore::note, this),
+        .noting_bytes = options_.noting_bytes,
+        .scratch = data_dir_ / kScratchFolder,
+        .memory_bytes = memory_bytes_ - std::min(memory_bytes_ / 2, kProgramBytes + threads_ * kLoadingBytes),
+        .threads = threads_,
+        .bytes_done = progress_.done,
+        .urgency = options_.urgency}
+        .run(stop_);
+  }
+
+  Result<> finish() {
+    TRY(fault_point("restore.after_pages"));
+    const std::uint64_t page_count = TRY(files_->sync());
+    TRY(fault_point("restore.after_replay"));
+    TRY(files_->positions().raise_floors());
+    TRY(Log::restart_closed(*control_, plan_.target, plan_.history));
+    TRY(fault_point("restore.before_finish"));
+    progress_.done = progress_.total.load();
+    // First, so that a finished folder never looks as if it could be carried on. A crash just here starts
+    // over.
+    TRY(ResumePoint::remove(data_dir_));
+    return control_->update([&](ControlState& state) {
+      state.consistency_point = plan_.target;
+      state.page_count = page_count;
+      state.condition = Condition::kSound;
+      state.unusable_because.clear();
+    });
+  }
+
+  const std::shared_ptr<Repository> repository_;
+  const RestorePlan& plan_;
+  const Path data_dir_;
+  const RestoreOptions& options_;
+  Progress& progress_;
+  const std::stop_token stop_;
+  const std::uint64_t memory_bytes_ = options_.cache_bytes;
+  // They wait for the disk and the repository half of the time.
+  const std::size_t threads_ =
+      options_.threads != 0
+          ? options_.threads
+          : std::clamp<std::size_t>(std::min(2 * cpu_count(), memory_bytes_ / kMemoryForThread), 5,
+                                    kMaxThreads);
+  BackupPages pages_{*repository_, stop_};
+  std::unique_ptr<ReaderLease> lease_;
+  std::unique_ptr<Control> control_;
+  std::unique_ptr<PageFiles> files_;
+};
+
+}  // namespace
+
+bool is_unfinished_restore(const ControlState& state) { return state.unusable_because == kUnfinished; }
+
+// A data folder is known by its control state, and any other contents are left alone.
+Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& options) {
+  if (const auto state = Control::peek(data_dir); state) {
+    TRY(check_state(*state, data_dir, options));
+  } else if (path_exists(data_dir)) {
+    for (const std::string& name : TRY(list_directory(data_dir))) {
+      if (name != "lost+found" && name != "lock" && name != "control.new" && !is_empty_part(data_dir / name))
+        return not_empty(data_dir);
+    }
+  }
+  Path nearest = data_dir;
+  while (!nearest.empty() && !path_exists(nearest)) nearest = nearest.parent_path();
+  return check_read_and_write(nearest.empty() ? "." : nearest);
+}
+
+Result<> restore(const std::shared_ptr<Repository>& from, const RestorePlan& plan, const Path& data_dir,
+                 const RestoreOptions& options, Progress& progress, const std::stop_token& stop) {
+  return Restore(from, plan, data_dir, options, progress, stop).run();
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,290 @@
+// Objects as files. They are written in `incoming/` and renamed into place, with direct I/O, so that a
+// backup neither floods the kernel's cache nor leaves dirty pages for someone else's sync to wait on.
+#include "repo/store/folder_store.h"
+
+#include <charconv>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "base/ids.h"
+#include "repo/store/names.h"
+#include "runtime/fault.h"
+#include "runtime/folder_identity.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kIncoming = "incoming";
+constexpr std::size_t kSmallFileBytes = 128 * kKiB;  // Not worth allocating beforehand.
+constexpr std::size_t kMaxRememberedFolders = 1024;
+constexpr std::size_t kUploadNonceBytes = 8;
+constexpr int kLooksAtAName = 3;  // One that stays listed and leads nowhere is a broken link.
+
+std::atomic<std::size_t> abandoned_calls = 0;
+
+// A system call on a dead network mount cannot be interrupted, so it runs on a thread that the caller
+// can walk away from. `work` must own all that it uses.
+template <class Work>
+std::invoke_result_t<Work> abandonable(const std::stop_token& stop, Work work) {
+  struct Call {
+    Mutex mutex;
+    CondVar finished;
+    std::optional<std::invoke_result_t<Work>> outcome;
+    bool abandoned = false;
+  };
+  if (!stop.stop_possible()) return work();
+  if (stop.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+  const auto call = std::make_shared<Call>();
+  start_task("repo-io", [call, work = std::move(work)](const std::stop_token&) mutable {
+    auto outcome = work();
+    const std::lock_guard lock(call->mutex);
+    call->outcome.emplace(std::move(outcome));
+    call->finished.notify_one();
+    if (call->abandoned) --abandoned_calls;
+  }).detach();
+  std::unique_lock lock(call->mutex);
+  if (!call->finished.wait(lock, stop, [&] { return call->outcome.has_value(); })) {
+    call->abandoned = true;
+    ++abandoned_calls;
+    return fail(ErrorCode::kStopped, "stopped");
+  }
+  return *std::move(call->outcome);
+}
+
+// The blocking calls.
+class Folder {
+ public:
+  Folder(Path root, Urgency read_urgency) : root_(std::move(root)), read_urgency_(read_urgency) {}
+
+  Result<> create() {
+    TRY(fault_point("repo.store"));
+    return make_directories(root_ / kIncoming);
+  }
+
+  // The disk may have gone since the caller read the identity, and `incoming/` would let puts succeed there.
+  Result<> prepare() {
+    TRY(fault_point("repo.store"));
+    if (path_exists(root_ / kIncoming)) return {};
+    if (path_exists(root_ / kIdentityKey)) return make_folder(kIncoming);
+    return unmounted();
+  }
+
+  Result<> put(const std::string& key, const Blob& contents, Pace pace) {
+    TRY(fault_point("repo.store"));
+    const Path temporary =
+        root_ / kIncoming /
+        fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(kUploadNonceBytes));
+    auto stored = write(temporary, contents, pace);
+    if (stored) stored = publish(temporary, key);
+    if (stored) return fault_point("repo.store.after_put");
+    (void)remove_file(temporary);
+    if (stored.error().code != ErrorCode::kNotFound) return stored;
+    return fail(ErrorCode::kUnavailable, "{}; is the repository's disk mounted?", stored.error().message);
+  }
+
+  Result<Blob> get(const std::string& key, Blob into) {
+    TRY(fault_point("repo.store"));
+    const File file = TRY(File::open(root_ / key, {.urgency = read_urgency_, .direct = true}));
+    const std::uint64_t size = TRY(file.size());
+    if (size > kMaxObjectBytes) return fail(ErrorCode::kCorrupt, "{} is damaged: it is too large", key);
+    into.resize(size);
+    const Result<> readable = fault_point("repo.store.read");
+    const Result<std::size_t> got = readable ? file.read_at(0, into.padded_span()) : fail(readable.error());
+    // Repository tells a bad sector from a disk that has gone.
+    if (!got && got.error().code == ErrorCode::kIo)
+      return fail(ErrorCode::kCorrupt, "{} is damaged: {}", key, got.error().message);
+    if (TRY(got) != size) return fail(ErrorCode::kIo, "{} changed while it was read", file.path().string());
+    return into;
+  }
+
+  Result<bool> has(const std::string& key) {
+    TRY(fault_point("repo.store"));
+    const Result<PathFacts> facts = examine(root_ / key);
+    if (!facts && facts.error().code != ErrorCode::kNotFound) return fail(facts.error());
+    return facts.has_value();
+  }
+
+  [[nodiscard]] Result<std::optional<WallTime>> stored_at(const std::string& key) const {
+    return written_at(root_ / key);
+  }
+
+  // A name that cannot be found may have been replaced, or have gone with its disk. So the names are read
+  // again, until all of one reading have been examined.
+  Result<Listing> list(const std::string& folder) {
+    TRY(fault_point("repo.store"));
+    std::map<std::string, PathFacts> examined;
+    std::map<std::string, int> misses;
+    while (true) {
+      Listing listing;
+      bool whole = true;
+      for (const std::string& name : TRY(names_in(root_ / folder))) {
+        if (folder.empty() && name == kIncoming) continue;
+        if (!examined.contains(name)) {
+          TRY(fault_point("repo.store.listed_name"));
+          const Result<PathFacts> facts = examine(root_ / folder / name);
+          if (!facts && facts.error().code == ErrorCode::kNotFound) {
+            if (++misses[name] < kLooksAtAName) whole = false;
+            continue;
+          }
+          examined[name] = TRY(facts);
+        }
+        const PathFacts& facts = examined[name];
+        facts.folder ? listing.folders.push_back(name) : listing.objects.push_back({name, facts.bytes});
+      }
+      if (whole) return listing;
+    }
+  }
+
+  Result<std::uint64_t> remove(const std::vector<std::string>& keys) {
+    TRY(fault_point("repo.store"));
+    std::set<Path> folders;
+    for (const std::string& key : keys) {
+      TRY(remove_file(root_ / key));
+      folders.insert(Path(key).parent_path());
+    }
+    TRY(fault_point("repo.store.after_remove"));
+    // A file is absent from a disk that is not mounted, too.
+    if (!examine(root_ / kIncoming) && !examine(root_ / kIdentityKey)) return unmounted();
+    for (const std::string& key : keys) TRY(remove_file(root_ / key));
+    for (Path folder : folders) {
+      // As in S3, a folder goes with its last object.
+      while (!folder.empty() && remove_empty_directory(root_ / folder)) folder = folder.parent_path();
+      const Result<> synced = sync_directory(root_ / folder);
+      if (!synced && synced.error().code != ErrorCode::kNotFound) return fail(synced.error());
+    }
+    return 0;
+  }
+
+  Result<> sweep(WallTime before) {
+    for (const std::string& name : TRY(names_in(root_ / kIncoming))) {
+      WallTime::rep began = 0;
+      const auto [rest, error] = std::from_chars(name.data(), name.data() + name.size(), began);
+      const std::string_view nonce(rest);
+      if (error != std::errc() || !nonce.starts_with('-') || !numbers_in<1>(nonce.substr(1))) continue;
+      if (began < before.time_since_epoch().count()) TRY(remove_file(root_ / kIncoming / name));
+    }
+    return {};
+  }
+
+ private:
+  [[nodiscard]] std::unexpected<Error> unmounted() const {
+    return fail(ErrorCode::kUnavailable, "{} holds no repository; is its disk mounted?", root_.string());
+  }
+
+  static Result<std::vector<std::string>> names_in(const Path& folder) {
+    auto names = list_directory(folder);
+    if (!names && names.error().code == ErrorCode::kNotFound) return {};
+    return names;
+  }
+
+  static Result<> write(const Path& path, const Blob& contents, Pace pace) {
+    const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
+    const ByteView padded = view_of(contents.padded_span());
+    if (padded.size() > kSmallFileBytes) file.expect_size(padded.size());
+    TRY(transfer_in_steps(padded.size(), pace, [&](std::size_t offset, std::size_t bytes) {
+      return file.write_at(offset, padded.substr(offset, bytes));
+    }));
+    TRY(file.truncate(contents.size()));
+    return file.sync();
+  }
+
+  Result<> publish(const Path& temporary, const std::string& key) {
+    TRY(fault_point("repo.store.before_rename"));
+    const Path folder = Path(key).parent_path();
+    Result<> renamed;
+    // Expiry may remove an empty folder at any moment.
+    for (int attempt = 0; attempt < 8; ++attempt) {
+      const bool known = attempt == 0 && remembers(folder);
+      if (!known)
+        TRY(examine(temporary));  // Else the disk has gone, and folders would litter its mount point.
+      renamed = known ? Result<>() : make_folder(folder);
+      if (renamed) renamed = rename_file_if_absent(temporary, root_ / key);
+      if (renamed || renamed.error().code != ErrorCode::kNotFound) break;
+    }
+    // The caller may rely on an object that it found there, whose writer has not synced it yet.
+    if (renamed || renamed.error().code == ErrorCode::kExists) TRY(sync_directory(root_ / folder));
+    return renamed;
+  }
+
+  bool remembers(const Path& folder) {
+    const std::lock_guard lock(mutex_);
+    return durable_folders_.contains(folder);
+  }
+
+  // Syncs each level even if it exists: its maker may not have done so yet.
+  Result<> make_folder(const Path& folder) {
+    Path path = root_;
+    for (const Path& name : folder) {
+      TRY(make_directory(path / name, root_));
+      TRY(sync_directory(path));
+      path /= name;
+    }
+    const std::lock_guard lock(mutex_);
+    if (durable_folders_.size() >= kMaxRememberedFolders) durable_folders_.clear();
+    durable_folders_.insert(folder);
+    return {};
+  }
+
+  const Path root_;
+  const Urgency read_urgency_;
+  Mutex mutex_;
+  std::set<Path> durable_folders_;  // Guarded by mutex_.
+};
+
+class FolderStore final : public Store {
+ public:
+  FolderStore(const Path& root, Urgency read_urgency)
+      : folder_(std::make_shared<Folder>(root, read_urgency)) {}
+
+  Result<> create(const std::stop_token& stop) override {
+    return abandonable(stop, [folder = folder_] { return folder->create(); });
+  }
+  Result<> prepare(const std::stop_token& stop) override {
+    return abandonable(stop, [folder = folder_] { return folder->prepare(); });
+  }
+  Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                       Pace pace) override {
+    return abandonable(stop, [=, folder = folder_] { return folder->put(key, contents, pace); });
+  }
+  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
+    into = TRY(abandonable(stop, [key, memory = std::exchange(into, {}), folder = folder_] {
+      return folder->get(key, memory);
+    }));
+    return {};
+  }
+  Result<bool> has(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->has(key); });
+  }
+  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->stored_at(key); });
+  }
+  Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
+                                 std::span<const std::string> /*shares*/) override {
+    return abandonable(stop, [name, folder = folder_] { return folder->list(name); });
+  }
+  Result<std::uint64_t> remove_all(std::span<const std::string> keys, const std::stop_token& stop) override {
+    return abandonable(stop, [keys = std::vector(keys.begin(), keys.end()), folder = folder_] {
+      return folder->remove(keys);
+    });
+  }
+  Result<> sweep(WallTime before, const std::stop_token& stop) override {
+    return abandonable(stop, [before, folder = folder_] { return folder->sweep(before); });
+  }
+
+ private:
+  std::shared_ptr<Folder> folder_;
+};
+
+}  // namespace
+
+bool has_abandoned_calls() { return abandoned_calls != 0; }
+
+std::unique_ptr<Store> open_folder_store(const Path& root, Urgency read_urgency) {
+  return std::make_unique<FolderStore>(root, read_urgency);
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,353 @@
+#include "repo/store/s3_store.h"
+
+#include <re2/re2.h>
+
+#include <algorithm>
+#include <ctime>
+#include <pugixml.hpp>
+#include <set>
+#include <sstream>
+
+#include "base/crypto.h"
+#include "repo/store/crypto.h"
+#include "repo/store/s3_client.h"
+#include "runtime/fault.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::uint64_t kMinPartBytes = 5 * kMiB;
+constexpr std::size_t kPartThreads = 4;
+constexpr std::size_t kRequestsAtOnce = 32;
+constexpr std::size_t kRemovalsInRequest = 1000;
+
+struct Version {
+  std::string key;
+  std::string id;  // Empty for the object as such.
+  std::uint64_t bytes = 0;
+};
+
+std::string text_of(const pugi::xml_document& document) {
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw);
+  return text.str();
+}
+
+// A server that knows no checksums gives the MD5 as the tag, unless it encrypts.
+bool vouches_for(const S3Answer& answer, ByteView contents) {
+  if (!answer.crc32c.empty()) return answer.crc32c == crc32c_text(contents);
+  std::string digits;
+  for (const char byte : md5(contents)) digits += fmt::format("{:02x}", static_cast<unsigned char>(byte));
+  return answer.etag.contains(digits);
+}
+
+// Such as "2027-01-04T21:00:00.000Z".
+std::optional<WallTime> time_in(const char* text) {
+  std::tm parts{};
+  if (strptime(text, "%Y-%m-%dT%H:%M:%S", &parts) == nullptr) return std::nullopt;
+  return WallTime(std::chrono::seconds(timegm(&parts)));
+}
+
+// Only pieces and chunks are large enough to go up in parts.
+bool is_own_upload(const std::string& key) {
+  static const RE2 kOwn(R"(backups/[^/]+/pages/[0-9a-f]{16}(-[0-9a-f]{16}){2})"
+                        R"(|log/[0-9a-f-]{67}/[0-9a-f]{16}/[0-9a-f-]{84})");
+  return RE2::FullMatch(key, kOwn);
+}
+
+class S3Store final : public Store {
+ public:
+  S3Store(std::unique_ptr<S3Client> client, std::string prefix, std::uint64_t part_bytes)
+      : client_(std::move(client)), prefix_(std::move(prefix)), part_bytes_(part_bytes) {}
+
+  Result<> create(const std::stop_token& /*stop*/) override { return {}; }
+  Result<> prepare(const std::stop_token& /*stop*/) override { return {}; }
+
+  Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                       Pace /*pace*/) override {
+    if (contents.size() > part_bytes_) return put_in_parts(prefix_ + key, contents.view(), stop);
+    Blob reply;
+    const S3Answer answer =
+        TRY(client_->send({"PUT", prefix_ + key, {}, contents.view(), true}, reply, stop));
+    if (vouches_for(answer, contents.view())) return {};
+    const Result<> found = get(key, reply, stop);
+    if (!found && found.error().code != ErrorCode::kNotFound) return found;
+    if (found && reply.view() == contents.view()) return {};
+    return fail(ErrorCode::kUnavailable, "{} was accepted, but not stored; check s3_endpoint", key);
+  }
+
+  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
+    TRY(client_->send({"GET", prefix_ + key}, into, stop));
+    return {};
+  }
+
+  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
+    pugi::xml_document document;
+    const S3Request request{"GET", "", {{"list-type", "2"}, {"prefix", prefix_ + key}}};
+    return time_in(
+        TRY(ask(request, "ListBucketResult", document, stop)).child("Contents").child_value("LastModified"));
+  }
+
+  Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
+                                 std::span<const std::string> shares) override {
+    const std::string prefix = folder.empty() ? prefix_ : prefix_ + folder + '/';
+    Listing listing;
+    if (shares.empty()) listing = TRY(list_share(prefix, "", stop));
+    Mutex mutex;
+    TRY(parallel_for("s3-list", kRequestsAtOnce, shares.size(), [&](std::size_t share) -> Result<> {
+      Listing part = TRY(list_share(prefix, shares[share], stop));
+      const std::lock_guard lock(mutex);
+      std::ranges::move(part.objects, std::back_inserter(listing.objects));
+      std::ranges::move(part.folders, std::back_inserter(listing.folders));
+      return {};
+    }));
+    std::ranges::sort(listing.objects, {}, &Listing::Object::name);
+    std::ranges::sort(listing.folders);
+    listing.folders.erase(std::ranges::unique(listing.folders).begin(), listing.folders.end());
+    return listing;
+  }
+
+  Result<std::uint64_t> remove_all(std::span<const std::string> keys, const std::stop_token& stop) override {
+    std::atomic<std::uint64_t> retained = 0;
+    const std::size_t requests = (keys.size() + kRemovalsInRequest - 1) / kRemovalsInRequest;
+    TRY(parallel_for("s3-remove", kRequestsAtOnce, requests, [&](std::size_t request) -> Result<> {
+      const auto rest = keys.subspan(request * kRemovalsInRequest);
+      std::set<std::string> group;
+      for (const std::string& key : rest.first(std::min(rest.size(), kRemovalsInRequest)))
+        group.insert(prefix_ + key);
+      if (TRY(remove_objects(group, stop))) retained += TRY(remove_versions(group, stop));
+      return {};
+    }));
+    return retained.load();
+  }
+
+  void use_credentials(const S3Options& options) override { client_->credentials().replace(options); }
+
+  // One page of uploads at a time is enough: it runs with every expiry.
+  Result<> sweep(WallTime before, const std::stop_token& stop) override {
+    pugi::xml_document document;
+    const auto uploads = ask({"GET", "", {{"uploads", ""}, {"prefix", prefix_}}},
+                             "ListMultipartUploadsResult", document, stop);
+    // Listing uploads is a right of its own, and a bucket's lifecycle rule may do this job instead.
+    if (!uploads && uploads.error().code == ErrorCode::kDenied) return {};
+    for (const pugi::xml_node upload : TRY(uploads).children("Upload")) {
+      const std::string key = upload.child_value("Key");
+      // Other programs may upload under the same prefix, above all when it is the bucket's top.
+      const bool ours = key.starts_with(prefix_) && is_own_upload(key.substr(prefix_.size()));
+      if (!ours || upload.child_value("Initiated") >= format_time(before)) continue;
+      (void)call({"DELETE", key, {{"uploadId", upload.child_value("UploadId")}}}, stop);
+    }
+    return {};
+  }
+
+ private:
+  Result<> call(const S3Request& request, const std::stop_token& stop) {
+    Blob reply;
+    TRY(client_->send(request, reply, stop));
+    return {};
+  }
+
+  Result<Listing> list_share(const std::string& prefix, const std::string& share,
+                             const std::stop_token& stop) {
+    const auto name_in = [&](std::string_view key) {
+      if (key.ends_with('/')) key.remove_suffix(1);
+      return std::string(key.substr(std::min(key.size(), prefix.size())));
+    };
+    S3Request request{"GET", "", {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", prefix + share}}};
+    Listing listing;
+    for (bool more = true; more;) {
+      pugi::xml_document document;
+      const pugi::xml_node page = TRY(ask(request, "ListBucketResult", document, stop));
+      for (const pugi::xml_node object : page.children("Contents")) {
+        std::string name = name_in(object.child_value("Key"));
+        if (!name.empty())
+          listing.objects.push_back({std::move(name), object.child("Size").text().as_ullong()});
+      }
+      for (const pugi::xml_node inner : page.children("CommonPrefixes")) {
+        listing.folders.push_back(name_in(inner.child_value("Prefix")));
+      }
+      const std::string token = page.child_value("NextContinuationToken");
+      more = page.child("IsTruncated").text().as_bool(!token.empty());
+      const bool moves_on =
+          std::exchange(request.query["continuation-token"], token) != token && !token.empty();
+      if (more && !moves_on)
+        return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
+    }
+    return listing;
+  }
+
+  // Leaves in `document` what became of each.
+  Result<pugi::xml_node> ask_to_delete(std::span<const Version> versions, pugi::xml_document& document,
+                                       const std::stop_token& stop) {
+    pugi::xml_document wanted;
+    pugi::xml_node list = wanted.append_child("Delete");
+    for (const Version& version : versions) {
+      pugi::xml_node entry = list.append_child("Object");
+      entry.append_child("Key").text().set(version.key.c_str());
+      if (!version.id.empty()) entry.append_child("VersionId").text().set(version.id.c_str());
+    }
+    const std::string body = text_of(wanted);
+    return ask({"POST", "", {{"delete", ""}}, body, false, {"Content-MD5: " + to_base64(md5(body))}},
+               "DeleteResult", document, stop);
+  }
+
+  // Whether the bucket has only hidden them, because it keeps versions.
+  Result<bool> remove_objects(const std::set<std::string>& keys, const std::stop_token& stop) {
+    std::vector<Version> left;
+    for (const std::string& key : keys) left.push_back({key});
+    std::atomic<bool> hidden = false;
+    pugi::xml_document document;
+    // Not every server can remove many at once, and one that can may fail for some.
+    if (const auto answer = keys.size() > 1 ? ask_to_delete(left, document, stop) : pugi::xml_node();
+        answer) {
+      std::set<std::string_view> gone;
+      for (const pugi::xml_node deleted : answer->children("Deleted")) {
+        gone.insert(deleted.child_value("Key"));
+        if (deleted.child("DeleteMarker").text().as_bool()) hidden = true;
+      }
+      std::erase_if(left, [&](const Version& version) { return gone.contains(version.key); });
+    } else if (answer.error().code == ErrorCode::kUnavailable) {
+      return fail(answer.error());
+    }
+    TRY(parallel_for("s3-remove", kPartThreads, left.size(), [&](std::size_t index) -> Result<> {
+      Blob reply;
+      const auto answer = client_->send({"DELETE", left[index].key}, reply, stop);
+      if (!answer && answer.error().code == ErrorCode::kNotFound) return {};
+      if (TRY(answer).left_delete_marker) hidden = true;
+      return {};
+    }));
+    return hidden.load();
+  }
+
+  // Gives those that stay, by Object Lock or for lack of the right.
+  Result<std::vector<Version>> try_to_delete(std::span<const Version> versions, const std::stop_token& stop) {
+    std::vector<Version> stay;
+    while (!versions.empty()) {
+      const auto group = versions.first(std::min(versions.size(), kRemovalsInRequest));
+      versions = versions.subspan(group.size());
+      pugi::xml_document document;
+      const auto answer = ask_to_delete(group, document, stop);
+      std::set<std::pair<std::string_view, std::string_view>> gone;
+      if (answer || answer.error().code != ErrorCode::kDenied) {
+        for (const pugi::xml_node deleted : TRY(answer).children("Deleted")) {
+          gone.emplace(deleted.child_value("Key"), deleted.child_value("VersionId"));
+        }
+      }
+      std::ranges::copy_if(group, std::back_inserter(stay),
+                           [&](const Version& version) { return !gone.contains({version.key, version.id}); });
+    }
+    return stay;
+  }
+
+  // Of objects that are hidden. Gives the bytes that stay, or one for each object if it cannot see them all.
+  Result<std::uint64_t> remove_versions(const std::set<std::string>& keys, const std::stop_token& stop) {
+    const std::string& first = *keys.begin();
+    const std::string& last = *keys.rbegin();
+    const std::string shared(first.begin(), std::ranges::mismatch(first, last).in1);
+    S3Request request{"GET", "", {{"versions", ""}, {"prefix", shared}}};
+    if (first.size() > shared.size() + 1) request.query["key-marker"] = first.substr(0, first.size() - 1);
+    std::vector<Version> contents;
+    std::vector<Version> markers;
+    for (bool more = true; more;) {
+      pugi::xml_document document;
+      const auto page = ask(request, "ListVersionsResult", document, stop);
+      if (!page && page.error().code == ErrorCode::kDenied) return keys.size();
+      for (const pugi::xml_node entry : TRY(page).children()) {
+        const std::string_view kind = entry.name();
+        const Version version{entry.child_value("Key"), entry.child_value("VersionId"),
+                              entry.child("Size").text().as_ullong()};
+        if (!keys.contains(version.key)) continue;
+        if (kind == "DeleteMarker") markers.push_back(version);
+        if (kind == "Version" && !entry.child("IsLatest").text().as_bool()) contents.push_back(version);
+      }
+      const std::string next = page->child_value("NextKeyMarker");
+      const bool cut = page->child("IsTruncated").text().as_bool(!next.empty());
+      // Removing the markers of versions that were not listed would bring those back.
+      if (cut && next.empty()) return keys.size();
+      more = cut && next <= last;
+      request.query["key-marker"] = next;
+      request.query["version-id-marker"] = page->child_value("NextVersionIdMarker");
+    }
+    std::uint64_t retained = 0;
+    for (const Version& version : TRY(try_to_delete(contents, stop))) {
+      retained += version.bytes;
+      // Without its marker the object would be back.
+      std::erase_if(markers, [&](const Version& marker) { return marker.key == version.key; });
+    }
+    TRY(try_to_delete(markers, stop));
+    return retained;
+  }
+
+  // A reply that is cut short or is not S3's must never pass for an empty one.
+  Result<pugi::xml_node> ask(const S3Request& request, const char* root, pugi::xml_document& document,
+                             const std::stop_token& stop) {
+    Blob reply;
+    TRY(client_->send(request, reply, stop));
+    if (document.load_buffer(reply.data(), reply.size()) && document.child(root)) return document.child(root);
+    return fail(ErrorCode::kUnavailable, "the reply is no {}; check that s3_endpoint is an S3 server", root);
+  }
+
+  Result<> put_in_parts(const std::string& key, ByteView contents, const std::stop_token& stop) {
+    pugi::xml_document document;
+    const std::string upload =
+        TRY(ask({"POST", key, {{"uploads", ""}}, {}, false, {"x-amz-checksum-algorithm: CRC32C"}},
+                "InitiateMultipartUploadResult", document, stop))
+            .child_value("UploadId");
+    auto stored = send_parts(key, upload, contents, stop);
+    if (!stored) (void)call({"DELETE", key, {{"uploadId", upload}}}, stop);
+    return stored;
+  }
+
+  Result<> send_parts(const std::string& key, const std::string& upload, ByteView contents,
+                      const std::stop_token& stop) {
+    std::vector<std::string> etags((contents.size() + part_bytes_ - 1) / part_bytes_);
+    TRY(parallel_for("s3-part", kPartThreads, etags.size(), [&](std::size_t part) -> Result<> {
+      Blob reply;
+      const S3Request request{"PUT",
+                              key,
+                              {{"partNumber", std::to_string(part + 1)}, {"uploadId", upload}},
+                              contents.substr(part * part_bytes_, part_bytes_)};
+      etags[part] = TRY(client_->send(request, reply, stop)).etag;
+      return {};
+    }));
+    TRY(fault_point("repo.s3.before_completion"));
+
+    pugi::xml_document document;
+    pugi::xml_node parts = document.append_child("CompleteMultipartUpload");
+    for (std::size_t part = 0; part < etags.size(); ++part) {
+      pugi::xml_node entry = parts.append_child("Part");
+      entry.append_child("PartNumber").text().set(part + 1);
+      entry.append_child("ETag").text().set(etags[part].c_str());
+      entry.append_child("ChecksumCRC32C")
+          .text()
+          .set(crc32c_text(contents.substr(part * part_bytes_, part_bytes_)).c_str());
+    }
+    const std::string body = text_of(document);
+    TRY(ask({"POST", key, {{"uploadId", upload}}, body, true}, "CompleteMultipartUploadResult", document,
+            stop));
+    return {};
+  }
+
+  const std::unique_ptr<S3Client> client_;
+  const std::string prefix_;  // Empty, or ends with a slash.
+  const std::uint64_t part_bytes_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> open_s3_store(std::string_view place, const S3Options& options) {
+  const std::string bucket(place.substr(0, place.find('/')));
+  std::string prefix;
+  for (const Path& part : Path(place.substr(bucket.size())).relative_path()) {
+    const std::string name = part;
+    if (name == "." || name == ".." || std::ranges::any_of(name, [](unsigned char c) { return c < ' '; })) {
+      return fail(ErrorCode::kInvalid, "an S3 prefix cannot hold \".\", \"..\" or control characters");
+    }
+    if (!name.empty()) prefix += name + '/';
+  }
+  auto client = TRY(S3Client::open(bucket, options));
+  return std::make_unique<S3Store>(std::move(client), prefix, std::max(options.part_bytes, kMinPartBytes));
+}
+
+}  // namespace tideline::repo

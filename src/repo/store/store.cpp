@@ -1,0 +1,30 @@
+#include "repo/store/store.h"
+
+#include "repo/store/folder_store.h"
+#include "repo/store/s3_store.h"
+
+namespace tideline::repo {
+
+Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
+  constexpr std::string_view kFile = "file://";
+  constexpr std::string_view kS3 = "s3://";
+  std::string_view url = options.url;
+  if (url.starts_with(kS3)) return open_s3_store(url.substr(kS3.size()), options.s3);
+  if (url.starts_with("file:///")) url.remove_prefix(kFile.size());
+  if (url.empty() || url.contains("://")) {
+    return fail(ErrorCode::kInvalid, "\"{}\" is no repository; give a folder or s3://BUCKET/PREFIX", url);
+  }
+  std::error_code error;
+  const Path root = std::filesystem::absolute(url, error);
+  if (error) return fail(file_error(error.value(), "finding", url));
+  return open_folder_store(root, options.read_urgency);
+}
+
+Result<bool> Store::has(const std::string& key, const std::stop_token& stop) {
+  Blob contents;
+  const Result<> found = get(key, contents, stop);
+  if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());
+  return found.has_value();
+}
+
+}  // namespace tideline::repo

@@ -1,0 +1,99 @@
+// Where a repository's objects live: a folder or S3.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/memory.h"
+#include "repo/store/options.h"
+#include "repo/store/pace.h"
+
+namespace tideline::repo {
+
+// Reusable memory for one object, fit for direct I/O. Copies share the memory, so that a call which
+// was abandoned in a hung system call can keep it alive. Discard a blob after kStopped.
+class Blob {
+ public:
+  Blob() = default;
+  explicit Blob(ByteView contents);
+
+  void reserve(std::size_t capacity);
+  // New bytes have no particular value.
+  void resize(std::size_t size);
+  void append(ByteView bytes);
+  [[nodiscard]] char* data() const { return memory_ ? memory_->data() : nullptr; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] ByteView view() const { return {data(), size_}; }
+  [[nodiscard]] ByteSpan span() const { return {data(), size_}; }
+  // Rounded up to whole blocks of direct I/O.
+  [[nodiscard]] ByteSpan padded_span() const;
+
+ private:
+  std::shared_ptr<AlignedBuffer> memory_;
+  std::size_t size_ = 0;
+};
+
+inline constexpr std::uint64_t kMaxObjectBytes = 512 * kMiB;
+// The object that makes a place a repository.
+inline constexpr const char* kIdentityKey = "repository";
+
+// What lies directly in a folder, each sorted by name.
+struct Listing {
+  struct Object {
+    std::string name;
+    std::uint64_t bytes;
+  };
+  std::vector<Object> objects;
+  std::vector<std::string> folders;
+};
+
+// Keys are paths such as "a/b/c"; the top folder is "". Thread-safe, and every call gives kStopped
+// promptly on `stop`. A put that failed or was stopped may still take effect, but only whole.
+class Store {
+ public:
+  static Result<std::unique_ptr<Store>> open(const RepositoryOptions& options);
+  virtual ~Store() = default;
+
+  // Only this call creates the top folder: an unmounted disk must not become a new, empty repository.
+  [[nodiscard]] virtual Result<> create(const std::stop_token& stop) = 0;
+  // Makes ready for put() a repository that was copied without its empty folders, and no other place.
+  [[nodiscard]] virtual Result<> prepare(const std::stop_token& stop) = 0;
+  // Atomic and durable. kExists if the key is taken.
+  [[nodiscard]] Result<> put(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                             Pace pace = Pace::kFlatOut) {
+    return put_at_pace(key, contents, stop, pace);
+  }
+  [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
+  // For a small object.
+  [[nodiscard]] virtual Result<bool> has(const std::string& key, const std::stop_token& stop);
+  // By the store's own clock, to the second. Nothing if it does not say.
+  [[nodiscard]] virtual Result<std::optional<WallTime>> stored_at(const std::string& key,
+                                                                  const std::stop_token& stop) = 0;
+  // If every name of interest begins with one of `shares`, a store may list these side by side.
+  [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
+                                     std::span<const std::string> shares = {}) {
+    return list_in_shares(folder, stop, shares);
+  }
+  // Removing what is absent succeeds. Gives the bytes that a bucket still keeps as old versions.
+  [[nodiscard]] virtual Result<std::uint64_t> remove_all(std::span<const std::string> keys,
+                                                         const std::stop_token& stop) = 0;
+  [[nodiscard]] Result<> remove(const std::string& key, const std::stop_token& stop) {
+    TRY(remove_all({&key, 1}, stop));
+    return {};
+  }
+  virtual void use_credentials(const S3Options& /*options*/) {}
+  // Clears away what uploads that began before `before` and never finished have left behind.
+  [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;
+
+ private:
+  virtual Result<> put_at_pace(const std::string& key, const Blob& contents, const std::stop_token& stop,
+                               Pace pace) = 0;
+  virtual Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
+                                         std::span<const std::string> shares) = 0;
+};
+
+}  // namespace tideline::repo

@@ -1,0 +1,327 @@
+#include "repo/upkeep/expire.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "repo/archive/archive_index.h"
+#include "repo/archive/claim.h"
+#include "repo/archive/landmarks.h"
+#include "repo/archive/refill.h"
+#include "repo/backup/failed_backups.h"
+#include "repo/backup/known_damage.h"
+#include "repo/backup/manifest.h"
+#include "repo/restore/log_search.h"
+#include "repo/restore/reader_lease.h"
+#include "runtime/fault.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kRemovalThreads = 32;
+constexpr std::size_t kRemovalsAtOnce = 1000;
+constexpr Duration kPatienceForStarters = 5s;
+constexpr std::chrono::hours kAbandonedUploadAge(6);
+
+// Expiry is the remedy for a full repository, so it must get on without writing.
+template <class T>
+bool lacks_room(const Result<T>& outcome) {
+  return !outcome && outcome.error().code == ErrorCode::kDiskFull;
+}
+
+class Expirer {
+ public:
+  Expirer(Repository& repository, bool dry_run, std::stop_token stop)
+      : repository_(repository), dry_run_(dry_run), stop_(std::move(stop)) {}
+
+  Result<Expiry> run(const Keep& keep) {
+    const std::optional<Pulse> primary = TRY(sole_pulse(repository_, stop_));
+    const std::vector<std::string> ids = TRY(list_backup_ids(repository_, stop_));
+    TRY(decide(keep));
+    // Children go first, so that no complete backup ever lacks its parent.
+    std::vector<std::string> doomed;
+    for (const BackupInfo& backup : std::views::reverse(expiry_.removed)) doomed.push_back(backup.id);
+    for (const std::string& id : ids) {
+      if (!listed_.contains(id) && TRY(is_leftover(id))) doomed.push_back(id);
+    }
+    TRY(fault_point("expire.before_marks"));
+    for (const std::string& id : doomed) TRY(mark(id));
+    TRY(fault_point("expire.after_marks"));
+    // A reader that this misses will see the marks.
+    if (const auto held = TRY(held_by_readers(repository_, false, stop_));
+        held && *held < expiry_.log_kept_from) {
+      return fail(ErrorCode::kConflict, "a restore or a verification has just begun; try again");
+    }
+    if (primary) {
+      spare_log(primary->members_need, "a replica");
+    } else if (TRY(Tally::was_begun(repository_.store(), stop_))) {
+      spare_log(Lsn(), "the primary's pulse is missing, and so perhaps a replica");
+    }
+    TRY(fault_point("expire.before_log"));
+    TRY(remove_log());
+    TRY(fault_point("expire.after_log"));
+    for (const std::string& id : doomed) TRY(remove_backup(id));
+    if (unrecorded_cut_) {
+      const Result<> recorded =
+          TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).record_expiry(*unrecorded_cut_);
+      expiry_.still_full = lacks_room(recorded);  // A bucket may take minutes to see that it has room.
+      if (!expiry_.still_full) TRY(recorded);
+    }
+    if (!dry_run_) TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
+    expiry_.bytes_removed = bytes_removed_;
+    expiry_.log_objects_removed = log_objects_removed_;
+    expiry_.versions_retained = bytes_retained_ > 0;
+    return std::move(expiry_);
+  }
+
+ private:
+  // A backup that has lost an object must not push out one that is whole.
+  Result<bool> counts(const BackupInfo& backup, ArchiveIndex& archive, const KnownDamage& damage) {
+    if (!backup.restorable_on(archive.history())) return false;
+    const auto whole = [&]() -> Result<> {
+      const std::vector<BackupLink> chain = TRY(trusted_chain(repository_, backup.id, stop_));
+      TRY(damage.spares(chain));
+      for (const BackupLink& link : chain) {
+        const auto contents = TRY(BackupFolder(repository_, link.id, stop_).contents());
+        if (contents.expired || !contents.has_plan) return fail(ErrorCode::kNotFound, "it has expired");
+      }
+      return archive.require(chain.back().plan.start.position, backup.end);
+    }();
+    if (!whole && (whole.error().code == ErrorCode::kCorrupt || whole.error().code == ErrorCode::kNotFound))
+      return false;
+    TRY(whole);
+    return true;
+  }
+
+  // Until every running backup has said what it needs.
+  Result<std::vector<BackupInfo>> list_settled() {
+    for (const Instant deadline = now() + kPatienceForStarters; now() < deadline; sleep_for(50ms, stop_)) {
+      std::vector<BackupInfo> backups = TRY(list_backups(repository_, stop_));
+      const auto starting = [](const BackupInfo& b) { return b.state == BackupState::kRunning && !b.start; };
+      if (std::ranges::none_of(backups, starting)) return backups;
+    }
+    return fail(ErrorCode::kConflict, "a backup is just starting; try again in a moment");
+  }
+
+  // Makes a backup that lists as failed stay so: its node may only have been stalled. False if it won.
+  Result<bool> fence(const std::string& id) {
+    if (dry_run_) return true;
+    const BackupFolder folder(repository_, id, stop_);
+    const auto standing = folder.propose_failure(kLapsed);
+    if (!lacks_room(standing)) return !TRY(standing).complete();
+    for (const Piece& piece : TRY(folder.stored_pieces(0))) bytes_removed_ += piece.stored_bytes;
+    return !TRY(folder.give_up(kLapsed)).complete();
+  }
+
+  // What to keep was chosen from the first listing, so the second must bear it out.
+  static Result<> require_unchanged(const std::vector<BackupInfo>& earlier,
+                                    const std::vector<BackupInfo>& later) {
+    for (const BackupInfo& backup : earlier) {
+      if (backup.state != BackupState::kComplete && !backup.damaged) continue;
+      const auto same = std::ranges::find(later, backup.id, &BackupInfo::id);
+      if (same == later.end() || same->state != backup.state || same->damaged != backup.damaged ||
+          same->parent != backup.parent || same->start != backup.start) {
+        return fail(ErrorCode::kConflict, "backup {} changed while expiry looked at it; try again",
+                    backup.id);
+      }
+    }
+    return {};
+  }
+
+  void spare_log(Lsn from, std::string_view user) {
+    if (from >= expiry_.log_kept_from) return;
+    expiry_.log_kept_from = from;
+    expiry_.spared.push_back(fmt::format("{} needs the log from {} on", user, from));
+  }
+
+  // The window is a second condition, so that a clock which is ahead cannot empty the repository.
+  Result<const BackupInfo*> oldest_to_keep(const std::vector<BackupInfo>& backups, const Keep& keep,
+                                           WallTime window_start) {
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
+    archive.distrust(damage.objects);
+    bool any_counts = false;
+    std::size_t counted = 0;
+    for (const BackupInfo& backup : std::views::reverse(backups)) {
+      if (!TRY(counts(backup, archive, damage))) continue;
+      any_counts = true;
+      if (!keep.window || backup.scheduled()) ++counted;
+      if (counted >= keep.backups && backup.started_at <= window_start) return &backup;
+    }
+    if (keep.window || !any_counts) return nullptr;
+    // There are fewer than were asked for, so none goes: a broken one may yet be put right.
+    return &*std::ranges::find_if(backups, [](const BackupInfo& backup) {
+      return backup.state == BackupState::kComplete || backup.damaged;
+    });
+  }
+
+  Result<> decide(const Keep& keep) {
+    const std::vector<BackupInfo> earlier = TRY(list_backups(repository_, stop_));
+    const WallTime window_start =
+        keep.window ? wall_now() - std::chrono::ceil<WallTime::duration>(*keep.window) : WallTime::max();
+    const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start));
+    held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
+    std::set<std::string> outdated;
+    for (const BackupInfo& backup : earlier) {
+      if (oldest_kept == nullptr || &backup == oldest_kept) break;
+      if (backup.start.value_or(Lsn()) >= held_ || backup.started_at > window_start) continue;
+      if (backup.state == BackupState::kComplete || backup.damaged) outdated.insert(backup.id);
+    }
+
+    // A backup that this second listing misses will see those that the first one showed. It then
+    // starts after them, and builds on none that is older.
+    TRY(fault_point("expire.between_listings"));
+    const std::vector<BackupInfo> backups = TRY(list_settled());
+    TRY(require_unchanged(earlier, backups));
+    const std::set<std::string> renewing = TRY(still_renewed(repository_, backups, stop_));
+    std::set<std::string> needed;
+    for (const BackupInfo& backup : backups) {
+      listed_.insert(backup.id);
+      const bool failed =
+          backup.state == BackupState::kFailed && !backup.damaged && !renewing.contains(backup.id);
+      if (failed && !backup.ended_at && !TRY(fence(backup.id)))
+        return fail(ErrorCode::kConflict, "backup {} has just completed; try again", backup.id);
+      if (failed || outdated.contains(backup.id)) continue;
+      for (auto link = std::ranges::find(backups, backup.id, &BackupInfo::id);
+           link != backups.end() && needed.insert(link->id).second;) {
+        link = std::ranges::find(backups, link->parent, &BackupInfo::id);
+      }
+    }
+    expiry_.log_kept_from = oldest_kept == nullptr ? Lsn() : oldest_kept->start.value_or(Lsn());
+    spare_log(held_, "a running restore or verification");
+    for (const BackupInfo& backup : backups) {
+      const bool kept = needed.contains(backup.id);
+      (kept ? expiry_.kept : expiry_.removed).push_back(backup);
+      if (kept) expiry_.log_kept_from = std::min(expiry_.log_kept_from, backup.start.value_or(Lsn::max()));
+    }
+    return {};
+  }
+
+  Result<bool> is_leftover(const std::string& id) {
+    const BackupFolder folder(repository_, id, stop_);
+    const auto contents = TRY(folder.contents());
+    if (!contents.expired && (contents.lease || contents.has_plan)) return false;
+    if (!TRY(is_provably_own(folder))) return false;
+    if (contents.expired) return held_ == Lsn::max();  // It may have been marked just as a reader began.
+    return fence(id);
+  }
+
+  // An object's checksum covers the shard's id and its own key.
+  Result<bool> is_provably_own(const BackupFolder& folder) {
+    for (const auto& object : std::views::reverse(TRY(folder.own_objects()))) {
+      const auto read = repository_.get(object.name, stop_);
+      if (read) return true;
+      if (!is_about_contents(read.error())) return fail(read.error());
+    }
+    return false;
+  }
+
+  Result<> mark(const std::string& id) {
+    if (dry_run_) return {};
+    const BackupFolder folder(repository_, id, stop_);
+    const Result<> marked = repository_.put(folder.key(BackupFolder::kExpired), {}, stop_);
+    // A manifest without its plan does not count either.
+    return lacks_room(marked) ? repository_.remove(folder.key(BackupFolder::kPlan), stop_) : marked;
+  }
+
+  Result<> remove_all(const std::vector<std::string>& keys) {
+    if (dry_run_) return {};
+    const std::size_t groups = (keys.size() + kRemovalsAtOnce - 1) / kRemovalsAtOnce;
+    return parallel_for("expire", kRemovalThreads, groups, [&](std::size_t group) -> Result<> {
+      TRY(fault_point("expire.object"));
+      const auto rest = std::span(keys).subspan(group * kRemovalsAtOnce);
+      bytes_retained_ +=
+          TRY(repository_.remove_all(rest.first(std::min(rest.size(), kRemovalsAtOnce)), stop_));
+      return {};
+    });
+  }
+
+  Result<> remove_backup(const std::string& id) {
+    const BackupFolder folder(repository_, id, stop_);
+    std::vector<std::string> keys;
+    for (const auto& [key, bytes] : TRY(folder.own_objects())) {
+      if (key == folder.key(BackupFolder::kExpired)) continue;
+      bytes_removed_ += bytes;
+      if (key != folder.key(BackupFolder::kOutcome)) keys.push_back(key);
+    }
+    TRY(remove_all(keys));
+    TRY(remove_all({folder.key(BackupFolder::kOutcome)}));
+    return remove_all({folder.key(BackupFolder::kExpired)});
+  }
+
+  Result<> remove_log() {
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    // The chunks from the confirmed position on are what the archive's end is found by.
+    Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
+    // The last time that was logged before the cut is what shows that a later time is past it.
+    if (const auto timed = TRY(archive.timed_chunk_by(cut))) cut = timed->usable_end;
+    if (!dry_run_ && cut > Lsn()) {
+      const Result<> noted = TRY(LogSearch::open(repository_, {}, stop_)).note_clocks_that_fell_behind();
+      if (!lacks_room(noted)) TRY(noted);
+    }
+    if (const Result<> recorded = dry_run_ ? Result<>() : archive.record_expiry(cut); lacks_room(recorded)) {
+      unrecorded_cut_ = cut;  // Only `backup verify` needs it, to tell expired log from lost log.
+    } else {
+      TRY(recorded);
+    }
+    for (const ArchiveIndex::Stream& stream : std::views::reverse(archive.streams())) {
+      if (stream.name.first >= cut) continue;
+      // The newest one's history says which timeline is the last.
+      const bool needed = &stream == &archive.streams().front() || stream.usable_end >= cut;
+      if (!TRY(remove_chunks(archive, stream, cut)) || needed) continue;
+      // In order of name, which puts the history last.
+      for (const auto& object : TRY(repository_.list(stream.name.folder(), stop_)).objects) {
+        const std::string key = stream.name.folder() + '/' + object.name;
+        if (StreamName::parse_end(object.name) || key == stream.name.history_key()) TRY(remove_all({key}));
+      }
+    }
+    const auto first_kept = TRY(archive.covering(cut == Lsn() ? cut : Lsn(cut.offset() - 1)));
+    if (dry_run_ || cut == Lsn()) return {};
+    return Landmarks::remove_before(repository_, first_kept ? first_kept->start : cut,
+                                    first_kept ? first_kept->latest : WallTime(), stop_);
+  }
+
+  // Whether none is left.
+  Result<bool> remove_chunks(ArchiveIndex& archive, const ArchiveIndex::Stream& stream, Lsn cut) {
+    std::vector<Lsn> batches = TRY(archive.batches(stream));
+    std::atomic<bool> emptied = std::erase_if(batches, [&](Lsn batch) { return batch >= cut; }) == 0;
+    TRY(parallel_for("expire", kRemovalThreads, batches.size(), [&](std::size_t index) -> Result<> {
+      std::vector<std::string> keys;
+      for (const Chunk& chunk : TRY(list_chunks(repository_, stream.name, batches[index], stop_))) {
+        if (chunk.end >= cut) {
+          emptied = false;
+          break;
+        }
+        keys.push_back(chunk.key);
+        bytes_removed_ += chunk.stored_bytes;
+      }
+      log_objects_removed_ += keys.size();
+      return remove_all(keys);
+    }));
+    return emptied.load();
+  }
+
+  Repository& repository_;
+  const bool dry_run_;
+  const std::stop_token stop_;
+  std::set<std::string> listed_;
+  Lsn held_;  // By readers.
+  std::optional<Lsn> unrecorded_cut_;
+  Expiry expiry_;
+  std::atomic<std::uint64_t> bytes_removed_ = 0;
+  std::atomic<std::uint64_t> bytes_retained_ = 0;
+  std::atomic<std::uint64_t> log_objects_removed_ = 0;
+};
+
+}  // namespace
+
+Result<Expiry> expire(Repository& repository, Keep keep, bool dry_run, const std::stop_token& stop) {
+  if (keep.backups == 0)
+    return fail(ErrorCode::kInvalid, "the last complete backup is never expired; keep 1 or more");
+  const Result<> writable = dry_run ? check_writable(repository, stop) : repository.connect_to_write(stop);
+  if (!dry_run || !lacks_room(writable)) TRY(writable);
+  return Expirer(repository, dry_run, stop).run(keep);
+}
+
+}  // namespace tideline::repo

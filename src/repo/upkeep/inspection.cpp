@@ -1,0 +1,270 @@
+#include "repo/upkeep/inspection.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "repo/backup/manifest.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr std::size_t kMostGaps = 32;
+constexpr std::size_t kGapsRechecked = 4;
+constexpr std::int64_t kNamesInListing = 1000;  // S3's.
+constexpr std::int64_t kListingsForBatch = 3;
+
+// Past the limit, the oldest gaps count as one.
+void tidy(std::vector<Gap>& gaps) {
+  std::ranges::sort(gaps, {}, &Gap::from);
+  std::vector<Gap> merged;
+  for (std::size_t i = 0; i < gaps.size(); ++i) {
+    if (!merged.empty() && (gaps[i].from <= merged.back().to || gaps.size() - i >= kMostGaps)) {
+      merged.back().to = std::max(merged.back().to, gaps[i].to);
+    } else {
+      merged.push_back(std::move(gaps[i]));
+    }
+  }
+  gaps = std::move(merged);
+}
+
+void forget_between(std::vector<Gap>& gaps, Lsn from, Lsn to) {
+  if (from >= to) return;
+  std::vector<Gap> rest;
+  for (const Gap& gap : gaps) {
+    if (gap.from < from) rest.push_back({gap.from, std::min(gap.to, from), gap.object});
+    if (gap.to > to) rest.push_back({std::max(gap.from, to), gap.to, gap.object});
+  }
+  gaps = std::move(rest);
+}
+
+// The log stands in for an incremental that is not exact, and for those built on it.
+Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
+  Lsn start = *backup.start;
+  const BackupInfo* link = &backup;
+  for (std::size_t links = 0; links < backups.size(); ++links) {
+    const auto parent = std::ranges::find(backups, link->parent, &BackupInfo::id);
+    if (parent == backups.end()) break;
+    if (!link->exact) start = parent->start.value_or(start);
+    link = &*parent;
+  }
+  return start;
+}
+
+}  // namespace
+
+std::vector<std::string> Losses::describe() const {
+  std::vector<std::string> lines;
+  for (const Gap& gap : gaps) lines.push_back(gap.describe());
+  for (const auto& [id, why] : backups) lines.push_back(fmt::format("backup {} is broken: {}", id, why));
+  return lines;
+}
+
+std::optional<std::string> Inspection::why_broken(const BackupInfo& backup) const {
+  if (backup.state != BackupState::kComplete) return std::nullopt;
+  const BackupInfo* link = &backup;
+  for (std::size_t links = 0; links < overview.backups.size(); ++links) {
+    if (const auto loss = losses.backups.find(link->id); loss != losses.backups.end()) return loss->second;
+    const auto parent = std::ranges::find(overview.backups, link->parent, &BackupInfo::id);
+    if (parent == overview.backups.end()) break;
+    link = &*parent;
+  }
+  const auto in_the_way = [&](const Gap& gap) {
+    return gap.from < backup.end && gap.to > replay_start_of(backup, overview.backups);
+  };
+  const auto gap = std::ranges::find_if(losses.gaps, in_the_way);
+  if (gap == losses.gaps.end() || !backup.restorable_on(overview.history)) return std::nullopt;
+  return gap->describe();
+}
+
+std::vector<Inspection::Range> Inspection::restorable() const {
+  std::vector<Range> reached;
+  const auto replay = [&](Lsn start, Lsn end_mark) {
+    const auto gap = std::ranges::upper_bound(losses.gaps, start, {}, &Gap::to);
+    const Lsn to = std::min(overview.archive_end, gap == losses.gaps.end() ? Lsn::max() : gap->from);
+    if (to >= end_mark && to > Lsn()) reached.push_back({end_mark, to});
+  };
+  if (overview.from_beginning) replay(Lsn(), Lsn());
+  std::set<std::string> whole = {""};
+  // A parent can have the same start as its child, and so come after it.
+  for (std::size_t known = 0; std::exchange(known, whole.size()) < whole.size();) {
+    for (const BackupInfo& backup : overview.backups) {
+      if (!backup.restorable_on(overview.history) || losses.backups.contains(backup.id)) continue;
+      if (whole.contains(backup.parent) && whole.insert(backup.id).second)
+        replay(replay_start_of(backup, overview.backups), backup.end);
+    }
+  }
+  std::ranges::sort(reached, {}, &Range::from);
+  std::vector<Range> ranges;
+  for (const Range& range : reached) {
+    if (ranges.empty() || range.from > ranges.back().to) ranges.push_back(range);
+    ranges.back().to = std::max(ranges.back().to, range.to);
+  }
+  return ranges;
+}
+
+std::pair<std::optional<WallTime>, std::optional<WallTime>> Inspection::times_of(const Range& range) const {
+  WallTime from = range.from == Lsn() ? overview.first_time : WallTime();
+  WallTime to = range.to == overview.archive_end ? overview.last_time : WallTime();
+  for (const BackupInfo& backup : overview.backups) {
+    if (!backup.restorable_on(overview.history)) continue;
+    if (backup.end == range.from && from == WallTime()) from = backup.ended_at.value_or(from);
+  }
+  // A backup's end was timed by whichever node took it, and a restore goes by the log.
+  if (const auto logged = logged_by.find(range.from); logged != logged_by.end())
+    from = logged->second == WallTime() ? WallTime() : std::max(from, logged->second);
+  const auto known = [](WallTime time) { return time == WallTime() ? std::nullopt : std::optional(time); };
+  return {known(to == WallTime() ? from : std::min(from, to)), known(to)};
+}
+
+Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::int64_t listings,
+                                   const std::stop_token& stop, Duration patience) {
+  TRY(parallel_for("inspect", 2, 2, [&](std::size_t part) -> Result<> {
+    if (part == 0) return survey(repository, stop);
+    found_.verification = TRY(last_verification(repository, stop));
+    found_.findings = TRY(read_findings(repository, stop));
+    return {};
+  }));
+  Lsn end = std::max(archived, found_.overview.archive_end);
+  for (const BackupInfo& backup : found_.overview.backups) {
+    if (backup.restorable_on(found_.overview.history)) end = std::max(end, backup.end);
+  }
+  credit_ = std::min(credit_, std::int64_t{0}) + listings;
+
+  const Losses before = found_.losses;
+  std::stop_source ended;
+  const OnStop on_stop(stop, [&] { ended.request_stop(); });
+  const Task timer = start_task("inspect-timer", [&](const std::stop_token& done) {
+    if (sleep_for(patience, done)) ended.request_stop();
+  });
+  const Result<> patrolled = patrol(repository, end, ended.get_token());
+  if (stop.stop_requested() || !ended.stop_requested()) TRY(patrolled);
+  // Expiry marks what it is about to take.
+  if (!found_.losses.empty() && found_.losses != before) TRY(survey(repository, stop));
+  TRY(time_ranges(repository, stop));
+  return found_;
+}
+
+Result<> Inspector::time_ranges(Repository& repository, const std::stop_token& stop) {
+  std::map<Lsn, WallTime> times;
+  for (const Inspection::Range& range : found_.restorable()) {
+    if (range.from == Lsn()) continue;
+    const auto known = found_.logged_by.find(range.from);
+    times[range.from] =
+        known != found_.logged_by.end() && known->second != WallTime()
+            ? known->second
+            : TRY(TRY(ArchiveIndex::open(repository, found_.overview.history, stop)).time_before(range.from));
+  }
+  found_.logged_by = std::move(times);
+  return {};
+}
+
+Result<> Inspector::survey(Repository& repository, const std::stop_token& stop) {
+  const Overview& seen = found_.overview = TRY(overview(repository, stop));
+  const auto is_complete = [&](const std::string& id) {
+    const auto backup = std::ranges::find(seen.backups, id, &BackupInfo::id);
+    return backup != seen.backups.end() && backup->state == BackupState::kComplete;
+  };
+  Losses& losses = found_.losses;
+  std::erase_if(losses.backups, [&](const auto& loss) { return !is_complete(loss.first); });
+  found_.log_needed_from = seen.from_beginning ? Lsn() : Lsn::max();
+  for (const BackupInfo& backup : seen.backups) {
+    if (backup.damaged) losses.backups[backup.id] = backup.failure;
+    if (backup.restorable_on(seen.history))
+      found_.log_needed_from = std::min(found_.log_needed_from, *backup.start);
+  }
+  forget_between(losses.gaps, Lsn(), found_.log_needed_from);
+  return {};
+}
+
+// Newest first.
+Result<std::vector<Inspector::Part>> Inspector::parts_up_to(Lsn end, ArchiveIndex& archive) const {
+  std::vector<Part> parts;
+  const std::vector<Lsn> starts = TRY(archive.batch_starts(found_.log_needed_from, end));
+  for (const Lsn start : std::views::reverse(starts)) {
+    if (start < end) parts.push_back({start, std::exchange(end, start)});
+  }
+  for (const BackupInfo& backup : found_.overview.backups) {
+    if (backup.state == BackupState::kComplete) parts.push_back({backup.end, backup.end, backup.id});
+  }
+  std::ranges::sort(parts, std::greater(), [](const Part& part) { return std::tie(part.from, part.backup); });
+  return parts;
+}
+
+Result<> Inspector::patrol(Repository& repository, Lsn end, const std::stop_token& stop) {
+  ArchiveIndex archive = TRY(ArchiveIndex::open(repository, found_.overview.history, stop));
+  const std::set<std::string> damaged = damaged_objects(found_.findings);
+  archive.distrust(damaged);
+  const std::vector<Part> parts = TRY(parts_up_to(end, archive));
+  for (const std::string& key : damaged) {
+    const auto chunk = ChunkName::parse(key.substr(key.rfind('/') + 1));
+    if (chunk && key.starts_with(kLogFolder))
+      TRY(check_log(archive, std::max(chunk->start, found_.log_needed_from), std::min(chunk->end, end)));
+  }
+  for (const BackupInfo& backup : found_.overview.backups) {
+    if (backup.state == BackupState::kComplete && damaged_in_backup(damaged, backup.id))
+      TRY(check_backup(repository, backup.id, stop));
+  }
+
+  // Nodes still have the newest log, so a loss there is worth finding at once.
+  Lsn checked_from = end;
+  for (const Part& part : parts) {
+    if (!part.backup.empty()) continue;
+    TRY(check_log(archive, part.from, part.to));
+    checked_from = part.from;
+    if (part.from < last_end_.value_or(end)) break;
+  }
+  last_end_ = end;
+  for (const Gap& gap :
+       std::vector(found_.losses.gaps) | std::views::reverse | std::views::take(kGapsRechecked)) {
+    // The last of its batches tells whether it is being put back.
+    const auto part = std::ranges::find_if(
+        parts, [&](const Part& each) { return each.backup.empty() && each.from < gap.to; });
+    if (part != parts.end() && part->from < checked_from) TRY(check_log(archive, part->from, part->to));
+  }
+
+  const auto is_older = [&](const Part& part) {
+    return !last_part_ || std::tie(part.from, part.backup) < std::tie(last_part_->from, last_part_->backup);
+  };
+  const auto first = static_cast<std::size_t>(std::ranges::find_if(parts, is_older) - parts.begin());
+  for (std::size_t step = 0; step < parts.size() && credit_ > 0; ++step) {
+    const Part& part = parts[(first + step) % parts.size()];
+    if (!part.backup.empty()) {
+      TRY(check_backup(repository, part.backup, stop));
+    } else if (part.from < checked_from) {
+      TRY(check_log(archive, part.from, part.to));
+      credit_ -= kListingsForBatch;
+    }
+    last_part_ = part;
+  }
+  return {};
+}
+
+Result<> Inspector::check_log(ArchiveIndex& archive, Lsn from, Lsn to) {
+  const std::vector<Gap> found = TRY(archive.gaps(from, to));
+  std::vector<Gap>& gaps = found_.losses.gaps;
+  forget_between(gaps, from, to);
+  gaps.insert(gaps.end(), found.begin(), found.end());
+  tidy(gaps);
+  return {};
+}
+
+Result<> Inspector::check_backup(Repository& repository, const std::string& id, const std::stop_token& stop) {
+  const auto checked = [&]() -> Result<> {
+    if (const auto key = damaged_in_backup(damaged_objects(found_.findings), id))
+      return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
+    const BackupPlan plan = TRY(BackupFolder(repository, id, stop).whole_manifest()).plan;
+    credit_ -= static_cast<std::int64_t>(plan.slice_count()) / kNamesInListing;
+    if (!plan.parent.empty()) TRY(BackupFolder(repository, plan.parent, stop).manifest());
+    return {};
+  }();
+  --credit_;
+  if (!checked && !is_about_contents(checked.error())) return checked;
+  found_.losses.backups.erase(id);
+  if (!checked) found_.losses.backups[id] = checked.error().message;
+  return {};
+}
+
+}  // namespace tideline::repo
