@@ -51,8 +51,8 @@ Bytes encode(const Slot& slot) {
       .put(state.consistency_point)
       .put(state.rewind_from)
       .put(state.page_count);
-  out.put_varint(state.note_floors.size());
-  for (const PositionSum floor : state.note_floors)
+  out.put_varint(state.version_floors.size());
+  for (const PositionSum floor : state.version_floors)
     out.put(static_cast<std::uint64_t>(floor)).put(static_cast<std::uint64_t>(floor >> 64));
   for (const PatchFile& file : state.patches) out.put(file);
   return kFormat.seal(payload);
@@ -75,7 +75,7 @@ Result<Slot> decode(ByteView sealed) {
   state.page_count = in.get<std::uint64_t>();
   for (std::uint64_t left = older ? 0 : in.get_varint(); left > 0 && in.ok(); --left) {
     const auto low = in.get<std::uint64_t>();
-    state.note_floors.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
+    state.version_floors.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
   }
   while (!in.rest().empty()) state.patches.push_back(in.get<PatchFile>());
   if (!in.finished() || state.condition > Condition::kUnusable) {

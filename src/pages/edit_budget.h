@@ -39,10 +39,10 @@ class EditBudget {
   [[nodiscard]] std::size_t step() const { return step_; }
   [[nodiscard]] std::size_t merge_above() const { return merge_above_.load(std::memory_order_relaxed); }
 
-  // A page with more is merged alone, since that frees more memory for each transfer than a zone would.
+  // A page with more is merged alone, since that frees more memory for each transfer than a group would.
   [[nodiscard]] std::size_t busy_bytes() const { return busy_bytes_.load(std::memory_order_relaxed); }
 
-  // Hears what the best zones hold for each page. False if they should rather be left to fill.
+  // Hears what the best groups hold for each page. False if they should rather be left to fill.
   bool approve_merge(std::size_t page_bytes, std::size_t memory) {
     if (role_ != Role::kStandby) return true;
     const std::size_t mark = merge_above();

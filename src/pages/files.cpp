@@ -89,38 +89,39 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
   return files;
 }
 
-// A position is noted after its page is written, and looked up before the page is read. It takes both the
-// zeros and the note to make a vacant page, so neither a lost write nor a stale note passes for one.
-Result<std::vector<PositionFile::Note>> PageFiles::read_with_notes(std::span<const PageBuffer> pages) {
+// A position is recorded after its page is written, and looked up before the page is read. It takes both the
+// zeros and the version to make a vacant page, so neither a lost write nor a stale version passes for one.
+Result<std::vector<PageVersion>> PageFiles::read_with_versions(std::span<const PageBuffer> pages) {
   const std::uint64_t limit = page_count();
-  std::vector<PositionFile::Note> notes(pages.size());
+  std::vector<PageVersion> versions(pages.size());
   for (std::size_t i = 0; i < pages.size(); ++i) {
-    if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&notes[i], 1}));
+    if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&versions[i], 1}));
   }
   TRY(transfer(pages, false));
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const auto [id, page] = pages[i];
-    if (notes[i].hole && page_position(page) == Lsn() && page_is_intact(id, page))
-      make_vacant(id, page, notes[i].position);
+    if (versions[i].hole && page_position(page) == Lsn() && page_is_intact(id, page))
+      make_vacant(id, page, versions[i].position);
   }
-  return notes;
+  return versions;
 }
 
 Result<> PageFiles::read_as_stored(std::span<const PageBuffer> pages) {
-  TRY(read_with_notes(pages));
+  TRY(read_with_versions(pages));
   return {};
 }
 
-// A page that is past an exact note is no better than one that is behind it: a rewind may have replaced it.
+// A page that is past an exact version is no better than one that is behind it: a rewind may have replaced
+// it.
 Result<> PageFiles::read(std::span<const PageBuffer> pages) {
   const std::uint64_t limit = page_count();
-  const std::vector<PositionFile::Note> notes = TRY(read_with_notes(pages));
+  const std::vector<PageVersion> versions = TRY(read_with_versions(pages));
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const auto [id, page] = pages[i];
     const Lsn position = page_position(page);
-    if (notes[i].exact ? position != notes[i].position : position < notes[i].position) {
+    if (versions[i].exact ? position != versions[i].position : position < versions[i].position) {
       break_seal(page);
-    } else if (!notes[i].exact && number_of(id) < limit && page_is_intact(id, page)) {
+    } else if (!versions[i].exact && number_of(id) < limit && page_is_intact(id, page)) {
       TRY(positions_->learn(id, position));
     }
   }
@@ -148,8 +149,8 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   // After the write, so that a sync that clears the flag has this write behind it.
   for (const PageBuffer& page : filled) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
   TRY(written);
-  TRY(fault_point("pages.before_notes"));
-  for (const auto [id, page] : filled) TRY(positions_->note(id, page_position(page)));
+  TRY(fault_point("pages.before_versions"));
+  for (const auto [id, page] : filled) TRY(positions_->record(id, page_position(page)));
   return {};
 }
 
@@ -159,16 +160,16 @@ Result<bool> PageFiles::punch(std::span<const PageBuffer> run) {
   const auto punched = punch_hole(segment.file, first % kSegmentPages * kPageBytes, run.size() * kPageBytes);
   segment.unsynced = true;
   if (!TRY(punched)) return false;
-  for (const auto [id, page] : run) TRY(positions_->note_hole(id, page_position(page)));
+  for (const auto [id, page] : run) TRY(positions_->record_hole(id, page_position(page)));
   const std::lock_guard lock(grow_mutex_);
   for (const PageBuffer& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
   return true;
 }
 
 Result<bool> PageFiles::is_hole(PageId page) {
-  PositionFile::Note note;
-  if (number_of(page) < page_count()) TRY(positions_->read(page, {&note, 1}));
-  return note.hole;
+  PageVersion version;
+  if (number_of(page) < page_count()) TRY(positions_->read(page, {&version, 1}));
+  return version.hole;
 }
 
 Result<> PageFiles::take_room(PageId page) {

@@ -22,7 +22,7 @@ class PageFiles {
                                                  Urgency urgency = Urgency::kBulk) {
     return open(control.data_dir(), synced_page_count, urgency, &control);
   }
-  // Without its control file, the notes have no floors. So that is not for changing a node's folder.
+  // Without its control file, the versions have no floors. So that is not for changing a node's folder.
   static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count,
                                                  Urgency urgency = Urgency::kBulk,
                                                  Control* control = nullptr);
@@ -58,7 +58,7 @@ class PageFiles {
 
   PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgency urgency);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
-  Result<std::vector<PositionFile::Note>> read_with_notes(std::span<const PageBuffer> pages);
+  Result<std::vector<PageVersion>> read_with_versions(std::span<const PageBuffer> pages);
   // For neighbours in one file. False where the file system has no holes.
   Result<bool> punch(std::span<const PageBuffer> run);
 

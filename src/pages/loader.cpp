@@ -41,13 +41,13 @@ Result<> Loader::load(std::span<const PagePin> pins) {
 }
 
 std::optional<Lsn> Loader::missing_write(const Frame& frame) {
-  PositionFile::Note note;
-  // The page's read has brought its note into memory.
-  if (!files_.positions().read(frame.id, {&note, 1}) || !note.exact) return std::nullopt;
+  PageVersion version;
+  // The page's read has brought its version into memory.
+  if (!files_.positions().read(frame.id, {&version, 1}) || !version.exact) return std::nullopt;
   const bool may_be_replayed =
-      position_.opened_at < note.position && note.position <= position_.consistent_at;
-  if (may_be_replayed || page_position(frame.page) >= note.position) return std::nullopt;
-  return note.position;
+      position_.opened_at < version.position && version.position <= position_.consistent_at;
+  if (may_be_replayed || page_position(frame.page) >= version.position) return std::nullopt;
+  return version.position;
 }
 
 void Loader::finish_loading(Frame& frame) {

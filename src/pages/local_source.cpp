@@ -8,7 +8,7 @@ namespace {
 // Past this, the reader is better off asking another node.
 constexpr Duration kSavedTimeout = 10s;
 constexpr std::uint64_t kDigestBatchPages = 256;
-constexpr std::uint64_t kNoteBatchPages = 8192;
+constexpr std::uint64_t kVersionBatchPages = 8192;
 
 // For a whole page that was read from the files after its `edits` were copied. This spares it a frame.
 bool bring_up_to_date(PageId id, char* page, ByteView edits) {
@@ -72,15 +72,15 @@ Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
   }
   std::ranges::for_each(parts_.pending.pages_past(since), add);
   std::vector<PageRange> ranges;
-  std::vector<PositionFile::Note> notes;
-  for (std::uint64_t first = 0; first < count; first += notes.size()) {
-    notes.resize(std::min(kNoteBatchPages, count - first));
-    TRY(parts_.files->positions().read(PageId{first}, notes));
-    for (std::uint64_t page = first; page < first + notes.size(); ++page) {
-      const PositionFile::Note note = notes[page - first];
-      // Without an exact note, all that is known is that the page was on disk when the cache opened.
-      const bool old =
-          note.exact ? note.position <= since : unchanged[page] || parts_.position.consistent_at <= since;
+  std::vector<PageVersion> versions;
+  for (std::uint64_t first = 0; first < count; first += versions.size()) {
+    versions.resize(std::min(kVersionBatchPages, count - first));
+    TRY(parts_.files->positions().read(PageId{first}, versions));
+    for (std::uint64_t page = first; page < first + versions.size(); ++page) {
+      const PageVersion version = versions[page - first];
+      // Without an exact version, all that is known is that the page was on disk when the cache opened.
+      const bool old = version.exact ? version.position <= since
+                                     : unchanged[page] || parts_.position.consistent_at <= since;
       if (old && !changed[page]) continue;
       if (ranges.empty() || ranges.back().first + ranges.back().count != PageId{page})
         ranges.push_back({PageId{page}, 0});

@@ -80,7 +80,7 @@ std::pair<std::vector<PageId>, Merger::Frames> Merger::next_batch() {
   const std::lock_guard lock(mutex_);
   if (taken_ == chosen_.size()) {
     std::unique_lock requests(requests_mutex_);
-    // Zones have every other turn, or requests could starve them.
+    // Groups have every other turn, or requests could starve them.
     const bool takes_requests = !requested_.empty() && (frames_ != Frames::kKept || !pending_.crowded());
     chosen_ = takes_requests ? std::exchange(requested_, {}) : std::vector<PageId>();
     requests.unlock();
@@ -91,11 +91,11 @@ std::pair<std::vector<PageId>, Merger::Frames> Merger::next_batch() {
   }
   const std::span<const PageId> left = std::span(chosen_).subspan(taken_);
   std::size_t count = std::min(left.size(), batch_pages());
-  std::size_t whole_zones = count;
-  while (whole_zones > 0 && whole_zones < left.size() &&
-         zone_of(left[whole_zones]) == zone_of(left[whole_zones - 1]))
-    --whole_zones;
-  if (whole_zones > 0) count = whole_zones;
+  std::size_t whole_groups = count;
+  while (whole_groups > 0 && whole_groups < left.size() &&
+         group_of(left[whole_groups]) == group_of(left[whole_groups - 1]))
+    --whole_groups;
+  if (whole_groups > 0) count = whole_groups;
   taken_ += count;
   more_ = count > 0;
   if (taken_ < chosen_.size()) pending_.call_merger();
@@ -120,7 +120,7 @@ void Merger::run(const std::stop_token& stop) {
     const Result<bool> merged = merge_some(stop);
     if (!merged && merged.error().code == ErrorCode::kStopped) return;
     if (!merged) report_warning("pages.merge_failed", "{}", merged.error().message);
-    // Zones without edits take memory until the next spill.
+    // Groups without edits take memory until the next spill.
     if (!merged || (!*merged && pending_.crowded())) sleep_for(merged ? 10ms : 1s, stop);
   }
 }

@@ -8,7 +8,7 @@
 
 namespace tideline {
 
-// Brings pending edits into the page files, a zone at a time, so that neighbours share their transfers. In
+// Brings pending edits into the page files, a group at a time, so that neighbours share their transfers. In
 // the background it keeps the edits within their memory. Thread-safe.
 class Merger {
  public:
@@ -23,7 +23,7 @@ class Merger {
                                const std::stop_token& stop);
   // Has these pages merged soon, and kept in memory.
   void request(std::span<const PageId> pages);
-  // Merges a batch of those, or else of the zones that are most worth it. False if there was none.
+  // Merges a batch of those, or else of the groups that are most worth it. False if there was none.
   [[nodiscard]] Result<bool> merge_some(const std::stop_token& stop);
   [[nodiscard]] std::size_t batch_pages() const;
   // It may be waiting for a standby.

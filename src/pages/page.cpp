@@ -15,9 +15,9 @@
 namespace tideline {
 namespace {
 
-constexpr std::uint32_t kPageVersion = 2;
-constexpr std::uint32_t kVersionWithoutDigest = 1;
-constexpr std::uint32_t kNoVersion = ~0U;
+constexpr std::uint32_t kPageLayout = 2;
+constexpr std::uint32_t kLayoutWithoutDigest = 1;
+constexpr std::uint32_t kNoLayout = ~0U;
 
 std::uint32_t linear_crc(ByteView bytes) { return ~crc32c(bytes, ~0U); }
 
@@ -93,7 +93,7 @@ std::uint32_t effect_of_patch(const char* present, ByteView bytes, std::size_t b
 // tell a stale one in a torn page from its successor. A digest with another polynomial can.
 std::uint32_t compute_header_crc(const char* page) {
   const std::uint32_t fields = crc32c({page, offsetof(PageHeader, header_crc)});
-  if (load<PageHeader>(page).version == kVersionWithoutDigest) return fields;
+  if (load<PageHeader>(page).layout == kLayoutWithoutDigest) return fields;
   return crc32c(bytes_of(compute_body_digest(page)), fields);
 }
 
@@ -122,17 +122,17 @@ void clear_page(char* page) { std::memset(page, 0, kPageBytes); }
 
 void seal_page(PageId id, char* page) {
   if (page_position(page) == Lsn()) return;  // Never written.
-  store(page + offsetof(PageHeader, version), kPageVersion);
+  store(page + offsetof(PageHeader, layout), kPageLayout);
   store(page + offsetof(PageHeader, number), static_cast<std::uint32_t>(number_of(id)));
   store(page + offsetof(PageHeader, header_crc), compute_header_crc(page));
 }
 
-void break_seal(char* page) { store(page + offsetof(PageHeader, version), kNoVersion); }
+void break_seal(char* page) { store(page + offsetof(PageHeader, layout), kNoLayout); }
 
 bool page_is_intact(PageId id, const char* page) {
   const auto header = load<PageHeader>(page);
   if (header.position == Lsn()) return page[0] == 0 && std::memcmp(page, page + 1, kPageBytes - 1) == 0;
-  const bool known = header.version == kPageVersion || header.version == kVersionWithoutDigest;
+  const bool known = header.layout == kPageLayout || header.layout == kLayoutWithoutDigest;
   return known && header.number == static_cast<std::uint32_t>(number_of(id)) &&
          header.header_crc == compute_header_crc(page) && header.body_crc == compute_body_crc(page);
 }

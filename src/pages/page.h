@@ -16,7 +16,7 @@ inline constexpr std::size_t kPageBytes = 8192;
 struct PageHeader {
   Lsn position;              // The end of the last record that changed the page.
   std::uint32_t body_crc;    // Kept current by every edit, and carried by every record.
-  std::uint32_t version;     // This field and the next two are set when a page leaves the cache.
+  std::uint32_t layout;      // This field and the next two are set when a page leaves the cache.
   std::uint32_t number;      // The low half of the page's id, against misplaced writes.
   std::uint32_t header_crc;  // Also covers the body's digest.
 };

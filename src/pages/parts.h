@@ -39,9 +39,9 @@ struct PageCache::Parts {
 
   [[nodiscard]] Result<> take_room(PageId page) {
     TRY(files->take_room(page));
-    PositionFile::Note note;
-    TRY(files->positions().read(page, {&note, 1}));
-    if (note.hole || note.position == Lsn()) log.note_new_page(kPageBytes);
+    PageVersion version;
+    TRY(files->positions().read(page, {&version, 1}));
+    if (version.hole || version.position == Lsn()) log.note_new_page(kPageBytes);
     return {};
   }
 

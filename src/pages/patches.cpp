@@ -20,7 +20,7 @@ constexpr std::size_t kChunkBytes = kMiB;
 constexpr std::uint64_t kClasses = PendingEdits::kClasses;
 constexpr std::uint64_t kClassesPerFile = kClasses / PatchFiles::kUsualFiles;
 
-using Take = std::function<bool(const ZoneEdits::Piece&)>;
+using Take = std::function<bool(const GroupEdits::Piece&)>;
 
 std::string name_of(std::uint32_t number) { return fmt::format("{:02}.patches", number); }
 
@@ -34,7 +34,7 @@ std::uint32_t first_unused(const std::vector<PatchFile>& files) {
 
 bool take_pieces(ByteView pieces, const Take& take) {
   for (Decoder in(pieces); !in.finished();) {
-    const auto piece = ZoneEdits::Piece::decode(in);
+    const auto piece = GroupEdits::Piece::decode(in);
     if (!piece || !take(*piece)) return false;
   }
   return true;
@@ -47,10 +47,10 @@ bool take_loose_edits(ByteView file, std::uint32_t expected, const Take& take) {
     const auto position = in.get<Lsn>();
     const std::optional<Edit> edit = Edit::decode(in);
     if (!edit || edit->clears) return false;
-    ZoneEdits zone(zone_of(edit->page));
-    zone.append(*edit, position);
+    GroupEdits group(group_of(edit->page));
+    group.append(*edit, position);
     Bytes piece;
-    zone.spill(false, piece);
+    group.spill(false, piece);
     if (!take_pieces(piece, take)) return false;
   }
   return true;
@@ -77,7 +77,7 @@ std::uint32_t add_checksum(ByteView sealed, std::uint32_t earlier) {
   return crc32c(sealed.substr(sealed.size() - sizeof(std::uint32_t)), earlier);
 }
 
-// Threads first check envelopes and deal their pieces out by zone. Then each takes its share, in order.
+// Threads first check envelopes and deal their pieces out by group. Then each takes its share, in order.
 bool take_envelopes(ByteView file, std::uint32_t expected, const Take& take) {
   std::vector<ByteView> envelopes;
   std::uint32_t checksum = 0;
@@ -89,11 +89,11 @@ bool take_envelopes(ByteView file, std::uint32_t expected, const Take& take) {
     file.remove_prefix(round_up_to_block(envelopes.back().size()));
   }
   const std::size_t threads = std::min(cpu_count(), envelopes.size());
-  std::vector<std::vector<ZoneEdits::Piece>> shares(envelopes.size() * threads);
+  std::vector<std::vector<GroupEdits::Piece>> shares(envelopes.size() * threads);
   const Result<> malformed = fail(ErrorCode::kCorrupt, "malformed");
   const auto deal = [&](std::size_t index) -> Result<> {
-    const auto add = [&](const ZoneEdits::Piece& piece) {
-      shares[index * threads + piece.zone % threads].push_back(piece);
+    const auto add = [&](const GroupEdits::Piece& piece) {
+      shares[index * threads + piece.group % threads].push_back(piece);
       return true;
     };
     return take_pieces(TRY(kFormat.open(envelopes[index])), add) ? Result<>() : malformed;
@@ -140,11 +140,11 @@ PatchFiles::PatchFiles(const Control& control, PendingEdits& pending, FrameTable
     : control_(control), pending_(pending) {
   const auto inherit = [this, &table, files = control.state().patches](const std::stop_token& stop) {
     pending_.inherit([&](const Take& take) -> Result<> {
-      const auto note_and_take = [&](const ZoneEdits::Piece& piece) {
+      const auto note_and_take = [&](const GroupEdits::Piece& piece) {
         // The files may be shorter, and a copy must know of the page.
-        if (const std::uint64_t first = piece.zone * kZonePages;
-            first + kZonePages > table.dirtied_page_count()) {
-          if (const ZonePages pages = piece.pages())
+        if (const std::uint64_t first = piece.group * kGroupPages;
+            first + kGroupPages > table.dirtied_page_count()) {
+          if (const GroupPages pages = piece.pages())
             table.note_changed(PageId{first + std::bit_width(pages) - 1});
         }
         return take(piece);
@@ -250,20 +250,20 @@ void PatchFiles::remove_unused() {
 
 Result<> for_each_patch(const Control& control, std::span<const PageId> pages,
                         const std::function<void(const Edit&, Lsn)>& visit) {
-  boost::unordered_flat_map<std::uint64_t, ZoneEdits> zones;
-  for (const PageId page : pages) zones.try_emplace(zone_of(page), zone_of(page));
-  const auto take = [&](const ZoneEdits::Piece& piece) {
-    const auto zone = zones.find(piece.zone);
-    return zone == zones.end() || zone->second.inherit(piece);
+  boost::unordered_flat_map<std::uint64_t, GroupEdits> groups;
+  for (const PageId page : pages) groups.try_emplace(group_of(page), group_of(page));
+  const auto take = [&](const GroupEdits::Piece& piece) {
+    const auto group = groups.find(piece.group);
+    return group == groups.end() || group->second.inherit(piece);
   };
   TRY(read_all_patches(folder_of(control), control.state().patches, take, {}));
-  for (const PageId page : pages) zones.at(zone_of(page)).for_each(page, visit);
+  for (const PageId page : pages) groups.at(group_of(page)).for_each(page, visit);
   return {};
 }
 
 Result<> check_patch_file(const Control& control, const PatchFile& file) {
   const Result<bool> read =
-      read_all_patches(folder_of(control), {file}, [](const ZoneEdits::Piece&) { return true; }, {});
+      read_all_patches(folder_of(control), {file}, [](const GroupEdits::Piece&) { return true; }, {});
   // One that no longer counts may have been used again.
   if (read || std::ranges::count(control.state().patches, file) == 0) return {};
   return fail(read.error());
@@ -271,16 +271,16 @@ Result<> check_patch_file(const Control& control, const PatchFile& file) {
 
 Result<> add_patched_pages(const Control& control, std::vector<PageId>& pages) {
   Mutex mutex;
-  std::map<std::uint64_t, ZonePages> zones;
-  const auto take = [&](const ZoneEdits::Piece& piece) {
-    const ZonePages patched = piece.pages();
+  std::map<std::uint64_t, GroupPages> groups;
+  const auto take = [&](const GroupEdits::Piece& piece) {
+    const GroupPages patched = piece.pages();
     const std::lock_guard lock(mutex);
-    zones[piece.zone] = (zones[piece.zone] & ~piece.forgotten) | patched;
+    groups[piece.group] = (groups[piece.group] & ~piece.forgotten) | patched;
     return true;
   };
   TRY(read_all_patches(folder_of(control), control.state().patches, take, {}));
-  for (const auto& [zone, patched] : zones)
-    for_each_page(zone, patched, [&](PageId page) { pages.push_back(page); });
+  for (const auto& [group, patched] : groups)
+    for_each_page(group, patched, [&](PageId page) { pages.push_back(page); });
   sort_and_deduplicate(pages);
   return {};
 }

@@ -1,9 +1,9 @@
 // Patch files keep the pending edits through a restart. Each step of a checkpoint *spills* into the last.
 //
 //   file  = `TLPATCHS` envelopes of pieces, each padded to 4 KiB
-//   piece = zone (4), a bit for each page whose earlier entries no longer count (4), length (4), entries
+//   piece = group (4), a bit for each page whose earlier entries no longer count (4), length (4), entries
 //
-// For entries, see zone_edits.h. In version 1 a file is one envelope of edits, each after its position (8).
+// For entries, see group_edits.h. In version 1 a file is one envelope of edits, each after its position (8).
 // The files are `patches/NUMBER.patches`. The control file says which of them count, and in what order.
 #pragma once
 
@@ -16,7 +16,7 @@
 
 namespace tideline {
 
-// A spill holds what is new, and repeats some classes of zones in full. A file counts until every class has
+// A spill holds what is new, and repeats some classes of groups in full. A file counts until every class has
 // been repeated after it. One caller at a time, once the edits are inherited.
 class PatchFiles {
  public:

@@ -23,16 +23,16 @@ void for_each_copied(ByteView copied, Visit visit) {
 }  // namespace
 
 PendingEdits::Slot::Slot(PendingEdits& all, PageId page)
-    : all_(all), page_(page), stripe_(all.stripes_[stripe_of(zone_of(page))]), lock_(stripe_.latch) {
-  const auto found = stripe_.zones.find(zone_of(page));
-  zone_ = found != stripe_.zones.end() ? found->second.get() : nullptr;
+    : all_(all), page_(page), stripe_(all.stripes_[stripe_of(group_of(page))]), lock_(stripe_.latch) {
+  const auto found = stripe_.groups.find(group_of(page));
+  group_ = found != stripe_.groups.end() ? found->second.get() : nullptr;
 }
 
-ZoneEdits& PendingEdits::Slot::zone() {
-  if (zone_ != nullptr) return *zone_;
-  zone_ = (stripe_.zones[zone_of(page_)] = std::make_unique<ZoneEdits>(zone_of(page_))).get();
-  all_.account(0, zone_->memory());
-  return *zone_;
+GroupEdits& PendingEdits::Slot::group() {
+  if (group_ != nullptr) return *group_;
+  group_ = (stripe_.groups[group_of(page_)] = std::make_unique<GroupEdits>(group_of(page_))).get();
+  all_.account(0, group_->memory());
+  return *group_;
 }
 
 // Replay passes over what a loaded page has. So a gap would follow the edits that it passes over here: those
@@ -40,7 +40,7 @@ ZoneEdits& PendingEdits::Slot::zone() {
 bool PendingEdits::Slot::apply(char* page, bool torn) {
   if (bytes() == 0) return !torn;
   boost::container::small_vector<bool, 64> outdated;
-  zone_->for_each(page_, [&](const Edit& edit, Lsn position) {
+  group_->for_each(page_, [&](const Edit& edit, Lsn position) {
     outdated.push_back(!torn && position <= page_position(page));
     torn = !apply_edit(page, torn, edit, position);
   });
@@ -57,29 +57,29 @@ bool PendingEdits::Slot::apply(char* page, bool torn) {
 Lsn PendingEdits::Slot::oldest() const {
   Lsn oldest = Lsn::max();
   if (bytes() != 0)
-    zone_->for_each(page_, [&](const Edit&, Lsn position) { oldest = std::min(oldest, position); });
+    group_->for_each(page_, [&](const Edit&, Lsn position) { oldest = std::min(oldest, position); });
   return oldest;
 }
 
 void PendingEdits::Slot::append(const Edit& edit, Lsn position) {
-  const std::size_t before = zone().memory();
-  zone_->append(edit, position);
+  const std::size_t before = group().memory();
+  group_->append(edit, position);
   stripe_.news += edit.runs.size() + 1;
-  all_.account(before, zone_->memory());
+  all_.account(before, group_->memory());
 }
 
 void PendingEdits::Slot::forget() {
   if (bytes() == 0 && all_.inheriting_.load() == 0) return;
-  const std::size_t before = zone().memory();
-  zone_->forget(ZoneEdits::bit_of(page_));
+  const std::size_t before = group().memory();
+  group_->forget(GroupEdits::bit_of(page_));
   ++stripe_.news;
-  all_.account(before, zone_->memory());
+  all_.account(before, group_->memory());
 }
 
 Bytes PendingEdits::Slot::copy() const {
   Bytes copied;
   if (bytes() == 0) return copied;
-  zone_->for_each(page_, [&](const Edit& edit, Lsn position) {
+  group_->for_each(page_, [&](const Edit& edit, Lsn position) {
     Encoder(copied).put(position);
     edit.encode(copied);
   });
@@ -132,9 +132,9 @@ std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
   std::vector<PageId> pages;
   for (const Stripe& stripe : stripes_) {
     const std::shared_lock lock(stripe.latch);
-    for (const auto& [number, zone] : stripe.zones) {
-      if (zone->newest() <= position) continue;
-      for_each_page(number, zone->pages(), [&, &edits = *zone](PageId page) {
+    for (const auto& [number, group] : stripe.groups) {
+      if (group->newest() <= position) continue;
+      for_each_page(number, group->pages(), [&, &edits = *group](PageId page) {
         bool past = position == Lsn();
         if (!past) edits.for_each(page, [&](const Edit&, Lsn at) { past = past || at > position; });
         if (past) pages.push_back(page);
@@ -145,12 +145,12 @@ std::vector<PageId> PendingEdits::pages_past(Lsn position) const {
 }
 
 void PendingEdits::warm(std::span<const PageId> pages) const {
-  for (const PageId page : pages) __builtin_prefetch(&stripes_[stripe_of(zone_of(page))], 1);
+  for (const PageId page : pages) __builtin_prefetch(&stripes_[stripe_of(group_of(page))], 1);
   for (const PageId page : pages) {
-    const Stripe& stripe = stripes_[stripe_of(zone_of(page))];
+    const Stripe& stripe = stripes_[stripe_of(group_of(page))];
     const std::shared_lock lock(stripe.latch);
-    if (const auto found = stripe.zones.find(zone_of(page)); found != stripe.zones.end())
-      ZoneEdits::warm(found->second.get());
+    if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
+      GroupEdits::warm(found->second.get());
   }
 }
 
@@ -160,14 +160,14 @@ bool PendingEdits::wait_until_merge_is_due(const std::stop_token& stop) {
          !stop.stop_requested();
 }
 
-// The disk works least if each zone is merged at the same value of its bytes times its age, over its cost.
-// A zone that fills slowly is then merged emptier than a busy one, but less often.
+// The disk works least if each group is merged at the same value of its bytes times its age, over its cost.
+// A group that fills slowly is then merged emptier than a busy one, but less often.
 std::vector<PageId> PendingEdits::choose_for_merge() {
   constexpr double kTransferPages = 4;  // What one more transfer costs.
   constexpr std::size_t kChosenOneIn = 32;
   struct Candidate {
     double worth;
-    std::uint64_t zone;
+    std::uint64_t group;
     std::uint32_t bytes;
     std::uint32_t pages;
   };
@@ -178,12 +178,12 @@ std::vector<PageId> PendingEdits::choose_for_merge() {
   for (const bool weighing : {false, true}) {
     for (const Stripe& stripe : std::span(stripes_).first(weighing ? kStripes : kStripes / 4)) {
       const std::shared_lock lock(stripe.latch);
-      for (const auto& [number, zone] : stripe.zones) {
-        newest = std::max(newest, zone->newest());
-        if (!weighing || zone->pages() == 0 || (overdue_only && !zone->overdue())) continue;
-        const auto age = static_cast<double>(newest.bytes_since(zone->born()) + 1);
-        const auto bytes = static_cast<std::uint32_t>(zone->memory());
-        const auto pages = static_cast<std::uint32_t>(std::popcount(zone->pages()));
+      for (const auto& [number, group] : stripe.groups) {
+        newest = std::max(newest, group->newest());
+        if (!weighing || group->pages() == 0 || (overdue_only && !group->overdue())) continue;
+        const auto age = static_cast<double>(newest.bytes_since(group->born()) + 1);
+        const auto bytes = static_cast<std::uint32_t>(group->memory());
+        const auto pages = static_cast<std::uint32_t>(std::popcount(group->pages()));
         candidates.push_back({bytes * age / (pages + kTransferPages), number, bytes, pages});
       }
     }
@@ -191,7 +191,7 @@ std::vector<PageId> PendingEdits::choose_for_merge() {
   const std::size_t count = std::min(candidates.size(), candidates.size() / kChosenOneIn + 4);
   if (overdue_only && count < candidates.size()) any_overdue_ = true;
   std::ranges::partial_sort(candidates, candidates.begin() + static_cast<std::ptrdiff_t>(count), {},
-                            [](const Candidate& one) { return std::pair(-one.worth, one.zone); });
+                            [](const Candidate& one) { return std::pair(-one.worth, one.group); });
   candidates.resize(count);
   std::size_t bytes = 0;
   std::size_t page_count = 1;
@@ -199,12 +199,12 @@ std::vector<PageId> PendingEdits::choose_for_merge() {
   if (!overdue_only && !budget_.approve_merge(bytes / page_count, memory())) return {};
   std::vector<PageId> pages;
   for (const Candidate& chosen : candidates) {
-    Stripe& stripe = stripes_[stripe_of(chosen.zone)];
+    Stripe& stripe = stripes_[stripe_of(chosen.group)];
     const std::lock_guard lock(stripe.latch);
-    const auto found = stripe.zones.find(chosen.zone);
-    if (found == stripe.zones.end()) continue;
+    const auto found = stripe.groups.find(chosen.group);
+    if (found == stripe.groups.end()) continue;
     found->second->start_anew();
-    for_each_page(chosen.zone, found->second->pages(), [&](PageId page) { pages.push_back(page); });
+    for_each_page(chosen.group, found->second->pages(), [&](PageId page) { pages.push_back(page); });
   }
   std::ranges::sort(pages);
   return pages;
@@ -227,17 +227,17 @@ Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes&
     const bool everything = (index + kClasses - first % kClasses) % kClasses < count;
     std::unique_lock lock(stripe.latch);
     if (std::exchange(stripe.news, 0) == 0 && !everything) continue;
-    for (auto entry = stripe.zones.begin(); entry != stripe.zones.end();) {
-      ZoneEdits& zone = *entry->second;
-      if (everything || zone.has_news()) {
-        zone.spill(everything, out);
-        if (zone.pages() != 0) reach = std::max(reach, zone.newest());
-        if (zone.overdue()) any_overdue_ = true;
+    for (auto entry = stripe.groups.begin(); entry != stripe.groups.end();) {
+      GroupEdits& group = *entry->second;
+      if (everything || group.has_news()) {
+        group.spill(everything, out);
+        if (group.pages() != 0) reach = std::max(reach, group.newest());
+        if (group.overdue()) any_overdue_ = true;
       }
       const auto visited = entry++;
-      if (zone.pages() != 0) continue;
-      account(zone.memory(), 0);
-      stripe.zones.erase(visited);
+      if (group.pages() != 0) continue;
+      account(group.memory(), 0);
+      stripe.groups.erase(visited);
     }
     lock.unlock();
     TRY(drain());
@@ -248,24 +248,24 @@ Result<Lsn> PendingEdits::spill(std::uint64_t first, std::uint64_t count, Bytes&
 
 void PendingEdits::inherit(const Source& source) {
   std::vector<Stripe> earlier(kStripes);
-  const Result<> read = source([&](const ZoneEdits::Piece& piece) {
-    Stripe& stripe = earlier[stripe_of(piece.zone)];
+  const Result<> read = source([&](const GroupEdits::Piece& piece) {
+    Stripe& stripe = earlier[stripe_of(piece.group)];
     std::unique_lock lock(stripe.latch);
-    std::unique_ptr<ZoneEdits>& entry = stripe.zones[piece.zone];
-    if (!entry) entry = std::make_unique<ZoneEdits>(piece.zone);
-    ZoneEdits& zone = *entry;
+    std::unique_ptr<GroupEdits>& entry = stripe.groups[piece.group];
+    if (!entry) entry = std::make_unique<GroupEdits>(piece.group);
+    GroupEdits& group = *entry;
     lock.unlock();
-    return zone.inherit(piece);
+    return group.inherit(piece);
   });
   if (!read) failure_ = read.error();
   for (std::size_t index = 0; read && index < kStripes; ++index) {
     const std::lock_guard lock(stripes_[index].latch);
-    for (auto& [number, zone] : earlier[index].zones) {
-      if (zone->pages() == 0) continue;
-      std::unique_ptr<ZoneEdits>& later = stripes_[index].zones[number];
-      if (later) zone->continue_with(*later);
-      account(later ? later->memory() : 0, zone->memory());
-      later = std::move(zone);
+    for (auto& [number, group] : earlier[index].groups) {
+      if (group->pages() == 0) continue;
+      std::unique_ptr<GroupEdits>& later = stripes_[index].groups[number];
+      if (later) group->continue_with(*later);
+      account(later ? later->memory() : 0, group->memory());
+      later = std::move(group);
     }
   }
   inheriting_ = 0;

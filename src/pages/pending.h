@@ -12,7 +12,7 @@
 
 #include "pages/access.h"
 #include "pages/edit_budget.h"
-#include "pages/zone_edits.h"
+#include "pages/group_edits.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -23,15 +23,15 @@ namespace tideline {
 // add its changed blocks, and it is clean. Whoever reads a page applies its edits, and leaves them here. They
 // go when the page is written. So a change moves one way: from a frame to here, and on to the files.
 class PendingEdits {
-  using Zones = boost::unordered_flat_map<std::uint64_t, std::unique_ptr<ZoneEdits>>;
+  using Groups = boost::unordered_flat_map<std::uint64_t, std::unique_ptr<GroupEdits>>;
   struct alignas(64) Stripe {
     mutable Latch latch;
-    Zones zones;
+    Groups groups;
     std::size_t news = 0;  // About the bytes that the next spill takes.
   };
 
  public:
-  // The zones fall into this many classes, which take turns to be spilled whole.
+  // The groups fall into this many classes, which take turns to be spilled whole.
   static constexpr std::uint64_t kClasses = 1024;
 
   // Sole access to one page's edits, while it lives.
@@ -39,7 +39,7 @@ class PendingEdits {
    public:
     Slot(PendingEdits& all, PageId page);
 
-    [[nodiscard]] std::size_t bytes() const { return zone_ != nullptr ? zone_->bytes_of(page_) : 0; }
+    [[nodiscard]] std::size_t bytes() const { return group_ != nullptr ? group_->bytes_of(page_) : 0; }
     // The position of its first edit, or Lsn::max().
     [[nodiscard]] Lsn oldest() const;
     // As apply_edit(), for each. Edits that a whole page has already are forgotten.
@@ -51,13 +51,13 @@ class PendingEdits {
     [[nodiscard]] Bytes copy() const;
 
    private:
-    ZoneEdits& zone();
+    GroupEdits& group();
 
     PendingEdits& all_;
     const PageId page_;
     Stripe& stripe_;
     const std::lock_guard<Latch> lock_;
-    ZoneEdits* zone_;
+    GroupEdits* group_;
   };
   // As Slot::apply(), with what Slot::copy() gave.
   [[nodiscard]] static bool apply(ByteView copied, char* page, bool torn);
@@ -100,8 +100,8 @@ class PendingEdits {
   // `drain` in between. Gives a position that no edit in them is past.
   [[nodiscard]] Result<Lsn> spill(std::uint64_t first, std::uint64_t count, Bytes& out,
                                   const std::function<Result<>()>& drain);
-  // Calls `take` with each piece that was spilled before the cache opened, and with each zone's in order.
-  using Source = std::function<Result<>(const std::function<bool(const ZoneEdits::Piece&)>& take)>;
+  // Calls `take` with each piece that was spilled before the cache opened, and with each group's in order.
+  using Source = std::function<Result<>(const std::function<bool(const GroupEdits::Piece&)>& take)>;
   // Call it once. Meanwhile edits may be appended and forgotten. All else must await_inherited() first.
   void inherit(const Source& source);
   [[nodiscard]] Result<> await_inherited() const;
@@ -110,7 +110,7 @@ class PendingEdits {
  private:
   static constexpr std::size_t kStripes = kClasses;
 
-  [[nodiscard]] static std::size_t stripe_of(std::uint64_t zone) { return zone * 0x9E3779B97F4A7C15 >> 54; }
+  [[nodiscard]] static std::size_t stripe_of(std::uint64_t group) { return group * 0x9E3779B97F4A7C15 >> 54; }
   static_assert(kStripes == 1U << (64 - 54));
 
   void account(std::size_t before, std::size_t after);

@@ -30,12 +30,12 @@ Lsn later_of(Lsn one, Lsn other) {
   return std::pair(rank_of(one), is_hole(one)) < std::pair(rank_of(other), is_hole(other)) ? other : one;
 }
 
-// `noted` has no falls.
-Lsn succeed(Lsn stored, Lsn noted) {
+// `recorded` has no falls.
+Lsn succeed(Lsn stored, Lsn recorded) {
   // A page has one body at one position, so a hole still stands for it.
-  if (noted == position_in(stored)) return stored;
+  if (recorded == position_in(stored)) return stored;
   const std::uint64_t falls = falls_of(stored);
-  return noted + (position_in(noted) < position_in(stored) ? falls % kMostFalls + 1 : falls) * kOneFall;
+  return recorded + (position_in(recorded) < position_in(stored) ? falls % kMostFalls + 1 : falls) * kOneFall;
 }
 
 struct Seal {
@@ -59,8 +59,8 @@ Result<> write_within(const File& file, std::uint64_t offset, ByteView bytes) {
   return offset < size ? file.write_at(offset, bytes.substr(0, size - offset)) : Result<>();
 }
 
-// For part of one block of seals, whose loss only makes notes inexact. A bad sector must be written whole, or
-// storing a part would read it again.
+// For part of one block of seals, whose loss only makes versions inexact. A bad sector must be written whole,
+// or storing a part would read it again.
 Result<> read_or_erase(const File& file, std::uint64_t offset, ByteSpan into) {
   if (file.read_at(offset, into) || file.read_at(offset, into)) return {};
   TRY(file.write_at(offset / kDirectAlignment * kDirectAlignment, Bytes(kDirectAlignment, '\0')));
@@ -96,9 +96,9 @@ Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir, C
   opened->page_count_ = TRY(opened->positions_.size()) / sizeof(Lsn);
   const std::uint64_t extent = std::max(
       {opened->page_count_.load(), TRY(opened->twins_.size()) / sizeof(Lsn), opened->journal_.page_limit()});
-  opened->chunks_at_open_ = (extent + kChunkNotes - 1) / kChunkNotes;
+  opened->chunks_at_open_ = (extent + kChunkVersions - 1) / kChunkVersions;
   for (const Change& change : changes) {
-    const std::uint64_t index = number_of(change.page) / kChunkNotes;
+    const std::uint64_t index = number_of(change.page) / kChunkVersions;
     opened->stripe_of(index).journaled[index].push_back(change);
   }
   return opened;
@@ -112,26 +112,26 @@ PositionFile::PositionFile(File positions, File seals, File twins, PositionJourn
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
 
-void PositionFile::Chunk::set(std::uint64_t at, Lsn note) {
-  positions[at] = note;
-  exact[at / kSectorNotes] |= std::uint64_t{1} << at % kSectorNotes;
-  unstored[at / kBlockNotes] = true;
+void PositionFile::Chunk::set(std::uint64_t at, Lsn version) {
+  positions[at] = version;
+  exact[at / kSectorVersions] |= std::uint64_t{1} << at % kSectorVersions;
+  unstored[at / kBlockVersions] = true;
 }
 
 Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index) const {
   auto chunk = std::make_unique<Chunk>();
-  std::array<Seal, kChunkNotes / kSectorNotes> seals{};
-  const auto twins = std::make_unique<std::array<Lsn, kChunkNotes>>();
+  std::array<Seal, kChunkVersions / kSectorVersions> seals{};
+  const auto twins = std::make_unique<std::array<Lsn, kChunkVersions>>();
   TRY(read_past_bad_blocks(positions_, index * sizeof(chunk->positions), room_of(chunk->positions), 0));
   TRY(read_past_bad_blocks(twins_, index * sizeof(*twins), room_of(*twins), 0));
   TRY(read_or_erase(seals_, index * sizeof(seals), room_of(seals)));
   for (std::size_t i = 0; i < seals.size(); ++i) {
-    const auto sector = std::span(chunk->positions).subspan(i * kSectorNotes, kSectorNotes);
-    const auto twin = std::span(*twins).subspan(i * kSectorNotes, kSectorNotes);
-    const auto is_sealed = [&](std::span<const Lsn> notes) {
-      return seals[i] == seal_of(index * seals.size() + i, notes, seals[i].exact);
+    const auto sector = std::span(chunk->positions).subspan(i * kSectorVersions, kSectorVersions);
+    const auto twin = std::span(*twins).subspan(i * kSectorVersions, kSectorVersions);
+    const auto is_sealed = [&](std::span<const Lsn> versions) {
+      return seals[i] == seal_of(index * seals.size() + i, versions, seals[i].exact);
     };
-    if (!std::ranges::equal(sector, twin)) chunk->unstored[i * kSectorNotes / kBlockNotes] = true;
+    if (!std::ranges::equal(sector, twin)) chunk->unstored[i * kSectorVersions / kBlockVersions] = true;
     if (!is_sealed(sector) && is_sealed(twin)) std::ranges::copy(twin, sector.begin());
     if (is_sealed(sector)) {
       chunk->exact[i] = seals[i].exact;
@@ -157,9 +157,10 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
   for (const auto& [each, chunk] : read) {
     if (std::ranges::count(chunk->unstored, true) > 0) stripe.uneven.push_back(each);
     if (const auto changes = stripe.journaled.extract(each)) {
-      for (const auto [page, note] : changes.mapped()) chunk->set(number_of(page) % kChunkNotes, note);
+      for (const auto [page, version] : changes.mapped())
+        chunk->set(number_of(page) % kChunkVersions, version);
     }
-    for (const Lsn note : chunk->positions) sum += rank_of(note).offset();
+    for (const Lsn version : chunk->positions) sum += rank_of(version).offset();
   }
   bool& lost = stripe.groups[group];
   if (is_first) lost = !floors_.admit(group, sum);
@@ -173,30 +174,30 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
 std::optional<Error> PositionFile::loss() const {
   if (!lost_) return std::nullopt;
   return Error{ErrorCode::kCorrupt,
-               fmt::format("{} and its copies have lost notes, so pages may be out of date unnoticed",
+               fmt::format("{} and its copies have lost page versions, so pages may be out of date unnoticed",
                            positions_.path().string())};
 }
 
-Result<> PositionFile::read(PageId first, std::span<Note> notes) {
-  for (std::size_t done = 0; done < notes.size();) {
+Result<> PositionFile::read(PageId first, std::span<PageVersion> versions) {
+  for (std::size_t done = 0; done < versions.size();) {
     const std::uint64_t page = number_of(first) + done;
-    const std::lock_guard lock(stripe_of(page / kChunkNotes).mutex);
-    const Chunk& chunk = *TRY(load(page / kChunkNotes));
+    const std::lock_guard lock(stripe_of(page / kChunkVersions).mutex);
+    const Chunk& chunk = *TRY(load(page / kChunkVersions));
     if (chunk.lost) return fail(*loss());
-    for (std::uint64_t at = page % kChunkNotes; at < kChunkNotes && done < notes.size(); ++at) {
+    for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && done < versions.size(); ++at) {
       const Lsn stored = chunk.positions[at];
       // As a mere lower bound, one that fell would pass the version that was taken back.
       const bool exact =
-          (chunk.exact[at / kSectorNotes] >> at % kSectorNotes & 1) != 0 || falls_of(stored) > 0;
-      notes[done++] = {position_in(stored), exact, is_hole(stored)};
+          (chunk.exact[at / kSectorVersions] >> at % kSectorVersions & 1) != 0 || falls_of(stored) > 0;
+      versions[done++] = {position_in(stored), exact, is_hole(stored)};
     }
   }
   return {};
 }
 
-Result<> PositionFile::note_hole(PageId page, Lsn position) { return set(page, position + kHoleBit, true); }
+Result<> PositionFile::record_hole(PageId page, Lsn position) { return set(page, position + kHoleBit, true); }
 
-Result<> PositionFile::note_rewound(PageId page) {
+Result<> PositionFile::record_rewound(PageId page) {
   return change(page, true, [](Lsn stored) { return falls_of(stored) > 0 ? stored : stored + kOneFall; });
 }
 
@@ -205,34 +206,34 @@ Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
 }
 
 Result<> PositionFile::change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next) {
-  const std::uint64_t at = number_of(page) % kChunkNotes;
-  const std::lock_guard lock(stripe_of(number_of(page) / kChunkNotes).mutex);
-  Chunk& chunk = *TRY(load(number_of(page) / kChunkNotes));
-  const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
-  if (chunk.lost || (!overrule && (chunk.exact[at / kSectorNotes] & bit) != 0)) return {};
+  const std::uint64_t at = number_of(page) % kChunkVersions;
+  const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
+  Chunk& chunk = *TRY(load(number_of(page) / kChunkVersions));
+  const std::uint64_t bit = std::uint64_t{1} << at % kSectorVersions;
+  if (chunk.lost || (!overrule && (chunk.exact[at / kSectorVersions] & bit) != 0)) return {};
   const Lsn before = chunk.positions[at];
   chunk.set(at, next(before));
   if (++unsynced_ * sizeof(Change) <= journal_room()) {
-    stripe_of(number_of(page) / kChunkNotes).unjournaled.push_back({page, chunk.positions[at]});
+    stripe_of(number_of(page) / kChunkVersions).unjournaled.push_back({page, chunk.positions[at]});
   } else {
     unlisted_ = true;
   }
   // Last, so that a sync whose sums count this change also stores it.
-  floors_.change(number_of(page) / kChunkNotes % kGroups, rank_of(before), rank_of(chunk.positions[at]));
+  floors_.change(number_of(page) / kChunkVersions % kGroups, rank_of(before), rank_of(chunk.positions[at]));
   return {};
 }
 
 Result<> PositionFile::grow(std::uint64_t page_count) {
   TRY(extend_to(twins_, page_count * sizeof(Lsn)));
   TRY(extend_to(positions_, page_count * sizeof(Lsn)));
-  TRY(extend_to(seals_, (page_count + kSectorNotes - 1) / kSectorNotes * sizeof(Seal)));
+  TRY(extend_to(seals_, (page_count + kSectorVersions - 1) / kSectorVersions * sizeof(Seal)));
   raise_to(page_count_, page_count);
   return {};
 }
 
 Result<> PositionFile::shrink(std::uint64_t page_count) {
   const auto is_cut = [&](const Change& change) { return number_of(change.page) >= page_count; };
-  const std::uint64_t last = page_count / kChunkNotes;  // Its seals change.
+  const std::uint64_t last = page_count / kChunkVersions;  // Its seals change.
   bool any_cut = false;
   for (std::uint64_t index = last; index < chunks_at_open_; ++index) {
     const std::lock_guard lock(stripe_of(index).mutex);
@@ -242,14 +243,14 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
     const std::lock_guard lock(stripe.mutex);
     std::erase_if(stripe.unjournaled, is_cut);
     for (auto& [index, chunk] : stripe.chunks) {
-      for (std::uint64_t at = page_count - std::min(page_count, index * kChunkNotes); at < kChunkNotes;
+      for (std::uint64_t at = page_count - std::min(page_count, index * kChunkVersions); at < kChunkVersions;
            ++at) {
-        const std::uint64_t bit = std::uint64_t{1} << at % kSectorNotes;
-        if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorNotes] & bit) == 0) continue;
+        const std::uint64_t bit = std::uint64_t{1} << at % kSectorVersions;
+        if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorVersions] & bit) == 0) continue;
         floors_.change(index % kGroups, rank_of(std::exchange(chunk->positions[at], Lsn())), Lsn());
-        chunk->exact[at / kSectorNotes] &= ~bit;
+        chunk->exact[at / kSectorVersions] &= ~bit;
         any_cut = true;
-        chunk->unstored[at / kBlockNotes] = true;
+        chunk->unstored[at / kBlockVersions] = true;
       }
     }
   }
@@ -259,17 +260,18 @@ Result<> PositionFile::shrink(std::uint64_t page_count) {
   page_count_ = std::min(page_count_.load(), page_count);
   TRY(cut_to(twins_, page_count * sizeof(Lsn)));
   TRY(cut_to(positions_, page_count * sizeof(Lsn)));
-  return cut_to(seals_, (page_count + kSectorNotes - 1) / kSectorNotes * sizeof(Seal));
+  return cut_to(seals_, (page_count + kSectorVersions - 1) / kSectorVersions * sizeof(Seal));
 }
 
 Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
-  std::array<Seal, kChunkNotes / kSectorNotes> seals{};
+  std::array<Seal, kChunkVersions / kSectorVersions> seals{};
   for (std::size_t i = 0; i < seals.size(); ++i) {
-    seals[i] = seal_of(index * seals.size() + i,
-                       std::span(chunk.positions).subspan(i * kSectorNotes, kSectorNotes), chunk.exact[i]);
+    seals[i] =
+        seal_of(index * seals.size() + i,
+                std::span(chunk.positions).subspan(i * kSectorVersions, kSectorVersions), chunk.exact[i]);
   }
   const ByteView all(reinterpret_cast<const char*>(chunk.positions.data()), sizeof(chunk.positions));
-  constexpr std::size_t kBlockBytes = kBlockNotes * sizeof(Lsn);
+  constexpr std::size_t kBlockBytes = kBlockVersions * sizeof(Lsn);
   // A transfer costs more than the blocks in between.
   const std::size_t first = std::ranges::find(chunk.unstored, true) - chunk.unstored.begin();
   const std::size_t end =
@@ -281,7 +283,8 @@ Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
   return write_within(seals_, index * sizeof(seals), view_of(room_of(seals)));
 }
 
-// In no order: a crash in between leaves sectors without their seals, which only makes their notes inexact.
+// In no order: a crash in between leaves sectors without their seals, which only makes their versions
+// inexact.
 Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
   const auto copy = std::make_unique<Chunk>();
   bool stored = false;
@@ -304,7 +307,7 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
   }
   if (!stored) return {};
   constexpr std::uint64_t kBytes = sizeof(Chunk::positions);
-  constexpr std::uint64_t kSealBytes = kChunkNotes / kSectorNotes * sizeof(Seal);
+  constexpr std::uint64_t kSealBytes = kChunkVersions / kSectorVersions * sizeof(Seal);
   TRY(twins_.sync_in_pieces(first * kBytes, end * kBytes));
   TRY(positions_.sync_in_pieces(first * kBytes, end * kBytes));
   return seals_.sync_in_pieces(first * kSealBytes, end * kSealBytes);
@@ -313,13 +316,13 @@ Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
 Result<> PositionFile::store_all() {
   TRY(store_chunks(0, chunk_count()));
   if (journal_.page_limit() == 0) return {};
-  TRY(fault_point("pages.notes_stored"));
+  TRY(fault_point("pages.versions_stored"));
   TRY(journal_.clear());
   passed_chunks_ = pass_began_at_ = 0;
   return {};
 }
 
-// A pass then stores 128 bytes of notes for each change, and at 2 TB, where the cap keeps opening quick, 2
+// A pass then stores 128 bytes of versions for each change, and at 2 TB, where the cap keeps opening quick, 2
 // KiB.
 std::uint64_t PositionFile::journal_room() const {
   return std::clamp<std::uint64_t>(page_count_, 8 * kKiB, 16 * kMiB);
@@ -334,7 +337,7 @@ Result<> PositionFile::continue_pass() {
   TRY(store_chunks(passed_chunks_, goal));
   passed_chunks_ = std::max(passed_chunks_, goal);
   if (!full) return {};
-  TRY(fault_point("pages.notes_stored"));
+  TRY(fault_point("pages.versions_stored"));
   TRY(journal_.turn_over());
   passed_chunks_ = pass_began_at_ = 0;
   return {};
@@ -351,7 +354,7 @@ Result<> PositionFile::store_changes() {
     stripe.unjournaled.clear();
   }
   const auto lies_apart = [&](const Change& change) {
-    return number_of(change.page) / kSectorNotes != number_of(changes.front().page) / kSectorNotes;
+    return number_of(change.page) / kSectorVersions != number_of(changes.front().page) / kSectorVersions;
   };
   if (unlisted) return store_all();
   if (changes.empty()) return {};

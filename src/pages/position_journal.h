@@ -9,21 +9,22 @@
 
 namespace tideline {
 
-// The latest changes to the notes of a PositionFile, in the order in which they were made. Scattered changes
-// would each cost a block of that file; here they are appended, and go there many at a time.
+// The latest changes to the versions of a PositionFile, in the order in which they were made. Scattered
+// changes would each cost a block of that file; here they are appended, and go there many at a time.
 //
 // The journal is two generations, an even and an odd one, and a new one takes the place of the one before
 // last. Each is kept twice, and the copy that goes further counts, so any one file may go back in time.
 //
 //   position-changes.{even,odd}[.twin] = batches, each from the start of a sector. The first is empty
-//   a batch = sealed: its generation (8), its offset (8), and for each change the page (8) and its note (8)
+//   a batch = sealed: its generation (8), its offset (8), and for each change the page (8) and its version
+//   (8)
 //
 // For one task at a time.
 class PositionJournal {
  public:
   struct Change {
     PageId page;
-    Lsn note;
+    Lsn version;
   };
 
   // Appends what the journal holds to `changes`, oldest first.

@@ -15,47 +15,48 @@
 namespace tideline {
 namespace {
 
-constexpr std::uint64_t kUsualZoneBytes = 8 * kMiB;
-constexpr std::uint64_t kMinZoneBytes = 32 * kPageBytes;
-constexpr std::uint64_t kMaxZoneBytes = kGiB;
+constexpr std::uint64_t kUsualSectionBytes = 8 * kMiB;
+constexpr std::uint64_t kMinSectionBytes = 32 * kPageBytes;
+constexpr std::uint64_t kMaxSectionBytes = kGiB;
 // A write of this size costs a disk little more than its bytes do.
 constexpr std::uint64_t kEfficientWriteBytes = 256 * kKiB;
 // With a short memory, a table that is rewritten in laps would get each home just after it needed it.
 constexpr std::uint64_t kRememberedSweeps = 256;
 // Room for the stretch that it is sorting. More only takes homes away.
 constexpr std::uint64_t kLeastListBytesForThread = 9 * kMiB;
-// Writing all zones out costs up to twice the pages' size, so it is done once in this many times as much log.
+// Writing all sections out costs up to twice the pages' size, so it is done once in this many times as much
+// log.
 constexpr std::uint64_t kLegFactor = 2;
 constexpr std::uint64_t kLeastNotesInLeg = 8;
 
-// Large enough that a zone's share of a sweep makes an efficient write, if memory allows.
-std::uint64_t choose_zone_pages(const BulkReplay& job) {
+// Large enough that a section's share of a sweep makes an efficient write, if memory allows.
+std::uint64_t choose_section_pages(const BulkReplay& job) {
   const std::uint64_t affordable =
-      std::clamp<std::uint64_t>(job.memory_bytes / 4 / (2 * job.threads), kMinZoneBytes, kMaxZoneBytes);
+      std::clamp<std::uint64_t>(job.memory_bytes / 4 / (2 * job.threads), kMinSectionBytes, kMaxSectionBytes);
   const std::uint64_t shares = std::max<std::uint64_t>(job.memory_bytes / 8 * 3 / kEfficientWriteBytes, 1);
-  const std::uint64_t wanted = std::max(kUsualZoneBytes, job.base.page_count * kPageBytes / shares);
+  const std::uint64_t wanted = std::max(kUsualSectionBytes, job.base.page_count * kPageBytes / shares);
   const std::uint64_t slices = std::min(wanted, affordable) / kPageBytes / job.base.slice_pages;
   return std::max<std::uint64_t>(slices, 1) * job.base.slice_pages;
 }
 
-// One pool of threads does all: whichever is free sorts the next stretch of log, or visits a zone that is
+// One pool of threads does all: whichever is free sorts the next stretch of log, or visits a section that is
 // due. So no stage waits for another while there is work. The log is taken in legs, and at the end of each
 // all edits are in the files.
 class Replay {
  public:
   Replay(const BulkReplay& job, std::stop_token stop) : job_(job), stop_(std::move(stop)) {
     kept_.slice_pages = job.base.slice_pages;
-    const ZoneBuilder::Origin origin{kept_, job.base.read, job.base.position, job.files.page_count()};
+    const SectionBuilder::Origin origin{kept_, job.base.read, job.base.position, job.files.page_count()};
     for (std::size_t i = 0; i < job.threads; ++i) {
-      workers_.emplace_back(LogSorter(memory_, zone_pages_), ZoneBuilder(job.files, origin, zone_pages_),
-                            AlignedBuffer(zone_bytes_));
+      workers_.emplace_back(LogSorter(memory_, section_pages_),
+                            SectionBuilder(job.files, origin, section_pages_), AlignedBuffer(section_bytes_));
     }
   }
 
   Result<> run() {
     const std::uint64_t page_count = std::max(job_.base.page_count, job_.files.page_count());
     TRY(job_.files.grow(page_count));
-    add_zones(page_count, std::nullopt);
+    add_sections(page_count, std::nullopt);
     while (true) {
       TRY(spill_.prepare(job_.max_scratch_bytes));
       const std::uint64_t leg_bytes =
@@ -80,12 +81,12 @@ class Replay {
 
   struct Worker {
     LogSorter sorter;
-    ZoneBuilder builder;
+    SectionBuilder builder;
     AlignedBuffer spilled;
   };
   struct Site {
     // These two belong to the thread that is visiting.
-    Zone zone;
+    Section section;
     Spill::Account spilled;
 
     std::vector<EditList> waiting;
@@ -159,14 +160,14 @@ class Replay {
     return {};
   }
 
-  // Edits that wait on disk are written and read once. From half the zone's size on, its pages cost no more
-  // than that.
-  bool is_many(std::uint64_t bytes) const { return bytes >= zone_bytes_ / 2; }
+  // Edits that wait on disk are written and read once. From half the section's size on, its pages cost no
+  // more than that.
+  bool is_many(std::uint64_t bytes) const { return bytes >= section_bytes_ / 2; }
 
   void deal(const SortedLog& log) {
-    add_zones(log.page_count, dealt_);
-    for (const auto& [zone, list] : log.shares) {
-      Site& site = sites_[zone];
+    add_sections(log.page_count, dealt_);
+    for (const auto& [section, list] : log.shares) {
+      Site& site = sites_[section];
       site.waiting.push_back(list);
       site.waiting_bytes += list.size;
       site.fresh_bytes += list.size;
@@ -181,12 +182,12 @@ class Replay {
     if (uncalled_bytes_ >= list_budget_ / 5 * 2) sweep();
   }
 
-  void add_zones(std::uint64_t page_count, std::optional<Lsn> reached) {
-    while (sites_.size() * zone_pages_ < page_count) {
+  void add_sections(std::uint64_t page_count, std::optional<Lsn> reached) {
+    while (sites_.size() * section_pages_ < page_count) {
       const std::uint64_t index = sites_.size();
       Site& site = sites_.emplace_back();
-      site.zone.range = {PageId{index * zone_pages_}, zone_pages_};
-      site.spilled.zone = index;
+      site.section.range = {PageId{index * section_pages_}, section_pages_};
+      site.spilled.section = index;
       site.reached = reached;
     }
   }
@@ -197,7 +198,7 @@ class Replay {
     due_.push_back(&site);
   }
 
-  // The more zones share the lists' memory, the more of it they need. Homes have what is left.
+  // The more sections share the lists' memory, the more of it they need. Homes have what is left.
   void sweep() {
     std::uint64_t homeless = 0;
     std::vector<std::uint64_t> heats;
@@ -213,15 +214,17 @@ class Replay {
       spare_homes_.pop_back();
       --homes_;
     }
-    const std::uint64_t room = (shared_bytes_ - list_budget_) / zone_bytes_;
+    const std::uint64_t room = (shared_bytes_ - list_budget_) / section_bytes_;
     std::ranges::sort(heats, std::greater());
     least_claim_ = room < heats.size() ? heats[room] + 1 : 0;
   }
 
-  // A home saves transfers in step with the zone's edits. Moving costs some, so a tenant counts double.
+  // A home saves transfers in step with the section's edits. Moving costs some, so a tenant counts double.
   static std::uint64_t claim_to_home(const Site& site) { return site.heat * (site.housed ? 2 : 1); }
 
-  bool has_room_for(std::uint64_t homes) const { return list_budget_ + homes * zone_bytes_ <= shared_bytes_; }
+  bool has_room_for(std::uint64_t homes) const {
+    return list_budget_ + homes * section_bytes_ <= shared_bytes_;
+  }
 
   // False once all is in the files.
   bool close_leg() {
@@ -235,17 +238,17 @@ class Replay {
     return !due_.empty();
   }
 
-  // Whether the zone stays in memory after this visit.
+  // Whether the section stays in memory after this visit.
   bool house(Site& site) {
     if (closing_ || claim_to_home(site) < least_claim_ || !has_room_for(homes_)) return false;
     if (site.housed) return true;
     if (spare_homes_.empty() && !has_room_for(homes_ + 1)) return false;
     site.housed = true;
     if (spare_homes_.empty()) {
-      spare_homes_.emplace_back(zone_bytes_);
+      spare_homes_.emplace_back(section_bytes_);
       ++homes_;
     }
-    site.zone.home = std::move(spare_homes_.back());
+    site.section.home = std::move(spare_homes_.back());
     spare_homes_.pop_back();
     return true;
   }
@@ -274,7 +277,7 @@ class Replay {
     return closing_ ? store_progress_if_due(lock) : Result<>();
   }
 
-  // Gives whether the zone was written.
+  // Gives whether the section was written.
   Result<bool> take_edits(Worker& worker, Site& site, std::span<const EditList> waiting, bool may_spill,
                           bool stays) {
     std::vector<ByteView> newest;
@@ -282,22 +285,22 @@ class Replay {
     if (may_spill && TRY(spill_.append(site.spilled, newest, worker.spilled.span()))) return false;
     std::vector<ByteView> lists = TRY(spill_.take(site.spilled, worker.spilled.span()));
     lists.insert(lists.end(), newest.begin(), newest.end());
-    TRY(worker.builder.advance(site.zone, lists));
+    TRY(worker.builder.advance(site.section, lists));
     if (stays) return false;
-    if (!site.zone.in_files) {
-      const std::uint64_t first = std::min(number_of(site.zone.range.first), job_.base.page_count);
-      job_.bytes_done += std::min(zone_pages_, job_.base.page_count - first) * kPageBytes;
+    if (!site.section.in_files) {
+      const std::uint64_t first = std::min(number_of(site.section.range.first), job_.base.page_count);
+      job_.bytes_done += std::min(section_pages_, job_.base.page_count - first) * kPageBytes;
     }
-    TRY(worker.builder.write(site.zone));
+    TRY(worker.builder.write(site.section));
     return true;
   }
 
   // A page that does not fit yet is known only to this run, so the next must meet it again.
   void note_written(Site& site, Lsn position) {
-    if (std::ranges::count(site.zone.torn, true) == 0) site.reached = position;
-    if (closing_) unnoted_bytes_ += zone_bytes_;
+    if (std::ranges::count(site.section.torn, true) == 0) site.reached = position;
+    if (closing_) unnoted_bytes_ += section_bytes_;
     if (!std::exchange(site.housed, false)) return;
-    AlignedBuffer home = std::move(site.zone.home);
+    AlignedBuffer home = std::move(site.section.home);
     if (has_room_for(homes_)) {
       spare_homes_.push_back(std::move(home));
     } else {
@@ -324,18 +327,18 @@ class Replay {
     };
     SliceProgress now{.slice_pages = kept_.slice_pages};
     for (const Site& site : sites_) {
-      const bool current = !site.called && !site.owes && site.waiting.empty() && site.zone.torn.empty();
-      for (std::uint64_t page = 0; page < zone_pages_; page += now.slice_pages)
-        now.slices.push_back(later(current ? dealt_ : site.reached, site.zone.range.first + page));
+      const bool current = !site.called && !site.owes && site.waiting.empty() && site.section.torn.empty();
+      for (std::uint64_t page = 0; page < section_pages_; page += now.slice_pages)
+        now.slices.push_back(later(current ? dealt_ : site.reached, site.section.range.first + page));
     }
-    now.beyond = later(dealt_, PageId{sites_.size() * zone_pages_});
+    now.beyond = later(dealt_, PageId{sites_.size() * section_pages_});
     return now;
   }
 
   // Pages come first: edits that wait on disk give way to them.
   Result<> make_room() {
     TRY(spill_.release());
-    for (Site& site : sites_) site.spilled = {.zone = site.spilled.zone};
+    for (Site& site : sites_) site.spilled = {.section = site.spilled.section};
     return job_.files.grow(std::exchange(lacks_room_for_, 0));
   }
 
@@ -344,12 +347,12 @@ class Replay {
     SliceProgress end = standing();
     Result<> verdict;
     for (const Site& site : std::views::reverse(sites_)) {
-      const std::vector<bool>& torn = site.zone.torn;
+      const std::vector<bool>& torn = site.section.torn;
       const auto first = std::find(torn.begin(), torn.end(), true);
       if (first == torn.end()) continue;
-      for (std::uint64_t page = 0; page < zone_pages_; page += end.slice_pages)
-        end.slices[(number_of(site.zone.range.first) + page) / end.slice_pages].reset();
-      const PageId page = site.zone.range.first + (first - torn.begin());
+      for (std::uint64_t page = 0; page < section_pages_; page += end.slice_pages)
+        end.slices[(number_of(site.section.range.first) + page) / end.slice_pages].reset();
+      const PageId page = site.section.range.first + (first - torn.begin());
       verdict = kept_.of(page)
                     ? fail(ErrorCode::kCorrupt,
                            "page {} of the folder does not fit the log; restore again, to fetch it",
@@ -364,11 +367,11 @@ class Replay {
 
   const BulkReplay& job_;
   const std::stop_token stop_;
-  const std::uint64_t zone_pages_ = choose_zone_pages(job_);
-  const std::uint64_t zone_bytes_ = zone_pages_ * kPageBytes;
-  // For lists and homes. Each thread has two zones of its own.
+  const std::uint64_t section_pages_ = choose_section_pages(job_);
+  const std::uint64_t section_bytes_ = section_pages_ * kPageBytes;
+  // For lists and homes. Each thread has two sections of its own.
   const std::uint64_t shared_bytes_ =
-      job_.memory_bytes - std::min(job_.memory_bytes / 4 * 3, 2 * job_.threads * zone_bytes_);
+      job_.memory_bytes - std::min(job_.memory_bytes / 4 * 3, 2 * job_.threads * section_bytes_);
   SliceProgress kept_ = job_.kept;
   ListMemory memory_;
   Spill spill_{job_.scratch};
@@ -376,7 +379,7 @@ class Replay {
 
   Mutex mutex_;  // Guards the rest.
   CondVar changed_;
-  Lsn dealt_ = kept_.earliest(job_.base.position);  // All edits up to here have reached their zones.
+  Lsn dealt_ = kept_.earliest(job_.base.position);  // All edits up to here have reached their sections.
   Lsn claimed_;                                     // For sorting.
   Lsn leg_end_;                                     // No stretch of this leg begins here or later.
   std::map<Lsn, SortedLog> sorted_;                 // By start, until those before them are dealt.
@@ -391,7 +394,7 @@ class Replay {
                                    : std::min(shared_bytes_, job_.threads* kLeastListBytesForThread);
   std::uint64_t sorting_bytes_ = 0;
   std::uint64_t waiting_bytes_ = 0;
-  std::uint64_t uncalled_bytes_ = 0;  // Of those, in zones that are not called.
+  std::uint64_t uncalled_bytes_ = 0;  // Of those, in sections that are not called.
   std::uint64_t unnoted_bytes_ = 0;
   std::uint64_t lacks_room_for_ = 0;  // A page count.
   std::size_t sorting_ = 0;

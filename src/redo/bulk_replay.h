@@ -4,7 +4,7 @@
 #include <limits>
 #include <stop_token>
 
-#include "redo/zone_builder.h"
+#include "redo/section_builder.h"
 
 namespace tideline {
 

@@ -43,7 +43,7 @@ class ListMemory {
   std::vector<Block*> free_;
 };
 
-// Edits to one zone, in log order. It holds its block.
+// Edits to one section, in log order. It holds its block.
 struct EditList {
   ListMemory::Block* block;
   std::uint32_t offset;

@@ -12,7 +12,7 @@ constexpr std::uint32_t kMostListBytes = ListMemory::kBlockBytes / 4;
 
 }  // namespace
 
-// A counting sort, which keeps each zone's edits in order.
+// A counting sort, which keeps each section's edits in order.
 Result<SortedLog> LogSorter::sort(ByteView records, Lsn start) {
   SortedLog sorted{.end = start + records.size()};
   found_.clear();
@@ -22,21 +22,21 @@ Result<SortedLog> LogSorter::sort(ByteView records, Lsn start) {
     std::uint32_t begin = offset_of(record->edits.data());
     const auto record_end = static_cast<std::uint32_t>(record->end.bytes_since(start));
     TRY(for_each_edit(record->edits, [&](const Edit& edit) {
-      const std::uint32_t zone = static_cast<std::uint32_t>(number_of(edit.page)) / zone_pages_;
+      const std::uint32_t section = static_cast<std::uint32_t>(number_of(edit.page)) / section_pages_;
       if (number_of(edit.page) >= sorted.page_count) {
         sorted.page_count = number_of(edit.page) + 1;
-        places_.resize(zone + 1);
+        places_.resize(section + 1);
       }
       const std::uint32_t end = offset_of(edit.runs.data() + edit.runs.size());
-      found_.push_back({zone, begin, end - begin, record_end});
-      places_[zone].unplaced += sizeof(Lsn) + end - std::exchange(begin, end);
+      found_.push_back({section, begin, end - begin, record_end});
+      places_[section].unplaced += sizeof(Lsn) + end - std::exchange(begin, end);
     }));
   }
   for (Place& place : places_) place.dense = place.unplaced >= records.size() / 8;
 
-  for (const auto [zone, offset, size, record_end] : found_) {
-    Place& place = places_[zone];
-    if (place.room < sizeof(Lsn) + size) begin_list(zone, sorted);
+  for (const auto [section, offset, size, record_end] : found_) {
+    Place& place = places_[section];
+    if (place.room < sizeof(Lsn) + size) begin_list(section, sorted);
     store(place.next, start + record_end);
     place.next = store_raw(place.next + sizeof(Lsn), {records.data() + offset, size});
     place.room -= sizeof(Lsn) + size;
@@ -44,8 +44,8 @@ Result<SortedLog> LogSorter::sort(ByteView records, Lsn start) {
   return sorted;
 }
 
-void LogSorter::begin_list(std::uint32_t zone, SortedLog& sorted) {
-  Place& place = places_[zone];
+void LogSorter::begin_list(std::uint32_t section, SortedLog& sorted) {
+  Place& place = places_[section];
   if (place.next != nullptr) sorted.shares[place.share].list.size -= place.room;
   place.unplaced += place.room;
   place.room = std::min(place.unplaced, kMostListBytes);
@@ -59,7 +59,7 @@ void LogSorter::begin_list(std::uint32_t zone, SortedLog& sorted) {
   ++cut.block->holders;
   place.next = cut.block->bytes + cut.used;
   place.share = sorted.shares.size();
-  sorted.shares.push_back({zone, {cut.block, cut.used, place.room}});
+  sorted.shares.push_back({section, {cut.block, cut.used, place.room}});
   cut.used += place.room;
 }
 

@@ -7,35 +7,36 @@
 
 namespace tideline {
 
-// The edits of a stretch of log, grouped by the zone that their page lies in.
+// The edits of a stretch of log, grouped by the section that their page lies in.
 struct SortedLog {
   struct Share {
-    std::uint64_t zone;
+    std::uint64_t section;
     EditList list;
   };
 
   Lsn end;
   std::uint64_t page_count = 0;  // One more than the highest page that is edited.
-  std::vector<Share> shares;     // Those of one zone are in log order.
+  std::vector<Share> shares;     // Those of one section are in log order.
 };
 
 // For one thread.
 class LogSorter {
  public:
-  // A zone is a fixed number of neighbouring pages.
-  LogSorter(ListMemory& memory, std::uint64_t zone_pages) : memory_(memory), zone_pages_(zone_pages) {}
+  // A section is a fixed number of neighbouring pages.
+  LogSorter(ListMemory& memory, std::uint64_t section_pages)
+      : memory_(memory), section_pages_(section_pages) {}
 
   [[nodiscard]] Result<SortedLog> sort(ByteView records, Lsn start);
 
  private:
   // An edit's place in the records.
   struct Found {
-    std::uint32_t zone;
+    std::uint32_t section;
     std::uint32_t offset;
     std::uint32_t size;
     std::uint32_t record_end;
   };
-  // Where a zone's next edit goes.
+  // Where a section's next edit goes.
   struct Place {
     char* next = nullptr;
     std::uint32_t room = 0;
@@ -49,13 +50,14 @@ class LogSorter {
     std::uint32_t used = ListMemory::kBlockBytes;
   };
 
-  void begin_list(std::uint32_t zone, SortedLog& sorted);
+  void begin_list(std::uint32_t section, SortedLog& sorted);
 
   ListMemory& memory_;
-  const std::uint32_t zone_pages_;
+  const std::uint32_t section_pages_;
   std::vector<Found> found_;
   std::vector<Place> places_;
-  std::array<Cut, 2> cuts_;  // Zones with many edits get them soon, so theirs share no block with the rest.
+  std::array<Cut, 2>
+      cuts_;  // Sections with many edits get them soon, so theirs share no block with the rest.
 };
 
 }  // namespace tideline

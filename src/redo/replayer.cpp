@@ -27,7 +27,7 @@ struct Batch {
   std::size_t unfinished_shares = 0;
 };
 
-// One thread reads the log and deals each batch's edits out by zone. Every worker takes the batches
+// One thread reads the log and deals each batch's edits out by group. Every worker takes the batches
 // in order, so a page's edits stay in order, and the last to finish a batch publishes its end.
 class ParallelReplayer final : public Replayer {
  public:
@@ -97,7 +97,7 @@ class ParallelReplayer final : public Replayer {
     RecordCursor cursor(records, start);
     while (const std::optional<Record> record = cursor.next()) {
       TRY(for_each_edit(record->edits, [&](const Edit& edit) {
-        const std::uint64_t mixed = zone_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
+        const std::uint64_t mixed = group_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
         batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
         ++edits;
         if (edit.clears && has_room && !vacates(edit)) has_room = parts_.take_room(edit.page).has_value();

@@ -8,13 +8,13 @@
 
 namespace tideline {
 
-// Lists of edits that wait on disk, in a file for each zone. Nothing is synced, since nothing outlives the
-// replay. Calls for different zones may run at once; the others run alone.
+// Lists of edits that wait on disk, in a file for each section. Nothing is synced, since nothing outlives the
+// replay. Calls for different sections may run at once; the others run alone.
 class Spill {
  public:
-  // What one zone has there.
+  // What one section has there.
   struct Account {
-    std::uint64_t zone = 0;
+    std::uint64_t section = 0;
     std::uint32_t bytes = 0;
     std::uint32_t file_bytes = 0;  // Files are used again, since overwriting is faster than allocating.
     std::uint32_t crc = 0;
@@ -30,13 +30,15 @@ class Spill {
   // Removes the files. No edits may be waiting, and all accounts begin anew.
   [[nodiscard]] Result<> release();
 
-  // False if there is no room: on the disk, or for all the zone's edits in `buffer`, which is aligned.
+  // False if there is no room: on the disk, or for all the section's edits in `buffer`, which is aligned.
   [[nodiscard]] Result<bool> append(Account& waiting, std::span<const ByteView> lists, ByteSpan buffer);
-  // Moves the zone's lists into `buffer`.
+  // Moves the section's lists into `buffer`.
   [[nodiscard]] Result<std::vector<ByteView>> take(Account& waiting, ByteSpan buffer);
 
  private:
-  [[nodiscard]] Path path_of(const Account& account) const { return folder_ / std::to_string(account.zone); }
+  [[nodiscard]] Path path_of(const Account& account) const {
+    return folder_ / std::to_string(account.section);
+  }
 
   const Path folder_;
   std::uint64_t max_bytes_ = 0;

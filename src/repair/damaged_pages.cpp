@@ -66,7 +66,8 @@ Result<std::vector<PageId>> survey_damage(Control& control) {
   std::vector<PageId> patched;
   TRY(add_patched_pages(control, patched));
   for (const auto [id, page] : reads) {
-    // One that was written after the last checkpoint is ahead of its note, and replay or its patches mend it.
+    // One that was written after the last checkpoint is ahead of its version, and replay or its patches mend
+    // it.
     const bool recent = state.redo < page_position(page) && page_position(page) <= state.ceiling;
     if (!page_is_intact(id, page) && !recent && !std::ranges::binary_search(patched, id)) pages.push_back(id);
   }

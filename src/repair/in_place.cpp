@@ -16,10 +16,10 @@ Result<> fetch(PageCache::Parts& parts, const PagePin& pin, PageSource& standby)
   const History before = TRY(standby.begin(applied)).history;
   TRY(standby.read({&page, 1}, copy.span()));
   const bool follows = before == parts.log.history() && TRY(standby.begin(applied)).history == before;
-  PositionFile::Note note;
-  TRY(parts.files->positions().read(page, {&note, 1}));
+  PageVersion version;
+  TRY(parts.files->positions().read(page, {&version, 1}));
   const Lsn position = page_position(copy.data());
-  if (!follows || !page_is_intact(page, copy.data()) || position < note.position || position > applied)
+  if (!follows || !page_is_intact(page, copy.data()) || position < version.position || position > applied)
     return fail(ErrorCode::kConflict, "the standby has another version of page {}", number_of(page));
   parts.loader.adopt(pin, copy.data());
   return {};

@@ -48,7 +48,7 @@ Result<> PageCopier::copy(std::span<const PageId> pages) {
 Result<> PageCopier::take_back(std::span<const PageId> pages) {
   TRY(copy(pages));
   for (const PageId page : pages) {
-    if (number_of(page) < own_page_count_) TRY(files_.positions().note_rewound(page));
+    if (number_of(page) < own_page_count_) TRY(files_.positions().record_rewound(page));
   }
   return {};
 }
@@ -95,7 +95,7 @@ Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpa
     const bool same =
         page_is_intact(own[i].id, own[i].page) && PageSource::Digest::of(own[i].page) == theirs[i];
     if (same) {
-      TRY(files_.positions().note(own[i].id, theirs[i].position));
+      TRY(files_.positions().record(own[i].id, theirs[i].position));
     } else {
       pages.push_back(own[i].id);
     }

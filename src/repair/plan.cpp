@@ -10,7 +10,7 @@ constexpr Lsn kLongestReplayFromNothing{256 * kMiB};
 
 // Less log than this is replayed without a thought, unless the cache or the redo distance is smaller still.
 constexpr std::uint64_t kFarBehindBytes = 256 * kMiB;
-// The primary reads a note for each page to tell which changed. With this much missed log for each, that is a
+// The primary reads each page's version to tell which changed. With this much missed log for each, that is a
 // few hundredths of the catch-up, whatever the size of the database.
 constexpr std::uint64_t kMissedBytesForEachPage = 64;
 
@@ -25,7 +25,7 @@ std::uint64_t skippable_bytes(const RepairFacts& facts) {
   return std::min(primary.saved, primary.needed_by_others).bytes_since(fork_of(facts));
 }
 
-// A restore leaves free pages blank, and the old history's log and notes of pages know nothing of that.
+// A restore leaves free pages blank, and the old history's log and page versions know nothing of that.
 bool holds_undone_rollback(const RepairFacts& facts) {
   const auto was_restored = [&](const History& history) {
     return std::ranges::any_of(history.entries(), [&](const History::Entry& entry) {

@@ -5,7 +5,7 @@ import os
 
 import psycopg
 import pytest
-from control_file import forget_note_floors
+from control_file import forget_version_floors
 from harness import STEADY, Payments, connect, eventually, position
 from prometheus import Prometheus
 
@@ -38,7 +38,7 @@ def take_back_note(folder, place, old):
     overwrite(folder / "positions.1", place // PAGE * 8, old[:8])
     for file in folder.glob("position-*"):  # The journal would know better.
         file.unlink()
-    forget_note_floors(folder)
+    forget_version_floors(folder)
 
 
 def await_mending(shard, node):

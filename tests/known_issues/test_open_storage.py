@@ -6,7 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from control_file import forget_note_floors
+from control_file import forget_version_floors
 from harness import STEADY, connect, eventually, position, sql
 from known_issues import known_issue, shows_the_bug
 
@@ -35,8 +35,8 @@ def overwrite(file, place, data):
         os.pwrite(opened.fileno(), data, place)
 
 
-@known_issue("a page that was lost with its note before the upgrade is built on")
-def test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on(new_shard):
+@known_issue("a page that was lost with its version before the upgrade is built on")
+def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_on(new_shard):
     shard = shard_with_an_account(new_shard, "page_check_interval=0s", standbys=0)
     file, place = write_pages(shard, "n1")
     old = file.read_bytes()[place : place + PAGE]
@@ -44,17 +44,17 @@ def test_a_page_that_was_lost_with_its_note_before_the_upgrade_is_not_built_on(n
     write_pages(shard, "n1")
     shard.run("cluster", "stop", "n1")
     overwrite(file, place, old)
-    for notes in (shard.dir / "n1").glob("position*"):
-        notes.unlink()
-    forget_note_floors(shard.dir / "n1")
+    for versions in (shard.dir / "n1").glob("position*"):
+        versions.unlink()
+    forget_version_floors(shard.dir / "n1")
     shard.run("cluster", "start", "n1")
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
 
 
-@known_issue("notes that no floor has counted yet make up for one that was lost in all its copies")
-def test_a_page_that_was_lost_with_its_notes_before_a_crash_is_not_built_on(new_shard):
+@known_issue("page versions that no floor has counted yet make up for one that was lost in all its copies")
+def test_a_page_that_was_lost_with_its_versions_before_a_crash_is_not_built_on(new_shard):
     shard = shard_with_an_account(new_shard, "page_check_interval=0s", "redo_time=1h", standbys=0)
     shard.sql("CREATE TABLE other (note text)")
     file, place = write_pages(shard, "n1")
@@ -67,7 +67,7 @@ def test_a_page_that_was_lost_with_its_notes_before_a_crash_is_not_built_on(new_
     shard.kill("n1")
     shard.run("cluster", "stop", "n1", check=False)
 
-    # The crash came after the last checkpoint had stored its notes, but before the control file knew.
+    # The crash came after the last checkpoint had stored its versions, but before the control file knew.
     folder = shard.dir / "n1"
     for name in ("control", "control.twin"):
         overwrite(folder / name, 0, (shard.dir / "earlier" / name).read_bytes())

@@ -103,10 +103,12 @@ TEST_F(LostWrite, ThatWasNeverSyncedIsMendedByReplay) {
   EXPECT_FALSE(node_.cache->damage());
 }
 
-// As in a folder of a release that kept no notes.
+// As in a folder of a release that kept no versions.
 TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   node_.close();
-  must(must(Control::open(node_.dir.path()))->update([](ControlState& state) { state.note_floors.clear(); }));
+  must(must(Control::open(node_.dir.path()))->update([](ControlState& state) {
+    state.version_floors.clear();
+  }));
   must(remove_file(positions()));
   must(remove_file(node_.dir.path() / "position-twins.1"));
   restart();
@@ -117,15 +119,15 @@ TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   expect_it_is_refused();
 }
 
-TEST_F(LostWrite, IsNoticedThoughAFileOfNotesLostItsWriteToo) {
+TEST_F(LostWrite, IsNoticedThoughAFileOfVersionsLostItsWriteToo) {
   for (const char* name : {"positions.1", "position-twins.1", "position-seals.1"}) {
     const Bytes older_page = victim_on_disk();
-    const Bytes older_notes = must(read_file(node_.dir.path() / name));
+    const Bytes older_versions = must(read_file(node_.dir.path() / name));
     change_and_checkpoint();
     const Bytes page = victim_on_disk();
     node_.close();
     put_on_disk(older_page);
-    must(replace_file(node_.dir.path() / name, older_notes));
+    must(replace_file(node_.dir.path() / name, older_versions));
     restart();
     expect_it_is_refused();
     node_.close();
@@ -159,7 +161,7 @@ TEST_F(LostWrite, IsNotTakenForMendedWhenTheChecksumComesOutRight) {
 TEST_F(LostWrite, IsNotSuspectedOfABatchThatAFullDiskCutShort) {
   change_pages(*node_.cache, random_, kHot, 100);
   ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
-  const ArmedFault full("pages.before_notes", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
+  const ArmedFault full("pages.before_versions", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
   EXPECT_TRUE(fails_with(node_.cache->checkpoint(), ErrorCode::kDiskFull));
   must(node_.cache->source().digest(kHot));
 }
@@ -178,7 +180,7 @@ TEST_F(LostWrite, PositionsAreSyncedWithThePages) {
   EXPECT_EQ(syncs, 4);
 }
 
-TEST_F(LostWrite, OfANoteHidesNoChange) {
+TEST_F(LostWrite, OfAVersionHidesNoChange) {
   for (const Path& file : {positions(), node_.dir.path() / "position-seals.1"}) {
     const Bytes older = read_file(file).value_or("");
     const Lsn since = node_.log->end();
@@ -187,7 +189,7 @@ TEST_F(LostWrite, OfANoteHidesNoChange) {
     must(replace_file(file, older));
     restart();
     EXPECT_TRUE(victim_changed_since(since));
-    // Nor once a neighbour's note has been stored beside it.
+    // Nor once a neighbour's version has been stored beside it.
     change_pages(*node_.cache, random_, {PageId{20}, 1}, 1);
     ASSERT_TRUE(node_.log->saved().wait(node_.log->end()));
     must(node_.cache->checkpoint());
@@ -196,7 +198,7 @@ TEST_F(LostWrite, OfANoteHidesNoChange) {
   }
 }
 
-TEST_F(LostWrite, NotesWithoutSealsBecomeExactWhenThePagesAreRead) {
+TEST_F(LostWrite, VersionsWithoutSealsBecomeExactWhenThePagesAreRead) {
   const Lsn since = node_.log->end();
   node_.close();
   must(remove_file(node_.dir.path() / "position-seals.1"));
@@ -229,24 +231,24 @@ TEST_F(LostWrite, OfAnOlderVersionIsNoticedToo) {
   expect_it_is_refused();
 }
 
-TEST(PositionFile, GivesBackWhatWasNotedAndSyncedAndForgetsWhatWasCut) {
+TEST(PositionFile, GivesBackWhatWasRecordedAndSyncedAndForgetsWhatWasCut) {
   const ScratchDir dir;
   std::mt19937_64 random(2);
-  std::vector<PositionFile::Note> model(20'000);
+  std::vector<PageVersion> model(20'000);
   for (int round = 0; round < 20; ++round) {
     const auto positions = must(PositionFile::open(dir.path()));
-    std::vector<PositionFile::Note> notes(model.size());
-    must(positions->read(PageId{0}, notes));
-    ASSERT_EQ(notes, model);
+    std::vector<PageVersion> versions(model.size());
+    must(positions->read(PageId{0}, versions));
+    ASSERT_EQ(versions, model);
     const std::size_t kept = random() % model.size();
     must(positions->shrink(kept));
-    std::ranges::fill(std::span(model).subspan(kept), PositionFile::Note());
+    std::ranges::fill(std::span(model).subspan(kept), PageVersion());
     must(positions->grow(model.size()));
     for (int i = 0; i < 50; ++i) {
       const std::size_t page = random() % model.size();
       model[page] = {Lsn(random() >> 8), true, i % 2 == 0};
-      must(model[page].hole ? positions->note_hole(PageId{page}, model[page].position)
-                            : positions->note(PageId{page}, model[page].position));
+      must(model[page].hole ? positions->record_hole(PageId{page}, model[page].position)
+                            : positions->record(PageId{page}, model[page].position));
       must(positions->learn(PageId{page}, Lsn(1)));
     }
     must(positions->sync());
@@ -260,16 +262,16 @@ TEST(PositionFile, ForgetsWhatIsCutBeforeItWasEverRead) {
     for (const std::uint64_t step : {1, 1000}) {  // Into the files, and then into the journal.
       const auto positions = must(PositionFile::open(dir.path()));
       must(positions->grow(kCount));
-      for (std::uint64_t page = 0; page < kCount; page += step) must(positions->note(PageId{page}, Lsn(7)));
+      for (std::uint64_t page = 0; page < kCount; page += step) must(positions->record(PageId{page}, Lsn(7)));
       must(positions->sync());
     }
     const auto positions = must(PositionFile::open(dir.path()));
     must(positions->shrink(kept));
     must(positions->grow(kCount));
-    std::vector<PositionFile::Note> notes(kCount);
-    must(positions->read(PageId{0}, notes));
+    std::vector<PageVersion> versions(kCount);
+    must(positions->read(PageId{0}, versions));
     for (std::uint64_t page = 0; page < kCount; ++page)
-      ASSERT_EQ(notes[page].position, page < kept ? Lsn(7) : Lsn()) << page << " of " << kept;
+      ASSERT_EQ(versions[page].position, page < kept ? Lsn(7) : Lsn()) << page << " of " << kept;
   }
 }
 

@@ -46,7 +46,7 @@ TEST(Overlap, EditsThatReplayRepeatedInPartDoNotSpoilALaterMending) {
 
   const auto expected = contents_of(*node.cache, kAll.count);
   {
-    // The pages are then ahead of their notes, and count as torn.
+    // The pages are then ahead of their versions, and count as torn.
     const ArmedFault cut("checkpoint.before_sync", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
     ASSERT_FALSE(node.cache->checkpoint());
   }

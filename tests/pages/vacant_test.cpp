@@ -89,15 +89,15 @@ TEST_F(Vacant, AWriteThatIsLostInAHoleIsNoticed) {
   EXPECT_TRUE(fails_with(node_.cache->pin(kVictim), ErrorCode::kCorrupt));
 }
 
-TEST_F(Vacant, AStaleNoteDoesNotHideALivePage) {
+TEST_F(Vacant, AStaleVersionDoesNotHideALivePage) {
   vacate_all();
   checkpoint(node_);
-  const Path notes = node_.dir.path() / "positions.1";
-  const Bytes stale = must(read_file(notes));
+  const Path versions = node_.dir.path() / "positions.1";
+  const Bytes stale = must(read_file(versions));
   fill("second");
   checkpoint(node_);
   node_.close();
-  must(replace_file(notes, stale));
+  must(replace_file(versions, stale));
   node_.open();
   node_.lead();
   EXPECT_EQ(ByteView(ReadLatch(must(node_.cache->pin(kVictim))).body(), 6), "second");
@@ -119,7 +119,7 @@ TEST_F(Vacant, HolesOutliveAnyOneFileGoingBackInTime) {
   }
 }
 
-TEST_F(Vacant, ReplayMendsAHoleWhoseNoteACrashLost) {
+TEST_F(Vacant, ReplayMendsAHoleWhoseVersionACrashLost) {
   std::mt19937_64 random(1);
   change_pages(*node_.cache, random, {kVictim, 1}, 20);
   vacate_all();

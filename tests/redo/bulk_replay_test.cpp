@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::uint64_t kBasePages = 600;
 constexpr std::uint64_t kPages = 1000;
-constexpr std::uint64_t kLittleMemory = kMiB;  // Many rounds, and zones of 32 pages.
+constexpr std::uint64_t kLittleMemory = kMiB;  // Many rounds, and sections of 32 pages.
 
 Bytes pages_in(const Path& data_dir) {
   Bytes pages = must(read_file(data_dir / "pages" / "000000.pages"));
@@ -105,7 +105,7 @@ class BulkReplayTest : public testing::Test {
 
 TEST_F(BulkReplayTest, EqualsSerialReplayWhateverItsMemoryThreadsAndScratchSpace) {
   const Bytes expected = serial_result();
-  // No zone has a home; some have until the pages outgrow them; some have throughout; all have.
+  // No section has a home; some have until the pages outgrow them; some have throughout; all have.
   for (const std::uint64_t memory_bytes : {kLittleMemory, 3 * kMiB, 6 * kMiB, kGiB}) {
     for (const std::size_t threads : {1, 3, 8}) {
       for (const std::uint64_t scratch_bytes : {std::uint64_t{0}, 300 * kKiB, kGiB}) {

@@ -302,11 +302,11 @@ TEST_F(RewindWithPatches, PagesThatWereMergedBesideADamagedOneAreNotDamaged) {
   {
     const auto files = must(PageFiles::open(*old_.control, 0));
     must(files->grow(kPages));
-    for (const PageId page : patched) must(files->positions().note(page, Lsn()));
+    for (const PageId page : patched) must(files->positions().record(page, Lsn()));
     must(files->sync());
   }
   {
-    // It ends before their notes are stored.
+    // It ends before their versions are stored.
     const auto files = must(PageFiles::open(old_.dir.path(), 0));
     for (std::size_t i = 0; i < patched.size(); ++i) {
       const PageBuffer page{patched[i], copies.data() + i * kPageBytes};

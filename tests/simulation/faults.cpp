@@ -230,7 +230,8 @@ void Faults::turn_back(Host& host, const simulated::Volume& older, Files files) 
   if (!host.serves() || !may_lose_disk_of(host)) return;
   simulated::Volume& volume = host.disk().volume;
   const auto harms = [&](const std::string& name) {
-    // In a storm a rewind may have lowered notes, and sound pages then seem to be behind the older ones.
+    // In a storm a rewind may have lowered page versions, and sound pages then seem to be behind the older
+    // ones.
     return volume.find(host.config.data_dir / name)->folder ||
            (files == Files::kHarmless && name == "positions.1");
   };
@@ -239,8 +240,9 @@ void Faults::turn_back(Host& host, const simulated::Volume& older, Files files) 
   if (files == Files::kHarmless) std::erase_if(changed, [&](const auto& kind) { return harms(kind.first); });
   if (changed.empty()) return;
   // Other nodes and backups rely on this one, and each has few chances to show it.
-  const auto notes = changed.find("positions.1");
-  const auto& [name, paths] = notes != changed.end() && dice().one_in(4) ? *notes : dice().pick(changed);
+  const auto versions = changed.find("positions.1");
+  const auto& [name, paths] =
+      versions != changed.end() && dice().one_in(4) ? *versions : dice().pick(changed);
   const Path& path = dice().pick(paths);
   simulated::Entry& file = *volume.find(path);
   const Bytes bytes = bytes_in(*older.find(path));

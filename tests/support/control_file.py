@@ -25,7 +25,7 @@ def without_floors(payload):
     return payload[:at] + b"\0" + payload[floors + 16 * count :]
 
 
-def forget_note_floors(folder):
+def forget_version_floors(folder):
     """As in a folder that an older release left."""
     for name in ("control", "control.twin"):
         stored = bytearray((folder / name).read_bytes())

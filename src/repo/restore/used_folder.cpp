@@ -73,8 +73,7 @@ class Survey {
   Result<> read_slice(std::uint64_t slice) {
     if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
     const PageId first{slice * kept_.slice_pages};
-    std::vector<PositionFile::Note> notes(
-        std::min(kept_.slice_pages, files_->page_count() - number_of(first)));
+    std::vector<PageVersion> notes(std::min(kept_.slice_pages, files_->page_count() - number_of(first)));
     Blob& memory = task_local<ObjectBuffers>().contents;
     memory.resize(notes.size() * kPageBytes);
     std::vector<PageBuffer> pages;
@@ -179,7 +178,7 @@ class Survey {
       TRY(visit_edits_before(archive, end, [&](const Version& version) { last.push_back(version); }));
     for (const Version& version : last) {
       if (!kept_.of(version.page) || is_patched(version.page)) continue;
-      PositionFile::Note note;
+      PageVersion note;
       if (number_of(version.page) < files_->page_count())
         TRY(files_->positions().read(version.page, {&note, 1}));
       if (note.position < version.position) return false;

@@ -1,4 +1,4 @@
-#include "pages/note_floors.h"
+#include "pages/version_floors.h"
 
 #include <algorithm>
 #include <mutex>
@@ -12,12 +12,13 @@ constexpr PositionSum kSumBits = ~PositionSum{0} >> 1;
 
 }  // namespace
 
-NoteFloors::NoteFloors(Control* control) : control_(control) {
+VersionFloors::VersionFloors(Control* control) : control_(control) {
   if (control == nullptr) return;
-  for (const PositionSum floor : control->state().note_floors) groups_.push_back({.floor = floor & kSumBits});
+  for (const PositionSum floor : control->state().version_floors)
+    groups_.push_back({.floor = floor & kSumBits});
 }
 
-bool NoteFloors::admit(std::size_t group, PositionSum sum) {
+bool VersionFloors::admit(std::size_t group, PositionSum sum) {
   const std::lock_guard lock(mutex_);
   if (group >= groups_.size()) groups_.resize(group + 1);
   Group& read = groups_[group];
@@ -26,7 +27,7 @@ bool NoteFloors::admit(std::size_t group, PositionSum sum) {
   return true;
 }
 
-void NoteFloors::change(std::size_t group, Lsn from, Lsn to) {
+void VersionFloors::change(std::size_t group, Lsn from, Lsn to) {
   const std::lock_guard lock(mutex_);
   Group& changed = groups_[group];
   changed.sum = changed.sum + to.bytes_since(Lsn()) - from.bytes_since(Lsn());
@@ -35,12 +36,12 @@ void NoteFloors::change(std::size_t group, Lsn from, Lsn to) {
   changed.must_give_way = any_must_give_way_ = true;
 }
 
-void NoteFloors::take_sums() {
+void VersionFloors::take_sums() {
   const std::lock_guard lock(mutex_);
   for (Group& group : groups_) group.taken = forgone_ ? 0 : group.sum;
 }
 
-Result<> NoteFloors::raise_to_sums() {
+Result<> VersionFloors::raise_to_sums() {
   std::unique_lock lock(mutex_);
   for (Group& group : groups_) {
     if (group.taken <= group.floor) continue;
@@ -50,7 +51,7 @@ Result<> NoteFloors::raise_to_sums() {
   return record(std::move(lock));
 }
 
-Result<> NoteFloors::give_way() {
+Result<> VersionFloors::give_way() {
   std::unique_lock lock(mutex_);
   if (std::exchange(any_must_give_way_, false)) {
     for (Group& group : groups_) {
@@ -60,18 +61,18 @@ Result<> NoteFloors::give_way() {
   return record(std::move(lock));
 }
 
-void NoteFloors::forgo() {
+void VersionFloors::forgo() {
   const std::lock_guard lock(mutex_);
   forgone_ = any_must_give_way_ = true;
   for (Group& group : groups_) group.must_give_way = true;
 }
 
-Result<> NoteFloors::record(std::unique_lock<Mutex> lock) {
+Result<> VersionFloors::record(std::unique_lock<Mutex> lock) {
   if (!unrecorded_ || control_ == nullptr) return {};
   std::vector<PositionSum> floors(groups_.size());
   std::ranges::transform(groups_, floors.begin(), &Group::floor);
   lock.unlock();
-  TRY(control_->update([&](ControlState& state) { state.note_floors = floors; }));
+  TRY(control_->update([&](ControlState& state) { state.version_floors = floors; }));
   lock.lock();
   unrecorded_ = false;
   return {};

@@ -6,15 +6,15 @@
 
 namespace tideline {
 
-// Notices notes of pages that were lost in all their copies. Notes rise, so the control file keeps the sum
-// that each group of them has durably reached: its floor. A crash can only leave more than that. Before a
-// note that fell is stored, as when the files are cut, its floor is taken away.
+// Notices versions of pages that were lost in all their copies. Versions rise, so the control file keeps the
+// sum that each group of them has durably reached: its floor. A crash can only leave more than that. Before a
+// version that fell is stored, as when the files are cut, its floor is taken away.
 //
 // Thread-safe, but the calls that give a Result are for one task at a time.
-class NoteFloors {
+class VersionFloors {
  public:
   // Without a control file there are none.
-  explicit NoteFloors(Control* control);
+  explicit VersionFloors(Control* control);
 
   // When a group has been read. False if it is below its floor.
   [[nodiscard]] bool admit(std::size_t group, PositionSum sum);
@@ -24,16 +24,16 @@ class NoteFloors {
   // A sync takes the sums first, and makes them the floors once it has stored all that they count.
   void take_sums();
   [[nodiscard]] Result<> raise_to_sums();
-  // Between picking notes and storing them.
+  // Between picking versions and storing them.
   [[nodiscard]] Result<> give_way();
-  // For files that cannot take every note.
+  // For files that cannot take every version.
   void forgo();
 
  private:
   struct Group {
     PositionSum floor = 0;
     PositionSum sum = 0;
-    PositionSum taken = 0;  // Zero again if a note has fallen since.
+    PositionSum taken = 0;  // Zero again if a version has fallen since.
     bool must_give_way = false;
   };
 

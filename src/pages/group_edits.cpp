@@ -1,39 +1,39 @@
-#include "pages/zone_edits.h"
+#include "pages/group_edits.h"
 
 #include <bit>
 
 namespace tideline {
 
 template <class Visit>
-bool ZoneEdits::walk(ByteView entries, std::uint32_t zone, Visit visit) {
+bool GroupEdits::walk(ByteView entries, std::uint32_t group, Visit visit) {
   for (Decoder in(entries); !in.finished();) {
     const ByteView from = in.rest();
-    const Entry entry = Entry::decode(in, zone);
+    const Entry entry = Entry::decode(in, group);
     if (!in.ok()) return false;
     if (!entry.dead) visit(entry, from.substr(0, from.size() - in.rest().size()));
   }
   return true;
 }
 
-std::optional<ZoneEdits::Piece> ZoneEdits::Piece::decode(Decoder& in) {
-  const Piece piece{in.get<std::uint32_t>(), in.get<ZonePages>(), in.get_raw(in.get<std::uint32_t>())};
-  return in.ok() && piece.zone < kMaxPageCount / kZonePages ? std::optional(piece) : std::nullopt;
+std::optional<GroupEdits::Piece> GroupEdits::Piece::decode(Decoder& in) {
+  const Piece piece{in.get<std::uint32_t>(), in.get<GroupPages>(), in.get_raw(in.get<std::uint32_t>())};
+  return in.ok() && piece.group < kMaxPageCount / kGroupPages ? std::optional(piece) : std::nullopt;
 }
 
-ZonePages ZoneEdits::Piece::pages() const {
-  ZonePages found = 0;
-  walk(entries, zone, [&](const Entry& entry, ByteView) { found |= bit_of(entry.edit.page); });
+GroupPages GroupEdits::Piece::pages() const {
+  GroupPages found = 0;
+  walk(entries, group, [&](const Entry& entry, ByteView) { found |= bit_of(entry.edit.page); });
   return found;
 }
 
 // By little, since what is unused is taken from other pages' edits. By more where copying is the greater
 // cost.
-void ZoneEdits::make_room(std::size_t bytes) {
+void GroupEdits::make_room(std::size_t bytes) {
   if (const std::size_t needed = entries_.size() + bytes; needed > entries_.capacity())
     entries_.reserve(needed + needed / (needed < kPageBytes ? 8 : 4));
 }
 
-void ZoneEdits::append(const Edit& edit, Lsn position) {
+void GroupEdits::append(const Edit& edit, Lsn position) {
   CHECK(!edit.clears);
   const std::size_t slot = slot_of(edit.page);
   const auto link = static_cast<std::uint32_t>(entries_.size() + 1);
@@ -57,17 +57,17 @@ void ZoneEdits::append(const Edit& edit, Lsn position) {
   pages_ |= bit_of(edit.page);
 }
 
-bool ZoneEdits::append_all(ByteView entries) {
-  return walk(entries, zone_, [this](const Entry& entry, ByteView) { append(entry.edit, entry.position); });
+bool GroupEdits::append_all(ByteView entries) {
+  return walk(entries, group_, [this](const Entry& entry, ByteView) { append(entry.edit, entry.position); });
 }
 
-void ZoneEdits::forget(ZonePages pages) {
+void GroupEdits::forget(GroupPages pages) {
   forgotten_ |= pages;
-  for (ZonePages left = pages & pages_; left != 0; left &= left - 1) {
+  for (GroupPages left = pages & pages_; left != 0; left &= left - 1) {
     const int slot = std::countr_zero(left);
     for (std::uint32_t link = std::exchange(last_[slot], 0); link != 0;) {
       Decoder in(view_of(entries_).substr(link - 1));
-      const std::uint32_t back = Entry::decode(in, zone_).back;
+      const std::uint32_t back = Entry::decode(in, group_).back;
       entries_[link - 1] = static_cast<char>(kDead | slot);
       link = back == 0 ? 0 : link - back;
     }
@@ -77,7 +77,7 @@ void ZoneEdits::forget(ZonePages pages) {
   if (pages_ == 0 || dead_ > entries_.size() / 4) compact();
 }
 
-void ZoneEdits::compact() {
+void GroupEdits::compact() {
   const std::vector<char> old = std::exchange(entries_, {});
   last_ = {};
   page_bytes_ = {};
@@ -92,14 +92,14 @@ void ZoneEdits::compact() {
   append_all(unspilled);
 }
 
-void ZoneEdits::spill(bool everything, Bytes& out) {
+void GroupEdits::spill(bool everything, Bytes& out) {
   const ByteView entries = view_of(entries_).substr(everything ? 0 : spilled_);
-  Encoder(out).put(zone_).put(everything ? ~ZonePages{0} : forgotten_).put(std::uint32_t{0});
+  Encoder(out).put(group_).put(everything ? ~GroupPages{0} : forgotten_).put(std::uint32_t{0});
   const std::size_t begin = out.size();
   if (dead_ == 0) {
     out.append(entries);
   } else {
-    walk(entries, zone_, [&](const Entry&, ByteView bytes) { out.append(bytes); });
+    walk(entries, group_, [&](const Entry&, ByteView bytes) { out.append(bytes); });
   }
   store(&out[begin - sizeof(std::uint32_t)], static_cast<std::uint32_t>(out.size() - begin));
   if (everything) respilled_ += spilled_;
@@ -107,7 +107,7 @@ void ZoneEdits::spill(bool everything, Bytes& out) {
   forgotten_ = 0;
 }
 
-bool ZoneEdits::inherit(const Piece& piece) {
+bool GroupEdits::inherit(const Piece& piece) {
   forget(piece.forgotten);
   make_room(piece.entries.size());
   const bool whole = append_all(piece.entries);
@@ -116,11 +116,11 @@ bool ZoneEdits::inherit(const Piece& piece) {
   return whole;
 }
 
-void ZoneEdits::continue_with(const ZoneEdits& later) {
+void GroupEdits::continue_with(const GroupEdits& later) {
   forget(later.forgotten_);
   append_all(view_of(later.entries_));
 }
 
-bool ZoneEdits::overdue() const { return respilled_ > std::popcount(pages_) * kPageBytes; }
+bool GroupEdits::overdue() const { return respilled_ > std::popcount(pages_) * kPageBytes; }
 
 }  // namespace tideline

@@ -1,4 +1,4 @@
-"""A node that has lost a page's write together with every note of it builds nothing on that page."""
+"""A node that has lost a page's write together with every copy of its version builds nothing on that page."""
 
 import pytest
 from harness import eventually
@@ -10,7 +10,7 @@ def write_pages(shard):
     shard.run("backup", "create", "--from", "n1", "--checkpoint-spread", "1ms")
 
 
-def lose_a_payment(new_shard, standbys, notes):
+def lose_a_payment(new_shard, standbys, versions):
     shard = new_shard().up(standbys=standbys, settings=["page_check_interval=0s"])
     shard.sql("CREATE TABLE account (balance int, note text)")
     shard.sql("INSERT INTO account VALUES (100, 'the only row')")
@@ -22,7 +22,7 @@ def lose_a_payment(new_shard, standbys, notes):
     shard.await_replay()
     shard.run("cluster", "stop", "n1")
     for file, contents in older.items():
-        if notes == "deleted" and file.name.startswith("position"):
+        if versions == "deleted" and file.name.startswith("position"):
             file.unlink()
         else:
             with file.open("r+b") as opened:
@@ -30,17 +30,17 @@ def lose_a_payment(new_shard, standbys, notes):
                 if file.name.startswith("position-changes"):
                     opened.truncate()
     shard.run("cluster", "start", "n1", check=False)
-    eventually("it says why", lambda: "lost notes" in (shard.dir / "n1.log").read_text())
+    eventually("it says why", lambda: "lost page versions" in (shard.dir / "n1.log").read_text())
     shard.await_state("n1", "unusable")
     return shard
 
 
-@pytest.mark.parametrize("notes", ["older", "deleted"])
-def test_a_page_that_is_lost_with_all_its_notes_is_not_built_on(new_shard, notes):
-    lose_a_payment(new_shard, 0, notes)
+@pytest.mark.parametrize("versions", ["older", "deleted"])
+def test_a_page_that_is_lost_with_all_its_versions_is_not_built_on(new_shard, versions):
+    lose_a_payment(new_shard, 0, versions)
 
 
-def test_a_resync_repairs_a_node_that_has_lost_its_notes(new_shard):
+def test_a_resync_repairs_a_node_that_has_lost_its_versions(new_shard):
     shard = lose_a_payment(new_shard, 2, "deleted")
     shard.primary()
     shard.run("resync", "n1")

@@ -16,8 +16,8 @@ namespace tideline {
 using BaseReader =
     std::function<Result<>(PageRange range, const std::function<void(const PageBuffer&)>& take)>;
 
-// Where a zone stands. Its pages move from the base to memory, and from there to the files and back.
-struct Zone {
+// Where a section stands. Its pages move from the base to memory, and from there to the files and back.
+struct Section {
   // Edits touch only these and the bytes that they change, since a page's header is seldom in the
   // processor's cache.
   struct Page {
@@ -35,10 +35,10 @@ struct Zone {
   std::vector<bool> torn;  // Pages that came out unlike the log says. Empty while none has.
 };
 
-// Brings one zone after another forward in memory, and writes its pages in order. For one thread.
-class ZoneBuilder {
+// Brings one section after another forward in memory, and writes its pages in order. For one thread.
+class SectionBuilder {
  public:
-  // What a zone is before its first write.
+  // What a section is before its first write.
   struct Origin {
     const SliceProgress& kept;
     const BaseReader& base;    // For the other slices.
@@ -46,19 +46,19 @@ class ZoneBuilder {
     std::uint64_t used_pages;  // Below this the files need not be blank.
   };
 
-  ZoneBuilder(PageFiles& files, const Origin& origin, std::uint64_t zone_pages);
+  SectionBuilder(PageFiles& files, const Origin& origin, std::uint64_t section_pages);
 
-  // `lists` are the zone's next edits, in log order (see edit_lists.h). A zone without a home must be
+  // `lists` are the section's next edits, in log order (see edit_lists.h). A section without a home must be
   // written before the next one is advanced.
-  [[nodiscard]] Result<> advance(Zone& zone, std::span<const ByteView> lists);
-  [[nodiscard]] Result<> write(Zone& zone);
+  [[nodiscard]] Result<> advance(Section& section, std::span<const ByteView> lists);
+  [[nodiscard]] Result<> write(Section& section);
 
  private:
-  Result<> load_base(Zone& zone);
-  Result<> load_edited(Zone& zone, std::span<const ByteView> lists);
-  void apply(Zone& zone, std::span<const ByteView> lists);
-  [[nodiscard]] char* page_at(const Zone& zone, std::size_t index) const {
-    return (zone.home.size() != 0 ? zone.home : pages_).data() + index * kPageBytes;
+  Result<> load_base(Section& section);
+  Result<> load_edited(Section& section, std::span<const ByteView> lists);
+  void apply(Section& section, std::span<const ByteView> lists);
+  [[nodiscard]] char* page_at(const Section& section, std::size_t index) const {
+    return (section.home.size() != 0 ? section.home : pages_).data() + index * kPageBytes;
   }
 
   PageFiles& files_;

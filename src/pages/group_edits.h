@@ -1,6 +1,6 @@
-// The pending edits of a zone: neighbouring pages that one transfer reads or writes.
+// The pending edits of a group: neighbouring pages that one transfer reads or writes.
 //
-//   entry = dead << 7 | page in the zone (1), distance back to that page's previous entry or 0 (varint),
+//   entry = dead << 7 | page in the group (1), distance back to that page's previous entry or 0 (varint),
 //           position (varint), checksum (4), runs (sized)
 #pragma once
 
@@ -14,34 +14,34 @@
 
 namespace tideline {
 
-inline constexpr std::uint64_t kZonePages = 32;
-using ZonePages = std::uint32_t;  // A bit for each.
+inline constexpr std::uint64_t kGroupPages = 32;
+using GroupPages = std::uint32_t;  // A bit for each.
 
-constexpr std::uint64_t zone_of(PageId page) { return number_of(page) / kZonePages; }
+constexpr std::uint64_t group_of(PageId page) { return number_of(page) / kGroupPages; }
 
 template <class Visit>
-void for_each_page(std::uint64_t zone, ZonePages pages, Visit visit) {
-  for (; pages != 0; pages &= pages - 1) visit(PageId{zone * kZonePages + std::countr_zero(pages)});
+void for_each_page(std::uint64_t group, GroupPages pages, Visit visit) {
+  for (; pages != 0; pages &= pages - 1) visit(PageId{group * kGroupPages + std::countr_zero(pages)});
 }
 
 // Entries lie in one buffer in the order in which they came, so that a spill takes just its end.
 // Not thread-safe.
-class ZoneEdits {
+class GroupEdits {
  public:
-  // What a zone gained and lost between two spills.
+  // What a group gained and lost between two spills.
   struct Piece {
-    std::uint32_t zone;
-    ZonePages forgotten;  // The entries of these pages in earlier pieces no longer count.
+    std::uint32_t group;
+    GroupPages forgotten;  // The entries of these pages in earlier pieces no longer count.
     ByteView entries;
 
     static std::optional<Piece> decode(Decoder& in);
-    [[nodiscard]] ZonePages pages() const;
+    [[nodiscard]] GroupPages pages() const;
   };
 
-  explicit ZoneEdits(std::uint64_t zone) : zone_(static_cast<std::uint32_t>(zone)) {}
+  explicit GroupEdits(std::uint64_t group) : group_(static_cast<std::uint32_t>(group)) {}
 
   void append(const Edit& edit, Lsn position);
-  void forget(ZonePages pages);
+  void forget(GroupPages pages);
 
   // Calls `visit` with each edit of the page, and its position, oldest first.
   template <class Visit>
@@ -49,7 +49,7 @@ class ZoneEdits {
     boost::container::small_vector<Entry, 16> chain;
     for (std::uint32_t link = last_[slot_of(page)]; link != 0;) {
       Decoder in(view_of(entries_).substr(link - 1));
-      chain.push_back(Entry::decode(in, zone_));
+      chain.push_back(Entry::decode(in, group_));
       link = chain.back().back == 0 ? 0 : link - chain.back().back;
     }
     for (const Entry& entry : chain | std::views::reverse) visit(entry.edit, entry.position);
@@ -60,11 +60,11 @@ class ZoneEdits {
   // Takes a piece that was spilled before. False if it is malformed.
   [[nodiscard]] bool inherit(const Piece& piece);
   // Continues with what `later` gained and lost meanwhile.
-  void continue_with(const ZoneEdits& later);
+  void continue_with(const GroupEdits& later);
 
-  [[nodiscard]] static std::size_t slot_of(PageId page) { return number_of(page) % kZonePages; }
-  [[nodiscard]] static ZonePages bit_of(PageId page) { return ZonePages{1} << slot_of(page); }
-  [[nodiscard]] ZonePages pages() const { return pages_; }
+  [[nodiscard]] static std::size_t slot_of(PageId page) { return number_of(page) % kGroupPages; }
+  [[nodiscard]] static GroupPages bit_of(PageId page) { return GroupPages{1} << slot_of(page); }
+  [[nodiscard]] GroupPages pages() const { return pages_; }
   [[nodiscard]] std::size_t bytes_of(PageId page) const { return page_bytes_[slot_of(page)]; }
   [[nodiscard]] std::size_t memory() const { return sizeof(*this) + kOverheadBytes + entries_.capacity(); }
   [[nodiscard]] bool has_news() const { return spilled_ < entries_.size() || forgotten_ != 0; }
@@ -75,10 +75,10 @@ class ZoneEdits {
   // About when it began to fill.
   [[nodiscard]] Lsn born() const { return born_; }
   void start_anew() { born_ = newest_, respilled_ = 0; }
-  // Reads nothing of the zone, which may be gone.
-  static void warm(const ZoneEdits* zone) {
-    for (std::size_t at = 0; at < sizeof(ZoneEdits); at += 64)
-      __builtin_prefetch(reinterpret_cast<const char*>(zone) + at, 1);
+  // Reads nothing of the group, which may be gone.
+  static void warm(const GroupEdits* group) {
+    for (std::size_t at = 0; at < sizeof(GroupEdits); at += 64)
+      __builtin_prefetch(reinterpret_cast<const char*>(group) + at, 1);
   }
 
  private:
@@ -91,12 +91,12 @@ class ZoneEdits {
     std::uint32_t back;
     bool dead;
 
-    static Entry decode(Decoder& in, std::uint32_t zone);
+    static Entry decode(Decoder& in, std::uint32_t group);
   };
 
   // Calls `visit` with each live entry and its bytes. False if they are malformed.
   template <class Visit>
-  static bool walk(ByteView entries, std::uint32_t zone, Visit visit);
+  static bool walk(ByteView entries, std::uint32_t group, Visit visit);
   bool append_all(ByteView entries);
   void make_room(std::size_t bytes);
   void compact();
@@ -104,22 +104,22 @@ class ZoneEdits {
   std::vector<char> entries_;
   Lsn born_;
   Lsn newest_;
-  std::uint32_t zone_;
-  ZonePages pages_ = 0;
-  ZonePages forgotten_ = 0;    // Since the last spill.
+  std::uint32_t group_;
+  GroupPages pages_ = 0;
+  GroupPages forgotten_ = 0;   // Since the last spill.
   std::uint32_t spilled_ = 0;  // Of entries_.
   std::uint32_t dead_ = 0;     // Likewise.
   std::uint32_t respilled_ = 0;
-  std::array<std::uint32_t, kZonePages> last_{};        // One more than where a page's last entry starts.
-  std::array<std::uint16_t, kZonePages> page_bytes_{};  // They stop at the largest value.
+  std::array<std::uint32_t, kGroupPages> last_{};        // One more than where a page's last entry starts.
+  std::array<std::uint16_t, kGroupPages> page_bytes_{};  // They stop at the largest value.
 };
 
-inline ZoneEdits::Entry ZoneEdits::Entry::decode(Decoder& in, std::uint32_t zone) {
+inline GroupEdits::Entry GroupEdits::Entry::decode(Decoder& in, std::uint32_t group) {
   const auto first = in.get<std::uint8_t>();
   const auto back = static_cast<std::uint32_t>(in.get_varint());
   const Lsn position(in.get_varint());
   const auto body_crc = in.get<std::uint32_t>();
-  const PageId page{zone * kZonePages + first % kZonePages};
+  const PageId page{group * kGroupPages + first % kGroupPages};
   return {{page, body_crc, false, in.get_sized()}, position, back, (first & kDead) != 0};
 }
 

@@ -1,4 +1,4 @@
-// A disk that loses notes of pages in all their copies.
+// A disk that loses versions of pages in all their copies.
 #include <gtest/gtest-spi.h>
 
 #include "runtime/fault.h"
@@ -7,32 +7,32 @@
 namespace tideline {
 namespace {
 
-class LostNotes : public testing::Test {
+class LostVersions : public testing::Test {
  protected:
   using Files = std::map<std::string, Bytes>;
   static constexpr std::uint64_t kPages = 20'000;
 
-  LostNotes() {
+  LostVersions() {
     reopen();
-    must(notes_->grow(kPages));
+    must(versions_->grow(kPages));
   }
 
   void reopen() {
-    notes_.reset();
-    notes_ = must(PositionFile::open(dir_.path(), control_.get()));
+    versions_.reset();
+    versions_ = must(PositionFile::open(dir_.path(), control_.get()));
   }
   void sync() {
-    must(notes_->sync());
-    must(notes_->raise_floors());
+    must(versions_->sync());
+    must(versions_->raise_floors());
   }
-  void note_and_sync(std::initializer_list<std::uint64_t> pages, std::uint64_t position) {
-    for (const std::uint64_t page : pages) must(notes_->note(PageId{page}, Lsn(position)));
+  void record_and_sync(std::initializer_list<std::uint64_t> pages, std::uint64_t position) {
+    for (const std::uint64_t page : pages) must(versions_->record(PageId{page}, Lsn(position)));
     sync();
   }
-  Result<Lsn> note_of(std::uint64_t page) {
-    PositionFile::Note note;
-    TRY(notes_->read(PageId{page}, {&note, 1}));
-    return note.position;
+  Result<Lsn> version_of(std::uint64_t page) {
+    PageVersion version;
+    TRY(versions_->read(PageId{page}, {&version, 1}));
+    return version.position;
   }
   Files files(std::string_view prefix = "position") const {
     Files found;
@@ -46,8 +46,8 @@ class LostNotes : public testing::Test {
     reopen();
   }
   void expect_a_loss_at(std::uint64_t page) {
-    EXPECT_TRUE(fails_with(note_of(page), ErrorCode::kCorrupt));
-    EXPECT_TRUE(notes_->loss());
+    EXPECT_TRUE(fails_with(version_of(page), ErrorCode::kCorrupt));
+    EXPECT_TRUE(versions_->loss());
   }
   void expect_no_loss_wherever_a_sync_ends() {
     std::vector<std::pair<Files, ControlState>> crashes;
@@ -62,21 +62,21 @@ class LostNotes : public testing::Test {
     for (const auto& [left, state] : crashes) {
       must(control_->update([&](ControlState& stored) { stored = state; }));
       reopen_with(left);
-      EXPECT_TRUE(note_of(3));
+      EXPECT_TRUE(version_of(3));
     }
   }
 
   ScratchDir dir_;
   std::unique_ptr<Control> control_ = must(Control::open(dir_.path()));
-  std::unique_ptr<PositionFile> notes_;
+  std::unique_ptr<PositionFile> versions_;
 };
 
-TEST_F(LostNotes, AreNoticedWithOrWithoutTheirSeal) {
+TEST_F(LostVersions, AreNoticedWithOrWithoutTheirSeal) {
   for (const bool seal_too : {false, true}) {
-    note_and_sync({3}, seal_too ? 300 : 100);
+    record_and_sync({3}, seal_too ? 300 : 100);
     Files older = files();
     if (!seal_too) older.erase("position-seals.1");
-    note_and_sync({3}, seal_too ? 400 : 200);
+    record_and_sync({3}, seal_too ? 400 : 200);
     const Files current = files();
     reopen_with(older);
     expect_a_loss_at(3);
@@ -84,34 +84,34 @@ TEST_F(LostNotes, AreNoticedWithOrWithoutTheirSeal) {
   }
 }
 
-TEST_F(LostNotes, AreNoticedInTheJournal) {
-  note_and_sync({3, 10'000}, 100);
+TEST_F(LostVersions, AreNoticedInTheJournal) {
+  record_and_sync({3, 10'000}, 100);
   const Files older = files("position-changes");
-  note_and_sync({10'000, 10'100}, 200);
+  record_and_sync({10'000, 10'100}, 200);
   reopen_with(older);
-  EXPECT_EQ(must(note_of(3)), Lsn(100));
+  EXPECT_EQ(must(version_of(3)), Lsn(100));
   expect_a_loss_at(10'000);
 }
 
-TEST_F(LostNotes, AreNotMadeUpForByLaterOnes) {
+TEST_F(LostVersions, AreNotMadeUpForByLaterOnes) {
   const Files empty = files();
-  note_and_sync({3}, 100);
+  record_and_sync({3}, 100);
   reopen_with(empty);
-  note_and_sync({4}, 1000);
+  record_and_sync({4}, 1000);
   reopen();
   expect_a_loss_at(3);
 }
 
-TEST_F(LostNotes, AreNoticedInChunksThatShareAFloor) {
+TEST_F(LostVersions, AreNoticedInChunksThatShareAFloor) {
   constexpr std::uint64_t kFar = 2048 * 8192 + 3;
   for (const char* name : {"positions.1", "position-twins.1", "position-seals.1"})
     must(must(File::open(dir_.path() / name, {.write = true})).truncate((kFar + 61) * sizeof(Lsn)));
   reopen();
-  note_and_sync({3}, 100);
-  note_and_sync({kFar}, 200);
+  record_and_sync({3}, 100);
+  record_and_sync({kFar}, 200);
   reopen();
-  EXPECT_EQ(must(note_of(3)), Lsn(100));
-  EXPECT_EQ(control_->state().note_floors.size(), 1);
+  EXPECT_EQ(must(version_of(3)), Lsn(100));
+  EXPECT_EQ(control_->state().version_floors.size(), 1);
   for (const char* name : {"positions.1", "position-twins.1"})
     must(must(File::open(dir_.path() / name, {.write = true})).truncate(kPages * sizeof(Lsn)));
   reopen();
@@ -119,19 +119,19 @@ TEST_F(LostNotes, AreNoticedInChunksThatShareAFloor) {
 }
 
 // As after a rewind.
-TEST_F(LostNotes, AreNotSuspectedWhereverTheSyncOfALowerOneEnds) {
+TEST_F(LostVersions, AreNotSuspectedWhereverTheSyncOfALowerOneEnds) {
   for (const bool journaled : {false, true}) {
-    note_and_sync({3}, 1000);
-    must(notes_->note(PageId{3}, Lsn(10)));
-    if (journaled) must(notes_->note(PageId{10'000}, Lsn(10)));
+    record_and_sync({3}, 1000);
+    must(versions_->record(PageId{3}, Lsn(10)));
+    if (journaled) must(versions_->record(PageId{10'000}, Lsn(10)));
     expect_no_loss_wherever_a_sync_ends();
   }
 }
 
-TEST_F(LostNotes, AreNoticedThoughTheyWereLowerAsInARewind) {
-  note_and_sync({3}, 1000);
+TEST_F(LostVersions, AreNoticedThoughTheyWereLowerAsInARewind) {
+  record_and_sync({3}, 1000);
   const Files older = files();
-  note_and_sync({3}, 10);
+  record_and_sync({3}, 10);
   reopen_with(older);
   expect_a_loss_at(3);
   sync();
@@ -139,14 +139,14 @@ TEST_F(LostNotes, AreNoticedThoughTheyWereLowerAsInARewind) {
   expect_a_loss_at(3);
 }
 
-TEST_F(LostNotes, OfARewindAreNoticedLongAfterIt) {
+TEST_F(LostVersions, OfARewindAreNoticedLongAfterIt) {
   for (int rewind = 0; rewind < 3; ++rewind) {
-    note_and_sync({3}, 1000);
+    record_and_sync({3}, 1000);
     const Files older = files();
-    note_and_sync({3}, 10);
+    record_and_sync({3}, 10);
     reopen();
-    EXPECT_EQ(must(note_of(3)), Lsn(10));
-    note_and_sync({4}, 20 + rewind);
+    EXPECT_EQ(must(version_of(3)), Lsn(10));
+    record_and_sync({4}, 20 + rewind);
     const Files current = files();
     reopen_with(older);
     expect_a_loss_at(3);
@@ -154,82 +154,82 @@ TEST_F(LostNotes, OfARewindAreNoticedLongAfterIt) {
   }
 }
 
-TEST_F(LostNotes, AreNotSuspectedHoweverOftenOneFalls) {
+TEST_F(LostVersions, AreNotSuspectedHoweverOftenOneFalls) {
   for (int rewind = 0; rewind < 130; ++rewind) {
-    must(notes_->note(PageId{3}, Lsn(1000)));
-    must(notes_->note(PageId{3}, Lsn(10)));
+    must(versions_->record(PageId{3}, Lsn(1000)));
+    must(versions_->record(PageId{3}, Lsn(10)));
     if (rewind < 125) continue;
     expect_no_loss_wherever_a_sync_ends();
     sync();
   }
-  note_and_sync({3}, 5);
+  record_and_sync({3}, 5);
   reopen();
-  EXPECT_EQ(must(note_of(3)), Lsn(5));
+  EXPECT_EQ(must(version_of(3)), Lsn(5));
 }
 
-// A known issue, and so expected to fail: the count of falls wraps, and the older note has the higher sum.
-TEST_F(LostNotes, AreNoticedAtThe128thFall) {
+// A known issue, and so expected to fail: the count of falls wraps, and the older version has the higher sum.
+TEST_F(LostVersions, AreNoticedAtThe128thFall) {
   for (int rewind = 1; rewind < 128; ++rewind) {
-    must(notes_->note(PageId{3}, Lsn(1000)));
-    must(notes_->note(PageId{3}, Lsn(10)));
+    must(versions_->record(PageId{3}, Lsn(1000)));
+    must(versions_->record(PageId{3}, Lsn(10)));
   }
-  note_and_sync({3}, 1000);
+  record_and_sync({3}, 1000);
   const Files older = files();
-  note_and_sync({3}, 10);
+  record_and_sync({3}, 10);
   reopen_with(older);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fails_with(note_of(3), ErrorCode::kCorrupt)), "note_of(3)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fails_with(version_of(3), ErrorCode::kCorrupt)), "version_of(3)");
 }
 
-TEST_F(LostNotes, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
-  note_and_sync({3}, 100);
-  note_and_sync({1000}, 100);
+TEST_F(LostVersions, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
+  record_and_sync({3}, 100);
+  record_and_sync({1000}, 100);
   const Files older = files("positions.1");
-  must(notes_->shrink(512));
+  must(versions_->shrink(512));
   sync();
   reopen_with(older);
-  EXPECT_EQ(must(note_of(3)), Lsn(100));
-  must(notes_->grow(kPages));
-  must(notes_->sync());
+  EXPECT_EQ(must(version_of(3)), Lsn(100));
+  must(versions_->grow(kPages));
+  must(versions_->sync());
   reopen();
-  EXPECT_EQ(must(note_of(3)), Lsn(100));
+  EXPECT_EQ(must(version_of(3)), Lsn(100));
 }
 
-TEST_F(LostNotes, AreNotSuspectedWhereverTheFirstSyncAfterARewindEnds) {
+TEST_F(LostVersions, AreNotSuspectedWhereverTheFirstSyncAfterARewindEnds) {
   for (const bool journaled : {false, true}) {
-    note_and_sync({3, 10'000}, 1000);
-    note_and_sync({3, 10'000}, 10);
+    record_and_sync({3, 10'000}, 1000);
+    record_and_sync({3, 10'000}, 10);
     reopen();
-    must(notes_->note(PageId{3}, Lsn(20)));
-    if (journaled) must(notes_->note(PageId{10'000}, Lsn(20)));
+    must(versions_->record(PageId{3}, Lsn(20)));
+    if (journaled) must(versions_->record(PageId{10'000}, Lsn(20)));
     expect_no_loss_wherever_a_sync_ends();
   }
 }
 
-TEST_F(LostNotes, AreNotSuspectedOfOneThatCameDuringTheSyncOfALowerOne) {
-  note_and_sync({3}, 1000);
-  must(notes_->note(PageId{3}, Lsn(10)));
-  must(notes_->sync());
-  must(notes_->note(PageId{4}, Lsn(20)));
-  must(notes_->raise_floors());
-  must(notes_->sync());
+TEST_F(LostVersions, AreNotSuspectedOfOneThatCameDuringTheSyncOfALowerOne) {
+  record_and_sync({3}, 1000);
+  must(versions_->record(PageId{3}, Lsn(10)));
+  must(versions_->sync());
+  must(versions_->record(PageId{4}, Lsn(20)));
+  must(versions_->raise_floors());
+  must(versions_->sync());
   reopen();
-  EXPECT_EQ(must(note_of(4)), Lsn(20));
+  EXPECT_EQ(must(version_of(4)), Lsn(20));
 }
 
-TEST_F(LostNotes, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
-  note_and_sync({3}, 100);
+TEST_F(LostVersions, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
+  record_and_sync({3}, 100);
   const Files older = files();
   const ControlState before = control_->state();
-  note_and_sync({3}, 200);
+  record_and_sync({3}, 200);
   must(control_->update([&](ControlState& state) { state = before; }));
   reopen_with({*older.find("position-twins.1")});
-  EXPECT_EQ(must(note_of(3)), Lsn(200));
+  EXPECT_EQ(must(version_of(3)), Lsn(200));
   sync();
   reopen_with({*older.find("positions.1")});
-  EXPECT_EQ(must(note_of(3)), Lsn(200));
+  EXPECT_EQ(must(version_of(3)), Lsn(200));
 }
 
-TEST(NotesWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
+TEST(VersionsWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
   TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
   node.lead();
   std::mt19937_64 random(1);
@@ -239,7 +239,7 @@ TEST(NotesWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
   {
     const auto full = []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); };
     const ArmedFault appending("pages.journal_appended", full);
-    const ArmedFault storing("pages.notes_stored", full);
+    const ArmedFault storing("pages.versions_stored", full);
     EXPECT_TRUE(fails_with(node.cache->checkpoint(), ErrorCode::kDiskFull));
     EXPECT_EQ(node.control->state().redo, Lsn());
   }
@@ -249,7 +249,7 @@ TEST(NotesWithoutRoom, FailACheckpointAndAreStoredByTheNext) {
   EXPECT_EQ(contents_of(*node.cache, 200), expected);
 }
 
-TEST(LostNotesOfANode, CountAsDamageWhenThePageIsNeeded) {
+TEST(LostVersionsOfANode, CountAsDamageWhenThePageIsNeeded) {
   TestStorage node({.cache_bytes = 8 * kMiB, .redo_time = 24h});
   node.lead();
   must(start_page(*node.cache, PageId{3}, "near"));
@@ -258,7 +258,7 @@ TEST(LostNotesOfANode, CountAsDamageWhenThePageIsNeeded) {
   must(node.cache->checkpoint());
   node.close();
   node.open_log();
-  must(node.control->update([](ControlState& state) { ++state.note_floors.at(0); }));
+  must(node.control->update([](ControlState& state) { ++state.version_floors.at(0); }));
   node.open_cache();
   EXPECT_TRUE(fails_with(node.cache->pin(PageId{3}), ErrorCode::kCorrupt));
   EXPECT_TRUE(node.cache->damage());
