@@ -16,6 +16,7 @@ check() {
   case $1 in
     format) on_files '*.h' '*.cpp' -- clang-format-19 --dry-run -Werror ;;
     layers) /usr/bin/python3 scripts/check_layers.py ;;
+    types) /usr/bin/python3 scripts/check_types.py src tests bench ;;
     shell) on_files '*.sh' .ci/run 'packaging/post*' 'packaging/pre*' -- shellcheck ;;
     ruff) ruff check . ;;
     mypy) on_files '*.py' ':!tests/' -- mypy ;;
@@ -27,7 +28,7 @@ check() {
   esac
 }
 
-(($#)) || set -- format layers shell ruff mypy tidy
+(($#)) || set -- format layers types shell ruff mypy tidy
 failed=()
 for name in "$@"; do
   echo "lint: $name"

@@ -3,7 +3,7 @@
 
 #include "shard/simulated_shard.h"
 
-namespace tideline::simulation {
+namespace tideline::model {
 
 Seat Shard::seat_of(const SimulatedNode& node) const {
   return {
@@ -308,4 +308,4 @@ void Shard::change_sync_set(SimulatedNode& node) {
   send_swap(node, record, [this](SimulatedNode& self, const ShardRecord& swapped) { learn(self, swapped); });
 }
 
-}  // namespace tideline::simulation
+}  // namespace tideline::model

@@ -12,7 +12,7 @@
 #include "shard/simulation.h"
 #include "shard/sync_set.h"
 
-namespace tideline::simulation {
+namespace tideline::model {
 
 // Each record is the id of the timeline that wrote it, which with its position identifies it.
 using Records = std::vector<std::uint64_t>;
@@ -151,4 +151,4 @@ class Shard {
   Outcome outcome_;
 };
 
-}  // namespace tideline::simulation
+}  // namespace tideline::model

@@ -6,7 +6,7 @@
 
 #include "shard/simulated_shard.h"
 
-namespace tideline::simulation {
+namespace tideline::model {
 namespace {
 
 constexpr std::size_t kSteps = 1500;
@@ -291,4 +291,4 @@ Outcome Shard::run() {
 
 Outcome run(std::uint64_t seed, Omission omission) { return Shard(seed, omission).run(); }
 
-}  // namespace tideline::simulation
+}  // namespace tideline::model

@@ -9,7 +9,7 @@
 #include <optional>
 #include <string>
 
-namespace tideline::simulation {
+namespace tideline::model {
 
 // A step of the protocol that the simulated nodes leave out, to show that the checks notice.
 enum class Omission : std::uint8_t {
@@ -42,4 +42,4 @@ struct Outcome {
 
 Outcome run(std::uint64_t seed, Omission omission);
 
-}  // namespace tideline::simulation
+}  // namespace tideline::model

@@ -7,7 +7,7 @@
 #include "runtime/task.h"
 #include "support/support.h"
 
-namespace tideline::simulation {
+namespace tideline::model {
 namespace {
 
 std::uint64_t from_environment(const char* name, std::uint64_t otherwise) {
@@ -78,4 +78,4 @@ INSTANTIATE_TEST_SUITE_P(Simulation, Omitting,
                          [](const testing::TestParamInfo<Case>& test) { return test.param.name; });
 
 }  // namespace
-}  // namespace tideline::simulation
+}  // namespace tideline::model
