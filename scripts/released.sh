@@ -4,7 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-commit=d8d19d646fcd70380fe97a15fb73b90beb8ef0a3 # 0.3.0
+commit=abed9a619a708c88d267c4f8beb7359a42dc0a98 # 0.4.0
 folder=.cache/released
 [[ -x $folder/tideline && $(cat "$folder/commit" 2>/dev/null) == "$commit" ]] && exit 0
 rm -rf "$folder"

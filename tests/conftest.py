@@ -9,6 +9,7 @@ import pytest
 from harness import STEADY, LocalShard, eventually, require_tool, tideline
 from postgres import running_postgres
 from real_shard import Machines
+from stored_shards import STORED, start_on, unpack
 
 from bench.tools import SCRATCH, cores, free_ports, memory_mb, ports_returned
 
@@ -125,6 +126,12 @@ def steady_shard(new_shard):
 def lone_node(new_shard):
     """A shard without standbys."""
     return new_shard().up(standbys=0)
+
+
+@pytest.fixture
+def stored_node(folder, new_shard):
+    """Starts a shard of one node on what an earlier release stored. See tests/stored/make_nodes.py."""
+    return lambda name: start_on(new_shard(), unpack(STORED / f"nodes/{name}.tar.xz", folder / "stored"))
 
 
 @pytest.fixture

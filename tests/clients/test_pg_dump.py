@@ -3,10 +3,9 @@
 import re
 from pathlib import Path
 
-import harness
 import psycopg
 import pytest
-from harness import RELEASED, eventually, sql
+from harness import eventually, sql
 from postgres import postgres_program
 from test_postgres_tools import LEDGER, psql, run
 
@@ -147,21 +146,8 @@ def test_views_that_use_a_domain_as_its_enum_load(folder, lone_node, postgres):
         assert lone_node.sql(read) == sql(postgres, read), query
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
-def test_definitions_that_only_the_old_version_allowed_can_be_dumped(
-    folder, new_shard, postgres, monkeypatch
-):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
-        shard = new_shard().up(standbys=0)
-        shard.sql(
-            f"""{SIDES}; CREATE ROLE clerk; CREATE SEQUENCE numbers; ALTER SEQUENCE numbers OWNER TO clerk;
-            CREATE TABLE entries (id int DEFAULT nextval('numbers'), side side REFERENCES sides);
-            ALTER SEQUENCE numbers OWNED BY entries.id; INSERT INTO entries (side) VALUES ('in')"""
-        )
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.run("status", "--wait", "90s")
+def test_definitions_that_only_the_old_version_allowed_can_be_dumped(folder, stored_node, postgres):
+    shard = stored_node("lax-definitions")
     # The key stays in force, and can be mended one side at a time, as the changelog says.
     shard.sql("ALTER TABLE entries ALTER id TYPE bigint, ALTER side TYPE way")
     with pytest.raises(psycopg.errors.ForeignKeyViolation):

@@ -1,4 +1,4 @@
-"""Replacing the program's file, and a rolling upgrade from the release that scripts/released.sh builds."""
+"""Replacing the program's file, and a rolling upgrade from the last release. See scripts/released.sh."""
 
 import fcntl
 import random

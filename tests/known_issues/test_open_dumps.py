@@ -2,30 +2,17 @@
 
 import subprocess
 
-import harness
 import psycopg
 import pytest
-from harness import RELEASED, sql
+from harness import sql
 from known_issues import known_issue, shows_the_bug
 from postgres import postgres_program
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
 @known_issue("PostgreSQL cannot load a key or a view in which 0.3.0 compared a domain over an enum")
-@pytest.mark.parametrize(
-    "use",
-    ["CREATE TABLE entries (side side REFERENCES sides)", "CREATE VIEW v AS SELECT side = 'in' FROM sides"],
-    ids=["foreign key", "view"],
-)
-def test_an_old_use_of_a_domain_over_an_enum_loads(new_shard, postgres, monkeypatch, use):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
-        shard = new_shard().up(standbys=0)
-        shard.sql("CREATE TYPE way AS ENUM ('in', 'out'); CREATE DOMAIN side AS way")
-        shard.sql(f"CREATE TABLE sides (side side PRIMARY KEY); {use}")
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.run("status", "--wait", "90s")
+@pytest.mark.parametrize("use", ["domain-in-key", "domain-in-view"])
+def test_an_old_use_of_a_domain_over_an_enum_loads(stored_node, postgres, use):
+    shard = stored_node(use)
     dump = subprocess.check_output([postgres_program("pg_dump"), "--no-owner", shard.conninfo()])
     load = [postgres_program("psql"), "-X", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=sqlstate", postgres]
     done = subprocess.run(load, input=dump, capture_output=True)

@@ -7,7 +7,7 @@ import subprocess
 
 import harness
 import pytest
-from harness import RELEASED, eventually, position
+from harness import eventually, position
 from imagined_archive import CHUNKS, ImaginedArchive
 from known_issues import known_issue, shows_the_bug
 from s3_stand_in import StandIn
@@ -157,18 +157,9 @@ def test_the_oldest_release_refuses_a_newer_backup_or_serves_it(lone_node, new_s
             assert not (copy.dir / "n1.log").exists() or copy.node("n1")["state"] == "primary"
 
 
-@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
 @known_issue("`log --table` does not follow a rename that 0.3.0 logged late in a large commit")
-def test_the_log_follows_an_old_late_rename(new_shard, monkeypatch):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "PROGRAM", RELEASED)
-        shard = new_shard().up(standbys=0)
-        shard.sql("CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY)")
-        shard.sql("INSERT INTO accounts VALUES (1)")
-        shard.sql("INSERT INTO other SELECT generate_series(1, 40); ALTER TABLE accounts RENAME TO former")
-    shard.run("cluster", "stop", "n1")
-    shard.run("cluster", "start", "n1")
-    shard.run("status", "--wait", "90s")
+def test_the_log_follows_an_old_late_rename(stored_node):
+    shard = stored_node("late-rename")
     shard.await_archive()
     [filled] = [each for each in shard.json("log", "--table", "former") if each["rows"] == 1]
     found = shard.json("log", "--table", "accounts")

@@ -2,13 +2,13 @@
 
     PYTHONPATH=.:tests/support /usr/bin/python3 tests/stored/make_stored.py N
 
-Run it when a stored format gets a new version, and keep the older archives.
+Run it when a stored format gets a new version, and with a release's number once that release is final. Keep
+the older archives. TIDELINE_PROGRAM names another program to write it.
 """
 
 import json
 import os
 import sys
-import tarfile
 import tempfile
 import threading
 from contextlib import suppress
@@ -16,6 +16,7 @@ from pathlib import Path
 
 import psycopg
 from harness import LocalShard, eventually, position, sql
+from stored_shards import STORED, made_up_secrets, pack
 
 NODES = ("n1", "n2", "n3")
 SCHEMA = """
@@ -61,16 +62,6 @@ QUERIES = [
     "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'",
     "SELECT rolname FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY rolname",
 ]
-
-
-def made_up_secrets(folder: Path) -> list[str]:
-    """The settings that the stored password and repository need."""
-    settings = []
-    for name in ("superuser_password", "repo_key"):
-        (folder / name).touch(0o600)
-        (folder / name).write_text(f"the {name} of the stored test data")
-        settings.append(f"{name}_file={folder / name}")
-    return settings
 
 
 def answers(conninfo: str, queries: list[str]) -> dict[str, str]:
@@ -159,12 +150,7 @@ def main(version: str) -> None:
             (shard.dir / "expected.json").write_text(json.dumps(play(shard)))
         finally:
             shard.down()
-        with tarfile.open(Path(__file__).with_name(f"version-{version}.tar.xz"), "w:xz", preset=9) as archive:
-            for name in (*NODES, "repo", "expected.json"):
-                # With it, the unpacked nodes would take themselves for a copy of the shard.
-                archive.add(
-                    shard.dir / name, name, filter=lambda each: None if each.name.endswith("/home") else each
-                )
+        pack(shard, (*NODES, "repo", "expected.json"), STORED / f"version-{version}.tar.xz")
 
 
 if __name__ == "__main__":
