@@ -11,7 +11,6 @@ import json
 import os
 import shutil
 import signal
-import subprocess
 import sys
 import threading
 import time
@@ -34,12 +33,18 @@ def signal_all(pids: list[int], number: int) -> None:
             os.kill(pid, number)
 
 
+def last_lines(log: Path, count: int = 3) -> list[str]:
+    return [line[:240] for line in log.read_text(errors="replace").splitlines()[-count:]]
+
+
 class Drill:
     def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
         self.args, self.screen = args, screen
         self.shard: Shard = Tideline(args, args.repo_dir) if args.system == "tideline" else Postgres(args)
         self.result: Result = {"system": args.system, "workload": args.workload.name}
         self.loads: list[Load] = []
+        self.steady_loads: list[Load] = []  # Those of them that hold the fixed rate.
+        self.ended = float("inf")
         self.heartbeats: list[Heartbeat] = []
         self.spans: dict[str, tuple[float, float]] = {}
         screen.detail = lambda: self.loads[-1].latest if self.loads else ""
@@ -69,6 +74,9 @@ class Drill:
         else:
             self.loads.append(Pgbench(self.args, self.primary, seconds, rate))
         return self.loads[-1]
+
+    def hold_rate(self, seconds: int) -> None:
+        self.steady_loads.append(self.start_load(seconds, self.result["rate"]))
 
     def timed(self, name: str, work: Callable[[], object]) -> float:
         began = time.time()
@@ -105,6 +113,13 @@ class Drill:
         self.await_standbys()
         self.screen.done(f"{count(self.primary, 'accounts'):,} accounts")
 
+    def warm_up(self) -> None:
+        """The first seconds after a fill are slow."""
+        if self.args.warm_s:
+            self.screen.step("Warming up")
+            self.start_load(self.args.warm_s).finish()
+            self.screen.done(f"{self.loads[-1].window()['tps']:,} a second")
+
     def find_top_rate(self) -> None:
         self.screen.step(f"Paying flat out from {self.args.clients} clients")
         pid, position = self.shard.pid(self.shard.primary()), self.shard.log_position()
@@ -125,7 +140,7 @@ class Drill:
 
     def back_up(self) -> None:
         self.screen.step(f"Holding {self.result['rate']:,} a second, then taking a full backup")
-        self.start_load(3 * self.args.limit + int(self.args.down_s), self.result["rate"])
+        self.hold_rate(3 * self.args.limit + int(self.args.down_s))
         time.sleep(3)
         with self.watching_lag():
             self.timed("quiet", lambda: time.sleep(self.args.seconds))
@@ -162,7 +177,7 @@ class Drill:
         self.screen.step(f"Paying on for {self.args.down_s:g} s, then starting {old} under that load")
         self.find_primary()
         if not self.loads[-1].follows_failovers:
-            self.start_load(self.args.limit + 60, self.result["rate"])
+            self.hold_rate(self.args.limit + 60)
 
         def restart() -> None:
             self.shard.restart(old)
@@ -178,7 +193,7 @@ class Drill:
         self.screen.picture(self.shard.picture)
         self.screen.step("Comparing pages under load, then checking every node's books")
         self.result["same_pages"] = self.shard.same_pages()
-        for load in self.loads[1:]:
+        for load in self.steady_loads:
             load.stop()
 
     def check_books(self) -> bool:
@@ -202,10 +217,13 @@ class Drill:
         self.result["divergence_gone"] = not any(count(node, "drill_batch") for node in self.conninfos())
         self.result["peak_memory_gib"] = self.shard.peak_memory_gib()
 
-    def restore(self) -> None:
-        self.screen.step("Stopping the shard, and restoring one node from the backup and the archive")
+    def stop_shard(self) -> None:
         self.wait_until("the archive caught up", self.shard.archived)
         self.shard.down()
+
+    def restore(self) -> None:
+        self.screen.step("Stopping the shard, and restoring one node from the backup and the archive")
+        self.stop_shard()
         began = time.time()
         restored = self.shard.restore()
         self.wait_until("the restored node takes writes", lambda: beat(restored))
@@ -214,64 +232,93 @@ class Drill:
         self.result["restore_whole"] = whole
         self.screen.done(f"took writes after {self.result['restore_s']} s", "✓" if whole else "✗")
 
-    def summarise_latency(self) -> None:
-        before, after = self.loads[1], self.loads[-1]
-        if isinstance(after, Generator):
+    def summarise(self) -> None:
+        """Adds the clients' figures for each phase that ended."""
+        if "quiet" not in self.spans:
+            return
+        before, after = self.steady_loads[0], self.steady_loads[-1]
+        if isinstance(after, Generator) and "outages" in after.summary:
             self.result["client_outages"] = after.summary["outages"]
         for name, load in (("quiet", before), ("backup", before), ("rejoin", after)):
-            start, end = self.spans[name]
-            self.result[name] = load.window(start, end) | {"seconds": round(end - start, 2)}
+            if name in self.spans:
+                start, end = self.spans[name]
+                self.result[name] = load.window(start, end) | {"seconds": round(end - start, 2)}
         origin = self.spans["quiet"][0]
-        self.result["series"] = series(self.loads[1:], origin, self.ended)
+        self.result["series"] = series(self.steady_loads, origin, min(self.ended, time.time()))
         self.result["spans"] = {
             name: [round(at - origin, 2) for at in span] for name, span in self.spans.items()
         }
 
-    def stop(self) -> None:
+    def note_failure(self, error: Exception) -> None:
+        detail = str(getattr(error, "stderr", None) or "")[-600:]
+        self.result.setdefault("failed", f"{type(error).__name__}: {error} {detail}".strip())
+        self.result["failed_while"] = self.screen.title
+        logs = sorted(self.args.dir.glob("*.log")) + sorted(self.args.dir.glob("*/*.log"))
+        self.result["last_logged"] = {str(log.relative_to(self.args.dir)): last_lines(log) for log in logs}
+        self.screen.done(self.result["failed"], "✗")
+
+    def stop_clients(self) -> None:
         for heartbeat in self.heartbeats:
             heartbeat.stopped.set()
         for load in self.loads:
             load.process.kill()
+            load.listener.join()
+
+    def stop(self) -> None:
+        self.stop_clients()
         self.shard.down()
 
     def run(self) -> Result:
+        """A run that fails gives the figures that it has, and the reason."""
         try:
             self.start_shard()
+            self.warm_up()
             self.find_top_rate()
             self.back_up()
             self.rejoin(self.lose_primary())
             self.check()
-            self.summarise_latency()
             self.restore()
-        except (TimeoutError, subprocess.CalledProcessError) as error:
-            self.result["failed"] = f"{error} {str(getattr(error, 'stderr', None) or '')[-600:]}".strip()
-            self.screen.done(self.result["failed"], "✗")
+        except Exception as error:
+            self.note_failure(error)
+        self.stop_clients()
+        self.summarise()
         return self.result
 
 
 @contextmanager
-def prepared(args: argparse.Namespace, screen: Screen, accounts: int) -> Iterator[Drill]:
+def new_folders(folders: list[Path], keep: bool) -> Iterator[None]:
+    with ExitStack() as afterwards:
+        for folder in folders:
+            folder.mkdir(parents=True)
+            if not keep:
+                afterwards.callback(shutil.rmtree, folder)
+        yield
+
+
+@contextmanager
+def prepared(
+    args: argparse.Namespace, screen: Screen, accounts: int, kind: type[Drill] = Drill
+) -> Iterator[Drill]:
     """A drill with ports and a folder of its own. Whatever it starts is stopped afterwards."""
     args = copy.copy(args)
     args.var = args.var or [f"accounts={accounts // 4 if args.workload.name == 'payments' else accounts}"]
     args.port = args.port or tools.free_ports()
-    with ExitStack() as afterwards:
-        for folder in filter(None, (args.dir, args.repo_dir)):
-            folder.mkdir(parents=True)
-            if not args.keep:
-                afterwards.callback(shutil.rmtree, folder)
-        rig = Drill(args, screen)
-        afterwards.callback(rig.stop)
-        yield rig
+    with new_folders(list(filter(None, (args.dir, args.repo_dir))), args.keep):
+        rig = kind(args, screen)
+        try:
+            yield rig
+        finally:
+            rig.stop()
 
 
 def run(args: argparse.Namespace, screen: Screen) -> Result:
-    with prepared(args, screen, accounts=4_000_000) as rig:
+    with prepared(args, screen, accounts=4_000_000, kind=Drill) as rig:
         return rig.run()
 
 
 def passed(result: Result) -> bool:
-    return all(result.get(check) for check in CHECKS) and result.get("same_pages") is not False
+    sound = all(result.get(check) for check in CHECKS) and result.get("same_pages") is not False
+    return sound and "failed" not in result
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:
@@ -303,6 +350,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     add("--log-gb", type=int, default=6, help="max_wal_size, for PostgreSQL")
     add("--clients", type=int, default=128, help="connections of the load")
     add("--threads", type=int, default=4, help="threads of the load")
+    add("--warm-s", type=int, default=0, help="how long clients run before anything is measured")
     add("--seconds", type=int, default=20, help="length of the top-rate and quiet phases")
     add("--rate", type=int, default=0, help="fixed rate; 0 takes a share of the top rate")
     add("--share", type=float, default=0.7, help="that share")

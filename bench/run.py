@@ -24,7 +24,7 @@ def report(name: str, results: list[Result], out: Path) -> bool:
     print(f"\n{table(results)}")
     out.mkdir(parents=True, exist_ok=True)
     (out / f"{name}.json").write_text(json.dumps(results))
-    if finished := [result for result in results if "series" in result]:
+    if finished := [result for result in results if "rejoin" in result]:
         (out / f"{name}.svg").write_text(plot.draw(finished))
         print(f"\nRate and latency through the drill: {out / f'{name}.svg'}", flush=True)
     return all(map(drill.passed, results))

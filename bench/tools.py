@@ -1,4 +1,4 @@
-"""Finds programs, ports and space, and measures memory, for the demo, the benchmarks and the tests."""
+"""Finds programs, ports and space, and measures their use, for the demo, the benchmarks and the tests."""
 
 import os
 import random
@@ -6,6 +6,7 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = Path(os.environ.get("TMPDIR", "/var/tmp"))
@@ -16,8 +17,11 @@ reservations: list[ExitStack] = []  # This process's ports, the oldest first.
 
 def prepare_path() -> None:
     """Puts $TIDELINE_BIN and this checkout's programs first on PATH, then the newest PostgreSQL's."""
+    other = os.environ.get("TIDELINE_BIN")
+    if other and not os.access(Path(other, "tideline"), os.X_OK):
+        raise SystemExit(f"TIDELINE_BIN is {other}, which holds no program named tideline.")
     debian = sorted(Path("/usr/lib/postgresql").glob("*/bin"), reverse=True)
-    folders = [os.environ.get("TIDELINE_BIN"), ROOT / "build/bin", os.environ.get("TIDELINE_PG_BIN")]
+    folders = [other and Path(other).resolve(), ROOT / "build/bin", os.environ.get("TIDELINE_PG_BIN")]
     folders += [*debian, os.environ["PATH"]]
     os.environ["PATH"] = os.pathsep.join(str(folder) for folder in folders if folder)
 
@@ -84,3 +88,27 @@ def processor_s(pids: list[int]) -> float:
 
 def memory_mb() -> int:
     return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
+
+
+def available_memory() -> int:
+    return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) * 1024
+
+
+class Spent(NamedTuple):
+    """By all processors and all disks."""
+
+    processor_s: float
+    transfers: int
+    bytes: int
+
+    def since(self, first: "Spent") -> "Spent":
+        return Spent._make(now - then for now, then in zip(self, first, strict=True))
+
+
+def machine_spent() -> Spent:
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    transfers = sectors = 0
+    for device in Path("/sys/block").glob("*/device"):
+        reads, _, read, _, writes, _, written, *_ = map(int, device.with_name("stat").read_text().split())
+        transfers, sectors = transfers + reads + writes, sectors + read + written
+    return Spent((user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK"), transfers, 512 * sectors)

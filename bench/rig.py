@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""The peak drill on one large machine, with no disk shared between nodes.
+
+The `memory` rig keeps every node and the repository in memory. The `disk` rig gives the machine's disk to n1
+alone, which leads through the backup, is lost, and rejoins. Prints one JSON object, and then a line with the
+main figures. $TIDELINE_BIN names a folder with another build's programs.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import drill
+import tools
+from screen import Result, Screen
+
+SPARE_MEMORY = 2**30
+# For the last line: each figure's place in the result.
+MAIN_FIGURES = {
+    "top": "top.tps",
+    "rate": "rate",
+    "quiet": "quiet.tps",
+    "backup": "backup.tps",
+    "rejoin": "rejoin.tps",
+    "p99_quiet": "quiet.p99_ms",
+    "p99_backup": "backup.p99_ms",
+    "p99_rejoin": "rejoin.p99_ms",
+    "outage_s": "write_outage_s",
+    "rejoin_s": "rejoin.seconds",
+    "rejoin_by": "rejoin_detail.method",
+    "primary_us": "top.primary_cpu_us",
+    "machine_us": "a_payment.machine_us",
+    "disk_kb": "a_payment.kb",
+    "transfers": "a_payment.transfers",
+    "free_gib": "least_free_gib",
+}
+
+
+def on_stop_signals(handler: Callable[[int, object], None]) -> None:
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, handler)
+
+
+def fail_by_signal(number: int, _: object) -> None:
+    on_stop_signals(lambda *_: None)
+    raise RuntimeError(f"stopped by {signal.Signals(number).name}")
+
+
+class Rig(drill.Drill):
+    """Also counts what the whole machine spends, so nothing else may run on it."""
+
+    def __init__(self, args: argparse.Namespace, screen: Screen) -> None:
+        super().__init__(args, screen)
+        self.costs: dict[str, tools.Spent] = {}
+        self.result |= {"rig": args.rig, "program": shutil.which("tideline")}
+        self.result["least_free_gib"] = tools.available_memory() >> 30
+
+    def timed(self, name: str, work: Callable[[], object]) -> float:
+        before = tools.machine_spent()
+        seconds = super().timed(name, work)
+        self.costs[name] = tools.machine_spent().since(before)
+        return seconds
+
+    def watch_memory(self) -> None:
+        """Files in memory cannot be paged out, so this ends the run before the kernel ends some process."""
+        while (available := tools.available_memory()) > SPARE_MEMORY:
+            self.result["least_free_gib"] = min(self.result["least_free_gib"], available >> 30)
+            time.sleep(0.2)
+        self.result["least_free_gib"] = 0
+        self.result.setdefault("failed", "the machine is out of memory")
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    def stop_shard(self) -> None:
+        """The restored node needs their memory."""
+        super().stop_shard()
+        for node in self.args.dir.glob("shard/n[0-9]"):
+            shutil.rmtree(node)
+
+    def stop_clients(self) -> None:
+        on_stop_signals(lambda *_: None)  # Nothing may interrupt the report, or giving the memory back.
+        super().stop_clients()
+
+    def summarise(self) -> None:
+        super().summarise()
+        on_disk = self.args.rig == "disk"
+        if paid := self.result.get("quiet", {}).get("acknowledged"):
+            cost = self.costs["quiet"]
+            each = self.result["a_payment"] = {"machine_us": round(cost.processor_s * 1e6 / paid, 1)}
+            if on_disk:
+                each |= {
+                    "kb": round(cost.bytes / 1e3 / paid, 1),
+                    "transfers": round(cost.transfers / paid, 2),
+                }
+        if on_disk and "rejoin" in self.costs:
+            self.result["rejoin_disk_gb"] = round(self.costs["rejoin"].bytes / 1e9, 1)
+
+    def run(self) -> Result:
+        on_stop_signals(fail_by_signal)
+        threading.Thread(target=self.watch_memory, daemon=True).start()
+        return super().run()
+
+
+def last_line(result: Result) -> str:
+    """Leaves out the figures that the run did not reach."""
+    words = [f"rig={result['rig']}"]
+    for name, place in MAIN_FIGURES.items():
+        group, _, field = place.rpartition(".")
+        if (value := ((result.get(group) or {}) if group else result).get(field)) is not None:
+            words.append(f"{name}={value}")
+    wrong = [check for check in (*drill.CHECKS, "same_pages") if result.get(check) is False]
+    reasons = [f"not {check}" for check in wrong] + result.get("failed", "").splitlines()[:1]
+    return " ".join([*words, "passed" if drill.passed(result) else f"FAILED: {'; '.join(reasons)[:300]}"])
+
+
+def main() -> int:
+    parser = drill.make_parser(__doc__)
+    parser.add_argument("rig", choices=["memory", "disk"])
+    name = f"tideline-rig-{os.getpid()}"
+    parser.add_argument("--disk-dir", type=Path, default=tools.SCRATCH / name, help="a new folder for n1")
+    parser.set_defaults(system="tideline", dir=Path("/dev/shm", name), cache_mb=1024, clients=64)
+    parser.set_defaults(load_flags="-b8 --scram-iterations=1", warm_s=8, seconds=12, limit=90)
+    args = parser.parse_args()
+    args.var = args.var or ["accounts=2000000"]
+    folders = [args.disk_dir] if args.rig == "disk" else []
+    args.set += [f"n1.data_dir={folder.resolve() / 'n1'}" for folder in folders]
+
+    tools.prepare_path()
+    with drill.new_folders(folders, args.keep), drill.prepared(args, Screen(), 0, Rig) as rig:
+        result = rig.run()
+    print(json.dumps({key: value for key, value in result.items() if key not in ("series", "spans")}))
+    print(last_line(result))
+    return 0 if drill.passed(result) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
