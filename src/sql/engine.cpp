@@ -6,6 +6,7 @@
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "sql/catalog/rows.h"
+#include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
 #include "sql/session/connection.h"
 #include "sql/types/text.h"
@@ -97,8 +98,15 @@ class SqlEngine final : public Engine {
     transaction.begin();
     const bool changed = TRY(as_result([&] {
       const CatalogPtr catalog = services_.catalogs.get(transaction, must(transaction.snapshot()));
+      for (const auto& [oid, table] : catalog->tables) {
+        if (!table->dropped_columns.empty()) services_.has_dropped_columns = true;
+      }
       return adopt_catalog(transaction, *catalog, superuser, verifier, shard_id);
     }));
+    if (!eraser_.joinable()) {
+      eraser_ = start_task("column-eraser",
+                           [this](const std::stop_token& stop) { erase_dropped_columns(services_, stop); });
+    }
     if (!changed) return {};
     TRY(fault_point("sql.bootstrap.before_commit"));
     TRY(transaction.commit());
@@ -262,6 +270,7 @@ class SqlEngine final : public Engine {
   Mutex mutex_;
   std::map<std::uint32_t, Connection*> sessions_;  // Guarded by mutex_, as is last_id_.
   std::uint32_t last_id_ = 0;
+  Task eraser_;
 };
 
 }  // namespace

@@ -94,7 +94,8 @@ struct BatchWrite {
     kUpdate = static_cast<std::uint8_t>(Operation::kUpdate),
     kErase = static_cast<std::uint8_t>(Operation::kErase),
     // Inserts a row that has no versions, so that no snapshot misses it and no rollback removes it.
-    // Only for a tree that was created after the last savepoint, and that nobody can find yet.
+    // Only for a tree that was created after the last savepoint, and that nobody can find yet; or
+    // for a row that is true whatever becomes of the transaction.
     kLoad,
   };
 
@@ -256,6 +257,13 @@ class Transaction {
   // it made. It never waits: the write at which it stops needs one of the calls above.
   [[nodiscard]] Result<std::size_t> write_batch(const Snapshot& snapshot, TreeId tree,
                                                 std::span<const BatchWrite> writes);
+
+  // Whether every snapshot, on any node, sees this version or a later one.
+  [[nodiscard]] Result<bool> is_settled(const RowHeader& version) const;
+  // Stores a value that is no longer, and that means the same to every reader, in place of the row's. That
+  // makes no version, takes no lock and is never rolled back. False if the row is large, or its version is
+  // not both the newest and settled.
+  [[nodiscard]] Result<bool> overwrite_settled(TreeId tree, const Row& row, ByteView value);
 
   // This session's commits will not list their writes to the tree, which follow from others, as an index's
   // do.

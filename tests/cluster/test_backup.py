@@ -272,6 +272,20 @@ def test_deleted_values_are_in_no_later_backup(new_shard, lone_node, folder):
     assert restored(new_shard, shard).sql("SELECT count(*) FROM thinned") == [(40000,)]
 
 
+def test_a_dropped_column_leaves_new_backups(new_shard):
+    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
+
+    def pages_of_a_new_backup():
+        folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
+        return b"".join(piece.read_bytes() for piece in folder.glob("pages/*"))
+
+    shard.sql("CREATE TABLE cards (id int PRIMARY KEY, number text)")
+    shard.sql("INSERT INTO cards VALUES (1, 'CARD-4111'), (2, repeat('CARD-4111', 2000))")
+    assert b"CARD-4111" in pages_of_a_new_backup()
+    shard.sql("ALTER TABLE cards DROP COLUMN number")
+    eventually("it is gone", lambda: b"CARD-4111" not in pages_of_a_new_backup())
+
+
 def test_standbys_share_a_backup_and_one_of_them_may_be_lost(new_shard, steady_shard):
     shard = steady_shard
     fill(shard, 400_000)

@@ -131,6 +131,14 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
   return catalog;
 }
 
+txn::RowHeader version_of_definition(txn::Transaction& transaction, const txn::Snapshot& snapshot,
+                                     const Table& table) {
+  txn::Row row;
+  CHECK(must(transaction.get(snapshot, kObjectTree, key_of(ObjectKind::kTable, bytes_of(table.oid)), row,
+                             txn::Fetch::kKeys)));
+  return row.header;
+}
+
 CatalogPtr CatalogCache::get(txn::Transaction& transaction, const txn::Snapshot& snapshot) {
   const std::scoped_lock lock(mutex_);
   for (const CatalogPtr& catalog : recent_) {

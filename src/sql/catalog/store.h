@@ -16,6 +16,7 @@ using CatalogPtr = std::shared_ptr<const Catalog>;
 inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
 inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
 inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);
+inline constexpr TreeId kErasedColumnsTree = txn::catalog_tree(3);  // See ddl/column_eraser.h.
 
 // What a key of kObjectTree stands for, if that is a table's definition, or a relation's name in some schema.
 [[nodiscard]] std::optional<Oid> table_in_key(ByteView key);
@@ -24,6 +25,10 @@ inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);
 // What `snapshot` sees. Shares unchanged tables with `previous`, which may be null.
 [[nodiscard]] CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snapshot,
                                       const Catalog* previous);
+
+// Of the table's record, which `snapshot` must see.
+[[nodiscard]] txn::RowHeader version_of_definition(txn::Transaction& transaction,
+                                                   const txn::Snapshot& snapshot, const Table& table);
 
 // The last few committed versions, for all sessions. Thread-safe.
 class CatalogCache {

@@ -139,14 +139,6 @@ void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement) {
   });
 }
 
-void check_vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement) {
-  const Catalog& catalog = *runtime.latest_catalog();
-  for (const Node* node : NODES(statement, rels)) {
-    const PgQuery__VacuumRelation& named = *node->vacuum_relation;
-    (void)find_columns(find_table(runtime, catalog, *named.relation), strings_of(NODES(named, va_cols)));
-  }
-}
-
 std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement) {
   if (statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT)
     throw unsupported("SET ... FROM CURRENT");

@@ -21,11 +21,12 @@ struct TransactionControl {
 [[nodiscard]] std::string_view concurrent_command(const Node& statement);
 [[nodiscard]] std::string run_concurrent_ddl(Runtime& runtime, const Node& statement,
                                              const TransactionControl& control);
+// ANALYZE too. Only VACUUM FULL uses `control`.
+void vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement, const TransactionControl& control);
 
 // These change nothing that is stored.
 void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statement);
 void lock_tables(Runtime& runtime, const PgQuery__LockStmt& statement);
-void check_vacuum(Runtime& runtime, const PgQuery__VacuumStmt& statement);
 
 // The name and value of a SET, as text. No value stands for DEFAULT.
 [[nodiscard]] std::optional<std::string> setting_value(const PgQuery__VariableSetStmt& statement);

@@ -273,7 +273,9 @@ void TableEditor::update_trees() {
       index.tree = table_.tree;
       continue;
     }
-    if (rewrites_) rebuild_index(index);  // Entries hold the keys of rows, and a rewrite changes those.
+    const IndexState state = index.state;
+    if (rewrites_) rebuild_index(index);    // Entries hold the keys of rows, and a rewrite changes those.
+    if (only_copies_) index.state = state;  // The rows may be what made its build fail.
     if (index.tree != TreeId{}) continue;
     index.tree = change_.create_tree();
     if (!is_new() && index.is_valid()) build_index(change_.runtime, table_, index);
@@ -294,6 +296,7 @@ void TableEditor::save() {
   update_parents();
   update_trees();
   change_.save(table_);
+  if (!table_.dropped_columns.empty()) change_.runtime.services.has_dropped_columns = true;
   verify_foreign_keys();
 }
 

@@ -28,6 +28,10 @@ class TableEditor {
   void add_constraint(const PgQuery__Constraint& constraint) { add_constraint(constraint, nullptr); }
   void drop_constraint(const std::string& name, bool missing_ok, bool cascade);
   void validate_constraint(const std::string& name);
+  // Has save() rewrite the table and its indexes as they are. Readers go on in the old trees (S1), but row
+  // locks would not move with their rows.
+  static constexpr txn::LockMode kLockToCopy = txn::LockMode::kBlockRowLocks;
+  void copy_to_new_trees() { rewrites_ = only_copies_ = true; }
   void save();
 
   // In indexes.cpp.
@@ -109,6 +113,7 @@ class TableEditor {
   std::set<std::string> retyped_;
   std::map<Oid, Oid> retyped_keys_;  // The foreign keys of those columns, each with its child.
   bool rewrites_ = false;
+  bool only_copies_ = false;
 };
 
 [[nodiscard]] StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,

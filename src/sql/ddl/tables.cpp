@@ -258,12 +258,17 @@ bool is_concurrent(const PgQuery__ReindexStmt& statement) {
   });
 }
 
-// A primary key is the table itself, and so cannot disagree with it.
 void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement) {
   auto [table, only] = lock_to_reindex(change, statement);
   TableEditor editor(change, std::move(table), "REINDEX");
   for (Index& index : editor.table().indexes) {
-    if (!index.primary && (only == 0 || index.oid == only)) editor.rebuild_index(index);
+    if (only != 0 && index.oid != only) continue;
+    if (index.primary) {  // It is the table itself.
+      change.lock(editor.table().oid, TableEditor::kLockToCopy);
+      editor.copy_to_new_trees();
+    } else {
+      editor.rebuild_index(index);
+    }
   }
   editor.save();
 }

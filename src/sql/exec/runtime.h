@@ -26,6 +26,7 @@ struct Services {
   txn::Database& database;
   CatalogCache catalogs;
   Workspace workspace;
+  std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
 };
 
 // What BEGIN and SET TRANSACTION choose.

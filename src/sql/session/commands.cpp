@@ -67,6 +67,19 @@ std::string zone_interval(const PgQuery__TypeCast& written) {
   return fmt::format("INTERVAL '{}'", text);
 }
 
+TransactionControl control_of(TransactionBlock& block) {
+  return {.commit_and_begin =
+              [&block] {
+                block.end_implicit();
+                block.admit(nullptr);
+              },
+          .roll_back_and_begin =
+              [&block] {
+                block.fail();
+                block.admit(nullptr);
+              }};
+}
+
 // PostgreSQL's CURSOR_OPT_ bits.
 constexpr int kBinaryCursor = 0x01;
 constexpr int kScrollCursor = 0x02;
@@ -276,11 +289,11 @@ std::string Commands::run(Portal& portal, bool among_others) {
       return "LOCK TABLE";
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
       if (node.vacuum_stmt->is_vacuumcmd == 0) {
-        check_vacuum(runtime_, *node.vacuum_stmt);
+        vacuum(runtime_, *node.vacuum_stmt, {});
         return "ANALYZE";
       }
       return run_alone("VACUUM", [&] {
-        check_vacuum(runtime_, *node.vacuum_stmt);
+        vacuum(runtime_, *node.vacuum_stmt, control_of(block_));
         return "VACUUM";
       });
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
@@ -294,17 +307,7 @@ std::string Commands::run(Portal& portal, bool among_others) {
   }
   const std::string_view concurrent = concurrent_command(node);
   if (concurrent.empty()) return run_ddl(runtime_, node);
-  const TransactionControl control{.commit_and_begin =
-                                       [this] {
-                                         block_.end_implicit();
-                                         block_.admit(nullptr);
-                                       },
-                                   .roll_back_and_begin =
-                                       [this] {
-                                         block_.fail();
-                                         block_.admit(nullptr);
-                                       }};
-  return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control); });
+  return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control_of(block_)); });
 }
 
 std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_block) {

@@ -1,5 +1,8 @@
 #include "sql/types/row_codec.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "sql/error.h"
 
 namespace tideline::sql {
@@ -12,6 +15,10 @@ constexpr std::size_t kHeaderBytes = 3;  // The version and a 16-bit column coun
 constexpr std::size_t kWordNumericBytes = 9;
 
 std::size_t bitmap_bytes(std::size_t columns) { return (columns + 7) / 8; }
+
+void set_null(std::size_t column, char* bitmap) {
+  bitmap[column / 8] = static_cast<char>(bitmap[column / 8] | (1 << (column % 8)));
+}
 
 [[noreturn]] void throw_malformed() {
   throw SqlError(sqlstate::kDataCorrupted, "a stored row is malformed or has an unknown version");
@@ -61,14 +68,39 @@ class RowCodec::Reader {
     if (column.storage == Storage::kNone) return;
     if (index >= count_) [[unlikely]] {
       into = column.missing.get();
-    } else if (((nulls_[index / 8] >> (index % 8)) & 1) != 0) {
+    } else if (is_null(index)) {
       into = {};
     } else {
       into = value_of(column);
     }
   }
 
+  bool without_dropped(ByteView row, Bytes& out) {
+    const auto is_left_over = [&](std::size_t index) {
+      return columns_[index].dropped && columns_[index].storage != Storage::kNone && !is_null(index);
+    };
+    if (std::ranges::none_of(std::views::iota(std::size_t{0}, count_), is_left_over)) return false;
+    const std::size_t fixed_start = fixed_ - row.data();
+    out = row.substr(0, fixed_start + columns_[count_ - 1].fixed_end);
+    for (std::size_t i = 0; i < count_; ++i) {
+      const Column& column = columns_[i];
+      if (is_left_over(i)) set_null(i, &out[kHeaderBytes]);
+      if (column.storage >= Storage::kNumeric) {
+        const ByteView bytes = variable(column.offset);
+        Encoder(out).put_sized(column.dropped ? ByteView() : bytes);
+      } else if (column.dropped) {
+        std::fill(out.data() + fixed_start + column.offset, out.data() + fixed_start + column.fixed_end,
+                  '\0');
+      }
+    }
+    return true;
+  }
+
  private:
+  [[nodiscard]] bool is_null(std::size_t index) const {
+    return ((nulls_[index / 8] >> (index % 8)) & 1) != 0;
+  }
+
   Value value_of(const Column& column) {
     switch (column.storage) {
       case Storage::kInt8:
@@ -151,8 +183,7 @@ void RowCodec::encode(std::span<const Value> values, Bytes& out) const {
     const Value value = column.dropped ? Value() : *next++;
     if (column.storage == Storage::kNone) continue;
     if (value.is_null()) {
-      char& bits = out[start + kHeaderBytes + i / 8];
-      bits = static_cast<char>(bits | (1 << (i % 8)));
+      set_null(i, &out[start + kHeaderBytes]);
       if (column.storage >= Storage::kNumeric) out.push_back('\0');
       continue;
     }
@@ -190,6 +221,10 @@ void RowCodec::decode(ByteView row, std::span<Value> values) const {
 void RowCodec::decode(ByteView row, std::span<const std::uint16_t> wanted, std::span<Value> values) const {
   Reader reader(*this, row);
   for (const std::uint16_t i : wanted) reader.read(places_[i], values[i]);
+}
+
+bool RowCodec::without_dropped(ByteView row, Bytes& out) const {
+  return Reader(*this, row).without_dropped(row, out);
 }
 
 }  // namespace tideline::sql

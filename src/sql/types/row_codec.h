@@ -26,6 +26,8 @@ class RowCodec {
   void decode(ByteView row, std::span<Value> values) const;
   // Sets values[c] for each c of `wanted`, which ascends, and leaves the rest.
   void decode(ByteView row, std::span<const std::uint16_t> wanted, std::span<Value> values) const;
+  // False if the row holds no value of a dropped column. Else `out` is the same row with NULL for those.
+  bool without_dropped(ByteView row, Bytes& out) const;
 
  private:
   enum class Storage : std::uint8_t {
