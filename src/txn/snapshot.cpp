@@ -112,9 +112,10 @@ Result<Snapshot> Transaction::latest_snapshot() { return Snapshot(*state_, TRY(s
 Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) {
   VersionReader& reader = state_->reader;
   reader.recent = owner.state_->reader.recent;
+  const auto own = owner.state_->reader.own;  // The owner may be this one.
   reader.own.writes = snapshot.view().own_writes;
   Snapshot shared(*state_, snapshot.view());
-  reader.own = owner.state_->reader.own;
+  reader.own = own;
   return shared;
 }
 

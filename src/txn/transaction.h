@@ -200,7 +200,7 @@ class Transaction {
   // Lets this object, which is never begun, read on another thread what `snapshot` of `owner` sees.
   // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not roll
   // back, and may write only if it had already written since the snapshot. Afterwards it must
-  // depend_on() this object's dependency().
+  // depend_on() this object's dependency(). With itself as the owner, a transaction just copies a snapshot.
   [[nodiscard]] Snapshot share(const Transaction& owner, const Snapshot& snapshot);
   void depend_on(Lsn position);
   // That of a latest_snapshot(), cheaply. Ask after lock_table(). While changed_catalog(), this

@@ -99,7 +99,10 @@ class TestSession final : public Client {
     return {};
   }
   Result<> empty_query() override { return command_complete("(empty)"); }
-  void notice(const Diagnostic& notice) override { notices.push_back(notice.message); }
+  void notice(const Diagnostic& notice) override {
+    notices.push_back(notice.message);
+    if (const auto action = on_notice) action();
+  }
   void parameter_status(std::string_view name, std::string_view value) override {
     reported[std::string(name)] = value;
   }
@@ -126,6 +129,7 @@ class TestSession final : public Client {
   Diagnostic error;
   std::vector<ColumnDescription> columns;
   std::vector<std::string> notices;
+  std::function<void()> on_notice;
   std::map<std::string, std::string> reported;
   std::deque<Bytes> copy_input;
   Bytes copy_output;

@@ -111,7 +111,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
   Runtime& runtime = change.runtime;
   for (;;) {
     (void)runtime.take_snapshot();
-    ViewRecorder recorder(runtime, runtime.statement_text, query_of_view(runtime.statement_text, statement));
+    ViewRecorder recorder(runtime, runtime.frame().text, query_of_view(runtime.frame().text, statement));
     const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, recorder);
     View view = before;
     name_columns(view, columns, strings_of(NODES(statement, aliases)));

@@ -10,7 +10,7 @@ Execution::Execution(Runtime& session)
     : account_(session.services.workspace.budget, session.account),
       session_(session, &account_),
       transaction_(&session.transaction) {
-  mark_stack();
+  mark_stack(session.frame().stack_start);
 }
 Execution::Execution(const Execution& original, txn::Transaction& reader)
     : account_(original.runtime().services.workspace.budget),

@@ -17,6 +17,9 @@ class Query;
 class Subquery;
 class TableScan;
 
+// A statement that has written so many rows one by one writes the rest in batches.
+inline constexpr std::uint64_t kRowsBeforeBatches = 8;
+
 // A query of a statement that is not among the operators of another: a subquery, or one of a WITH.
 class StatementPart {
  public:
@@ -85,12 +88,18 @@ struct Execution {
     if (--ticks_left_ == 0) [[unlikely]]
       check_interrupts();
   }
-  // Queries may read one another through WITH and views, to any depth, and all work on them is by recursion.
-  void mark_stack() { stack_start_ = static_cast<const char*>(__builtin_frame_address(0)); }
-  void share_stack(const Execution& caller) { stack_start_ = caller.stack_start_; }
+  // The stack's use is counted from here, or from where the client's statement began if this runs inside it.
+  void mark_stack(const char* outer_start = nullptr) {
+    stack_start_ =
+        outer_start != nullptr ? outer_start : static_cast<const char*>(__builtin_frame_address(0));
+  }
+  [[nodiscard]] const char* stack_start() const { return stack_start_; }
   void check_stack() const {
     if (stack_start_ - static_cast<const char*>(__builtin_frame_address(0)) > kMostStackBytes) [[unlikely]]
       refuse_depth();
+  }
+  [[nodiscard]] bool may_write_in_batches() const {
+    return rows_written >= kRowsBeforeBatches && !runs_statements;
   }
   // Once it is planned. The larger the plan, the longer a row may take, so the fewer pass between checks.
   void keep_plan(MemoryCharge memory);
@@ -124,6 +133,8 @@ struct Execution {
   std::unique_ptr<Assumptions> assumptions;           // Null if there are none.
   std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.
   bool is_volatile = false;
+  // Its expressions may use a StatementRunner. It then writes row by row, and has no helpers.
+  bool runs_statements = false;
   bool has_inner_writes = false;  // In a WITH.
   bool is_explained = false;
   bool is_cursor = false;     // Its reader may stop early.
@@ -139,8 +150,6 @@ struct Execution {
  private:
   static constexpr std::uint32_t kTicksPerCheck = 256;
   static constexpr std::size_t kUnchargedBytes = 4 * kKiB;
-  // The rest of 8 MiB is for one query level, whose syntax and expressions have limits of their own.
-  static constexpr std::ptrdiff_t kMostStackBytes = 5 * kMiB;
 
   [[noreturn]] static void refuse_depth();
   void check_interrupts();

@@ -235,7 +235,7 @@ class Gather final : public Operator {
 
  private:
   bool take_over(TreeId tree, txn::KeyRange rest) {
-    if (execution().is_volatile) return false;
+    if (execution().is_volatile || execution().runs_statements) return false;
     const bool writes = !execution().write_action.empty();
     if (writes && execution().rows_written < after_writes_) return false;
     HelperTokens tokens(workspace(), writes ? kMaxHelpersOfWriter : kMaxHelpers);

@@ -17,7 +17,7 @@ class Insert final : public Operator {
 
   bool next() override {
     try {
-      if (execution().rows_written < kRowsBeforeBatches || plan_.returns_rows || plan_.on_conflict ||
+      if (!execution().may_write_in_batches() || plan_.returns_rows || plan_.on_conflict ||
           !writer_.can_defer_inserts()) {
         return insert_next();
       }

@@ -16,11 +16,7 @@ KeyAction action_for(const ForeignKey& key, KeyEvent::Kind kind) {
 
 }  // namespace
 
-KeyChecks::KeyChecks(Runtime& runtime)
-    : runtime_(runtime),
-      immediate_(runtime.services.workspace),
-      running_(runtime.services.workspace),
-      deferred_(runtime.services.workspace) {}
+KeyChecks::KeyChecks(Runtime& runtime) : runtime_(runtime), deferred_(runtime.services.workspace) {}
 
 KeyChecks::~KeyChecks() = default;
 
@@ -33,7 +29,8 @@ bool KeyChecks::is_deferred(const ForeignKey& key) const {
 void KeyChecks::add(const ForeignKey& key, const KeyEvent& event) {
   used_ = true;
   // Only checks can be put off, not actions.
-  if (!is_deferred(key) || action_for(key, event.head.kind) != KeyAction::kNone) return immediate_.add(event);
+  if (!is_deferred(key) || action_for(key, event.head.kind) != KeyAction::kNone)
+    return runtime_.frame().key_events.add(event);
   open_backlog(key, event.head.kind == KeyEvent::kChildWritten ? event.head.child : key.parent);
   deferred_.add(event);
 }
@@ -49,10 +46,11 @@ void KeyChecks::open_backlog(const ForeignKey& key, Oid written) {
 
 // What an action's own writes cause comes after all that was already waiting, as in PostgreSQL.
 void KeyChecks::run_immediate() {
-  while (immediate_.size() > 0) {
-    std::swap(immediate_, running_);
-    running_.for_each(0, [this](std::uint64_t, const KeyEvent& event) { run(event); });
-    running_.truncate(0);
+  StatementFrame& frame = runtime_.frame();
+  while (frame.key_events.size() > 0) {
+    std::swap(frame.key_events, frame.running_key_events);
+    frame.running_key_events.for_each(0, [this](std::uint64_t, const KeyEvent& event) { run(event); });
+    frame.running_key_events.truncate(0);
   }
 }
 
@@ -97,8 +95,8 @@ void KeyChecks::require_none_deferred(const Table& table, std::string_view actio
 }
 
 void KeyChecks::roll_back_to(Mark mark) noexcept {
-  immediate_.truncate(0);
-  running_.truncate(0);
+  runtime_.frame().key_events.truncate(0);
+  runtime_.frame().running_key_events.truncate(0);
   deferred_.truncate(mark.deferred_events);
   deferral_ = std::move(mark.deferral);
 }

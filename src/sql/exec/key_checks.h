@@ -7,7 +7,7 @@
 #include <span>
 
 #include "sql/catalog/store.h"
-#include "sql/exec/key_events.h"
+#include "sql/exec/statement_frame.h"
 
 namespace tideline::sql {
 
@@ -44,12 +44,13 @@ class KeyChecks {
   void mark_pending(const ForeignKey& key, Oid child) {
     if (is_deferred(key)) open_backlog(key, child);
   }
-  void end_statement() {
-    if (immediate_.size() > 0) [[unlikely]]
+  // Only for its own writes: a statement around it may be halfway through some that belong together.
+  void end_statement(const StatementFrame& frame) {
+    if (frame.key_events.size() > 0) [[unlikely]]
       run_immediate();
   }
   void before_commit() {
-    if (immediate_.size() > 0 || !deferral_.backlogs.empty()) [[unlikely]]
+    if (used_) [[unlikely]]
       run_all();
   }
   void end_transaction() noexcept {
@@ -77,8 +78,6 @@ class KeyChecks {
 
   Runtime& runtime_;
   bool used_ = false;
-  KeyEvents immediate_;
-  KeyEvents running_;
   KeyEvents deferred_;
   Deferral deferral_;
   CatalogPtr catalog_;  // That of references_.

@@ -108,7 +108,7 @@ class RowChanger : public TargetOperator {
       : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
 
   bool next() final {
-    if (execution().rows_written < kRowsBeforeBatches || target().returns_rows || target().scan == nullptr ||
+    if (!execution().may_write_in_batches() || target().returns_rows || target().scan == nullptr ||
         !can_defer()) {
       return TargetOperator::next();
     }

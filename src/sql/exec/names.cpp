@@ -79,7 +79,7 @@ const UserType* Runtime::resolve_type(const Catalog& in, std::string_view schema
 }
 
 std::optional<NamedType> Runtime::find_user_type(std::string_view schema, std::string_view name) const {
-  const Catalog& catalog = *statement_view_.catalog;
+  const Catalog& catalog = *frame_->view_.catalog;
   if (const UserType* type = resolve_type(catalog, schema, name)) return type->meaning();
   const UserType* element = name.starts_with('_') ? resolve_type(catalog, schema, name.substr(1)) : nullptr;
   return element == nullptr ? std::nullopt : type_with_oid(catalog, element->oid + 1);
@@ -88,32 +88,31 @@ std::optional<NamedType> Runtime::find_user_type(std::string_view schema, std::s
 std::optional<Oid> Runtime::find_relation(std::string_view name) const {
   const std::vector<std::string> parts = split_name(name);
   const std::string schema = parts.size() > 1 ? parts[parts.size() - 2] : "";
-  if (const SystemView* view = resolve_system_view(*statement_view_.catalog, schema, parts.back()))
+  if (const SystemView* view = resolve_system_view(*frame_->view_.catalog, schema, parts.back()))
     return view->oid;
-  const RelationName* found = resolve(*statement_view_.catalog, schema, parts.back());
+  const RelationName* found = resolve(*frame_->view_.catalog, schema, parts.back());
   return found == nullptr ? std::nullopt : std::optional(found->oid);
 }
 
 std::optional<std::string> Runtime::relation_name(Oid relation) const {
-  const ListedRelation* found = relation_with_oid(*statement_view_.catalog, relation);
+  const ListedRelation* found = relation_with_oid(*frame_->view_.catalog, relation);
   if (found == nullptr) return std::nullopt;
   std::string bare = quote_identifier(found->name);
-  return find_relation(bare) == relation
-             ? bare
-             : qualified_name(*statement_view_.catalog, found->schema, found->name);
+  return find_relation(bare) == relation ? bare
+                                         : qualified_name(*frame_->view_.catalog, found->schema, found->name);
 }
 
 std::optional<Oid> Runtime::find_object(TypeId kind, std::string_view name) const {
   if (kind == TypeId::kRegtype) return parse_type(name, *this);
   const std::vector<std::string> parts = split_name(name);
   if (parts.size() != 1) throw SqlError(sqlstate::kInvalidName, "invalid name syntax");
-  if (kind == TypeId::kRegnamespace) return find_schema(*statement_view_.catalog, parts[0]);
-  const StoredRole* found = statement_view_.catalog->find_role(parts[0]);
+  if (kind == TypeId::kRegnamespace) return find_schema(*frame_->view_.catalog, parts[0]);
+  const StoredRole* found = frame_->view_.catalog->find_role(parts[0]);
   return found == nullptr ? std::nullopt : std::optional(found->oid);
 }
 
 std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) const {
-  const Catalog& catalog = *statement_view_.catalog;
+  const Catalog& catalog = *frame_->view_.catalog;
   if (kind == TypeId::kRegtype) {
     if (const UserType* type = sql::find_user_type(catalog, object)) {
       return resolve_type(catalog, "", type->name) == type
@@ -132,23 +131,24 @@ std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) cons
 void Runtime::take_labels_of(const CatalogPtr& newer) {
   // pg_dump reads pg_enum as of its snapshot, and the rows that it writes must fit that.
   if (mode.repeatable() && mode.read_only) return;
-  if (newer->types == (label_catalogs_.empty() ? catalog() : *label_catalogs_.back()).types) return;
-  newer_labels_ = label_catalogs_.emplace_back(newer).get();
+  if (newer->types == (frame_->label_catalogs_.empty() ? catalog() : *frame_->label_catalogs_.back()).types)
+    return;
+  frame_->newer_labels_ = frame_->label_catalogs_.emplace_back(newer).get();
 }
 
 void Runtime::take_newest_labels() {
-  if (statement_view_.catalog && !catalog().types.empty()) take_labels_of(latest_catalog());
+  if (frame_->view_.catalog && !catalog().types.empty()) take_labels_of(latest_catalog());
 }
 
 void Runtime::keep_types_of(const CatalogPtr& planned) {
-  if (planned != shared_catalog()) kept_types_ = planned;
+  if (planned != shared_catalog()) frame_->kept_types_ = planned;
 }
 
 const Catalog& Runtime::catalog_of_type(Oid type) const {
-  const Catalog* newer = newer_labels_;
+  const Catalog* newer = frame_->newer_labels_;
   if (newer != nullptr && newer->types.contains(type)) return *newer;
-  return kept_types_ && !statement_view_.catalog->types.contains(type) ? *kept_types_
-                                                                       : *statement_view_.catalog;
+  return frame_->kept_types_ && !frame_->view_.catalog->types.contains(type) ? *frame_->kept_types_
+                                                                             : *frame_->view_.catalog;
 }
 
 const UserType* Runtime::find_enum(TypeId type) const {

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/view.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/statement_runner.h"
 #include "sql/exec/subquery.h"
 #include "sql/types/text.h"
 
@@ -45,6 +46,18 @@ Runtime::Runtime(Services& shared, Client& its_client, std::uint32_t session, st
   transaction.on_delay([this] { client.send_overdue(statement_started); });
 }
 
+void Runtime::enter(StatementFrame& inner) {
+  const StatementFrame& caller = *frame_;
+  const char* const here = static_cast<const char*>(__builtin_frame_address(0));
+  inner.depth_ = caller.depth_ + 1;
+  inner.stack_start = caller.execution != nullptr ? caller.execution->stack_start() : caller.stack_start;
+  if (inner.stack_start == nullptr) inner.stack_start = here;
+  if (inner.depth_ > InFrame::kMaxDepth || inner.stack_start - here > kMostStackBytes)
+    throw SqlError(sqlstate::kStatementTooComplex, "statements run one another too many levels deep");
+  if (!inner.view_.catalog) inner.view_ = caller.view_;  // Mostly that of its own snapshot too.
+  frame_ = &inner;
+}
+
 bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
   return view.catalog && view.catalog->version == version &&
          view.edits == (transaction.changed_catalog() ? catalog_edits_ : 0);
@@ -59,21 +72,21 @@ void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
 }
 
 txn::Snapshot Runtime::take_snapshot() {
-  txn::Snapshot snapshot =
-      fixed_snapshot_ ? transaction.share(transaction, fixed_snapshot_) : must(transaction.snapshot());
+  txn::Snapshot snapshot = frame_->fixed_snapshot_ ? transaction.share(transaction, frame_->fixed_snapshot_)
+                                                   : must(transaction.snapshot());
   mode.has_queried = true;
-  if (!is_current(statement_view_, snapshot.catalog_version())) [[unlikely]]
-    refresh(statement_view_, snapshot);
-  kept_types_.reset();
-  if (!label_catalogs_.empty()) [[unlikely]] {
-    newer_labels_ = nullptr;
-    label_catalogs_.clear();
+  if (!is_current(frame_->view_, snapshot.catalog_version())) [[unlikely]]
+    refresh(frame_->view_, snapshot);
+  frame_->kept_types_.reset();
+  if (!frame_->label_catalogs_.empty()) [[unlikely]] {
+    frame_->newer_labels_ = nullptr;
+    frame_->label_catalogs_.clear();
   }
   if (mode.repeatable() && latest_catalog()->version > snapshot.catalog_version()) [[unlikely]] {
-    if (newer_rights_ != latest_view_.catalog) newer_rights_ = latest_view_.catalog;
-    take_labels_of(newer_rights_);
-  } else if (newer_rights_) {
-    newer_rights_.reset();
+    if (frame_->newer_rights_ != latest_view_.catalog) frame_->newer_rights_ = latest_view_.catalog;
+    take_labels_of(frame_->newer_rights_);
+  } else if (frame_->newer_rights_) {
+    frame_->newer_rights_.reset();
   }
   return snapshot;
 }
@@ -82,7 +95,7 @@ const CatalogPtr& Runtime::latest_catalog() {
   if (!is_current(latest_view_, must(transaction.catalog_version()))) {
     refresh(latest_view_, must(transaction.latest_snapshot()));
   }
-  if (!statement_view_.catalog) statement_view_ = latest_view_;
+  if (!frame_->view_.catalog) frame_->view_ = latest_view_;
   return latest_view_.catalog;
 }
 
@@ -121,7 +134,7 @@ void Runtime::require_rows_of_snapshot(const Table& table) const {
 }
 
 const Catalog& Runtime::rights(const Catalog& in) const {
-  return newer_rights_ && newer_rights_->version > in.version ? *newer_rights_ : in;
+  return frame_->newer_rights_ && frame_->newer_rights_->version > in.version ? *frame_->newer_rights_ : in;
 }
 
 const Object* Runtime::with_rights(const Catalog& in, const Object& object) const {
@@ -164,7 +177,7 @@ void Runtime::require(const Catalog& in, const Object& table, Privileges any_of)
 }
 
 void Runtime::require_unused(const Table& table, std::string_view action) const {
-  if (has_cursor_on && has_cursor_on(table.oid)) {
+  if ((has_cursor_on && has_cursor_on(table.oid)) || (runner != nullptr && runner->is_using(table.oid))) {
     throw SqlError("55006", "cannot {} \"{}\" because it is being used by active queries in this session",
                    action, table.name);
   }
@@ -187,16 +200,17 @@ void Runtime::check_interrupts() {
 
 void Runtime::grow_plan(std::ptrdiff_t bytes) {
   constexpr std::ptrdiff_t kStepBytes = 16 * kKiB;
-  if (std::abs(plan_growth_ += bytes) < kStepBytes) return;
+  if (std::abs(frame_->plan_growth_ += bytes) < kStepBytes) return;
   const std::ptrdiff_t total =
-      static_cast<std::ptrdiff_t>(plan_memory_.bytes()) + std::exchange(plan_growth_, 0);
-  plan_memory_.resize(std::max<std::ptrdiff_t>(total, 0));
+      static_cast<std::ptrdiff_t>(frame_->plan_memory_.bytes()) + std::exchange(frame_->plan_growth_, 0);
+  frame_->plan_memory_.resize(std::max<std::ptrdiff_t>(total, 0));
   check_interrupts();
 }
 
 MemoryCharge Runtime::take_plan_memory() {
-  plan_memory_.force(plan_memory_.bytes() + std::max<std::ptrdiff_t>(std::exchange(plan_growth_, 0), 0));
-  return std::move(plan_memory_);
+  frame_->plan_memory_.force(frame_->plan_memory_.bytes() +
+                             std::max<std::ptrdiff_t>(std::exchange(frame_->plan_growth_, 0), 0));
+  return std::move(frame_->plan_memory_);
 }
 
 void Runtime::sleep(Duration duration) {
@@ -208,7 +222,7 @@ void Runtime::sleep(Duration duration) {
 }
 
 Value Runtime::subquery(const Expr& expr, EvalContext& context) {
-  return execution->subqueries[expr.index]->evaluate(expr, context);
+  return frame_->execution->subqueries[expr.index]->evaluate(expr, context);
 }
 
 void Runtime::send_notice(std::string_view severity, SqlState state, std::string message) {

@@ -1,4 +1,5 @@
-// What statements see of their session: its transaction, settings, catalog and role.
+// What statements see of their session: its transaction, settings and role, and the frame of the one that
+// runs.
 #pragma once
 
 #include <atomic>
@@ -11,13 +12,14 @@
 #include "sql/client.h"
 #include "sql/error.h"
 #include "sql/exec/key_checks.h"
+#include "sql/exec/statement_frame.h"
 #include "sql/settings.h"
 #include "sql/spill/workspace.h"
 
 namespace tideline::sql {
 
 class Engine;
-struct Execution;
+class StatementRunner;
 struct SystemView;
 
 // What all sessions of an engine share.
@@ -48,24 +50,43 @@ class Runtime final : public Environment {
   Runtime(Services& services, Client& client, std::uint32_t session, std::string database,
           std::stop_token killed);
 
-  // A statement's snapshot. catalog() is then the catalog that it sees, so that tables, indexes and
-  // rows always agree, on a standby too.
-  [[nodiscard]] txn::Snapshot take_snapshot();
-  // While it lives, take_snapshot() gives this one. The transaction must not write meanwhile.
-  class AsOf {
+  // That of the innermost statement. All that follows about "the statement" is kept there.
+  [[nodiscard]] StatementFrame& frame() const { return *frame_; }
+  // While it lives, a statement works inside the present one. Throws 54001.
+  class InFrame {
    public:
-    AsOf(Runtime& runtime, txn::Snapshot snapshot) : runtime_(runtime) {
-      runtime.fixed_snapshot_ = std::move(snapshot);
+    static constexpr std::size_t kMaxDepth = 1000;
+
+    InFrame(Runtime& runtime, StatementFrame& inner) : runtime_(runtime), caller_(runtime.frame_) {
+      runtime.enter(inner);
     }
-    AsOf(const AsOf&) = delete;
-    AsOf& operator=(const AsOf&) = delete;
-    ~AsOf() { runtime_.fixed_snapshot_ = {}; }
+    InFrame(const InFrame&) = delete;
+    InFrame& operator=(const InFrame&) = delete;
+    ~InFrame() { runtime_.frame_ = caller_; }
 
    private:
     Runtime& runtime_;
+    StatementFrame* caller_;
   };
-  [[nodiscard]] const CatalogPtr& shared_catalog() const { return statement_view_.catalog; }
-  const Catalog& catalog() override { return *statement_view_.catalog; }
+
+  // A statement's snapshot. catalog() is then the catalog that it sees, so that tables, indexes and
+  // rows always agree, on a standby too.
+  [[nodiscard]] txn::Snapshot take_snapshot();
+  // While it lives, take_snapshot() gives this one. The statement must not write meanwhile.
+  class AsOf {
+   public:
+    AsOf(Runtime& runtime, txn::Snapshot snapshot) : frame_(runtime.frame()) {
+      frame_.fixed_snapshot_ = std::move(snapshot);
+    }
+    AsOf(const AsOf&) = delete;
+    AsOf& operator=(const AsOf&) = delete;
+    ~AsOf() { frame_.fixed_snapshot_ = {}; }
+
+   private:
+    StatementFrame& frame_;
+  };
+  [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
+  const Catalog& catalog() override { return *frame_->view_.catalog; }
   // As of now, at either isolation level. Valid until the next call.
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.
@@ -91,7 +112,7 @@ class Runtime final : public Environment {
   // Under REPEATABLE READ, the catalog that was newest when the statement began, if its snapshot's is older.
   // Roles, owners and privileges are always taken from it: an old snapshot keeps its schema, but not its
   // rights.
-  [[nodiscard]] const CatalogPtr& newer_rights() const { return newer_rights_; }
+  [[nodiscard]] const CatalogPtr& newer_rights() const { return frame_->newer_rights_; }
   // The session's own role for an object that has since been dropped.
   [[nodiscard]] Oid owner_of(const Catalog& in, const Object& object) const;
   // The session's role; 28000 if it has been dropped.
@@ -157,18 +178,13 @@ class Runtime final : public Environment {
   Settings settings;
   KeyChecks key_checks{*this};
   std::function<bool(Oid table)> has_cursor_on;
-  Instant statement_started;
-  std::string_view statement_text;  // In which the locations of the running statement lie.
-  Execution* execution = nullptr;   // The statement that is running.
+  StatementRunner* runner = nullptr;
+  Instant statement_started;  // The client's. Those inside it share its time, and its timeout.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
   bool claims_leadership = false;  // It has answered for an advisory lock, which only the true primary may.
 
  private:
-  struct CatalogView {
-    CatalogPtr catalog;
-    std::uint64_t edits = 0;  // Zero for a committed version.
-  };
-
+  void enter(StatementFrame& inner);
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
   void take_labels_of(const CatalogPtr& newer);
@@ -181,16 +197,10 @@ class Runtime final : public Environment {
 
   std::uint32_t session_;
   std::stop_token killed_;
-  MemoryCharge plan_memory_{&account};
-  std::ptrdiff_t plan_growth_ = 0;  // Not yet charged.
   const void* const task_ = current_task();
-  txn::Snapshot fixed_snapshot_;
-  CatalogView statement_view_;
+  StatementFrame outermost_{services.workspace, account};
+  StatementFrame* frame_ = &outermost_;
   CatalogView latest_view_;
-  CatalogPtr newer_rights_;
-  std::atomic<const Catalog*> newer_labels_ = nullptr;  // Null while those of catalog() serve.
-  std::vector<CatalogPtr> label_catalogs_;  // All that it has been in this statement, for a helper may lag.
-  CatalogPtr kept_types_;
   std::uint64_t catalog_edits_ = 1;
   std::map<Oid, std::int64_t> sequence_values_;
   Oid last_sequence_ = 0;

@@ -8,9 +8,6 @@
 
 namespace tideline::sql {
 
-// A statement that has written so many rows one by one writes the rest in batches.
-inline constexpr std::uint64_t kRowsBeforeBatches = 8;
-
 // Rows are arrays with a value for each column. Whoever holds a row's lock owns its index entries,
 // so the row is written first. Any error leaves partial writes for the session to roll back.
 class TableWriter {

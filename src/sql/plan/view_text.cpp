@@ -71,7 +71,7 @@ const MentionedColumn* find_mentioned(const Mention& mention, std::uint16_t numb
 std::vector<Oid> find_domains(Runtime& runtime, const View& view) {
   Execution execution(runtime);
   execution.catalog = runtime.shared_catalog();
-  if (runtime.execution != nullptr) execution.share_stack(*runtime.execution);
+  if (const Execution* caller = runtime.frame().execution) execution.mark_stack(caller->stack_start());
   ParameterTypes no_parameters;
   QueryScope reader({.execution = execution, .parameters = no_parameters, .defines_view = true}, nullptr);
   std::vector<Oid> domains;

@@ -117,6 +117,15 @@ void Commands::close_statement(std::string_view name) {
   name.empty() ? unnamed_.reset() : void(statements_.erase(name));
 }
 
+void Commands::declare_parameters(Prepared& prepared, std::span<const Oid> types) {
+  for (const Oid oid : types) {
+    if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
+    const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
+    if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
+    prepared.parameters.add(*type);
+  }
+}
+
 std::unique_ptr<Plan> Commands::plan_to_describe(Prepared& prepared, Locks locks) {
   for (const ParameterTypes given = prepared.parameters;; prepared.parameters = given) {
     if (!prepared.parameters.literals) prepared.parameters.literals.emplace();
@@ -239,7 +248,7 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
 
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
-  runtime_.statement_text = portal.prepared->script->text();
+  runtime_.frame().text = portal.prepared->script->text();
   const bool in_block =
       among_others || block_.state() == TransactionBlock::State::kExplicit || block_.has_run_statement();
   // Such a statement is a transaction of its own, even at the start of a pipeline.

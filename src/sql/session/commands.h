@@ -12,6 +12,8 @@ class Commands {
   Commands(Runtime& runtime, Portals& portals, TransactionBlock& block)
       : runtime_(runtime), portals_(portals), block_(block) {}
 
+  // Zero leaves a type for describe() to infer.
+  void declare_parameters(Prepared& prepared, std::span<const Oid> types);
   enum class Locks : std::uint8_t { kTaken, kLeftToPortal };
   // Infers the types of parameters, and finds the columns of the result. Whatever a client is told must be
   // found under the statement's locks, or it would be that of a table which DDL is just replacing.

@@ -45,6 +45,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
       block_(runtime_, portals_, gate_, killed_.get_token()),
       commands_(runtime_, portals_, block_),
       shared_(statements),
+      nested_(runtime_, commands_, shared_),
       slow_log_(slow_log),
       shown_(id, login) {}
 
@@ -306,12 +307,7 @@ std::shared_ptr<Prepared> Connection::prepare(std::string_view text,
   auto prepared =
       std::make_shared<Prepared>(script, script->statements().empty() ? nullptr : script->statements()[0]);
   begin_preparing(*prepared);
-  for (const Oid oid : parameter_types) {
-    if (oid >= kFirstUserOid) (void)runtime_.take_snapshot();
-    const auto type = oid == 0 ? NamedType{} : type_with_oid(runtime_.catalog(), oid);
-    if (!type) throw unsupported(fmt::format("a parameter of the type with OID {}", oid));
-    prepared->parameters.add(*type);
-  }
+  commands_.declare_parameters(*prepared, parameter_types);
   commands_.describe(*prepared);
   end_preparing();
   const bool reusable =

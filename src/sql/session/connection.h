@@ -3,6 +3,7 @@
 
 #include "sql/engine.h"
 #include "sql/session/commands.h"
+#include "sql/session/nested_statements.h"
 #include "sql/session/result_encoder.h"
 #include "sql/session/shared_statements.h"
 #include "sql/session/shown_activity.h"
@@ -48,6 +49,8 @@ class Connection final : public Session {
   void cancel() override;
   void client_paused() override;
   [[nodiscard]] std::uint32_t id() const override { return id_; }
+
+  [[nodiscard]] Runtime& runtime() { return runtime_; }
 
   // These two are for other threads.
   void kill();
@@ -120,6 +123,7 @@ class Connection final : public Session {
   TransactionBlock block_;
   Commands commands_;
   SharedStatements& shared_;
+  NestedStatements nested_;
   ResultEncoder results_{runtime_};
 
   std::string_view error_text_;  // What an error's location refers to.

@@ -3,6 +3,24 @@
 #include <algorithm>
 
 namespace tideline::sql {
+namespace {
+
+// While a statement's operators work.
+class Executing {
+ public:
+  Executing(StatementFrame& frame, Execution& execution) : frame_(frame) {
+    frame.execution = &execution;
+    execution.mark_stack(frame.stack_start);
+  }
+  Executing(const Executing&) = delete;
+  Executing& operator=(const Executing&) = delete;
+  ~Executing() { frame_.execution = nullptr; }
+
+ private:
+  StatementFrame& frame_;
+};
+
+}  // namespace
 
 void Portal::bind() {
   find_plan();
@@ -58,10 +76,9 @@ void Portal::start(std::unique_ptr<Plan> plan) {
 void Portal::open() {
   Execution& execution = plan_->execution;
   execution.parameters = parameters.data();
-  execution.mark_stack();
   execution.rows_written = 0;
   execution.checks = 0;
-  runtime_.execution = &execution;
+  const Executing executing(runtime_.frame(), execution);
   runtime_.keep_types_of(execution.catalog);
   state_ = State::kRunning;
   at_end_ = false;
@@ -105,12 +122,13 @@ const Value* Portal::next() {
     for (Value& value : spooled_row_) value = unpack_value(in);
     return spooled_row_.empty() ? &kNoColumns : spooled_row_.data();
   }
-  runtime_.execution = &plan_->execution;
-  plan_->execution.mark_stack();
   Query& query = *plan_->statement.query;
-  at_end_ = at_end_ || !query.next();
+  if (!at_end_) {
+    const Executing executing(runtime_.frame(), plan_->execution);
+    at_end_ = !query.next();
+  }
   if (at_end_) {
-    runtime_.key_checks.end_statement();
+    runtime_.key_checks.end_statement(runtime_.frame());
     return nullptr;
   }
   return query.row().empty() ? &kNoColumns : query.row().data();

@@ -1,0 +1,49 @@
+// The state of one statement of a session. One that runs inside another has its own: see S18 in ../README.md.
+#pragma once
+
+#include <atomic>
+
+#include "sql/catalog/store.h"
+#include "sql/exec/key_events.h"
+
+namespace tideline::sql {
+
+struct Execution;
+
+// Queries may read one another through WITH and views, to any depth, and statements may run others. All of
+// that is recursion. The rest of 8 MiB is for one query level, whose syntax and expressions have limits of
+// their own.
+inline constexpr std::ptrdiff_t kMostStackBytes = 5 * kMiB;
+
+struct CatalogView {
+  CatalogPtr catalog;
+  std::uint64_t edits = 0;  // Zero for a committed version.
+};
+
+class StatementFrame {
+ public:
+  StatementFrame(Workspace& workspace, MemoryAccount& account)
+      : key_events(workspace), running_key_events(workspace), plan_memory_(&account) {}
+
+  std::string_view text;              // In which its locations lie. Only for one that has no plan.
+  Execution* execution = nullptr;     // While its operators run.
+  const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
+  // What its writes have left for KeyChecks to do at its end.
+  KeyEvents key_events;
+  KeyEvents running_key_events;
+
+ private:
+  friend class Runtime;
+
+  std::size_t depth_ = 0;
+  txn::Snapshot fixed_snapshot_;
+  CatalogView view_;
+  CatalogPtr newer_rights_;
+  std::atomic<const Catalog*> newer_labels_ = nullptr;  // Null while those of `view_` serve.
+  std::vector<CatalogPtr> label_catalogs_;  // All that it has been in this statement, for a helper may lag.
+  CatalogPtr kept_types_;
+  MemoryCharge plan_memory_;
+  std::ptrdiff_t plan_growth_ = 0;  // Not yet charged.
+};
+
+}  // namespace tideline::sql

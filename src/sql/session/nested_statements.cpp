@@ -1,0 +1,138 @@
+#include "sql/session/nested_statements.h"
+
+#include <algorithm>
+
+namespace tideline::sql {
+namespace {
+
+// These would end, or read on in, what the calling statement is in the middle of; or they talk to the client.
+void require_nestable(const Node& statement) {
+  if (NODE_IS(statement, TRANSACTION_STMT) || NODE_IS(statement, COPY_STMT) ||
+      NODE_IS(statement, DECLARE_CURSOR_STMT) || NODE_IS(statement, FETCH_STMT) ||
+      NODE_IS(statement, CLOSE_PORTAL_STMT) || NODE_IS(statement, EXECUTE_STMT)) {
+    throw unsupported(node_name(statement) + " inside another statement");
+  }
+}
+
+SqlError not_stable() {
+  return {sqlstate::kFeatureNotSupported, "only a plain query is allowed in a non-volatile function"};
+}
+
+}  // namespace
+
+class NestedStatements::Running final : public NestedStatement {
+ public:
+  explicit Running(NestedStatements& owner)
+      : owner_(owner),
+        runtime_(owner.runtime_),
+        memory_(runtime_.memory, sizeof(Running)),
+        frame_(runtime_.services.workspace, runtime_.account),
+        portal_(runtime_) {
+    owner.open_.push_back(&portal_);
+  }
+  Running(const Running&) = delete;
+  Running& operator=(const Running&) = delete;
+  ~Running() override { std::erase(owner_.open_, &portal_); }
+
+  void start(const NestedRequest& request) {
+    const Execution* caller = runtime_.frame().execution;
+    const Runtime::InFrame entered(runtime_, frame_);
+    runtime_.check_interrupts();
+    std::optional<Runtime::AsOf> as_caller;
+    if (request.is_stable && caller != nullptr)
+      as_caller.emplace(runtime_, runtime_.transaction.share(runtime_.transaction, caller->snapshot));
+    while (!bind(request)) portal_.clear();
+    if (request.is_stable && !portal_.plan().execution.write_action.empty()) throw not_stable();
+    if (owner_.commands_.start(portal_, true)) portal_.finish();
+  }
+
+  [[nodiscard]] std::span<const OutputColumn> columns() const override {
+    const auto& columns = portal_.prepared->columns;
+    return columns ? *columns : std::span<const OutputColumn>();
+  }
+
+  void expect_steps() override {
+    if (!is_running() || !portal_.plan().statement.returns_rows) return;
+    const Runtime::InFrame entered(runtime_, frame_);
+    portal_.expect_steps();
+  }
+
+  const Value* next() override {
+    if (!is_running()) return nullptr;
+    const Runtime::InFrame entered(runtime_, frame_);
+    const PlannedStatement& planned = portal_.plan().statement;
+    while (const Value* row = portal_.next()) {
+      ++rows_;
+      if (planned.returns_rows) return row;
+    }
+    if (planned.counts_writes && !planned.returns_rows) rows_ = portal_.plan().execution.rows_written;
+    portal_.finish();
+    return nullptr;
+  }
+
+  std::uint64_t finish() override {
+    if (is_running() && portal_.plan().may_write()) {
+      while (next() != nullptr) {
+      }
+    }
+    portal_.finish();
+    return rows_;
+  }
+
+ private:
+  [[nodiscard]] bool is_running() const { return portal_.state() == Portal::State::kRunning; }
+
+  // False if it waited for DDL that changed its columns. Nobody has been told those.
+  bool bind(const NestedRequest& request) try {
+    portal_.prepared = owner_.prepare(request);
+    for (const Value value : request.values) portal_.parameters.push_back(value.copy_to(portal_.arena));
+    if (portal_.prepared->plannable) portal_.bind();
+    return true;
+  } catch (const ResultChanged&) {
+    return false;
+  }
+
+  NestedStatements& owner_;
+  Runtime& runtime_;
+  MemoryCharge memory_;
+  StatementFrame frame_;
+  Portal portal_;
+  std::uint64_t rows_ = 0;
+};
+
+std::unique_ptr<NestedStatement> NestedStatements::start(const NestedRequest& request) {
+  CHECK(request.types.size() == request.values.size());
+  // It could miss the writes that its caller has put off, and disturb that one's helpers.
+  if (const Execution* caller = runtime_.frame().execution; caller != nullptr && !caller->runs_statements)
+    throw SqlError(sqlstate::kInternalError, "a statement that was not planned to run others has tried to");
+  auto running = std::make_unique<Running>(*this);
+  running->start(request);
+  return running;
+}
+
+bool NestedStatements::is_using(Oid table) const {
+  return std::ranges::any_of(open_, [&](const Portal* portal) { return portal->is_reading(table); });
+}
+
+std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request) {
+  Bytes key;
+  SharedStatements::key_of_parse(runtime_, request.text, request.types, key);
+  std::shared_ptr<Prepared> prepared = shared_.find(key);
+  if (prepared) (void)runtime_.take_snapshot();
+  if (!prepared || !prepared->was_described_as_for(runtime_)) {
+    const auto script = std::make_shared<Script>(request.text, runtime_.memory);
+    if (script->statements().size() != 1)
+      throw SqlError(sqlstate::kSyntaxError, "the text of a nested statement must hold exactly one");
+    prepared = std::make_shared<Prepared>(script, script->statements()[0]);
+    require_nestable(*prepared->node);
+    commands_.declare_parameters(*prepared, request.types);
+    commands_.describe(*prepared);
+    if (prepared->plannable) shared_.offer(key, prepared, *script, false);
+  }
+  if (request.is_stable && !NODE_IS(*prepared->node, SELECT_STMT)) throw not_stable();
+  if (const std::size_t used = prepared->parameters.types.size(); used > request.values.size())
+    throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", used);
+  return prepared;
+}
+
+}  // namespace tideline::sql
