@@ -8,6 +8,7 @@
 #include "sql/catalog/rows.h"
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
+#include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
 #include "sql/types/text.h"
 #include "txn/commit_rows.h"
@@ -90,7 +91,8 @@ class SqlEngine final : public Engine {
                   database,
                   {},
                   {options_.temporary_dir, options_.work_memory_bytes, options_.query_memory_bytes,
-                   options_.helper_threads}} {}
+                   options_.helper_threads},
+                  {watch_foreign_keys}} {}
 
   Result<> bootstrap(const std::string& superuser, const std::string& verifier,
                      const std::string& shard_id) override {

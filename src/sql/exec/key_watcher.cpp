@@ -5,11 +5,40 @@
 #include "sql/exec/reference.h"
 
 namespace tideline::sql {
+namespace {
 
-bool same_key_value(TypeId type, Value left, Value right) {
-  if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
-  return compare(type, left, right) == 0;
-}
+class KeyWatcher final : public RowListener {
+ public:
+  KeyWatcher(const Execution& execution, const Table& table);
+
+  void mark_old_columns(std::vector<bool>& columns) const override;
+  void limit_updates_to(const std::vector<bool>& assigned) override;
+  [[nodiscard]] bool needs_updates() const override;
+  [[nodiscard]] bool needs_erasures() const override { return !as_parent_.empty(); }
+  void row_changed(const RowChange& change) override;
+
+ private:
+  struct Watch {
+    [[nodiscard]] std::size_t nulls_in(const Value* row) const;
+    [[nodiscard]] bool needs_parent(const Value* row) const;
+
+    const ForeignKey* key;
+    Oid child;
+    std::vector<std::uint16_t> columns;  // Of this table.
+    bool assigned = false;
+  };
+
+  void updated(const RowChange& change);
+  void pack(const Watch& watch, const Value* row);
+  void add_for_child(const Watch& watch, const Value* row, ByteView row_key);
+  void add_for_parent(const Watch& watch, const Value* before, const Value* after);
+
+  const Execution& execution_;
+  const Table& table_;
+  std::vector<Watch> as_parent_;
+  std::vector<Watch> as_child_;
+  Bytes values_;
+};
 
 KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
     : execution_(execution), table_(table) {
@@ -23,6 +52,14 @@ KeyWatcher::KeyWatcher(const Execution& execution, const Table& table)
   std::ranges::sort(as_parent_, {}, [](const Watch& watch) { return watch.key->oid; });
 }
 
+void KeyWatcher::mark_old_columns(std::vector<bool>& columns) const {
+  for (const std::vector<Watch>* watches : {&as_parent_, &as_child_}) {
+    for (const Watch& watch : *watches) {
+      for (const std::uint16_t column : watch.columns) columns[column] = true;
+    }
+  }
+}
+
 void KeyWatcher::limit_updates_to(const std::vector<bool>& assigned) {
   for (std::vector<Watch>* watches : {&as_parent_, &as_child_}) {
     for (Watch& watch : *watches)
@@ -31,7 +68,7 @@ void KeyWatcher::limit_updates_to(const std::vector<bool>& assigned) {
   }
 }
 
-bool KeyWatcher::watches_updates() const {
+bool KeyWatcher::needs_updates() const {
   return std::ranges::any_of(as_parent_, &Watch::assigned) ||
          std::ranges::any_of(as_child_, &Watch::assigned);
 }
@@ -65,18 +102,25 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
   execution_.runtime().key_checks.add(*watch.key, {{kind, watch.child, watch.key->oid}, {}, values_});
 }
 
-void KeyWatcher::inserted(const Value* row, ByteView row_key) {
-  for (const Watch& watch : as_child_) {
-    execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
-    add_for_child(watch, row, row_key);
+void KeyWatcher::row_changed(const RowChange& change) {
+  switch (change.kind) {
+    case RowChange::Kind::kInsert:
+      for (const Watch& watch : as_child_) {
+        execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
+        add_for_child(watch, change.after, change.key);
+      }
+      return;
+    case RowChange::Kind::kUpdate:
+      return updated(change);
+    case RowChange::Kind::kErase:
+      for (const Watch& watch : as_parent_) add_for_parent(watch, change.before, nullptr);
   }
 }
 
-void KeyWatcher::erased(const Value* row) {
-  for (const Watch& watch : as_parent_) add_for_parent(watch, row, nullptr);
-}
-
-void KeyWatcher::updated(const Value* before, const Value* after, ByteView row_key, bool own, bool moved) {
+void KeyWatcher::updated(const RowChange& change) {
+  const Value* before = change.before;
+  const Value* after = change.after;
+  const bool own = change.written_before;
   // A cascade passes on even a change that leaves the key equal, as from 1.0 to 1.00.
   const auto is_identical = [&](std::uint16_t column) { return identical(before[column], after[column]); };
   const auto is_equal = [&](std::uint16_t column) {
@@ -91,10 +135,22 @@ void KeyWatcher::updated(const Value* before, const Value* after, ByteView row_k
       execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
-    if ((own && (moved || watch.key->not_valid)) ||
+    if ((own && (change.moved || watch.key->not_valid)) ||
         (watch.assigned && !std::ranges::all_of(watch.columns, is_equal)))
-      add_for_child(watch, after, row_key);
+      add_for_child(watch, after, change.key);
   }
+}
+
+}  // namespace
+
+std::unique_ptr<RowListener> watch_foreign_keys(const Execution& execution, const Table& table) {
+  if (table.foreign_keys.empty() && table.children.empty()) return nullptr;
+  return std::make_unique<KeyWatcher>(execution, table);
+}
+
+bool same_key_value(TypeId type, Value left, Value right) {
+  if (left.is_null() || right.is_null()) return left.is_null() == right.is_null();
+  return compare(type, left, right) == 0;
 }
 
 }  // namespace tideline::sql

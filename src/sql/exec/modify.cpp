@@ -197,7 +197,8 @@ OperatorPtr make_update(Slots& slots, OperatorPtr input, Target target,
 
 OperatorPtr make_delete(Slots& slots, OperatorPtr input, Target target) {
   if (target.scan != nullptr && !target.scan->gives_one_row_at_most() && !target.returns_rows &&
-      !has_effects(slots.execution) && TableWriter::can_defer_erasures(*target.source.table)) {
+      !has_effects(slots.execution) &&
+      TableWriter::can_defer_erasures(slots.execution, *target.source.table)) {
     TableSlots& source = target.source;
     source.version = slots.add();
     target.scan->give_version_in(*source.version);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/exec/key_watcher.h"
 #include "sql/exec/scan.h"
 #include "sql/types/text.h"
 

@@ -12,6 +12,7 @@
 #include "sql/client.h"
 #include "sql/error.h"
 #include "sql/exec/key_checks.h"
+#include "sql/exec/row_listener.h"
 #include "sql/exec/statement_frame.h"
 #include "sql/settings.h"
 #include "sql/spill/workspace.h"
@@ -28,6 +29,7 @@ struct Services {
   txn::Database& database;
   CatalogCache catalogs;
   Workspace workspace;
+  std::vector<RowListenerSource> row_listeners;   // Fixed before any statement is planned.
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
 };
 

@@ -11,6 +11,14 @@ bool is_among(const Index& index, TableWriter::Arbiters arbiters) {
   return std::ranges::find(arbiters, &index) != arbiters.end();
 }
 
+RowListeners listeners_of(const Execution& execution, const Table& table) {
+  RowListeners listeners;
+  for (const RowListenerSource& source : execution.runtime().services.row_listeners) {
+    if (auto listener = source(execution, table)) listeners.push_back(std::move(listener));
+  }
+  return listeners;
+}
+
 }  // namespace
 
 void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
@@ -22,16 +30,13 @@ void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
   mark_columns(index.predicate, columns);
 }
 
-void mark_columns_to_write(const Table& table, std::vector<bool>& columns) {
-  for (const Index& index : table.indexes) {
-    if (!index.primary || !table.children.empty()) mark_indexed_columns(index, columns);
-  }
-  for (const ForeignKey& key : table.foreign_keys) {
-    for (const std::uint16_t column : key.columns) columns[column] = true;
-  }
+void mark_columns_to_write(const Execution& execution, const Table& table, std::vector<bool>& columns) {
+  for (const Index& index : table.secondary_indexes()) mark_indexed_columns(index, columns);
+  for (const auto& listener : listeners_of(execution, table)) listener->mark_old_columns(columns);
 }
 
-TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(execution), table_(table) {
+TableWriter::TableWriter(Execution& execution, const Table& table)
+    : execution_(execution), table_(table), listeners_(listeners_of(execution, table)) {
   if (!table.unbound_reason.empty()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "table \"{}\" cannot be written: {}", table.name,
                    table.unbound_reason)
@@ -46,12 +51,10 @@ TableWriter::TableWriter(Execution& execution, const Table& table) : execution_(
     transaction().leave_out_of_summaries(index.tree);
     execution.written_indexes.push_back(index.tree);
   }
-  if (!table.foreign_keys.empty() || !table.children.empty())
-    keys_ = std::make_unique<KeyWatcher>(execution, table);
 }
 
 void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
-  if (keys_) keys_->limit_updates_to(assigned);
+  for (const auto& listener : listeners_) listener->limit_updates_to(assigned);
   std::erase_if(updated_domain_columns_, [&](std::uint16_t column) { return !assigned[column]; });
   const auto affected = [&](const Index& index) {
     std::vector<bool> read(assigned.size());
@@ -180,12 +183,12 @@ void TableWriter::insert(const Value* row) {
   for (const Index& index : table_.indexes) {
     if (prepare_entry(index, row)) insert_or_fail(index);
   }
-  if (keys_) keys_->inserted(row, key_);
+  report_insertion(row);
 }
 
 bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing) {
   const bool inserted = insert_unless_arbitrated(row, arbiters, existing);
-  if (inserted && keys_) keys_->inserted(row, key_);
+  if (inserted) report_insertion(row);
   return inserted;
 }
 
@@ -236,8 +239,8 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
   prepare(after, updated_domain_columns_, key_may_change_);
   const bool moves = key_may_change_ && key_ != stored.key;
   if (!updated_indexes_.empty()) old_key_ = stored.key;
-  const bool own =
-      keys_ && !stored.header.has(txn::RowHeader::kLockOnly) && transaction().wrote(stored.header);
+  const bool own = !listeners_.empty() && !stored.header.has(txn::RowHeader::kLockOnly) &&
+                   transaction().wrote(stored.header);
   const bool changes_keys = std::ranges::any_of(
       assigned_keys_, [&](std::uint16_t column) { return !identical(before[column], after[column]); });
   const txn::RowLock mode = changes_keys ? txn::RowLock::kUpdate : txn::RowLock::kNoKeyUpdate;
@@ -251,7 +254,9 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
     build_entry(entry_, *index, after, moves ? key_ : old_key_);
     if (!entry_.same_as(old_entry_)) replace_entry(*index, old_key_);
   }
-  if (keys_) keys_->updated(before, after, moves ? key_ : stored.key, own, moves);
+  report([&] {
+    return RowChange{before, after, moves ? key_ : stored.key, RowChange::Kind::kUpdate, moves, own};
+  });
   return outcome;
 }
 
@@ -264,7 +269,7 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
     build_old_entry(index, before, stored.key);
     replace_entry(index, stored.key);
   }
-  if (keys_) keys_->erased(before);
+  report([&] { return RowChange{.before = before, .key = stored.key, .kind = RowChange::Kind::kErase}; });
   return outcome;
 }
 
@@ -304,11 +309,13 @@ bool TableWriter::can_defer_inserts() const {
 
 bool TableWriter::can_defer_updates() const {
   return !key_may_change_ && std::ranges::none_of(updated_indexes_, &Index::unique) &&
-         std::ranges::all_of(updated_indexes_, &Index::is_valid) && !(keys_ && keys_->watches_updates());
+         std::ranges::all_of(updated_indexes_, &Index::is_valid) &&
+         std::ranges::none_of(listeners_, &RowListener::needs_updates);
 }
 
-bool TableWriter::can_defer_erasures(const Table& table) {
-  return table.children.empty() && std::ranges::all_of(table.indexes, &Index::is_valid) &&
+bool TableWriter::can_defer_erasures(const Execution& execution, const Table& table) {
+  return std::ranges::none_of(listeners_of(execution, table), &RowListener::needs_erasures) &&
+         std::ranges::all_of(table.indexes, &Index::is_valid) &&
          std::ranges::none_of(table.indexes, &Index::reads_settings);
 }
 
@@ -327,7 +334,7 @@ void TableWriter::defer_insert(const Value* row) {
     entries.propose(rows.size(), index, entry_, txn::BatchWrite::kInsert);
   }
   rows.add(txn::BatchWrite::kInsert, key_, value_);
-  if (keys_) keys_->inserted(row, key_);
+  report_insertion(row);
 }
 
 void TableWriter::defer_update(const txn::Row& stored, const Value* before, const Value* after) {

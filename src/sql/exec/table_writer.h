@@ -1,9 +1,8 @@
-// Writes rows of one table: checks its constraints, and keeps its indexes in step.
+// Writes rows of one table: checks its constraints, keeps its indexes in step, and tells its listeners.
 #pragma once
 
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
-#include "sql/exec/key_watcher.h"
 #include "sql/exec/write_batch.h"
 
 namespace tideline::sql {
@@ -28,10 +27,11 @@ class TableWriter {
   txn::Outcome erase(txn::Row& stored, const Value* before);
 
   // The same, for a statement that writes many rows: they are only checked now, and written by flush().
-  // That is not possible where a unique secondary index or a changed key decides the order of waits.
+  // That is not possible where a unique secondary index or a changed key decides the order of waits, nor
+  // for updates and erasures that a listener needs: some of a batch's are given up and made again.
   [[nodiscard]] bool can_defer_inserts() const;
   [[nodiscard]] bool can_defer_updates() const;
-  [[nodiscard]] static bool can_defer_erasures(const Table& table);
+  [[nodiscard]] static bool can_defer_erasures(const Execution& execution, const Table& table);
   void defer_insert(const Value* row);
   void defer_update(const txn::Row& stored, const Value* before, const Value* after);
   void defer_erase(ByteView key, const txn::RowHeader& version, const Value* before);
@@ -60,6 +60,13 @@ class TableWriter {
 
   [[nodiscard]] txn::Transaction& transaction() const { return execution_.transaction(); }
   Deferred& deferred();
+  // The one place where a changed row is made known. `describe` is not called unless somebody listens.
+  void report(const auto& describe) {
+    for (const auto& listener : listeners_) listener->row_changed(describe());
+  }
+  void report_insertion(const Value* row) {
+    report([&] { return RowChange{.after = row, .key = key_, .kind = RowChange::Kind::kInsert}; });
+  }
   void prepare(const Value* row, Columns of_domains, bool with_key);
   void validate(const Value* row, Columns of_domains);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
@@ -90,7 +97,7 @@ class TableWriter {
   std::vector<const Index*> updated_indexes_;
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
   bool key_may_change_ = true;
-  std::unique_ptr<KeyWatcher> keys_;  // Null unless the table is in a foreign key.
+  RowListeners listeners_;
 
   Bytes key_;
   Bytes old_key_;
@@ -106,6 +113,6 @@ class TableWriter {
 // Marks the columns that a secondary index reads.
 void mark_indexed_columns(const Index& index, std::vector<bool>& columns);
 // Marks those whose old values update() and erase() need, whatever the statement does.
-void mark_columns_to_write(const Table& table, std::vector<bool>& columns);
+void mark_columns_to_write(const Execution& execution, const Table& table, std::vector<bool>& columns);
 
 }  // namespace tideline::sql
