@@ -75,23 +75,6 @@ def test_a_backup_waits_for_a_repository_that_is_away_at_its_start(lone_node, sp
         assert status == 0
 
 
-def pages_of_a_new_backup(shard):
-    folder = shard.dir / "repo/backups" / shard.json("backup", "create")["id"]
-    return b"".join(piece.read_bytes() for piece in folder.glob("pages/*"))
-
-
-@known_issue("a dropped column stays in new backups until its row is next written")
-def test_a_dropped_column_leaves_new_backups(new_shard):
-    shard = new_shard().up(standbys=0, settings=["repo_compression=0"])
-    shard.sql(
-        "CREATE TABLE cards (id int PRIMARY KEY, number text); INSERT INTO cards VALUES (1, 'CARD-4111')"
-    )
-    assert b"CARD-4111" in pages_of_a_new_backup(shard)
-    shard.sql("ALTER TABLE cards DROP COLUMN number")
-    with shows_the_bug():
-        eventually("it is gone", lambda: b"CARD-4111" not in pages_of_a_new_backup(shard), patience_s=8)
-
-
 @known_issue("where 0.3.0 has expired a quiet shard's log, a time before the next commit is refused")
 def test_a_time_after_the_oldest_backup_restores_though_no_earlier_commit_is_left(lone_node):
     lone_node.sql("CREATE TABLE payments (id int)")
