@@ -41,7 +41,8 @@ def running_postgres(folder):
     password = secrets.token_hex(16)
     (folder / "password").write_text(password)
     login = ["--username=postgres", "--auth=scram-sha-256", "--pwfile", folder / "password"]
-    run("initdb", *login, "--locale=C", "--encoding=UTF8", "--no-sync")
+    locale = ["--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8"]
+    run("initdb", *login, *locale, "--encoding=UTF8", "--no-sync")
     port = free_ports(1)
     settings = f"-k {folder} -p {port} -c listen_addresses=127.0.0.1 -c fsync=off -c timezone=UTC -c jit=off"
     run("pg_ctl", "start", "-o", settings, "-l", folder / "server.txt")

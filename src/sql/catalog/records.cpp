@@ -38,7 +38,7 @@ void fields(auto& io, Is<KeyPart> auto& x) {
 void fields(auto& io, Is<Column> auto& x) {
   io(x.name, x.type.id, x.type.modifier, x.not_null, x.not_null_name, x.identity, x.default_value, x.missing,
      x.comment);
-  io.optional(x.not_null_comment, x.domain);
+  io.optional(x.not_null_comment, x.domain, x.type.collation);
 }
 
 void fields(auto& io, Is<Index> auto& x) {

@@ -91,6 +91,9 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     const IfUnbound if_unbound = transaction.wrote(row->header) ? IfUnbound::kThrow : IfUnbound::kKeep;
     if (kind == ObjectKind::kShard) {
       decode_record(row->value, catalog->shard_id);
+    } else if (kind == ObjectKind::kCasing) {
+      decode_fields(row->value, catalog->casing);
+      if (catalog->casing != Casing::kUnicode15) throw RecordReader::newer_catalog();
     } else if (kind == ObjectKind::kType) {
       add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value, if_unbound);
     } else if (kind == ObjectKind::kSchema) {
@@ -109,6 +112,8 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     } else if (kind == ObjectKind::kView) {
       auto view = std::make_shared<View>();
       decode_record(row->value, *view);
+      for (const std::uint16_t column : view->columns_in_c)
+        view->columns.at(column).type.collation = Collation::kC;
       catalog->names[{view->schema, view->name}] = {RelationKind::kView, view->oid, view->oid};
       catalog->views[view->oid] = view;
     } else if (kind != ObjectKind::kTable) {
@@ -175,6 +180,10 @@ void CatalogWriter::put(const StoredRole& role) {
 }
 void CatalogWriter::put_shard_id(const std::string& id) {
   put_row(key_of(ObjectKind::kShard), encode_record(id));
+}
+
+void CatalogWriter::put_casing(Casing casing) {
+  put_row(key_of(ObjectKind::kCasing), encode_fields(casing, RecordVersion::kExtended));
 }
 
 void CatalogWriter::erase(const Table& table) { erase_row(object_key(ObjectKind::kTable, table.oid)); }

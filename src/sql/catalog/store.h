@@ -55,6 +55,7 @@ class CatalogWriter {
   void put(const Sequence& sequence);
   void put(const StoredRole& role);
   void put_shard_id(const std::string& id);
+  void put_casing(Casing casing);
   void erase(const Table& table);
   void erase(const Sequence& sequence);
   void erase(const StoredRole& role);

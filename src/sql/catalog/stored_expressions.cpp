@@ -14,6 +14,7 @@ namespace {
 class LoadingEnvironment : public Environment {
  public:
   explicit LoadingEnvironment(const Catalog& catalog) : catalog_(catalog) {}
+  Casing casing() override { return catalog_.casing; }
   [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
     const RelationName* found = catalog_.find_name(kPublicSchemaOid, split_name(name).back());
     return found == nullptr ? std::nullopt : std::optional(found->oid);

@@ -44,6 +44,7 @@ struct View : Object {
   std::string text;
   std::vector<Mention> mentions;  // In order.
   std::vector<Oid> grouping_keys;
+  std::vector<std::uint16_t> columns_in_c;  // Those with that collation, on a shard where it matters.
 };
 
 void fields(auto& io, Is<MentionedColumn> auto& x) { io(x.number, x.name, x.used); }
@@ -52,7 +53,7 @@ void fields(auto& io, Is<ViewColumn> auto& x) { io(x.name, x.type.id, x.type.mod
 void fields(auto& io, Is<View> auto& x) {
   io(x.oid, x.name, x.schema, x.owner, x.grants, x.comment, x.rule_oid, x.columns, x.names_columns, x.text,
      x.mentions, x.grouping_keys);
-  io.optional();
+  io.optional(x.columns_in_c);
 }
 
 [[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent.

@@ -57,9 +57,13 @@ bool reads(const StoredExpr& expr, const Table& table, std::uint16_t column) {
   return read[column];
 }
 
-void check_collation_of(const Column& column, const PgQuery__ColumnDef& definition) {
-  if (const PgQuery__CollateClause* clause = definition.coll_clause)
-    check_collation(column.type.id, strings_of(NODES(*clause, collname)).back(), clause->location);
+void give_collation(Column& column, const PgQuery__ColumnDef& definition, Casing casing) {
+  const PgQuery__CollateClause* clause = definition.coll_clause;
+  if (clause == nullptr) return;
+  const Collation named =
+      named_collation(column.type.id, strings_of(NODES(*clause, collname)).back(), clause->location);
+  // Where it changes nothing it is not stored, so that older releases can read the table.
+  if (casing != Casing::kAscii) column.type.collation = implicit(named);
 }
 
 SqlError not_identity(const Table& table, const Column& column) {
@@ -108,7 +112,7 @@ void TableEditor::add_column(const PgQuery__ColumnDef& definition) {
   Column& column = table_.columns.emplace_back(
       Column{.name = definition.colname, .type = serial.value_or(TypeId::kUnknown)});
   if (!serial) give_type(column, *definition.type_name);
-  check_collation_of(column, definition);
+  give_collation(column, definition, change_.catalog().casing);
   apply_column_options(static_cast<std::uint16_t>(table_.columns.size() - 1), definition, serial.has_value());
   if (!is_new()) fill_existing_rows(column);
 }
@@ -320,7 +324,7 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   const Type old_type = column.type;
   const bool only_in_key = table_.in_key(index);
   give_type(column, *definition.type_name);
-  check_collation_of(column, definition);
+  give_collation(column, definition, change_.catalog().casing);
   const ExprPtr conversion = bind_conversion(index, column, definition.raw_default);
   const std::string zone = change_.runtime.setting("TimeZone").value_or("");
   const bool keeps_values =
@@ -343,7 +347,8 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
 void TableEditor::retype_dependents(std::uint16_t column, Type old_type, bool keeps_values) {
   const TypeId type = table_.columns[column].type.id;
   // An expression may give something else for the same bytes under another type.
-  const bool means_the_same = keeps_values && (type == old_type.id || is_text(type));
+  const bool means_the_same = keeps_values && (type == old_type.id || is_text(type)) &&
+                              table_.columns[column].type.collation == old_type.collation;
   for (const Check& check : table_.checks) {
     if (!means_the_same && !check.not_valid && reads(check.condition, table_, column))
       unverified_.checks.insert(check.oid);

@@ -165,6 +165,7 @@ bool adopt_catalog(txn::Transaction& transaction, const Catalog& catalog, const 
   role.can_login = role.superuser = true;
   writer.put(role);
   writer.put_shard_id(shard_id);
+  if (catalog.roles.empty()) writer.put_casing(Casing::kUnicode15);
   return true;
 }
 

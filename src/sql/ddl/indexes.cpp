@@ -205,7 +205,7 @@ Index& TableEditor::add_index(const PgQuery__IndexStmt& statement) {
     refuse_other_fields(item.base, {"name", "expr", "collation", "opclass", "ordering", "nulls_ordering"});
     KeyPart part = item.expr != nullptr ? expression_part(*item.expr) : column_part(item.name);
     part.order = key_order(item.ordering, item.nulls_ordering);
-    if (item.n_collation > 0) check_collation(part.type, strings_of(NODES(item, collation)).back());
+    if (item.n_collation > 0) named_collation(part.type, strings_of(NODES(item, collation)).back());
     set_operator_class(part, strings_of(NODES(item, opclass)));
     add_part(index, std::move(part));
     headings.push_back(item.expr != nullptr ? column_heading(*item.expr) : item.name);

@@ -51,6 +51,18 @@ void name_columns(View& view, const std::vector<OutputColumn>& given, const std:
   }
 }
 
+void collate_columns(View& view, const View& before, const std::vector<OutputColumn>& given) {
+  for (std::size_t i = 0; i < given.size(); ++i) {
+    const Collation collation = implicit(given[i].type.collation);
+    if (i >= before.columns.size()) {
+      if (collation == Collation::kC) view.columns_in_c.push_back(static_cast<std::uint16_t>(i));
+    } else if (collation != before.columns[i].type.collation) {
+      throw SqlError(sqlstate::kInvalidTableDefinition, "cannot change collation of view column \"{}\"",
+                     before.columns[i].name);
+    }
+  }
+}
+
 // The views that read it have the casts that its old columns needed, and would not load from a dump with
 // others.
 void require_same_domains(SchemaChange& change, const View& before, const std::vector<OutputColumn>& given) {
@@ -115,6 +127,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, recorder);
     View view = before;
     name_columns(view, columns, strings_of(NODES(statement, aliases)));
+    if (runtime.casing() != Casing::kAscii) collate_columns(view, before, columns);
     recorder.fill(view, *statement.query);
     if (lock_what_it_needs(change, view)) {
       require_same_meaning(runtime, view, recorder, columns);

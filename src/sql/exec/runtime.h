@@ -89,6 +89,7 @@ class Runtime final : public Environment {
   };
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
   const Catalog& catalog() override { return *frame_->view_.catalog; }
+  Casing casing() override { return (shared_catalog() ? shared_catalog() : latest_catalog())->casing; }
   // As of now, at either isolation level. Valid until the next call.
   const CatalogPtr& latest_catalog();
   // After the transaction has changed the catalog, or undone a change.

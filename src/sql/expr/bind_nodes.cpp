@@ -307,19 +307,21 @@ ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
        .args = {whole, binder_.require_type(binder_.bind(*step.a_indices->uidx), kInt4, "a subscript")}});
 }
 
-void check_collation(TypeId type, std::string_view name, int location) {
-  if (type != kUnknown && info_of(type).category != 'S') {
+Collation named_collation(TypeId type, std::string_view name, int location) {
+  if (type != kUnknown && !is_collatable(type)) {
     throw SqlError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}", type_name(type))
         .at(location);
   }
-  if (name != "default" && name != "C" && name != "POSIX")
-    throw unsupported(fmt::format("collation \"{}\"", name), location);
+  if (name == "default") return Collation::kExplicitDefault;
+  if (name == "C" || name == "POSIX") return Collation::kExplicitC;
+  throw unsupported(fmt::format("collation \"{}\"", name), location);
 }
 
 ExprPtr NodeBinder::collate(const PgQuery__CollateClause& node) {
-  ExprPtr expr = binder_.bind(*node.arg);
-  check_collation(expr->type.id, node.collname[node.n_collname - 1]->string->sval, node.location);
-  return expr;
+  const ExprPtr expr = binder_.bind(*node.arg);
+  const Collation collation =
+      named_collation(expr->type.id, node.collname[node.n_collname - 1]->string->sval, node.location);
+  return binder_.environment_.casing() == Casing::kAscii ? expr : collated(*expr, collation);
 }
 
 }  // namespace tideline::sql

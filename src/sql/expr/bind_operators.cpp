@@ -220,7 +220,8 @@ ExprPtr NodeBinder::subquery(const PgQuery__SubLink& node) {
     result.type = column;
   } else if (node.testexpr == nullptr) {
     result.subquery = SubqueryKind::kArray;
-    result.type = {array_of(column.id), column.modifier};
+    result.type = column;
+    result.type.id = array_of(column.id);
   } else {
     const std::string_view name = node.n_oper_name == 0 ? "="
                                                         : operator_name({node.oper_name, node.n_oper_name},

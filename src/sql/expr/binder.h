@@ -128,8 +128,8 @@ class ExprBinder {
 // 42704 for a type that PostgreSQL lacks too, else 0A000. "serial" is the caller's to handle.
 [[nodiscard]] NamedType bind_type(const PgQuery__TypeName& name, const Environment& environment);
 [[nodiscard]] Type bind_type(const PgQuery__TypeName& name);  // Only a built-in one.
-// Throws unless the type has collations, and this is a name of the only one.
-void check_collation(TypeId type, std::string_view name, int location = -1);
+// What COLLATE gives a value of this type. Throws if it has no collations, or the name is not one of ours.
+Collation named_collation(TypeId type, std::string_view name, int location = -1);
 // The heading of a select-list item without AS: a name, or "?column?".
 [[nodiscard]] std::string column_heading(const PgQuery__Node& node);
 

@@ -109,6 +109,12 @@ ExprPtr ExprBinder::infer_parameter(const Expr& expr, NamedType target) {
 }
 
 ExprPtr ExprBinder::coerce_unknown(const Expr& expr, Type type) {
+  type.collation = Collation::kDefault;
+  if (expr.collated && is_collatable(type.id)) {
+    Expr plain = expr;
+    plain.collated = false;
+    return collated(*coerce_unknown(plain, type), expr.type.collation);
+  }
   if (expr.kind == ExprKind::kParameter) return infer_parameter(expr, {type});
   if (expr.kind != ExprKind::kConstant) throw unsupported("a column of unknown type", expr.location);
   // Only an interval is read differently under a modifier; the others get theirs from a cast.
@@ -187,7 +193,9 @@ Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
   }
   const bool one_modifier =
       std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == exprs[0]->type; });
-  return one_modifier && !exprs.empty() ? exprs[0]->type : common;
+  Type unified = one_modifier && !exprs.empty() ? exprs[0]->type : common;
+  unified.collation = common_collation(exprs);
+  return unified;
 }
 
 // Leaves out a cast that changes nothing, so that the planner sees the column beneath.
@@ -232,6 +240,8 @@ ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, i
     }
   } else {
     node.function = &function;
+    if (function.reads_case && implicit(common_collation(args)) == Collation::kDefault)
+      node.casing = environment_.casing();
     if (function.open != nullptr) node.kind = ExprKind::kSetCall;
     if (function.accumulate != nullptr) node.kind = ExprKind::kAggregate;
   }

@@ -55,7 +55,8 @@ class Environment : public FormatContext, public Overseer {
   virtual void warn(SqlState /*state*/, std::string /*message*/) {}
   virtual bool in_recovery();
   virtual std::int32_t backend_id();
-  virtual const Catalog& catalog();  // For functions such as pg_get_indexdef().
+  virtual const Catalog& catalog();                   // For functions such as pg_get_indexdef().
+  virtual Casing casing() { return Casing::kAscii; }  // The shard's.
   // One that is not built in. An empty `schema` stands for the search path.
   [[nodiscard]] virtual std::optional<NamedType> find_user_type(std::string_view /*schema*/,
                                                                 std::string_view /*name*/) const {

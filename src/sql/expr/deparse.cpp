@@ -43,7 +43,10 @@ class Deparser {
   std::function<std::string(const Expr&)> leaf_name;
 
   [[nodiscard]] std::string text(const Expr& node) const {
-    return is_open(node) && !pretty_ ? "(" + bare(node) + ")" : bare(node);
+    std::string written = is_open(node) && (!pretty_ || node.collated) ? "(" + bare(node) + ")" : bare(node);
+    if (!node.collated) return written;
+    return fmt::format("({} COLLATE \"{}\")", written,
+                       node.type.collation == Collation::kExplicitC ? "C" : "default");
   }
 
  private:
@@ -178,7 +181,7 @@ class Deparser {
         return fmt::format("({})[{}]", text(*node.args[0]), text(*node.args[1]));
       case kCast:
         if (const Expr& source = *node.args[0];
-            source.kind == kConstant && source.type == Type(node.type.id) &&
+            source.kind == kConstant && !source.collated && source.type == Type(node.type.id) &&
             node.type.id != TypeId::kNumeric && node.type.id != TypeId::kInterval) {
           Expr relabelled = source;
           relabelled.type = node.type;

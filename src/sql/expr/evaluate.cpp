@@ -307,6 +307,7 @@ ExprPtr finish(Expr node) {
   for (const ExprPtr& arg : node.args) node.volatility = std::max(node.volatility, arg->volatility);
   if (node.filter) node.volatility = std::max(node.volatility, node.filter->volatility);
   if (compares(node)) node.comparator = comparator_for(node.args[0]->type.id);
+  node.type.collation = derive_collation(node);
   node.evaluator = choose_evaluator(node);
   return std::make_shared<const Expr>(std::move(node));
 }

@@ -57,6 +57,30 @@ ExprPtr make_not(ExprPtr operand) {
                  .args = {std::move(operand)}});
 }
 
+ExprPtr collated(Expr node, Collation collation) {
+  node.collated = true;
+  node.type.collation = collation;
+  return finish(std::move(node));
+}
+
+Collation common_collation(std::span<const ExprPtr> operands) {
+  Collation common = Collation::kDefault;
+  for (const ExprPtr& operand : operands) common = std::max(common, operand->type.collation);
+  return common;
+}
+
+Collation derive_collation(const Expr& node) {
+  if (node.collated) return node.type.collation;
+  std::span<const ExprPtr> operands = node.args;
+  if (node.kind == ExprKind::kCaseOf) operands = operands.subspan(1);
+  if (node.kind == ExprKind::kAggregate) operands = operands.first(operands.size() - node.order.size());
+  const auto has_collation = [](const ExprPtr& operand) { return is_collatable(operand->type.id); };
+  if (node.type.id == TypeId::kName && std::ranges::none_of(operands, has_collation)) return Collation::kC;
+  if (node.args.empty()) return implicit(node.type.collation);
+  const Collation common = common_collation(operands);
+  return common == Collation::kDefault || is_collatable(node.type.id) ? common : Collation::kDefault;
+}
+
 CompareOp commute(CompareOp op) {
   switch (op) {
     case CompareOp::kLess:
@@ -75,7 +99,8 @@ CompareOp commute(CompareOp op) {
 bool same_expr(const Expr& left, const Expr& right) {
   const auto traits = [](const Expr& node) {
     return std::tuple(node.kind, node.op, node.subquery, node.distinct, node.saturating, node.levels_up,
-                      node.index, node.type, node.function, node.explicit_cast && node.type.modifier >= 0);
+                      node.index, node.type, node.function, node.casing,
+                      node.explicit_cast && node.type.modifier >= 0);
   };
   const auto same = [](const ExprPtr& a, const ExprPtr& b) {
     return a == b || (a && b && same_expr(*a, *b));

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/types/casing.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/value.h"
 
@@ -76,8 +77,10 @@ struct Expr {
   Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
   bool distinct = false;                           // kAggregate
   bool explicit_cast = false;                      // kCast
-  bool saturating = false;      // kCast between dates and times for a comparison, which cannot overflow.
-  bool without_domain = false;  // It was cast to its own type, which takes only a domain away.
+  bool saturating = false;         // kCast between dates and times for a comparison, which cannot overflow.
+  bool without_domain = false;     // It was cast to its own type, which takes only a domain away.
+  bool collated = false;           // COLLATE was written after it, and gave its type's collation.
+  Casing casing = Casing::kAscii;  // kCall of a function that reads case.
   std::uint16_t levels_up = 0;
   std::uint16_t depth = 1;  // Of the whole subtree.
   std::uint32_t index = 0;
@@ -102,9 +105,15 @@ struct Expr {
 [[nodiscard]] ExprPtr make_and(std::vector<ExprPtr> terms);  // TRUE for none.
 [[nodiscard]] ExprPtr make_or(std::vector<ExprPtr> terms);
 [[nodiscard]] ExprPtr make_not(ExprPtr operand);
+[[nodiscard]] ExprPtr collated(Expr node, Collation collation);
 // Completes any node: sets its evaluator, comparator and volatility. Every walk of a tree is by recursion,
 // and every node comes from here, so this is where one that is too deep is refused, with 54001.
 [[nodiscard]] ExprPtr finish(Expr node);
+
+// That of a value which is made from these.
+[[nodiscard]] Collation common_collation(std::span<const ExprPtr> operands);
+// For finish(): as PostgreSQL derives it.
+[[nodiscard]] Collation derive_collation(const Expr& node);
 
 [[nodiscard]] CompareOp commute(CompareOp op);  // a < b is b > a.
 [[nodiscard]] constexpr bool satisfies(CompareOp op, int comparison) {

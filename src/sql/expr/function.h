@@ -68,6 +68,7 @@ using FunctionBody = Value (*)(const Call&);
 struct Function {
   Function& stable() { return volatility = Volatility::kStable, *this; }
   Function& changing() { return volatility = Volatility::kVolatile, *this; }
+  Function& reading_case() { return reads_case = true, *this; }
   Function& taking_nulls() { return strict = false, *this; }
   Function& repeating_last() { return variadic = true, *this; }
 
@@ -87,6 +88,7 @@ struct Function {
   Volatility volatility = Volatility::kImmutable;
   bool strict = true;  // Any NULL argument gives NULL, without a call.
   bool variadic = false;
+  bool reads_case = false;  // Or classes of characters. Its calls have a `casing`.
   std::vector<Function>
       fields;  // Of one that gives a record: each column, as a function of the same arguments.
 };
@@ -120,6 +122,8 @@ class FunctionTable {
 
 [[nodiscard]] std::unique_ptr<ValueSet> empty_set();
 [[nodiscard]] std::unique_ptr<ValueSet> set_of_elements(Value array);  // Copies it.
+// A text argument in lower case, by the call's casing.
+[[nodiscard]] std::string_view in_lower_case(const Call& call, std::size_t argument);
 [[nodiscard]] std::string_view symbol_of(CompareOp op);
 
 void add_comparisons(FunctionTable& table);

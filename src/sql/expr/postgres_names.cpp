@@ -15,7 +15,7 @@ constexpr std::string_view kNames =
     " date_bin date_part date_subtract datemultirange daterange degrees dense_rank digest div"
     " erf erfc exp factorial first_value format gamma gcd gen_salt get_bit get_byte"
     " get_current_ts_config getdatabaseencoding grouping hmac host"
-    " icu_unicode_version initcap int4multirange int4range int8multirange int8range is_normalized isfinite"
+    " icu_unicode_version int4multirange int4range int8multirange int8range is_normalized isfinite"
     " justify_days justify_hours justify_interval lag last_value lcm lead lgamma like ln log log10 loread"
     " lowrite makeaclitem min_scale mode normalize notlike nth_value ntile num_nonnulls num_nulls"
     " nummultirange numrange overlaps overlay parse_ident percent_rank percentile_cont percentile_disc"

@@ -85,7 +85,7 @@ SystemView pg_attribute() {
       .column("atthasdef", kBool, [](R r) { return r.attribute.default_oid != 0; })
       .column("attidentity", kChar, [](R r) { return static_cast<char>(r.attribute.identity()); })
       .column("attisdropped", kBool, dropped)
-      .column("attcollation", kOid, [](R r) { return collation_of(r.attribute.type.id); })
+      .column("attcollation", kOid, [](R r) { return collation_of(r.attribute.type); })
       .column("attstorage", kChar, [](R r) { return storage_of(r.attribute.type.id); })
       .column("attalign", kChar, 'c')
       .columns({"attgenerated", "attcompression"}, kChar, '\0')

@@ -189,9 +189,9 @@ SystemView pg_collation() {
 
 }  // namespace
 
-Oid collation_of(TypeId type) {
-  if (type == kName) return kCCollationOid;
-  return info_of(type).category == 'S' ? kDefaultCollationOid : 0;
+Oid collation_of(Type type) {
+  if (type.id == kName || type.collation == Collation::kC) return kCCollationOid;
+  return is_collatable(type.id) ? kDefaultCollationOid : 0;
 }
 
 char storage_of(TypeId type) {

@@ -19,7 +19,14 @@ SystemView pg_namespace() {
       .build();
 }
 
+bool is_built_in_locale(const Reader& reader) { return reader.catalog.casing != Casing::kAscii; }
+
 SystemView pg_database() {
+  const auto of_built_in_locale = [](std::string_view text) {
+    return [text](const Object&, const Reader& reader) {
+      return is_built_in_locale(reader) ? Value::bytes(text) : Value();
+    };
+  };
   const auto current = [](const Catalog& catalog, Environment& environment) {
     Object database{.name = environment.setting("database").value_or(""),
                     .owner = listing_of(catalog).system_owner};
@@ -33,13 +40,16 @@ SystemView pg_database() {
       .column("datname", kName, &Object::name)
       .column("datdba", kOid, &Object::owner)
       .column("encoding", kInt4, kUtf8Encoding)
-      .column("datlocprovider", kChar, 'c')
+      .column("datlocprovider", kChar,
+              [](const Object&, const Reader& reader) { return is_built_in_locale(reader) ? 'b' : 'c'; })
       .column("datistemplate", kBool, false)
       .column("datallowconn", kBool, true)
       .columns({"datfrozenxid", "datminmxid", "dattablespace"}, kOid, 0)
       .column("datconnlimit", kInt4, -1)
       .columns({"datcollate", "datctype"}, kText, "C")
-      .columns({"datlocale", "daticulocale", "daticurules", "datcollversion"}, kText, Value())
+      .column("datlocale", kText, of_built_in_locale("C.UTF-8"))
+      .columns({"daticulocale", "daticurules"}, kText, Value())
+      .column("datcollversion", kText, of_built_in_locale("1"))
       .column("datacl", array_of(kText),
               [](const Object& database, const Reader& reader) {
                 return granted_on(reader.catalog, 'd', &database);

@@ -117,6 +117,21 @@ void append_utf8(char32_t code_point, std::string& out) {
   for (int i = tail - 1; i >= 0; --i) out += static_cast<char>(0x80 | ((code_point >> (6 * i)) & 0x3F));
 }
 
+char32_t take_code_point(std::string_view& text) {
+  const auto lead = static_cast<std::uint8_t>(text[0]);
+  const std::string_view sequence = text.substr(0, sequence_length(lead));
+  text.remove_prefix(sequence.size());
+  char32_t code_point = sequence.size() == 1 ? lead : lead & (0x7FU >> sequence.size());
+  for (const char c : sequence.substr(1)) code_point = code_point << 6 | (c & 0x3F);
+  return code_point;
+}
+
+bool is_ascii(std::string_view text) {
+  std::uint8_t bits = 0;
+  for (const char c : text) bits |= static_cast<std::uint8_t>(c);
+  return bits < 0x80;
+}
+
 std::string lowercase(std::string_view text) {
   std::string lower(text);
   std::ranges::transform(lower, lower.begin(), to_lower);

@@ -20,6 +20,9 @@ void check_utf8(std::string_view text);
 // The longest prefix of whole characters within `bytes`.
 [[nodiscard]] std::string_view clip_to_bytes(std::string_view text, std::size_t bytes);
 void append_utf8(char32_t code_point, std::string& out);
+// Removes the first character of valid text, which must not be empty.
+char32_t take_code_point(std::string_view& text);
+[[nodiscard]] bool is_ascii(std::string_view text);
 
 [[nodiscard]] constexpr bool is_space(char c) { return c == ' ' || (c >= '\t' && c <= '\r'); }
 [[nodiscard]] constexpr bool is_digit(char c) { return c >= '0' && c <= '9'; }

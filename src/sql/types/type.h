@@ -58,15 +58,26 @@ inline constexpr Oid kFirstUserOid = 16384;
 // The modifiers of strings and numerics are this much more than what they encode.
 inline constexpr std::int32_t kModifierBias = 4;
 
+// Text is always ordered by bytes. Under "C" only ASCII has cases and classes, and by default the shard's
+// Casing holds. Where operands differ the later of these wins, as in PostgreSQL. The first two are stored.
+enum class Collation : std::uint8_t { kDefault, kC, kExplicitDefault, kExplicitC };
+
+// What is left of it in a column.
+[[nodiscard]] constexpr Collation implicit(Collation collation) {
+  return collation == Collation::kC || collation == Collation::kExplicitC ? Collation::kC
+                                                                          : Collation::kDefault;
+}
+
 struct Type {
   constexpr Type() = default;
   constexpr Type(TypeId type, std::int32_t typmod = -1)  // NOLINT(google-explicit-constructor)
       : id(type), modifier(typmod) {}
-  bool operator==(const Type&) const = default;
+  bool operator==(const Type& other) const { return id == other.id && modifier == other.modifier; }
   [[nodiscard]] constexpr Oid oid() const { return static_cast<Oid>(id); }
 
   TypeId id = TypeId::kUnknown;
-  std::int32_t modifier = -1;  // PostgreSQL's typmod, as sent in a RowDescription.
+  std::int32_t modifier = -1;                 // PostgreSQL's typmod, as sent in a RowDescription.
+  Collation collation = Collation::kDefault;  // It travels with the type, but makes no other type.
 };
 
 // How a Value holds a type. Types of one representation compare, hash and encode as keys alike.
@@ -122,6 +133,9 @@ inline constexpr std::string_view kNumberedTypes = "pg_numbered";
 [[nodiscard]] std::string type_name(Type type, const FormatContext* names = nullptr);
 
 [[nodiscard]] inline bool is_array(TypeId type) { return info_of(type).element != TypeId::kUnknown; }
+[[nodiscard]] inline bool is_collatable(TypeId type) {
+  return info_of(is_array(type) ? info_of(type).element : type).category == 'S';
+}
 [[nodiscard]] TypeId array_of(TypeId element);  // Throws if there is none.
 [[nodiscard]] constexpr bool is_integer(TypeId type) {
   return type == TypeId::kInt2 || type == TypeId::kInt4 || type == TypeId::kInt8;

@@ -3,11 +3,12 @@
 #include <re2/set.h>
 
 #include <algorithm>
-#include <array>
+#include <vector>
 
 #include "runtime/task.h"
 #include "runtime/task_local.h"
 #include "sql/expr/function.h"
+#include "sql/expr/functions/regex_dialect.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -18,8 +19,8 @@ using enum TypeId;
 // Only the latest % is ever retried, so matching needs no recursion and at worst quadratic time.
 bool like(const Call& call, bool fold_case) {
   constexpr std::size_t kStepsBetweenChecks = 1 << 20;
-  std::string_view text = call.text(0);
-  std::string_view pattern = call.text(1);
+  std::string_view text = fold_case ? in_lower_case(call, 0) : call.text(0);
+  std::string_view pattern = fold_case ? in_lower_case(call, 1) : call.text(1);
   const auto character_size = [binary = call.type_of(0) == kBytea](std::string_view rest) {
     return binary ? 1 : first_characters(rest, 1).size();
   };
@@ -40,7 +41,7 @@ bool like(const Call& call, bool fold_case) {
     if (pattern == "\\")
       throw SqlError(sqlstate::kInvalidEscapeSequence, "LIKE pattern must not end with escape character");
     if (pattern.starts_with('\\')) pattern.remove_prefix(1);
-    if (!pattern.empty() && (fold_case ? to_lower(pattern[0]) == to_lower(text[0]) : pattern[0] == text[0])) {
+    if (!pattern.empty() && pattern[0] == text[0]) {
       pattern.remove_prefix(1);
       text.remove_prefix(1);
     } else if (retry) {
@@ -74,72 +75,18 @@ Value like_escape(const Call& call) {
   return call.keep(result);
 }
 
-void refuse_dialect(std::string_view pattern, bool fold_case) {
-  for (std::size_t at = 0; at < pattern.size(); ++at) {
-    const std::string_view rest = pattern.substr(at);
-    const bool escape = rest.size() > 1 && rest[0] == '\\';
-    if ((escape && (is_letter(rest[1]) || is_digit(rest[1])) &&
-         !std::string_view("dDwWsSnrt").contains(rest[1])) ||
-        (rest.starts_with("(?") && !rest.starts_with("(?:")) || rest.starts_with("***") ||
-        rest.starts_with("[.") || rest.starts_with("[=") || rest.starts_with("[:<") ||
-        rest.starts_with("[:>") || (fold_case && (rest[0] & 0x80) != 0)) {
-      throw unsupported(fmt::format("\"{}\" in a regular expression", first_characters(rest, 3)));
-    }
-    if (escape) ++at;
-  }
-}
-
-// RE2's \s lacks the vertical tab, but its [:space:] has it.
-std::string with_all_spaces(std::string_view pattern) {
-  std::string out;
-  std::optional<std::size_t> first_in_brackets;  // There, a ] is a member.
-  for (std::size_t at = 0; at < pattern.size();) {
-    const std::string_view rest = pattern.substr(at);
-    std::size_t length = rest[0] == '\\' ? 2 : 1;
-    if (first_in_brackets && rest.starts_with("[:") && rest.contains(":]")) {
-      length = rest.find(":]") + 2;
-    } else if (!first_in_brackets && rest[0] == '[') {
-      first_in_brackets = at + (rest.starts_with("[^") ? 2 : 1);
-    } else if (rest[0] == ']' && first_in_brackets != at) {
-      first_in_brackets.reset();
-    }
-    const std::string_view token = rest.substr(0, length);
-    if (token == "\\s" || token == "\\S") {
-      const std::string_view members = token == "\\s" ? "[:space:]" : "[:^space:]";
-      out += first_in_brackets ? std::string(members) : fmt::format("[{}]", members);
-    } else {
-      out += token;
-    }
-    at += length;
-  }
-  return out;
-}
-
-// RE2 folds the Kelvin sign and the long s to ASCII letters. A pattern that ignores case is all ASCII, so it
-// cannot tell them from their neighbours.
-std::string_view without_ascii_twins(const Call& call) {
-  constexpr std::array<std::string_view, 2> kTwins{"\u212A", "\u017F"};
-  const std::string_view text = call.text(0);
-  if (std::ranges::none_of(kTwins, [&](std::string_view twin) { return text.contains(twin); })) return text;
-  char* copy = call.allocate(text.size());
-  std::ranges::copy(text, copy);
-  for (const std::string_view twin : kTwins) {
-    for (std::size_t at = text.find(twin); at != std::string_view::npos; at = text.find(twin, at + 1))
-      --copy[at + twin.size() - 1];
-  }
-  return {copy, text.size()};
-}
-
-RE2::Options regex_options(bool fold_case) {
+RE2::Options regex_options() {
   RE2::Options options(RE2::Quiet);
   options.set_dot_nl(true);
-  options.set_case_sensitive(!fold_case);
   return options;
 }
 
 // Most statements use one pattern for all rows. It is the thread's, so it is lost at any wait.
 struct LastRegex {
   std::string written;
+  RegexRules rules;
+  bool needs_alphabet = false;
+  std::vector<char32_t> alphabet;  // See translate_regex().
   std::optional<RE2> compiled;
 };
 [[gnu::noinline]] LastRegex& last_regex() {
@@ -159,17 +106,45 @@ std::size_t expanded_size(std::string_view pattern) {
   return pattern.size() * repeats;
 }
 
-const RE2& compile_regex(const Call& call, bool fold_case) {
+// Its characters outside ASCII that `alphabet` lacks, each once.
+std::vector<char32_t> characters_beyond(std::span<const char32_t> alphabet, std::string_view text) {
+  constexpr std::size_t kCodePoints = 0x110000;
+  std::vector<char32_t> lacking;
+  if (is_ascii(text)) return lacking;
+  std::vector<bool> seen;
+  while (!text.empty()) {
+    const char32_t c = take_code_point(text);
+    if (c < 0x80 || std::ranges::binary_search(alphabet, c)) continue;
+    seen.resize(kCodePoints);
+    if (!seen[c]) lacking.push_back(c);
+    seen[c] = true;
+  }
+  return lacking;
+}
+
+const RE2& compile_regex(const Call& call, RegexRules rules) {
   constexpr std::size_t kQuickPatternBytes = 128 * kKiB;
+  constexpr std::size_t kMostKeptCharacters = 8192;
   const std::string_view pattern = call.text(1);
   const LastRegex& last = last_regex();
-  if (!last.compiled || last.written != pattern || last.compiled->options().case_sensitive() == fold_case) {
-    refuse_dialect(pattern, fold_case);
-    if (expanded_size(pattern) > kQuickPatternBytes) step_aside();
+  if (!last.compiled || last.written != pattern || last.rules != rules ||
+      (last.needs_alphabet && !characters_beyond(last.alphabet, call.text(0)).empty())) {
+    // With the characters of earlier rows, a column soon needs no more compiling.
+    std::vector<char32_t> alphabet;
+    if (last.written == pattern && last.alphabet.size() < kMostKeptCharacters) alphabet = last.alphabet;
+    if (rules.casing != Casing::kAscii)
+      std::ranges::copy(characters_beyond(alphabet, call.text(0)), std::back_inserter(alphabet));
+    std::ranges::sort(alphabet);
+    const TranslatedRegex translated = translate_regex(pattern, rules, alphabet);
+    if (expanded_size(translated.pattern) > kQuickPatternBytes) step_aside();
     call.environment().check_interrupts();
-    last_regex().compiled.reset();
-    last_regex().written = pattern;
-    last_regex().compiled.emplace(with_all_spaces(pattern), regex_options(fold_case));
+    LastRegex& next = last_regex();
+    next.compiled.reset();
+    next.written = pattern;
+    next.rules = rules;
+    next.needs_alphabet = translated.needs_alphabet;
+    next.alphabet = std::move(alphabet);
+    next.compiled.emplace(translated.pattern, regex_options());
   }
   const RE2& compiled = *last_regex().compiled;  // NOLINT(bugprone-unchecked-optional-access)
   if (!compiled.ok())
@@ -183,7 +158,7 @@ struct LongMatch {
 
 // A plain match falls back on a slow method that nothing can stop. A set keeps to its automaton, which is
 // either fast or keeps filling its cache, and then calls a hook.
-bool match_stoppably(const Call& call, std::string_view text, bool fold_case) {
+bool match_stoppably(const Call& call, std::string_view text, const std::string& pattern) {
   [[maybe_unused]] static const bool hooked = [] {
     re2::hooks::SetDFAStateCacheResetHook([](const re2::hooks::DFAStateCacheReset&) {
       if (Environment* environment = task_local<LongMatch>().environment) environment->check_interrupts();
@@ -191,7 +166,7 @@ bool match_stoppably(const Call& call, std::string_view text, bool fold_case) {
     return true;
   }();
   step_aside();
-  RE2::Options options = regex_options(fold_case);
+  RE2::Options options = regex_options();
   options.set_max_mem(2 * options.max_mem());  // So that a large pattern leaves room for states.
   const MemoryCharge charge(call.environment().memory, options.max_mem());
   RE2::Set set(options, RE2::UNANCHORED);
@@ -199,8 +174,7 @@ bool match_stoppably(const Call& call, std::string_view text, bool fold_case) {
   const std::unique_ptr<LongMatch, decltype([](LongMatch* over) { *over = {}; })> match(
       &task_local<LongMatch>());
   match->environment = &call.environment();
-  const bool found = set.Add(with_all_spaces(call.text(1)), nullptr) == 0 && set.Compile() &&
-                     set.Match(text, nullptr, &error);
+  const bool found = set.Add(pattern, nullptr) == 0 && set.Compile() && set.Match(text, nullptr, &error);
   if (!found && error.kind != RE2::Set::kNoError)
     throw SqlError(sqlstate::kInvalidRegularExpression, "regular expression is too complex");
   return found;
@@ -210,10 +184,10 @@ bool matches_regex(const Call& call, bool fold_case) {
   // At worst each byte meets each instruction, in about 10 ns.
   constexpr std::size_t kUncheckedSteps = 1 << 14;
   constexpr std::size_t kUnstoppableSteps = 1 << 21;
-  const std::string_view text = fold_case ? without_ascii_twins(call) : call.text(0);
-  const RE2& compiled = compile_regex(call, fold_case);
+  const std::string_view text = call.text(0);
+  const RE2& compiled = compile_regex(call, {fold_case, call.expr.casing});
   const std::size_t steps = text.size() * compiled.ProgramSize();
-  if (steps > kUnstoppableSteps) return match_stoppably(call, text, fold_case);
+  if (steps > kUnstoppableSteps) return match_stoppably(call, text, std::string(compiled.pattern()));
   const bool found = RE2::PartialMatch(text, compiled);
   if (steps > kUncheckedSteps) call.environment().check_interrupts();
   return found;
@@ -230,12 +204,12 @@ void add_pattern_operators(FunctionTable& table) {
   for (const TypeId type : {kText, kBpchar, kName}) {
     table.add("~~", {type, kText}, kBool, test<like, false, true>);
     table.add("!~~", {type, kText}, kBool, test<like, false, false>);
-    table.add("~~*", {type, kText}, kBool, test<like, true, true>);
-    table.add("!~~*", {type, kText}, kBool, test<like, true, false>);
-    table.add("~", {type, kText}, kBool, test<matches_regex, false, true>);
-    table.add("!~", {type, kText}, kBool, test<matches_regex, false, false>);
-    table.add("~*", {type, kText}, kBool, test<matches_regex, true, true>);
-    table.add("!~*", {type, kText}, kBool, test<matches_regex, true, false>);
+    table.add("~~*", {type, kText}, kBool, test<like, true, true>).reading_case();
+    table.add("!~~*", {type, kText}, kBool, test<like, true, false>).reading_case();
+    table.add("~", {type, kText}, kBool, test<matches_regex, false, true>).reading_case();
+    table.add("!~", {type, kText}, kBool, test<matches_regex, false, false>).reading_case();
+    table.add("~*", {type, kText}, kBool, test<matches_regex, true, true>).reading_case();
+    table.add("!~*", {type, kText}, kBool, test<matches_regex, true, false>).reading_case();
   }
   table.add("~~", {kBytea, kBytea}, kBool, test<like, false, true>);
   table.add("!~~", {kBytea, kBytea}, kBool, test<like, false, false>);

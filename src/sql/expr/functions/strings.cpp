@@ -94,11 +94,37 @@ Value repeat(const Call& call) {
   return Value::bytes({whole, size});
 }
 
-template <char (*Map)(char)>
-Value change_case(const Call& call) {
-  char* mapped = call.allocate(call.text(0).size());
-  std::ranges::transform(call.text(0), mapped, Map);
-  return Value::bytes({mapped, call.text(0).size()});
+// A character's other case may take more or fewer bytes.
+std::string_view map_characters(const Call& call, std::string_view text, auto map) {
+  char* const mapped = call.arena().allocate(text.size() + text.size() / 2);
+  char* end = mapped;
+  for (std::string character; !text.empty(); character.clear()) {
+    append_utf8(map(take_code_point(text)), character);
+    end = std::ranges::copy(character, end).out;
+  }
+  check_value_size(end - mapped);
+  return {mapped, end};
+}
+
+template <char (*InAscii)(char), char32_t (*InGeneral)(char32_t, Casing)>
+std::string_view in_case(const Call& call, std::string_view text) {
+  if (call.expr.casing != Casing::kAscii && !is_ascii(text))
+    return map_characters(call, text, [&](char32_t c) { return InGeneral(c, call.expr.casing); });
+  char* mapped = call.allocate(text.size());
+  std::ranges::transform(text, mapped, InAscii);
+  return {mapped, text.size()};
+}
+
+Value lower(const Call& call) { return Value::bytes(in_lower_case(call, 0)); }
+Value upper(const Call& call) { return Value::bytes(in_case<to_upper, upper_of>(call, call.text(0))); }
+
+Value initcap(const Call& call) {
+  const Casing casing = call.expr.casing;
+  bool in_word = false;
+  return Value::bytes(map_characters(call, call.text(0), [&](char32_t c) {
+    const bool is_alphanumeric = (c >= '0' && c <= '9') || is_in_class(c, CharacterClass::kAlpha, casing);
+    return std::exchange(in_word, is_alphanumeric) ? lower_of(c, casing) : upper_of(c, casing);
+  }));
 }
 
 template <bool Left, bool Right>
@@ -194,6 +220,10 @@ void add_shared(FunctionTable& table, TypeId type) {
 
 }  // namespace
 
+std::string_view in_lower_case(const Call& call, std::size_t argument) {
+  return in_case<to_lower, lower_of>(call, call.text(argument));
+}
+
 void add_string_functions(FunctionTable& table) {
   add_shared(table, kText);
   add_shared(table, kBytea);
@@ -225,8 +255,9 @@ void add_string_functions(FunctionTable& table) {
     return Value::bytes(after(c, c.text(0), (c.integer(1) < 0 ? 0 : length_of(c, c.text(0))) - c.integer(1)));
   });
   table.add("repeat", {kText, kInt4}, kText, repeat);
-  table.add("lower", {kText}, kText, change_case<to_lower>);
-  table.add("upper", {kText}, kText, change_case<to_upper>);
+  table.add("lower", {kText}, kText, lower).reading_case();
+  table.add("upper", {kText}, kText, upper).reading_case();
+  table.add("initcap", {kText}, kText, initcap).reading_case();
   add_trim<true, true>(table, "btrim");
   add_trim<true, false>(table, "ltrim");
   add_trim<false, true>(table, "rtrim");
