@@ -292,7 +292,9 @@ class SelectPlanner final : public BoundSelect {
         throw SqlError(sqlstate::kFeatureNotSupported, "invalid UNION/INTERSECT/EXCEPT ORDER BY clause");
       }
       require_comparable(targets_[target]->type.id, "ordering");
-      order_.push_back({target, key_order(sort)});
+      // A key that is repeated decides nothing.
+      if (std::ranges::count(order_, target, &OrderItem::target) == 0)
+        order_.push_back({target, key_order(sort)});
     }
   }
 
@@ -321,6 +323,8 @@ class SelectPlanner final : public BoundSelect {
     if (select_.n_distinct_clause == 0) return;
     distinct_ = NODE_IS(*select_.distinct_clause[0], _NOT_SET);
     if (!distinct_) return bind_distinct_on();
+    if (columns_.empty())
+      throw SqlError(sqlstate::kSyntaxError, "SELECT DISTINCT must have at least one column");
     if (std::ranges::any_of(order_, [&](const OrderItem& item) { return item.target >= columns_.size(); })) {
       throw SqlError(sqlstate::kInvalidColumnReference,
                      "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
@@ -613,7 +617,9 @@ class SelectPlanner final : public BoundSelect {
     if (!distinct_) return;
     materialize([](std::size_t) { return true; });
     targets_.resize(columns_.size());
-    Grouping grouping(scope_, targets_);
+    // Rows without columns are all equal. Grouped by no key, they would give a row even if there were none.
+    const std::vector one_key{make_constant(TypeId::kBool, Value::boolean(true))};
+    Grouping grouping(scope_, targets_.empty() ? one_key : targets_);
     for (ExprPtr& target : targets_) target = grouping.translate(target);
     root_ = grouping.plan(std::move(root_));
   }

@@ -11,6 +11,7 @@
 #include "sql/plan/explained.h"
 #include "sql/plan/implication.h"
 #include "sql/plan/joins.h"
+#include "sql/plan/sizes.h"
 #include "sql/plan/with.h"
 #include "sql/types/text.h"
 
@@ -337,6 +338,19 @@ class InsertPlanner {
     return std::ranges::all_of(parts, is_in(listed)) && std::ranges::all_of(listed, is_in(parts));
   }
 
+  [[nodiscard]] bool covers(const Index& index, const std::vector<ExprPtr>& where) const {
+    if (!index.predicate) return true;
+    const ExprPtr predicate = scope_.as_in_query(index.predicate, plan_.first);
+    if (implies(where, predicate)) return true;
+    const ExprPtr condition = make_and(where);
+    if (!contains(*condition, ExprKind::kParameter)) return false;
+    Execution& execution = scope_.planning.execution;
+    const bool implied = Sizes::of(execution).given_parameters(
+        condition, [predicate](const ExprPtr& filled) { return implies({&filled, 1}, predicate); });
+    // A plan that is made without the values only describes the statement, and never runs.
+    return implied || execution.parameters == nullptr;
+  }
+
   std::vector<const Index*> find_arbiters(const PgQuery__InferClause* infer) {
     std::vector<const Index*> arbiters;
     if (infer != nullptr && *infer->conname != '\0') return {&named_arbiter(infer->conname)};
@@ -350,9 +364,8 @@ class InsertPlanner {
       for (ExprPtr& term : where) term = scope_.fold(term);
     }
     for (const Index& index : table_.indexes) {
-      const bool covered =
-          !index.predicate || implies(where, scope_.as_in_query(index.predicate, plan_.first));
-      if (index.unique && (infer == nullptr || (index.is_valid() && has_parts(index, listed) && covered)))
+      if (index.unique &&
+          (infer == nullptr || (index.is_valid() && has_parts(index, listed) && covers(index, where))))
         arbiters.push_back(&index);
     }
     if (infer != nullptr && arbiters.empty()) {

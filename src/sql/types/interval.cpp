@@ -31,7 +31,7 @@ constexpr auto kUnits = std::to_array<UnitInfo>({
     {" year years y yr yrs ", 12, 1 << 2},
     {" decade decades dec decs ", 120, 0},
     {" century centuries c cent ", 1200, 0},
-    {" millennium millennia mil mils ", 12'000, 0},
+    {" millennium millennia millenniums mil mils ", 12'000, 0},
 });
 
 const UnitInfo& about(TimeUnit unit) { return kUnits[static_cast<std::size_t>(unit)]; }

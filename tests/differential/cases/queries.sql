@@ -69,3 +69,5 @@ INSERT INTO pay VALUES ('a', 'open', true, 9, 1) ON CONFLICT (k) WHERE st <> 'do
 DROP TABLE pay
 SELECT 2_0e1_0, 1_0E2, 1_0e+1
 SELECT 2_e1
+SELECT DISTINCT ON (a) a, b FROM (VALUES (1, 3), (1, 2)) v (a, b) ORDER BY a, b, a
+SELECT DISTINCT ON (a) a, b FROM (VALUES (1, 3), (1, 2)) v (a, b) ORDER BY b, a, b
