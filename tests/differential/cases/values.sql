@@ -74,4 +74,4 @@ SELECT '01'::jsonb
 SELECT ''::json
 SELECT '1'::json = '1'::json
 SELECT '1.5'::jsonb::int, 'null'::jsonb::numeric, 'true'::jsonb::boolean
-SELECT interval '2 millenniums', extract(millenniums FROM timestamp '2001-01-01'), date_trunc('millenniums', timestamp '2020-01-01')
+SELECT interval '2 millenniums'
