@@ -21,8 +21,9 @@ check() {
     ruff) ruff check . ;;
     mypy) on_files '*.py' ':!tests/' -- mypy ;;
     tidy)
-      on_files '*.cpp' -- -n 1 -P "${JOBS:-1}" clang-tidy-19 -p build --quiet \
-        --extra-arg=-Wno-unknown-warning-option 2>&1 | sed -u '/warnings\? generated/d'
+      # The largest first, so that none of them is left to run alone at the end.
+      on_files '*.cpp' -- ls -S | xargs -n 1 -P "${JOBS:-1}" clang-tidy-19 -p build --quiet 2>&1 |
+        sed -u '/warnings\? generated/d'
       ;;
     *) echo "There is no check named $1" >&2 && false ;;
   esac
