@@ -1,6 +1,7 @@
 # Each target installs what a fresh Debian 12 machine lacks. ARGS goes to the demo, the benchmarks,
 # pytest, scripts/stress.py, the torture run or scripts/lint.sh.
-.PHONY: build test stress torture demo bench package lint sanitize sanitize-address sanitize-thread clean
+.PHONY: build programs check test test-cpp test-python stress torture demo bench package plain-package lint \
+  sanitize sanitize-address sanitize-thread clean
 .NOTPARALLEL:
 
 ifndef JOBS
@@ -8,7 +9,12 @@ JOBS := $(shell scripts/jobs.sh)
 endif
 # Debian's, which sees Debian's Python packages.
 PYTHON := /usr/bin/python3
-CTEST := ctest --output-on-failure --no-tests=error --timeout 900 -j $(JOBS) --test-dir
+# Each runner leaves its results here, for scripts/failures.py.
+RESULTS := $(CURDIR)/build/results
+# The C++ tests share one disk, and some of them time their waits, so more cores do not mean more at once.
+CTEST = ctest --output-on-failure --no-tests=error --timeout 900 -j $(shell echo $$(($(JOBS) < 16 ? $(JOBS) : 16))) \
+  --output-junit $(RESULTS)/$@.xml --test-output-size-failed 10000000 --test-dir
+PYTEST = $(PYTHON) -m pytest -n auto --dist loadgroup --durations 20 --junitxml $(RESULTS)/$@.xml
 
 export JOBS
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
@@ -22,14 +28,25 @@ build/build.ninja:
 	@scripts/install.sh build
 	cmake -G Ninja -B build
 
-test: build/build.ninja
+# All that the tests run.
+programs: build/build.ninja
 	@scripts/install.sh build run test package
 	@scripts/tools.sh postgres minio
 	@scripts/node_pg.sh
 	@scripts/released.sh
 	ninja -C build -j $(JOBS)
+	@mkdir -p $(RESULTS)
+
+check: test-cpp
+	$(PYTEST) $$(grep '^tests/' tests/check.txt) $(ARGS)
+
+test: test-cpp test-python
+
+test-cpp: programs
 	$(CTEST) build
-	$(PYTHON) -m pytest -n auto --dist loadgroup --durations 20 $(ARGS)
+
+test-python: programs
+	$(PYTEST) $(ARGS)
 
 stress: build/build.ninja
 	@scripts/install.sh build run test
@@ -54,6 +71,12 @@ package:
 	scripts/optimize.sh
 	scripts/package.sh . build-package
 
+# Tries the training and the packaging without the two builds that a profile takes. The program is 3 to 5% slower.
+plain-package: build
+	@scripts/install.sh run package
+	$(PYTHON) bench/train.py
+	scripts/package.sh build build
+
 lint:
 	@scripts/install.sh build lint
 	@TIDELINE_REQUIRE_TOOLS=1 scripts/tools.sh ruff mypy
@@ -69,7 +92,8 @@ sanitize-address sanitize-thread:
 	@scripts/tools.sh minio
 	CC=clang-19 CXX=clang++-19 cmake -G Ninja -B build-$@ -DTIDELINE_SANITIZE=$(SANITIZERS)
 	ninja -C build-$@ -j $(JOBS)
-	ASAN_OPTIONS=intercept_memmem=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@
+	@mkdir -p $(RESULTS)
+	ASAN_OPTIONS=intercept_memmem=0:print_legend=0 UBSAN_OPTIONS=print_stacktrace=1 TSAN_OPTIONS=halt_on_error=1:intercept_memmem=0 $(CTEST) build-$@
 
 clean:
 	rm -rf build build-package build-sanitize-* tideline_*.deb

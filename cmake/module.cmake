@@ -2,6 +2,23 @@ find_package(PkgConfig REQUIRED)
 find_package(GTest REQUIRED)
 enable_testing()
 
+# Runs the program NAME_test as several tests, NAME/1 and so on, each with its share of the cases. Most cases
+# wait for a disk or a clock, so these run side by side.
+function(tideline_add_tests name parts)
+  foreach(part RANGE 1 ${parts})
+    math(EXPR index "${part} - 1")
+    add_test(NAME ${name}/${part} COMMAND ${name}_test)
+    set_tests_properties(${name}/${part} PROPERTIES ${ARGN}
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${parts};GTEST_SHARD_INDEX=${index}")
+  endforeach()
+endfunction()
+
+# The programs that take long. Any other runs in one part.
+set(TIDELINE_TEST_PARTS_repo 10)
+foreach(name pages txn redo sql replication repair)
+  set(TIDELINE_TEST_PARTS_${name} 4)
+endforeach()
+
 # Builds src/NAME into the library tideline_NAME, tests/NAME into the program NAME_test, and each
 # bench/micro/NAME_*.cpp into a program of its own, on request.
 function(tideline_module name)
@@ -28,7 +45,11 @@ function(tideline_module name)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${name}_test PRIVATE tideline_${name} ${ARG_TEST_USES} ${ARG_TEST_LIBRARIES}
                                                GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(DEFINED TIDELINE_TEST_PARTS_${name})
+      tideline_add_tests(${name} ${TIDELINE_TEST_PARTS_${name}} COST 2) # The higher cost starts first.
+    else()
+      tideline_add_tests(${name} 1 COST 1)
+    endif()
   endif()
 
   file(GLOB benchmarks CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/micro/${name}_*.cpp)
