@@ -18,4 +18,4 @@ two runs of 135 s and 122 s between them. Scratch data peaked at 6.3 GB, while t
 after another had never been fast enough to spoil all 160. Side by side, 153 tests found no ports. They passed once the probe bound as servers do.
 
 **The rest of CI.** Lint runs beside the sanitizer builds under `SCHED_IDLE`, in the time that their longest tests leave. Its gain was
-not measured. Nothing runs beside the tests on real shards, whose nodes judge each other by real time.
+not measured. Nothing runs beside the tests on real shards, whose nodes judge each other by real time. See also [the time of CI](ci-time.md).
