@@ -103,7 +103,11 @@ Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::
   std::vector<BackupInfo> backups(ids.size());
   TRY(parallel_for("backup-list", kListThreads, ids.size(), [&](std::size_t index) -> Result<> {
     BackupInfo& info = backups[index] = {.id = ids[index]};
-    const auto present = describe(repository, info, stop);
+    auto present = describe(repository, info, stop);
+    // Expiry may have come between two of its looks.
+    if (!present && present.error().code == ErrorCode::kCorrupt &&
+        TRY(BackupFolder(repository, info.id, stop).contents()).expired)
+      present = false;
     if (!present && present.error().code == ErrorCode::kCorrupt) {
       info.damaged = true;
       info.failure = present.error().message;

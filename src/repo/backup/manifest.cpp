@@ -149,6 +149,7 @@ Result<BackupFolder::Contents> BackupFolder::contents() const {
     contents.has_outcome |= object.name == kOutcome;
     contents.expired |= object.name == kExpired;
   }
+  contents.expired &= !contents.has_plan;
   return contents;
 }
 

@@ -7,7 +7,7 @@
 //   pages/<slice>-<mark>-<timeline id>   A piece: the pages of one slice of the address space.
 //   pieces-<nonce>          The list of pieces.
 //   outcome                 The manifest, or why it failed. One name for both, so only one can win.
-//   expired                 Expiry has begun to remove it.
+//   expired                 Expiry means to remove it, and takes the plan first.
 #pragma once
 
 #include <limits>
@@ -116,6 +116,7 @@ class BackupFolder {
     bool has_plan = false;
     bool has_piece_list = false;
     bool has_outcome = false;
+    // The mark alone is not enough: it also reaches a copy of the repository that is sent no removals.
     bool expired = false;
   };
 

@@ -40,13 +40,17 @@ struct LogSearch::Walk {
 
 Result<LogSearch> LogSearch::open(Repository& repository, const TimelineChoice& timeline,
                                   const std::stop_token& stop) {
-  const std::vector<Pulse> pulses = TRY(read_pulses(repository, stop));
-  if (const auto conflict = conflict_among(pulses); conflict && timeline.number == 0) {
-    return fail(ErrorCode::kConflict, "{}. Meanwhile, choose one with --timeline", *conflict);
-  }
+  std::vector<Pulse> pulses = TRY(read_pulses(repository, stop));
   LogSearch search(repository,
                    TRY(ArchiveIndex::open_timeline(repository, timeline.number, stop, timeline.id_prefix)),
                    stop);
+  // A claim removes these, but not from a copy of the repository that is sent no removals.
+  std::erase_if(pulses, [&](const Pulse& pulse) {
+    return std::ranges::count(search.archive_.claim().dismissed, pulse.timeline()) > 0;
+  });
+  if (const auto conflict = conflict_among(pulses); conflict && timeline.number == 0) {
+    return fail(ErrorCode::kConflict, "{}. Meanwhile, choose one with --timeline", *conflict);
+  }
   search.end_ = TRY(search.archive_.end());
   if (search.end_ == Lsn()) {
     return fail(ErrorCode::kNotFound, "the repository {} holds no archived log yet", repository.url());

@@ -195,9 +195,8 @@ class Verifier {
     TRY(note(request_.target.timeline.number == 0 ? witnesses.confirm_newest(archive, to)
                                                   : witnesses.confirm_end(archive, to)));
     TRY(fault_point("verify.before_log"));
-    // An expiry that looked for readers just before this one began may only now be taking its log.
     const auto note_unless_expired = [&](const Result<>& found, Lsn until) -> Result<> {
-      return found || until <= TRY(archive.expired_before()) ? Result<>() : note(found);
+      return found || TRY(has_expired_until(until, archive)) ? Result<>() : note(found);
     };
     for (const ArchiveIndex::Stream& stream : streams) {
       if (stream.usable_end <= from || TRY(archive.batches(stream)).empty()) continue;
@@ -211,6 +210,15 @@ class Verifier {
       from = resumes;
     }
     return {};
+  }
+
+  // An expiry that looked for readers just before this one began may only now be taking its log. It takes the
+  // backups first, so its word excuses no log that a backup still needs.
+  Result<bool> has_expired_until(Lsn until, ArchiveIndex& archive) const {
+    if (until > TRY(archive.expired_before())) return false;
+    return std::ranges::none_of(TRY(list_backups(*repository_, stop_)), [&](const BackupInfo& backup) {
+      return backup.restorable_on(archive.history()) && backup.start < until;
+    });
   }
 
   Result<> check_backup(const BackupInfo& backup) {

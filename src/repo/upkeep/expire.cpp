@@ -48,7 +48,7 @@ class Expirer {
     TRY(fault_point("expire.before_marks"));
     for (const std::string& id : doomed) TRY(mark(id));
     TRY(fault_point("expire.after_marks"));
-    // A reader that this misses will see the marks.
+    // A reader that this misses will see that the plans are gone.
     if (const auto held = TRY(held_by_readers(repository_, false, stop_));
         held && *held < expiry_.log_kept_from) {
       return fail(ErrorCode::kConflict, "a restore or a verification has just begun; try again");
@@ -217,12 +217,13 @@ class Expirer {
     return false;
   }
 
+  // Losing its plan ends a backup. The mark tells readers that this was meant.
   Result<> mark(const std::string& id) {
     if (dry_run_) return {};
     const BackupFolder folder(repository_, id, stop_);
     const Result<> marked = repository_.put(folder.key(BackupFolder::kExpired), {}, stop_);
-    // A manifest without its plan does not count either.
-    return lacks_room(marked) ? repository_.remove(folder.key(BackupFolder::kPlan), stop_) : marked;
+    if (!lacks_room(marked)) TRY(marked);
+    return repository_.remove(folder.key(BackupFolder::kPlan), stop_);
   }
 
   Result<> remove_all(const std::vector<std::string>& keys) {
