@@ -87,51 +87,46 @@ TEST(Times, ASlowElectionAfterTheLastCommitIsNoStep) {
   EXPECT_EQ(plan->target, quiet);
 }
 
-// The primary's clock, and this machine's, are a month behind what the primary's has shown.
-class GrossStep : public testing::Test {
+// The primary's clock shows a month later for a while. Nothing says which of its times were true.
+class GrossStep : public testing::TestWithParam<bool> {
  protected:
-  void step_back_after(std::initializer_list<WallTime> times) {
-    commit_at(shard, times, false);
-    commit_at(shard, {noon + 720h, noon, noon + 1s, noon + 2s}, false);
+  GrossStep() {
+    commit_at(shard, {noon - 1s, noon}, false);
+    before_the_leap = shard.archive_all();
+    commit_at(shard, {noon + 720h, noon + 721h, noon, noon + 1s, noon + 2s}, GetParam());
     shard.back_up();
-    commit_at(shard, {noon + 3s, noon + 4h}, false);
+    commit_at(shard, {noon + 3s}, false);
+    after_the_step = shard.archive_all();
+    commit_at(shard, {noon + 4h}, false);
   }
   [[nodiscard]] std::string refusal() const { return refusal_of(shard, {.time = noon + 3h}); }
+  [[nodiscard]] std::string advice_for_after() const {
+    return fmt::format("right after it, use --to-lsn {}.", after_the_step);
+  }
 
   Shard shard;
   const WallTime noon = wall_now();
+  Lsn before_the_leap;
+  Lsn after_the_step;
 };
 
-TEST_F(GrossStep, HasPutTheClockRightUnlessTheStoresClockDisagrees) {
-  step_back_after({noon});
-  EXPECT_EQ(refusal(), "none");
-  for (const std::string& key : keys_in(shard.root(), "landmarks/"))
-    std::filesystem::last_write_time(shard.root() / key,
-                                     std::filesystem::last_write_time(shard.root() / key) + 720h);
-  EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
+INSTANTIATE_TEST_SUITE_P(InOneChunkOrMany, GrossStep, testing::Bool());
+
+TEST_P(GrossStep, IsRefusedWithThePositionByEachClock) {
+  EXPECT_THAT(refusal(), HasSubstr(fmt::format("right before that step, use --to-lsn {};", before_the_leap)));
+  EXPECT_THAT(refusal(), HasSubstr(advice_for_after()));
+  EXPECT_THAT(refusal_of(shard, {.time = noon + 1min}), HasSubstr(advice_for_after()));
 }
 
-TEST_F(GrossStep, HasNotIfItGoesBackBehindEarlierCommits) {
-  step_back_after({noon + 24h});
-  EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
-}
-
-TEST_F(GrossStep, HasNotOnceThoseCommitsHaveExpired) {
-  step_back_after({noon + 24h});
+TEST_P(GrossStep, OutlivesExpiryUntilTheLogHasPassedTheTimeThatItLeft) {
   for (int run = 0; run < 2; ++run) {
     must(expire(*shard.repository, 1, false, {}));
-    EXPECT_THAT(refusal(), HasSubstr("clock was stepped"));
+    EXPECT_THAT(refusal(), HasSubstr(advice_for_after()));
   }
-  commit_at(shard, {noon + 721h, noon + 722h}, false);
+  commit_at(shard, {noon + 722h, noon + 723h}, false);
   shard.back_up();
   must(expire(*shard.repository, 1, false, {}));
   EXPECT_THAT(keys_in(shard.root(), "landmarks/"), testing::IsEmpty());
-}
-
-TEST_F(GrossStep, ThatPutTheClockRightStaysExcusedAfterExpiry) {
-  step_back_after({noon});
-  ASSERT_GT(must(expire(*shard.repository, 1, false, {})).log_objects_removed, 0);
-  EXPECT_EQ(refusal(), "none");
 }
 
 bool has_landmark(const Shard& shard) {

@@ -11,7 +11,7 @@ namespace {
 constexpr const char* kLandmarksFolder = "landmarks";
 constexpr std::uint64_t kRestorePoint = 1;
 constexpr std::uint64_t kClockStep = 2;
-constexpr std::uint64_t kClockFellBehind = 3;
+constexpr std::uint64_t kClockFellBehind = 3;  // 0.4.0 stores one beside some steps.
 
 bool is_step(std::uint64_t kind) { return kind == kClockStep || kind == kClockFellBehind; }
 
@@ -26,7 +26,7 @@ std::string key_of(const History& history, Lsn position, std::uint64_t kind, std
 }  // namespace
 
 std::string Landmarks::ClockStep::key(const History& history) const {
-  return key_of(history, start, fell_behind ? kClockFellBehind : kClockStep, micros_of(from), micros_of(to));
+  return key_of(history, start, kClockStep, micros_of(from), micros_of(to));
 }
 
 Result<Landmarks> Landmarks::read(Repository& repository, const History& history,
@@ -48,7 +48,7 @@ void Landmarks::add(std::string_view key, const History& history) {
                           {position, first});
   } else if (is_step(kind)) {
     clock_steps.insert(std::ranges::upper_bound(clock_steps, position, {}, &ClockStep::start),
-                       {position, time_of(first), time_of(second), kind == kClockFellBehind});
+                       {position, time_of(first), time_of(second)});
   }
 }
 

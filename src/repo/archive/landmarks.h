@@ -26,10 +26,7 @@ struct Landmarks {
     Lsn start;
     WallTime from;
     WallTime to;
-    bool fell_behind =
-        false;  // As log showed that may have expired since. Such a note stands beside the step.
 
-    [[nodiscard]] WallTime midway() const { return to + (from - to) / 2; }
     [[nodiscard]] std::string key(const History& history) const;
   };
   std::vector<RestorePoint> restore_points;  // Both are in log order.

@@ -11,15 +11,6 @@ namespace {
 
 // A few listings' worth.
 constexpr int kChunksNearby = 3000;
-constexpr auto kGrossError = 7 * 24h;
-
-std::unexpected<Error> clock_went_back(WallTime target, Lsn place, WallTime from, WallTime to) {
-  return fail(ErrorCode::kInvalid,
-              "the primary's clock was stepped: near {} the log's times go back from {} to {}, so they do "
-              "not say what "
-              "was committed by {}. Choose a position with `tideline log`, and give it to --to-lsn",
-              place, format_time(from), format_time(to), format_time(target));
-}
 
 }  // namespace
 
@@ -214,7 +205,7 @@ Result<> LogSearch::skip_ahead(Walk& walk) {
   return {};
 }
 
-Result<std::optional<Lsn>> LogSearch::first_later_in(const Chunk& chunk, Walk& walk) {
+Result<std::optional<LogSearch::Later>> LogSearch::first_later_in(const Chunk& chunk, Walk& walk) {
   for (RecordCursor cursor = TRY(records_of(chunk)); const auto record = cursor.next();) {
     const auto logged = logged_at(*record);
     if (!logged || record->end <= walk.position) continue;
@@ -229,22 +220,68 @@ Result<std::optional<Lsn>> LogSearch::first_later_in(const Chunk& chunk, Walk& w
           "before that with --to-lsn {}",
           format_time(walk.time), format_time(*logged), record->start);
     }
-    const Lsn later = record->start;
-    TRY(require_no_step_after(walk.time, later, *logged));
-    return later;
+    return Later{record->start, *logged};
   }
   return std::nullopt;
 }
 
+// Nothing if the archive ends before.
+Result<std::optional<LogSearch::Later>> LogSearch::first_later(Walk& walk) {
+  while (true) {
+    TRY(skip_ahead(walk));
+    const auto chunk = TRY(chunk_from(walk.position));
+    if (!chunk) return std::nullopt;
+    if (chunk->start > walk.position) walk.certain = false;
+    // The name of a chunk that is cut short may owe its time to another history.
+    if (chunk->latest > walk.time || chunk->usable_end < chunk->end) {
+      if (const auto later = TRY(first_later_in(*chunk, walk))) return later;
+    } else if (chunk->latest != WallTime()) {
+      walk.pass(chunk->latest, chunk->start);
+    }
+    walk.position = chunk->usable_end;
+  }
+}
+
+// Where the first record with an earlier time begins, if that is in the step's own chunk. Else the place
+// noted.
+Result<Lsn> LogSearch::place_of(const Landmarks::ClockStep& step) {
+  const auto chunk = TRY(archive_.covering(step.start));
+  if (!chunk) return step.start;
+  Lsn place = step.start;
+  for (RecordCursor cursor = TRY(records_of(*chunk)); const auto record = cursor.next();) {
+    if (record->end <= step.start) continue;
+    if (logged_at(*record).value_or(step.from) < step.from - kClockTolerance) return record->start;
+    if (record->start < step.start) place = record->end;
+  }
+  return place;
+}
+
+// The log reads the same whether the step put the clock right or wrong. Only a person can know which.
+Result<> LogSearch::refuse_for(const Landmarks::ClockStep& step, WallTime time) {
+  const Lsn place = TRY(place_of(step));
+  const auto advice = [&](Lsn from, Lsn limit) -> Result<std::string> {
+    Walk walk{time, from};
+    const auto later = first_later(walk);
+    if (!later && later.error().code == ErrorCode::kInvalid) return "the log of that time is gone";
+    return fmt::format("use --to-lsn {}", std::min(TRY(later).value_or(Later{limit}).start, limit));
+  };
+  return fail(
+      ErrorCode::kInvalid,
+      "the primary's clock was stepped: near {} it went back from {} to {}, so the log does not say what "
+      "was committed by {}. If the clock was right before that step, {}; if it was right after it, {}. "
+      "`tideline log` lists the commits there",
+      place, format_time(step.from), format_time(step.to), format_time(time), TRY(advice(Lsn(), place)),
+      TRY(advice(place, end_)));
+}
+
 // The time of the record at `later` counts only if no time after it is much earlier.
 Result<> LogSearch::require_no_step_after(WallTime time, Lsn later, WallTime logged) {
-  const auto check = [&](WallTime next) -> Result<> {
-    if (next < logged - kClockTolerance) return clock_went_back(time, later, logged, next);
-    return {};
+  const auto check = [&](WallTime next, Lsn place) {
+    return next < logged - kClockTolerance ? refuse_for({place, logged, next}, time) : Result<>();
   };
   const auto check_records = [&](const Chunk& chunk) -> Result<> {
     for (RecordCursor cursor = TRY(records_of(chunk)); const auto record = cursor.next();) {
-      if (record->end > later) TRY(check(logged_at(*record).value_or(logged)));
+      if (record->end > later) TRY(check(logged_at(*record).value_or(logged), record->start));
     }
     return {};
   };
@@ -256,46 +293,14 @@ Result<> LogSearch::require_no_step_after(WallTime time, Lsn later, WallTime log
     if (position == later) TRY(check_records(*chunk));
     position = chunk->usable_end;
     if (chunk->latest == WallTime()) continue;
-    TRY(check(chunk->latest));
+    TRY(check(chunk->latest, chunk->start));
     last = std::move(chunk);
   }
   if (last) TRY(check_records(*last));
   for (const Landmarks::ClockStep& step : TRY(landmarks())->clock_steps) {
-    if (step.start > later && step.start < end_) TRY(check(step.to));
+    if (step.start > later && step.start < end_) TRY(check(step.to, step.start));
   }
-  return pulse_ && pulse_->saved > later ? check(pulse_->time) : Result<>();
-}
-
-// Whether the step has put the clock right: it was no plain drift or slip of the zone, and no witness says
-// that the time which it left was true. Any one clock may be as far behind as the primary's.
-Result<bool> LogSearch::was_ahead(const Landmarks::ClockStep& step) {
-  if (step.fell_behind || step.from - step.to <= kGrossError) return false;
-  const WallTime latest = pulse_ ? pulse_->time : TRY(archive_.time_before(end_));
-  if (step.from <= std::max(wall_now(), latest) + kClockTolerance) return false;
-  // The store dated the step's landmark by a clock of its own.
-  const WallTime stored =
-      TRY(repository_->store().stored_at(step.key(history()), stop_)).value_or(WallTime());
-  if (stored > std::max(step.midway(), wall_now() + kGrossError / 2)) return false;
-  return !TRY(goes_behind_earlier_log(step));
-}
-
-// A clock that is put right does not go back behind the times from before it leapt ahead.
-Result<bool> LogSearch::goes_behind_earlier_log(const Landmarks::ClockStep& step) {
-  const auto first = TRY(chunk_from(Lsn()));
-  if (!first || first->start >= step.start) return false;
-  const auto earlier = TRY(chunk_from(TRY(bisect(step.midway(), first->start, step.start))));
-  return earlier && earlier->usable_end <= step.start && earlier->latest <= step.midway() &&
-         earlier->latest > step.to + kClockTolerance;
-}
-
-Result<> LogSearch::note_clocks_that_fell_behind() {
-  for (Landmarks::ClockStep step : TRY(landmarks())->clock_steps) {
-    if (step.fell_behind || step.from - step.to <= kGrossError || !TRY(goes_behind_earlier_log(step)))
-      continue;
-    step.fell_behind = true;
-    TRY(repository_->put(step.key(history()), {}, stop_));
-  }
-  return {};
+  return pulse_ && pulse_->saved > later ? check(pulse_->time, end_) : Result<>();
 }
 
 // A chunk's name does not say which record has its latest time. That may begin a timeline, after all commits.
@@ -312,34 +317,22 @@ Result<Lsn> LogSearch::place_of_highest(const Walk& walk) {
 Result<> LogSearch::require_no_step_before(const Walk& walk, Lsn target) {
   const auto last = TRY(last_commit(target, Lsn::max()));
   if (!last) return {};
-  if (last->position > walk.highest_at && last->time < walk.highest - kClockTolerance &&
-      last->position > TRY(place_of_highest(walk)))
-    return clock_went_back(walk.time, walk.highest_at, walk.highest, last->time);
   for (const Landmarks::ClockStep& step : TRY(landmarks())->clock_steps) {
-    if (step.start <= last->start && last->time < step.from - kClockTolerance && !TRY(was_ahead(step)))
-      return clock_went_back(walk.time, step.start, step.from, step.to);
+    if (step.start <= last->start && last->time < step.from - kClockTolerance)
+      return refuse_for(step, walk.time);
   }
-  return {};
+  if (last->position <= walk.highest_at || last->time >= walk.highest - kClockTolerance) return {};
+  const Lsn place = TRY(place_of_highest(walk));
+  return last->position > place ? refuse_for({place, walk.highest, last->time}, walk.time) : Result<>();
 }
 
 Result<Lsn> LogSearch::end_of_time(WallTime time, Lsn hint) {
   Walk walk{time, TRY(back_to(time, hint))};
   walk.certain = walk.position == Lsn() || TRY(archive_.covering(Lsn(walk.position.offset() - 1)));
-  while (true) {
-    TRY(skip_ahead(walk));
-    const auto chunk = TRY(chunk_from(walk.position));
-    if (!chunk) break;
-    if (chunk->start > walk.position) walk.certain = false;
-    // The name of a chunk that is cut short may owe its time to another history.
-    if (chunk->latest > time || chunk->usable_end < chunk->end) {
-      if (const auto later = TRY(first_later_in(*chunk, walk))) {
-        TRY(require_no_step_before(walk, *later));
-        return *later;
-      }
-    } else if (chunk->latest != WallTime()) {
-      walk.pass(chunk->latest, chunk->start);
-    }
-    walk.position = chunk->usable_end;
+  if (const auto later = TRY(first_later(walk))) {
+    TRY(require_no_step_after(time, later->start, later->logged));
+    TRY(require_no_step_before(walk, later->start));
+    return later->start;
   }
   // The primary's pulse proves that nothing more was saved by then.
   if (walk.certain && pulse_ && pulse_->time >= time && pulse_->saved <= end_) {

@@ -39,8 +39,6 @@ class LogSearch {
   // Landmarks may be lost like any object. This reads the names of all chunks, and finds those again that
   // they show. If that takes more than `most_batches` listings, it does nothing and gives false.
   [[nodiscard]] Result<bool> find_lost_landmarks(std::size_t most_batches);
-  // Stores what the log shows about the steps of the clock, for when that log has expired.
-  [[nodiscard]] Result<> note_clocks_that_fell_behind();
 
   // The last record boundary at or before `position`, if the archive has that place.
   [[nodiscard]] Result<Lsn> boundary(Lsn position);
@@ -64,6 +62,10 @@ class LogSearch {
 
  private:
   struct Walk;
+  struct Later {
+    Lsn start;
+    WallTime logged;
+  };
 
   LogSearch(Repository& repository, ArchiveIndex archive, std::stop_token stop)
       : repository_(&repository), archive_(std::move(archive)), stop_(std::move(stop)) {}
@@ -73,14 +75,15 @@ class LogSearch {
   // The next chunk that is part of the archive, gaps or not.
   Result<std::optional<Chunk>> chunk_from(Lsn position);
   Result<const Landmarks*> landmarks();
-  Result<bool> was_ahead(const Landmarks::ClockStep& step);
-  Result<bool> goes_behind_earlier_log(const Landmarks::ClockStep& step);
   Result<bool> passed_twice(WallTime time);
   Result<Lsn> back_to(WallTime time, Lsn position);
   Result<Lsn> bisect(WallTime time, Lsn low, Lsn high);
   Result<> skip_ahead(Walk& walk);
   Result<Lsn> place_of_highest(const Walk& walk);
-  Result<std::optional<Lsn>> first_later_in(const Chunk& chunk, Walk& walk);
+  Result<std::optional<Later>> first_later_in(const Chunk& chunk, Walk& walk);
+  Result<std::optional<Later>> first_later(Walk& walk);
+  Result<Lsn> place_of(const Landmarks::ClockStep& step);
+  Result<> refuse_for(const Landmarks::ClockStep& step, WallTime time);
   Result<> require_no_step_after(WallTime time, Lsn later, WallTime logged);
   Result<> require_no_step_before(const Walk& walk, Lsn target);
 

@@ -11,7 +11,6 @@
 #include "repo/backup/failed_backups.h"
 #include "repo/backup/known_damage.h"
 #include "repo/backup/manifest.h"
-#include "repo/restore/log_search.h"
 #include "repo/restore/reader_lease.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
@@ -257,10 +256,6 @@ class Expirer {
     Lsn cut = std::min(expiry_.log_kept_from, TRY(archive.confirmed()));
     // The last time that was logged before the cut is what shows that a later time is past it.
     if (const auto timed = TRY(archive.timed_chunk_by(cut))) cut = timed->usable_end;
-    if (!dry_run_ && cut > Lsn()) {
-      const Result<> noted = TRY(LogSearch::open(repository_, {}, stop_)).note_clocks_that_fell_behind();
-      if (!lacks_room(noted)) TRY(noted);
-    }
     if (const Result<> recorded = dry_run_ ? Result<>() : archive.record_expiry(cut); lacks_room(recorded)) {
       unrecorded_cut_ = cut;  // Only `backup verify` needs it, to tell expired log from lost log.
     } else {
