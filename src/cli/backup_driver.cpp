@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/output.h"
+#include "node/config/units.h"
 #include "node/archiving/standby_backup.h"
 
 namespace tideline::cli {
@@ -10,8 +11,8 @@ namespace {
 
 using Phase = repo::BackupProgress::Phase;
 
-// How long a backup may go without getting further, across all the nodes that it tries.
-constexpr Duration kPatience = 30s;
+constexpr Duration kPause = 200ms;
+constexpr Duration kPauseInOutage = 1s;
 constexpr Duration kCancelPatience = 5s;
 
 std::string_view title_of(Phase phase) {
@@ -42,9 +43,14 @@ class BackupDriver {
       }
       const std::string why =
           fmt::format("on {}: {}", node.name, ended ? ended->failure : ended.error().message);
-      const auto next = find_successor();
+      const bool is_outage = ended && ended->cause == repo::BackupProgress::Cause::kRepositoryAway;
+      if (is_outage && !patience_.in_outage()) {
+        note(fmt::format("Waiting up to {} for the repository. It is away {}",
+                         format_duration(repo::kOutagePatience), printable(why)));
+      }
+      const auto next = find_successor(patience_.deadline_after_interruption(now(), is_outage));
       if (!next) return fail(ErrorCode::kUnavailable, "backup {} did not complete {}", request_.id, why);
-      if (next->name != node.name)
+      if (next->name != node.name && !is_outage)
         note(fmt::format("Interrupted {}. Carrying on from {}.", printable(why), next->name));
       node = *next;
     }
@@ -69,7 +75,7 @@ class BackupDriver {
     for (Duration pause = 5ms;; pause = std::min<Duration>(pause + 2ms, 100ms)) {
       const auto progress =
           TRY(repo::BackupProgress::from_json(TRY(call(node, "backup.progress", id)).dump()));
-      if (progress.bytes_done > furthest_) stuck_since_.reset();
+      if (progress.bytes_done > furthest_) patience_ = {};
       furthest_ = std::max(furthest_, progress.bytes_done);
       if (progress.finished()) return progress;
       const bool copying = progress.phase == Phase::kCopying;
@@ -86,9 +92,8 @@ class BackupDriver {
   }
 
   // A node on which the backup runs again. A standby comes first, since the primary has just had work enough.
-  std::optional<Member> find_successor() {
-    if (!stuck_since_) stuck_since_ = now();
-    while (sleep_for(200ms, stop_) && now() < *stuck_since_ + kPatience) {
+  std::optional<Member> find_successor(Instant deadline) {
+    while (sleep_for(patience_.in_outage() ? kPauseInOutage : kPause, stop_) && now() < deadline) {
       Survey survey = link_.survey();
       std::erase_if(survey.nodes, [](const NodeView& node) { return !node.serves(); });
       if (survey.nodes.empty()) continue;
@@ -106,7 +111,7 @@ class BackupDriver {
   const std::stop_token stop_ = interruption();
   ProgressLine line_;
   std::uint64_t furthest_ = 0;
-  std::optional<Instant> stuck_since_;
+  BackupPatience patience_;
   std::size_t turn_ = 0;
 };
 
@@ -122,6 +127,14 @@ Result<const NodeView*> default_source(const ShardLink& link, const Survey& surv
 }
 
 }  // namespace
+
+Instant BackupPatience::deadline_after_interruption(Instant time, bool repository_away) {
+  constexpr Duration kPatience = 30s;
+  if (repository_away) stuck_until_.reset();
+  std::optional<Instant>& deadline = repository_away ? outage_until_ : stuck_until_;
+  deadline = deadline.value_or(time + (repository_away ? repo::kOutagePatience : kPatience));
+  return *deadline;
+}
 
 Result<Names> cancel_backups(const ShardLink& link, const std::string& id) {
   Names cancelled;

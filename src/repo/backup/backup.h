@@ -40,7 +40,11 @@ struct BackupProgress {
     kFailed,
     kInterrupted,  // The source went away; another node can carry on.
   };
+  // Of a failure or an interruption.
+  enum class Cause : std::uint8_t { kOther, kRepositoryAway, kRepositoryFull };
+
   Phase phase = Phase::kStarting;
+  Cause cause = Cause::kOther;
   std::uint64_t bytes_total = 0;
   std::uint64_t bytes_done = 0;
   std::string failure;

@@ -99,6 +99,14 @@ void BackupJob::enter(Phase phase, std::string failure, std::string entry) {
   changed_.notify_all();
 }
 
+// Once it has a lease, the job itself waits for the repository. Before that, another node may have more luck.
+void BackupJob::note_cause(ErrorCode code) {
+  const std::lock_guard lock(mutex_);
+  if (code == ErrorCode::kDiskFull) progress_.cause = BackupProgress::Cause::kRepositoryFull;
+  if (code == ErrorCode::kUnavailable && leases_.empty())
+    progress_.cause = BackupProgress::Cause::kRepositoryAway;
+}
+
 void BackupJob::run(const std::stop_token& shutdown) {
   const OnStop on_shutdown(shutdown, [this] { ending_.request_stop(); });
   report_info("backup.started", "backup {} runs on this node", request_.id);
@@ -107,6 +115,7 @@ void BackupJob::run(const std::stop_token& shutdown) {
     behind_primary_ = pulses.back().time - wall_now();
   if (const auto refusal = refusal_of_a_copy(pulses)) return enter(Phase::kFailed, *refusal);
   Result<Outcome> outcome = attempt();
+  if (!outcome) note_cause(outcome.error().code);
 
   const BackupFolder folder(*repository_, request_.id, shutdown);
   const bool for_good = !outcome && (cancelled_ || !is_passing(outcome.error().code));

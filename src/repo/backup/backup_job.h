@@ -28,6 +28,7 @@ class BackupJob {
  private:
   using Phase = BackupProgress::Phase;
 
+  void note_cause(ErrorCode code);
   void run(const std::stop_token& shutdown);
   [[nodiscard]] std::optional<std::string> refusal_of_a_copy(const std::vector<Pulse>& pulses) const;
   Result<Outcome> attempt();

@@ -11,6 +11,7 @@ using nlohmann::json;
 
 constexpr std::array<std::string_view, 7> kPhaseNames = {
     "starting", "copying", "checkpointing", "awaiting_archive", "complete", "failed", "interrupted"};
+constexpr std::array<std::string_view, 3> kCauseNames = {"other", "repository_away", "repository_full"};
 constexpr std::chrono::hours kMaxSpread(24);
 
 template <class T, class Read>
@@ -75,6 +76,7 @@ Result<BackupRequest> BackupRequest::from_json(std::string_view text) {
 
 std::string BackupProgress::to_json() const {
   return dump({{"phase", name_of(phase)},
+               {"cause", kCauseNames.at(std::to_underlying(cause))},
                {"bytes_total", bytes_total},
                {"bytes_done", bytes_done},
                {"failure", failure},
@@ -87,6 +89,8 @@ Result<BackupProgress> BackupProgress::from_json(std::string_view text) {
     const auto* const phase = std::ranges::find(kPhaseNames, in.at("phase").get<std::string>());
     if (phase == kPhaseNames.end()) return fail(ErrorCode::kUnsupported, "unknown phase of a backup");
     progress.phase = static_cast<Phase>(phase - kPhaseNames.begin());
+    const auto* const cause = std::ranges::find(kCauseNames, in.value("cause", ""));
+    if (cause != kCauseNames.end()) progress.cause = static_cast<Cause>(cause - kCauseNames.begin());
     progress.bytes_total = in.at("bytes_total");
     progress.bytes_done = in.at("bytes_done");
     progress.failure = in.at("failure");
