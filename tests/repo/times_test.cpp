@@ -93,7 +93,8 @@ class GrossStep : public testing::TestWithParam<bool> {
   GrossStep() {
     commit_at(shard, {noon - 1s, noon}, false);
     before_the_leap = shard.archive_all();
-    commit_at(shard, {noon + 720h, noon + 721h, noon, noon + 1s, noon + 2s}, GetParam());
+    commit_at(shard, {noon + 720h, noon + 721h, noon}, GetParam());
+    commit_at(shard, {noon + 1s, noon + 2s}, false);
     shard.back_up();
     commit_at(shard, {noon + 3s}, false);
     after_the_step = shard.archive_all();

@@ -242,7 +242,8 @@ class Expirer {
     std::vector<std::string> keys;
     for (const auto& [key, bytes] : TRY(folder.own_objects())) {
       if (key == folder.key(BackupFolder::kExpired)) continue;
-      bytes_removed_ += bytes;
+      if (key != folder.key(BackupFolder::kPlan))
+        bytes_removed_ += bytes;  // Only a dry run still finds that.
       if (key != folder.key(BackupFolder::kOutcome)) keys.push_back(key);
     }
     TRY(remove_all(keys));
