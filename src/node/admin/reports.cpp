@@ -106,8 +106,9 @@ Json json_of(const Member& member) {
 
 Json json_of(const repo::Losses& losses) {
   Json gaps = Json::array();
-  for (const auto& [from, to, object] : losses.gaps) {
-    gaps.push_back({{"from_lsn", from.to_string()}, {"to_lsn", to.to_string()}, {"object", object}});
+  for (const auto& [from, to, object, cold] : losses.gaps) {
+    gaps.push_back(
+        {{"from_lsn", from.to_string()}, {"to_lsn", to.to_string()}, {"object", object}, {"cold", cold}});
   }
   return {{"gaps", gaps}, {"backups", losses.backups}};
 }
@@ -117,7 +118,8 @@ repo::Losses losses_in(const Json& json) {
   const auto position = [](const Json& text) { return Lsn::parse(text.get<std::string>()).value_or(Lsn()); };
   repo::Losses losses{.backups = json.at("backups")};
   for (const Json& gap : json.at("gaps")) {
-    losses.gaps.push_back({position(gap.at("from_lsn")), position(gap.at("to_lsn")), gap.at("object")});
+    losses.gaps.push_back({position(gap.at("from_lsn")), position(gap.at("to_lsn")), gap.at("object"),
+                           gap.value("cold", false)});
   }
   return losses;
 }

@@ -72,8 +72,10 @@ bool Claim::allows(const History& other) const {
 std::string Gap::describe() const {
   // The whole name is known only of an object that is there.
   const bool is_there = ChunkName::parse(object.substr(object.rfind('/') + 1)).has_value();
-  return fmt::format("the archive has a gap from {} to {}: {} is {}", from, to, object,
-                     is_there ? "damaged" : "missing");
+  return fmt::format("the archive has a gap from {} to {}: {} {}", from, to, object,
+                     cold       ? kInColdStorage
+                     : is_there ? "is damaged"
+                                : "is missing");
 }
 
 Result<ArchiveIndex> ArchiveIndex::open(Repository& repository, History history,
@@ -194,9 +196,11 @@ Result<std::optional<Chunk>> ArchiveIndex::first_past(Stream& stream, Lsn positi
   return std::nullopt;
 }
 
-Result<std::optional<Chunk>> ArchiveIndex::first_sound_past(Stream& stream, Lsn position) {
+Result<std::optional<Chunk>> ArchiveIndex::first_sound_past(Stream& stream, Lsn position, Lsn until) {
   auto chunk = TRY(first_past(stream, position));
-  while (chunk && is_damaged(*chunk)) chunk = TRY(first_past(stream, chunk->end));
+  // Days of log can be cold.
+  while (chunk && is_damaged(*chunk))
+    chunk = chunk->end < until ? TRY(first_past(stream, chunk->end)) : std::nullopt;
   return chunk;
 }
 
@@ -219,18 +223,18 @@ Result<Lsn> ArchiveIndex::end() {
 Result<std::optional<Chunk>> ArchiveIndex::covering(Lsn position) {
   for (Stream& stream : streams_) {
     if (stream.name.first > position) continue;
-    auto chunk = TRY(first_sound_past(stream, position));
+    auto chunk = TRY(first_sound_past(stream, position, position));
     if (chunk && chunk->start <= position) return chunk;
   }
   return std::nullopt;
 }
 
-Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position) {
+Result<std::optional<Chunk>> ArchiveIndex::at_or_after(Lsn position, Lsn until) {
   std::optional<Chunk> best = TRY(covering(position));
   if (best) return best;
   for (Stream& stream : std::views::reverse(streams_)) {
     if (best && stream.name.first >= best->start) continue;
-    auto chunk = TRY(first_sound_past(stream, position));
+    auto chunk = TRY(first_sound_past(stream, position, until));
     if (chunk && (!best || chunk->start < best->start)) best = std::move(chunk);
   }
   return best;
@@ -353,7 +357,7 @@ Lsn ArchiveIndex::indexed_from() const {
 Result<std::vector<Gap>> ArchiveIndex::gaps(Lsn from, Lsn to) {
   std::vector<Gap> found;
   while (from < to) {
-    const auto next = TRY(at_or_after(from));
+    const auto next = TRY(at_or_after(from, to));
     const Lsn resumes = next ? std::min(next->start, to) : to;
     if (resumes > from) found.push_back(TRY(gap_between(from, resumes)));
     from = next ? next->usable_end : to;
@@ -362,7 +366,7 @@ Result<std::vector<Gap>> ArchiveIndex::gaps(Lsn from, Lsn to) {
 }
 
 Result<Gap> ArchiveIndex::gap_between(Lsn from, Lsn to) {
-  if (const auto chunk = TRY(damaged_at(from))) return Gap{from, to, chunk->key};
+  if (const auto chunk = TRY(damaged_at(from))) return Gap{from, to, chunk->key, chunk->cold};
   const auto writer = std::ranges::find_if(
       streams_, [&](const Stream& stream) { return stream.name.first <= from && from < stream.usable_end; });
   if (writer == streams_.end()) return Gap{from, to, "an object"};

@@ -14,6 +14,7 @@ struct Gap {
   Lsn from;
   Lsn to;
   std::string object;  // The first that is missing, as far as its name can be known.
+  bool cold = false;
 
   [[nodiscard]] std::string describe() const;
   bool operator==(const Gap&) const = default;
@@ -55,13 +56,13 @@ class ArchiveIndex {
   // Newest first.
   [[nodiscard]] const std::vector<Stream>& streams() const { return streams_; }
 
-  // From now on these objects count as missing, as an empty one always does.
+  // From now on these objects count as missing, as an empty or a cold one always does.
   void distrust(std::set<std::string> keys) { damaged_ = std::move(keys); }
 
   // A chunk that holds the byte at `position`.
   [[nodiscard]] Result<std::optional<Chunk>> covering(Lsn position);
-  // That, or else the first chunk past a hole.
-  [[nodiscard]] Result<std::optional<Chunk>> at_or_after(Lsn position);
+  // That, or else the first chunk past a hole. It may miss one that begins at `until` or later.
+  [[nodiscard]] Result<std::optional<Chunk>> at_or_after(Lsn position, Lsn until = Lsn::max());
   // The highest position that a chunk or an end marker confirms.
   [[nodiscard]] Result<Lsn> confirmed();
   // Where the unbroken log from `from` ends, looking no further than `until`.
@@ -103,10 +104,10 @@ class ArchiveIndex {
   Result<const std::vector<Chunk>*> chunks(const StreamName& stream, Lsn batch);
   // The first chunk of the stream that ends past `position`.
   Result<std::optional<Chunk>> first_past(Stream& stream, Lsn position);
-  Result<std::optional<Chunk>> first_sound_past(Stream& stream, Lsn position);
+  Result<std::optional<Chunk>> first_sound_past(Stream& stream, Lsn position, Lsn until);
   Result<std::optional<Chunk>> damaged_at(Lsn position);
   [[nodiscard]] bool is_damaged(const Chunk& chunk) const {
-    return chunk.stored_bytes == 0 || damaged_.contains(chunk.key);
+    return chunk.stored_bytes == 0 || chunk.cold || damaged_.contains(chunk.key);
   }
   Result<Gap> gap_between(Lsn from, Lsn to);
 

@@ -83,9 +83,11 @@ Result<std::vector<Chunk>> list_chunks(Repository& repository, const StreamName&
                                        const std::stop_token& stop) {
   const std::string folder = stream.batch_folder(batch);
   std::vector<Chunk> found;
-  for (const auto& object : TRY(repository.list(folder, stop)).objects) {
+  const Listing listing = TRY(repository.list(folder, stop));
+  for (const auto& object : listing.objects) {
     if (const auto name = ChunkName::parse(object.name)) {
-      found.push_back({*name, folder + '/' + object.name, object.bytes, name->end});
+      found.push_back(
+          {*name, folder + '/' + object.name, object.bytes, name->end, listing.cold.contains(object.name)});
     }
   }
   return found;

@@ -62,6 +62,7 @@ struct Chunk : ChunkName {
   std::string key;
   std::uint64_t stored_bytes = 0;
   Lsn usable_end;  // Below `end` where its writer's history parts from the reader's.
+  bool cold = false;
 };
 
 // Sorted, and not yet cut to their usable ends.

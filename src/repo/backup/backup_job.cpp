@@ -219,9 +219,10 @@ Result<BackupPlan> BackupJob::make_plan() {
   if (!request_.incremental || newest == nullptr || !newest->restorable_on(start.history)) return plan;
   // A rollback may have restored that one, and so have blanked pages that are alive in any older backup.
   const auto is_newer_and_damaged = [&](const BackupInfo& backup) {
-    return backup.damaged && backup.start > newest->start;
+    return backup.damaged && (backup.start ? backup.start > newest->start : backup.id > newest->id);
   };
-  if (std::ranges::any_of(backups, is_newer_and_damaged)) return plan;
+  if (std::ranges::any_of(backups, is_newer_and_damaged) || unreadable_link(*newest, backups) != nullptr)
+    return plan;
   auto chain = whole_chain(*patient_, newest->id, stop_);
   if (const Result<> sound = chain ? TRY(KnownDamage::read(*patient_, stop_)).spares(*chain) : Result<>();
       !sound)

@@ -66,7 +66,52 @@ Result<bool> describe(Repository& repository, BackupInfo& info, const std::stop_
   return true;
 }
 
+bool is_refusal(const Result<bool>& read) {
+  return !read && (read.error().code == ErrorCode::kDenied || read.error().code == ErrorCode::kIo ||
+                   read.error().code == ErrorCode::kUnsupported);
+}
+
+// Without an id for a folder that holds no backup any more. One that cannot be read spoils only itself.
+Result<BackupInfo> entry_for(Repository& repository, const std::string& id, const std::stop_token& stop) {
+  BackupInfo info{.id = id};
+  auto present = describe(repository, info, stop);
+  if (is_refusal(present)) {
+    // It is this backup's own only if it comes on both sides of a sound answer.
+    TRY(repository.connect(stop));
+    present = describe(repository, info = {.id = id}, stop);
+  }
+  if (present) return *present ? info : BackupInfo();
+  if (is_refusal(present)) {
+    info.refusal = present.error();
+  } else if (present.error().code != ErrorCode::kCorrupt) {
+    return fail(present.error());
+  } else if (TRY(BackupFolder(repository, id, stop).contents()).expired) {
+    return BackupInfo();  // Expiry came between two looks.
+  }
+  info.damaged = true;
+  info.failure = present.error().message;
+  return info;
+}
+
 }  // namespace
+
+const BackupInfo* unreadable_link(const BackupInfo& backup, const std::vector<BackupInfo>& backups) {
+  const BackupInfo* link = &backup;
+  for (std::size_t links = 0; links < backups.size(); ++links) {
+    if (link->refusal || (link->damaged && !link->start)) return link;
+    const auto parent = std::ranges::find(backups, link->parent, &BackupInfo::id);
+    if (parent == backups.end()) break;
+    link = &*parent;
+  }
+  return nullptr;
+}
+
+Result<> require_no_refusal(const std::vector<BackupInfo>& backups) {
+  for (const BackupInfo& backup : backups) {
+    if (backup.refusal) return fail(*backup.refusal);
+  }
+  return {};
+}
 
 BackupInfo info_of(std::string id, const Outcome& manifest) {
   BackupInfo info{.id = std::move(id), .state = BackupState::kComplete};
@@ -102,18 +147,7 @@ Result<std::vector<BackupInfo>> list_backups(Repository& repository, const std::
   const std::vector<std::string> ids = TRY(list_backup_ids(repository, stop));
   std::vector<BackupInfo> backups(ids.size());
   TRY(parallel_for("backup-list", kListThreads, ids.size(), [&](std::size_t index) -> Result<> {
-    BackupInfo& info = backups[index] = {.id = ids[index]};
-    auto present = describe(repository, info, stop);
-    // Expiry may have come between two of its looks.
-    if (!present && present.error().code == ErrorCode::kCorrupt &&
-        TRY(BackupFolder(repository, info.id, stop).contents()).expired)
-      present = false;
-    if (!present && present.error().code == ErrorCode::kCorrupt) {
-      info.damaged = true;
-      info.failure = present.error().message;
-    } else if (!TRY(present)) {
-      info.id.clear();
-    }
+    backups[index] = TRY(entry_for(repository, ids[index], stop));
     return {};
   }));
   std::erase_if(backups, [](const BackupInfo& info) { return info.id.empty(); });

@@ -30,6 +30,8 @@ struct BackupInfo {
   std::string failure;
   bool exact = true;     // See Outcome::exact().
   bool damaged = false;  // An object that describes it is unreadable; it lists as failed.
+  // If that is only out of reach, as for lack of a right. Nothing is then proven about the backup.
+  std::optional<Error> refusal;
 
   [[nodiscard]] bool scheduled() const { return id.contains(kScheduledSuffix); }
   // Whether it is complete, and its end mark is part of that history.
@@ -47,6 +49,12 @@ struct Outcome;
 // Oldest first: in log order within a history, and those that were given up before their successors.
 [[nodiscard]] Result<std::vector<BackupInfo>> list_backups(Repository& repository,
                                                            const std::stop_token& stop);
+
+// The first among `backup` and those that it builds on of which the list could learn nothing. Else null.
+[[nodiscard]] const BackupInfo* unreadable_link(const BackupInfo& backup,
+                                                const std::vector<BackupInfo>& backups);
+// For those that must know about every backup: the first refusal.
+[[nodiscard]] Result<> require_no_refusal(const std::vector<BackupInfo>& backups);
 
 // Every id that has a folder, with those that expiry has removed only in part.
 [[nodiscard]] Result<std::vector<std::string>> list_backup_ids(Repository& repository,

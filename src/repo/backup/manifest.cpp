@@ -16,6 +16,14 @@ constexpr std::uint64_t kMaxPages = std::uint64_t{1} << 40;
 
 std::unexpected<Error> malformed() { return fail(ErrorCode::kCorrupt, "it is malformed"); }
 
+std::vector<Piece> pieces_in(const Listing& listing) {
+  std::vector<Piece> pieces;
+  for (const auto& object : listing.objects) {
+    if (const auto piece = Piece::parse(object)) pieces.push_back(*piece);
+  }
+  return pieces;
+}
+
 }  // namespace
 
 Result<> check_backup_id(std::string_view id) {
@@ -223,7 +231,7 @@ Result<Outcome> BackupFolder::manifest() const {
   return *std::move(found);
 }
 
-Result<std::vector<Piece>> BackupFolder::stored_pieces(std::uint64_t slice_count) const {
+Result<Listing> BackupFolder::list_pieces(std::uint64_t slice_count) const {
   // A name begins with its slice, so all but the last three of those digits pick 4,096 slices.
   constexpr std::uint64_t kSlicesInShare = 0x1000;
   std::vector<std::string> shares;
@@ -231,11 +239,11 @@ Result<std::vector<Piece>> BackupFolder::stored_pieces(std::uint64_t slice_count
        first += kSlicesInShare) {
     shares.push_back(numbered_name<1>({first}).substr(0, 13));
   }
-  std::vector<Piece> pieces;
-  for (const auto& object : TRY(repository_.list(key(kPages), stop_, shares)).objects) {
-    if (const auto piece = Piece::parse(object)) pieces.push_back(*piece);
-  }
-  return pieces;
+  return repository_.list(key(kPages), stop_, shares);
+}
+
+Result<std::vector<Piece>> BackupFolder::stored_pieces(std::uint64_t slice_count) const {
+  return pieces_in(TRY(list_pieces(slice_count)));
 }
 
 Result<std::vector<Piece>> BackupFolder::listed_pieces(const Outcome& manifest) const {
@@ -246,13 +254,16 @@ Result<std::vector<Piece>> BackupFolder::listed_pieces(const Outcome& manifest) 
 }
 
 Result<> BackupFolder::require_stored(const std::vector<Piece>& pieces) const {
-  const std::vector<Piece> stored = TRY(stored_pieces(pieces.empty() ? 0 : pieces.back().slice + 1));
+  const Listing listing = TRY(list_pieces(pieces.empty() ? 0 : pieces.back().slice + 1));
+  const std::vector<Piece> stored = pieces_in(listing);
   for (const Piece& piece : pieces) {
     const auto same_slice = std::ranges::equal_range(stored, piece.slice, {}, &Piece::slice);
     const auto found = std::ranges::find(same_slice, piece.name(), &Piece::name);
     if (found == same_slice.end()) {
       return fail(ErrorCode::kCorrupt, "{} is missing from the repository", key(piece));
     }
+    if (listing.cold.contains(piece.name()))
+      return fail(ErrorCode::kCorrupt, "{} {}", key(piece), kInColdStorage);
     if (found->stored_bytes != piece.stored_bytes) {
       return fail(ErrorCode::kCorrupt, "{} is damaged: it has {} bytes, not {}", key(piece),
                   found->stored_bytes, piece.stored_bytes);

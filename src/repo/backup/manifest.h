@@ -149,7 +149,7 @@ class BackupFolder {
   // Sorted by slice.
   [[nodiscard]] Result<std::vector<Piece>> stored_pieces(std::uint64_t slice_count) const;
   [[nodiscard]] Result<std::vector<Piece>> listed_pieces(const Outcome& manifest) const;
-  // kCorrupt, naming the first of them that is missing or has another size.
+  // kCorrupt, naming the first of them that is missing, is cold or has another size.
   [[nodiscard]] Result<> require_stored(const std::vector<Piece>& pieces) const;
   // The manifest, once all the pieces that it lists have been seen, unless it has more than `most_slices`.
   [[nodiscard]] Result<Outcome> whole_manifest(std::uint64_t most_slices = kAnyNumber) const;
@@ -157,6 +157,7 @@ class BackupFolder {
   [[nodiscard]] Result<> remove_leases() const;
 
  private:
+  Result<Listing> list_pieces(std::uint64_t slice_count) const;
   Result<> remove_pieces() const;
   template <class T>
   Result<std::optional<T>> read(std::string_view name) const;

@@ -169,6 +169,7 @@ class Planner {
 
   Result<const BackupInfo*> named_backup() {
     const auto backup = std::ranges::find(backups_, target_.backup, &BackupInfo::id);
+    if (backup != backups_.end() && backup->damaged) return fail(ErrorCode::kCorrupt, "{}", backup->failure);
     if (backup == backups_.end() || backup->state != BackupState::kComplete) {
       return fail(ErrorCode::kNotFound, "there is no complete backup {}; see `backup list`", target_.backup);
     }
@@ -185,6 +186,8 @@ class Planner {
   }
 
   Result<> use_backup(const BackupInfo& backup) {
+    if (const BackupInfo* link = unreadable_link(backup, backups_))
+      return fail(ErrorCode::kCorrupt, "{}", link->failure);
     std::vector<BackupInfo> links;
     for (const auto& [id, plan, exact] :
          TRY(trusted_chain(repository_, backup.id, stop_, quick_ ? kSlicesInAQuickPlan : kAnyNumber))) {
@@ -228,6 +231,11 @@ class Planner {
       return {};
     if (loss)
       return fail(loss->code, "{}; put it back, since no other backup reaches the target", loss->message);
+    for (const BackupInfo& backup : backups_) {
+      if (backup.damaged && backup.start <= plan_.target)
+        return fail(ErrorCode::kCorrupt, "no backup that can be read reaches the target, but {} may: {}",
+                    backup.id, backup.failure);
+    }
     if (!earliest) {
       return fail(ErrorCode::kNotFound,
                   "the repository has no complete backup, and its log does not begin at "

@@ -178,6 +178,7 @@ class Verifier {
   Result<> check_structure() {
     const EndWitnesses witnesses = TRY(EndWitnesses::read(*repository_, stop_));
     const std::vector<BackupInfo>& backups = witnesses.backups;
+    TRY(require_no_refusal(backups));
     ArchiveIndex archive = TRY(open_archive());
     Lsn to = TRY(archive.end());
     const auto& streams = archive.streams();

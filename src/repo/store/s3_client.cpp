@@ -55,6 +55,8 @@ Result<> judge(long status, const S3Request& request, ByteView reply) {
   const std::string said = fmt::format("HTTP {} {} {}", status, name, error.child_value("Message"));
   if (status == 412 || name == "PreconditionFailed") return fail(ErrorCode::kExists, "{}", said);
   if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
+  // Like damage, it spoils this object alone.
+  if (name == "InvalidObjectState") return fail(ErrorCode::kCorrupt, "{}: it {}", said, kInColdStorage);
   if (name == "NoSuchBucket") return fail(ErrorCode::kInvalid, "{}; create the bucket first", said);
   if (status == 507 || name.contains("QuotaExceeded")) return fail(ErrorCode::kDiskFull, "{}", said);
   if (status == 401 || status == 403 || name == "ExpiredToken" || name == "InvalidToken") {

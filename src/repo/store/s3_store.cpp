@@ -100,6 +100,7 @@ class S3Store final : public Store {
       const std::lock_guard lock(mutex);
       std::ranges::move(part.objects, std::back_inserter(listing.objects));
       std::ranges::move(part.folders, std::back_inserter(listing.folders));
+      listing.cold.merge(part.cold);
       return {};
     }));
     std::ranges::sort(listing.objects, {}, &Listing::Object::name);
@@ -161,6 +162,8 @@ class S3Store final : public Store {
       const pugi::xml_node page = TRY(ask(request, "ListBucketResult", document, stop));
       for (const pugi::xml_node object : page.children("Contents")) {
         std::string name = name_in(object.child_value("Key"));
+        const std::string_view tier = object.child_value("StorageClass");
+        if (!name.empty() && (tier == "GLACIER" || tier == "DEEP_ARCHIVE")) listing.cold.insert(name);
         if (!name.empty())
           listing.objects.push_back({std::move(name), object.child("Size").text().as_ullong()});
       }
@@ -174,7 +177,19 @@ class S3Store final : public Store {
       if (more && !moves_on)
         return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
     }
+    if (!listing.cold.empty() && TRY(were_fetched_back(prefix, listing.cold, stop))) listing.cold.clear();
     return listing;
+  }
+
+  // An object keeps its class when it is fetched back, so only a read tells. Two stand for their folder.
+  Result<bool> were_fetched_back(const std::string& prefix, const std::set<std::string>& names,
+                                 const std::stop_token& stop) {
+    for (const std::string& name : std::set{*names.begin(), *names.rbegin()}) {
+      const Result<> read = call({"GET", prefix + name}, stop);
+      if (!read && read.error().code == ErrorCode::kCorrupt) return false;
+      if (!read && read.error().code != ErrorCode::kNotFound) return fail(read.error());
+    }
+    return true;
   }
 
   // Leaves in `document` what became of each.

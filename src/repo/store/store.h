@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -38,6 +39,7 @@ class Blob {
 };
 
 inline constexpr std::uint64_t kMaxObjectBytes = 512 * kMiB;
+inline constexpr const char* kInColdStorage = "is in cold storage, and must be fetched back from there first";
 // The object that makes a place a repository.
 inline constexpr const char* kIdentityKey = "repository";
 
@@ -49,6 +51,7 @@ struct Listing {
   };
   std::vector<Object> objects;
   std::vector<std::string> folders;
+  std::set<std::string> cold;  // Those of the objects that cannot be read until they are fetched back.
 };
 
 // Keys are paths such as "a/b/c"; the top folder is "". Thread-safe, and every call gives kStopped

@@ -143,13 +143,15 @@ class Expirer {
     bool any_counts = false;
     std::size_t counted = 0;
     for (const BackupInfo& backup : std::views::reverse(backups)) {
-      if (!TRY(counts(backup, archive, damage))) continue;
+      if (unreadable_link(backup, backups) != nullptr || !TRY(counts(backup, archive, damage))) continue;
       any_counts = true;
       if (!keep.window || backup.scheduled()) ++counted;
       if (counted >= keep.backups && backup.started_at <= window_start) return &backup;
     }
     if (keep.window || !any_counts) return nullptr;
     // There are fewer than were asked for, so none goes: a broken one may yet be put right.
+    const auto may_need_any_log = [](const BackupInfo& backup) { return backup.damaged && !backup.start; };
+    if (std::ranges::any_of(backups, may_need_any_log)) return nullptr;
     return &*std::ranges::find_if(backups, [](const BackupInfo& backup) {
       return backup.state == BackupState::kComplete || backup.damaged;
     });
@@ -157,6 +159,7 @@ class Expirer {
 
   Result<> decide(const Keep& keep) {
     const std::vector<BackupInfo> earlier = TRY(list_backups(repository_, stop_));
+    TRY(require_no_refusal(earlier));
     const WallTime window_start =
         keep.window ? wall_now() - std::chrono::ceil<WallTime::duration>(*keep.window) : WallTime::max();
     const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start));
@@ -172,6 +175,7 @@ class Expirer {
     // starts after them, and builds on none that is older.
     TRY(fault_point("expire.between_listings"));
     const std::vector<BackupInfo> backups = TRY(list_settled());
+    TRY(require_no_refusal(backups));
     TRY(require_unchanged(earlier, backups));
     const std::set<std::string> renewing = TRY(still_renewed(repository_, backups, stop_));
     std::set<std::string> needed;
@@ -192,6 +196,8 @@ class Expirer {
     for (const BackupInfo& backup : backups) {
       const bool kept = needed.contains(backup.id);
       (kept ? expiry_.kept : expiry_.removed).push_back(backup);
+      if (kept && backup.damaged && !backup.start)
+        expiry_.spared.push_back(fmt::format("backup {} cannot be read, and so is left alone", backup.id));
       if (kept) expiry_.log_kept_from = std::min(expiry_.log_kept_from, backup.start.value_or(Lsn::max()));
     }
     return {};

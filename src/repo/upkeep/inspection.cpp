@@ -34,8 +34,8 @@ void forget_between(std::vector<Gap>& gaps, Lsn from, Lsn to) {
   if (from >= to) return;
   std::vector<Gap> rest;
   for (const Gap& gap : gaps) {
-    if (gap.from < from) rest.push_back({gap.from, std::min(gap.to, from), gap.object});
-    if (gap.to > to) rest.push_back({std::max(gap.from, to), gap.to, gap.object});
+    if (gap.from < from) rest.push_back({gap.from, std::min(gap.to, from), gap.object, gap.cold});
+    if (gap.to > to) rest.push_back({std::max(gap.from, to), gap.to, gap.object, gap.cold});
   }
   gaps = std::move(rest);
 }
@@ -257,7 +257,8 @@ Result<> Inspector::check_backup(Repository& repository, const std::string& id, 
       return fail(ErrorCode::kCorrupt, "{} is damaged", *key);
     const BackupPlan plan = TRY(BackupFolder(repository, id, stop).whole_manifest()).plan;
     credit_ -= static_cast<std::int64_t>(plan.slice_count()) / kNamesInListing;
-    if (!plan.parent.empty()) TRY(BackupFolder(repository, plan.parent, stop).manifest());
+    if (!plan.parent.empty() && !found_.losses.backups.contains(plan.parent))
+      TRY(BackupFolder(repository, plan.parent, stop).manifest());
     return {};
   }();
   --credit_;
