@@ -8,6 +8,7 @@
 #include "cli/restore.h"
 #include "node/archiving/sql_check.h"
 #include "node/config/repo_settings.h"
+#include "node/config/shard_settings.h"
 #include "node/config/units.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/verify.h"
@@ -28,6 +29,7 @@ struct BackupFlags {
   std::vector<std::string> from;
   repo::BackupRequest request;
   std::uint64_t keep = 0;
+  std::string grace;
   bool dry_run = false;
   TargetFlags target;
   std::string sql_file;
@@ -139,8 +141,14 @@ Result<> list(const BackupFlags& flags) {
 }
 
 Result<> expire(const BackupFlags& flags) {
-  const auto repository = TRY(open_repository(TRY(flags.repo.load())));
-  const repo::Expiry expiry = TRY(repo::expire(*repository, flags.keep, flags.dry_run, {}));
+  const Config config = TRY(flags.repo.load());
+  const auto repository = TRY(open_repository(config));
+  TRY(repository->connect({}));
+  repo::Keep keep(flags.keep);
+  keep.grace = flags.grace.empty()
+                   ? with_values(config, TRY(repo::load_settings(*repository, {})).values).backup_grace
+                   : TRY(parse_duration(flags.grace));
+  const repo::Expiry expiry = TRY(repo::expire(*repository, keep, flags.dry_run, {}));
   if (expiry.still_full)
     note(
         "The repository still refuses writes. Run this again once it has room, or the expired log counts as "
@@ -317,6 +325,8 @@ void add_backup_commands(Command program) {
                                 {"tideline backup expire --keep 7 --dry-run --dir /var/tmp/shard"});
   expiring.option("--keep N", flags.keep, "How many complete backups stay, with all that they build on")
       .required()
+      .option("--grace DURATION", flags.grace,
+              "How much longer those of earlier timelines stay; by default the shard's backup_grace")
       .flag("--dry-run", flags.dry_run, "Say what would go, and remove nothing");
   flags.repo.add_options(expiring);
   expiring.json(flags.json).run([&flags] { return expire(flags); });

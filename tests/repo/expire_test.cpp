@@ -259,6 +259,73 @@ TEST(Expire, OnScheduleKeepsItsWindowWhateverElseWasTaken) {
   EXPECT_THAT(ids_of(must(expire(*shard.repository, {2, 0s}, false, {})).removed), ElementsAre("early"));
 }
 
+// Both backups before the restart may be those of an original, and this shard its copy.
+class Restarted : public testing::Test {
+ protected:
+  Restarted() {
+    early = shard.commit_many(20);
+    take(shard, "old");
+    take(shard, "old-child", true);
+    last = shard.commit_many(20);
+    shard.archiver.reset();
+    shard.first.crash();
+    shard.lead(shard.first);
+    take(shard, "own");
+    take(shard, "newest");
+  }
+
+  [[nodiscard]] std::vector<std::string> removed_with(Duration grace, std::size_t backups = 1) const {
+    Keep keep(backups);
+    keep.grace = grace;
+    return ids_of(must(expire(*shard.repository, keep, false, {})).removed);
+  }
+  void move_notes_to(WallTime time) const {
+    for (const std::string& key : keys_in(shard.root(), "outdated/")) {
+      const std::string moved = "outdated/" + numbered_name<1>({micros_of(time)}) + key.substr(key.find('-'));
+      std::filesystem::rename(shard.root() / key, shard.root() / moved);
+    }
+  }
+
+  Shard shard;
+  Lsn early;
+  Lsn last;
+};
+
+TEST_F(Restarted, KeepsWhatEarlierTimelinesLeftUntilTheGraceHasPassed) {
+  EXPECT_THAT(removed_with(72h), ElementsAre("own"));
+  move_notes_to(wall_now() - 71h);
+  EXPECT_THAT(removed_with(72h), ElementsAre());
+  EXPECT_TRUE(shard.restores({.lsn = last, .backup = "old-child"}, last));
+  EXPECT_TRUE(shard.restores({.lsn = early}, early));
+
+  move_notes_to(wall_now() - 73h);
+  EXPECT_THAT(removed_with(72h), ElementsAre("old", "old-child"));
+  EXPECT_FALSE(shard.plan({.lsn = early}));
+  EXPECT_THAT(removed_with(72h), ElementsAre());
+  EXPECT_THAT(keys_in(shard.root(), "outdated/"), ElementsAre());
+}
+
+TEST_F(Restarted, GivesAWholeGraceAgainToABackupThatWasWantedMeanwhile) {
+  EXPECT_THAT(removed_with(72h, 2), ElementsAre());
+  move_notes_to(wall_now() - 73h);
+  EXPECT_THAT(removed_with(72h, 4), ElementsAre());
+  EXPECT_THAT(removed_with(72h, 2), ElementsAre());
+}
+
+TEST_F(Restarted, IsNotHeldUpByANoteFromTheFuture) {
+  EXPECT_THAT(removed_with(72h), ElementsAre("own"));
+  move_notes_to(wall_now() + 10'000h);
+  EXPECT_THAT(removed_with(1us), ElementsAre());
+  EXPECT_THAT(removed_with(1us), ElementsAre("old", "old-child"));
+}
+
+TEST_F(Restarted, GivesNoGraceInAFullRepository) {
+  EXPECT_THAT(removed_with(72h), ElementsAre("own"));
+  shard.archiver.reset();
+  const ArmedFault full = failing("repo.store.before_rename", ErrorCode::kDiskFull);
+  EXPECT_THAT(removed_with(72h), ElementsAre("old", "old-child"));
+}
+
 // No turn falls due while the test runs.
 ScheduleOptions yearly() { return {.every = 24h * 365, .at = wall_now().time_since_epoch() - 1h}; }
 
@@ -302,6 +369,20 @@ TEST(Schedule, TakesOneBackupATurnAcrossFailoversAndExpires) {
   scheduler.reset();
   EXPECT_EQ(keys_in(shard.root(), "backups"), before);
   expect_complete_backups_restore(shard);
+}
+
+TEST_F(Restarted, GivesTheGraceUpForAScheduledBackupThatHasNoRoom) {
+  take(shard, "0-scheduled");
+  Keep keep(1, {});
+  keep.grace = 72h;
+  const ArmedFault full("backup.after_pieces", [&]() -> Result<> {
+    return path_exists(shard.root() / "backups/old") ? fail(ErrorCode::kDiskFull, "full") : Result<>();
+  });
+  const auto runner = shard.runner_on(shard.first);
+  const auto scheduler = Scheduler::start(shard.repository, *runner, fixed(yearly(), keep));
+  EXPECT_TRUE(eventually([&] {
+    return has_only_a_scheduled_backup(shard) && !path_exists(shard.root() / "backups/0-scheduled");
+  }));
 }
 
 TEST(Schedule, TakesATurnAgainThatAWrongClockTookEarly) {

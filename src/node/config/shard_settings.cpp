@@ -119,6 +119,7 @@ Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const M
     if (wish.backup_keep == 0 ||
         std::cmp_greater(wish.backup_keep, Duration::max() / 2 / wish.backup_interval))
       return std::nullopt;
+    most.grace = std::max(most.grace, wish.backup_grace);
     most.backups = std::max<std::size_t>(most.backups, wish.backup_keep);
     most.window =
         std::max<Duration>(*most.window, static_cast<Duration::rep>(wish.backup_keep - 1) *

@@ -12,6 +12,7 @@
 #include "repo/backup/known_damage.h"
 #include "repo/backup/manifest.h"
 #include "repo/restore/reader_lease.h"
+#include "repo/upkeep/grace.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -31,8 +32,11 @@ bool lacks_room(const Result<T>& outcome) {
 
 class Expirer {
  public:
-  Expirer(Repository& repository, bool dry_run, std::stop_token stop)
-      : repository_(repository), dry_run_(dry_run), stop_(std::move(stop)) {}
+  Expirer(Repository& repository, Duration grace, bool dry_run, std::stop_token stop)
+      : repository_(repository),
+        dry_run_(dry_run),
+        stop_(std::move(stop)),
+        grace_(repository, grace, dry_run, stop_) {}
 
   Result<Expiry> run(const Keep& keep) {
     const std::optional<Pulse> primary = TRY(sole_pulse(repository_, stop_));
@@ -61,6 +65,7 @@ class Expirer {
     TRY(remove_log());
     TRY(fault_point("expire.after_log"));
     for (const std::string& id : doomed) TRY(remove_backup(id));
+    TRY(grace_.tidy());
     if (unrecorded_cut_) {
       const Result<> recorded =
           TRY(ArchiveIndex::open_timeline(repository_, 0, stop_)).record_expiry(*unrecorded_cut_);
@@ -134,10 +139,18 @@ class Expirer {
     expiry_.spared.push_back(fmt::format("{} needs the log from {} on", user, from));
   }
 
+  Result<bool> has_grace(const std::string& subject, std::string_view name) {
+    const std::optional<WallTime> end = TRY(grace_.end_for(subject));
+    if (end) {
+      expiry_.spared.push_back(fmt::format(
+          "{} is of an earlier timeline, and has a grace until {}; see --grace", name, format_time(*end)));
+    }
+    return end.has_value();
+  }
+
   // The window is a second condition, so that a clock which is ahead cannot empty the repository.
   Result<const BackupInfo*> oldest_to_keep(const std::vector<BackupInfo>& backups, const Keep& keep,
-                                           WallTime window_start) {
-    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+                                           WallTime window_start, ArchiveIndex& archive) {
     const KnownDamage damage = TRY(KnownDamage::read(repository_, stop_));
     archive.distrust(damage.objects);
     bool any_counts = false;
@@ -162,13 +175,18 @@ class Expirer {
     TRY(require_no_refusal(earlier));
     const WallTime window_start =
         keep.window ? wall_now() - std::chrono::ceil<WallTime::duration>(*keep.window) : WallTime::max();
-    const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start));
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(repository_, 0, stop_));
+    const BackupInfo* oldest_kept = TRY(oldest_to_keep(earlier, keep, window_start, archive));
     held_ = TRY(held_by_readers(repository_, !dry_run_, stop_)).value_or(Lsn::max());
     std::set<std::string> outdated;
     for (const BackupInfo& backup : earlier) {
       if (oldest_kept == nullptr || &backup == oldest_kept) break;
-      if (backup.start.value_or(Lsn()) >= held_ || backup.started_at > window_start) continue;
-      if (backup.state == BackupState::kComplete || backup.damaged) outdated.insert(backup.id);
+      if (backup.started_at > window_start) continue;
+      if (backup.state != BackupState::kComplete && !backup.damaged) continue;
+      // A copy of the shard begins a timeline, so only the backups of earlier ones can be the original's.
+      if (backup.timeline != archive.history().newest() && TRY(has_grace(backup.id, "backup " + backup.id)))
+        continue;
+      if (backup.start.value_or(Lsn()) < held_) outdated.insert(backup.id);
     }
 
     // A backup that this second listing misses will see those that the first one showed. It then
@@ -200,6 +218,9 @@ class Expirer {
         expiry_.spared.push_back(fmt::format("backup {} cannot be read, and so is left alone", backup.id));
       if (kept) expiry_.log_kept_from = std::min(expiry_.log_kept_from, backup.start.value_or(Lsn::max()));
     }
+    if (oldest_kept != nullptr && archive.history().entries().size() > 1 && TRY(archive.covering(Lsn())) &&
+        TRY(has_grace(Grace::kFirstLog, "the first log")))
+      expiry_.log_kept_from = Lsn();
     return {};
   }
 
@@ -308,6 +329,7 @@ class Expirer {
   Repository& repository_;
   const bool dry_run_;
   const std::stop_token stop_;
+  Grace grace_;
   std::set<std::string> listed_;
   Lsn held_;  // By readers.
   std::optional<Lsn> unrecorded_cut_;
@@ -324,7 +346,7 @@ Result<Expiry> expire(Repository& repository, Keep keep, bool dry_run, const std
     return fail(ErrorCode::kInvalid, "the last complete backup is never expired; keep 1 or more");
   const Result<> writable = dry_run ? check_writable(repository, stop) : repository.connect_to_write(stop);
   if (!dry_run || !lacks_room(writable)) TRY(writable);
-  return Expirer(repository, dry_run, stop).run(keep);
+  return Expirer(repository, keep.grace, dry_run, stop).run(keep);
 }
 
 }  // namespace tideline::repo

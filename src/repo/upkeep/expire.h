@@ -27,6 +27,7 @@ struct Keep {
 
   std::size_t backups;  // At least 1.
   std::optional<Duration> window;
+  Duration grace{};  // For what an earlier timeline left; see grace.h.
 };
 
 // Keeps the newest complete backups, the running ones, those that they build on, and all the log that any

@@ -95,15 +95,18 @@ class PrimaryScheduler final : public Scheduler {
       // nothing.
       if (!complete && sole_pulse(*repository_, stop))
         (void)remove_pieces_of_failed_backups(*repository_, stop);
+      if (progress.cause == BackupProgress::Cause::kRepositoryFull)
+        (void)expire_old_backups(Duration(), stop);
     }
-    if (complete) TRY(note_expiry(expire_old_backups(stop)));
+    if (complete) TRY(note_expiry(expire_old_backups(Duration::max(), stop)));
     finished_turn_ = turn;
     return {};
   }
 
-  Result<> expire_old_backups(const std::stop_token& stop) {
-    const auto keep = TRY(policy_.retention(stop));
+  Result<> expire_old_backups(Duration longest_grace, const std::stop_token& stop) {
+    auto keep = TRY(policy_.retention(stop));
     if (!keep) return {};
+    keep->grace = std::min(keep->grace, longest_grace);
     const Expiry expiry = TRY(expire(*repository_, *keep, false, stop));
     if (expiry.still_full) return fail(ErrorCode::kDiskFull, "the repository is full, even after expiry");
     report_info("backup.expired", "expired {} backups, and the log before {}", expiry.removed.size(),

@@ -1,0 +1,60 @@
+#include "repo/upkeep/grace.h"
+
+#include "repo/store/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kFolder = "outdated";
+constexpr const char* kTrial = "_room";
+// A note from further ahead was written by a wrong clock, and must not hold its subject for that long.
+constexpr auto kClocksDiffer = 1h;
+
+std::string key_of(const std::string& subject, WallTime time) {
+  return fmt::format("{}/{}-{}", kFolder, numbered_name<1>({micros_of(time)}), subject);
+}
+
+}  // namespace
+
+Result<> Grace::read_notes() {
+  if (std::exchange(has_read_, true)) return {};
+  for (const auto& object : TRY(repository_.list(kFolder, stop_)).objects) {
+    const std::size_t dash = object.name.find('-');
+    const auto time = numbers_in<1>(object.name.substr(0, dash));
+    if (time && dash != std::string::npos)
+      notes_.emplace(object.name.substr(dash + 1), time_of(time->front()));
+  }
+  return {};
+}
+
+Result<> Grace::note(const std::string& subject) {
+  const Result<> stored = dry_run_ ? Result<>() : repository_.put(key_of(subject, now_), {}, stop_);
+  has_room_ = stored || stored.error().code != ErrorCode::kDiskFull;
+  if (stored) notes_.emplace(subject, now_);
+  return has_room_ == true ? stored : Result<>();
+}
+
+Result<std::optional<WallTime>> Grace::end_for(const std::string& subject) {
+  if (length_ == Duration() || has_room_ == false) return std::nullopt;
+  TRY(read_notes());
+  const auto noted = notes_.lower_bound(subject);
+  const bool is_new = noted == notes_.upper_bound(subject) || noted->second > now_ + kClocksDiffer;
+  const WallTime end = (is_new ? now_ : noted->second) + std::chrono::ceil<WallTime::duration>(length_);
+  outdated_.insert(subject);
+  if (end <= now_) return std::nullopt;
+  if (is_new || !has_room_.has_value()) TRY(note(is_new ? subject : kTrial));
+  return has_room_ == true ? std::optional(end) : std::nullopt;
+}
+
+Result<> Grace::tidy() {
+  if (dry_run_) return {};
+  TRY(read_notes());
+  std::vector<std::string> keys;
+  for (const auto& [subject, time] : notes_) {
+    if (!outdated_.contains(subject)) keys.push_back(key_of(subject, time));
+  }
+  if (!keys.empty()) TRY(repository_.remove_all(keys, stop_));
+  return {};
+}
+
+}  // namespace tideline::repo
