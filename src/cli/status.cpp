@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kRepositoryPatience = 2500ms;
 constexpr Duration kInspectionTime = 300ms;
+constexpr Duration kInspectionTimeForUnseen = 1500ms;
 constexpr std::size_t kLossesNamed = 3;
 constexpr std::size_t kShardsAtOnce = 16;
 
@@ -68,14 +69,14 @@ Json node_report(const ShardLink& link, const Survey& survey, const NodeView& no
 }
 
 // A small repository is looked over whole. For the older part of a large one, the primary's findings stand.
-Result<repo::Inspection> look_into_repository(const Config& config, const repo::Losses& known) {
+Result<repo::Inspection> look_into_repository(const Config& config, repo::Inspector inspector) {
   const auto repository = TRY(repo::Repository::open(repository_options(config)));
   const std::stop_source impatience;
   const Task timer = start_task("status-timer", [&](const std::stop_token& done) {
     if (sleep_for(kRepositoryPatience, done)) impatience.request_stop();
   });
-  auto seen = repo::Inspector(known).look(*repository, Lsn(), std::numeric_limits<std::int32_t>::max(),
-                                          impatience.get_token(), kInspectionTime);
+  auto seen = inspector.look(*repository, Lsn(), std::numeric_limits<std::int32_t>::max(),
+                             impatience.get_token(), kInspectionTimeForUnseen, kInspectionTime);
   if (seen || !impatience.stop_requested()) return seen;
   return fail(ErrorCode::kTimeout, "no answer within {}", format_duration(kRepositoryPatience));
 }
@@ -93,19 +94,47 @@ void add_losses(Json& problems, const repo::Losses& losses) {
                   fmt::join(lines, "; ")));
 }
 
+// A range is called restorable only once all of its objects have been seen.
+void add_ranges(Json& report, const repo::Inspection& seen) {
+  const auto json_of_time = [](std::optional<WallTime> time) {
+    return time ? Json(format_time(*time)) : Json();
+  };
+  const auto json_of_range = [&](const repo::Inspection::Range& range) -> Json {
+    const auto [from_time, to_time] = seen.times_of(range);
+    return {{"from_lsn", range.from.to_string()},
+            {"to_lsn", range.to.to_string()},
+            {"from_time", json_of_time(from_time)},
+            {"to_time", json_of_time(to_time)}};
+  };
+  const std::vector<repo::Inspection::Range> checked = seen.seen_restorable();
+  for (const repo::Inspection::Range& range : checked) {
+    report["restorable"] = json_of_range(range);
+    report["restorable"]["checked_within_seconds"] =
+        std::chrono::ceil<std::chrono::seconds>(wall_now() - seen.coverage.since).count();
+    report["restorable_ranges"].push_back(report["restorable"]);
+  }
+  for (const repo::Inspection::Range& range : seen.restorable()) {
+    if (std::ranges::count(checked, range) == 0) report["unchecked_ranges"].push_back(json_of_range(range));
+  }
+}
+
 void add_repository(Json& report, const Config& config, const NodeView* primary) {
-  const repo::Losses known =
-      admin::losses_in(primary != nullptr ? primary->status.value("repo_losses", Json()) : Json());
-  const auto seen = look_into_repository(config, known);
+  const auto told = [&](const char* field) {
+    return primary != nullptr ? primary->status.value(field, Json()) : Json();
+  };
+  const repo::Losses known = admin::losses_in(told("repo_losses"));
+  const auto seen =
+      look_into_repository(config, repo::Inspector(known, admin::coverage_in(told("repo_coverage"))));
   report["repo"] = config.repo;
   report["repo_error"] = seen ? Json() : Json(seen.error().message);
   report["restorable"] = nullptr;
   report["verification"] = nullptr;
   report["restorable_ranges"] = Json::array();
+  report["unchecked_ranges"] = Json::array();
   report["backups"] = Json::array();
   add_losses(report["problems"], seen ? seen->losses : known);
   if (!seen) {
-    for (const Json& concern : primary != nullptr ? primary->status.value("concerns", Json()) : Json()) {
+    for (const Json& concern : told("concerns")) {
       if (concern.at("about_repo") == true) report["problems"].push_back(concern.at("text"));
     }
     return;
@@ -127,17 +156,7 @@ void add_repository(Json& report, const Config& config, const NodeView* primary)
     report["timeline"] =
         std::max(report.at("timeline").get<std::uint64_t>(), overview.history.newest().number);
   }
-  const auto json_of_time = [](std::optional<WallTime> time) {
-    return time ? Json(format_time(*time)) : Json();
-  };
-  for (const repo::Inspection::Range& range : seen->restorable()) {
-    const auto [from_time, to_time] = seen->times_of(range);
-    report["restorable"] = {{"from_lsn", range.from.to_string()},
-                            {"to_lsn", range.to.to_string()},
-                            {"from_time", json_of_time(from_time)},
-                            {"to_time", json_of_time(to_time)}};
-    report["restorable_ranges"].push_back(report["restorable"]);
-  }
+  add_ranges(report, *seen);
   for (const repo::BackupInfo& backup : overview.backups) {
     report["backups"].push_back(
         {{"id", backup.id},

@@ -174,7 +174,7 @@ std::string draw_status(const Json& report) {
                                                 ? "passed"
                                                 : "passed, but an earlier failure stands"));
   }
-  for (const Json& range : report.at("restorable_ranges")) {
+  const auto span_of = [](const Json& range) {
     const auto bound = [&](const std::string& side) {
       const std::string position = text_of(range.at(side + "_lsn"));
       const Json& time = range.at(side + "_time");
@@ -183,8 +183,15 @@ std::string draw_status(const Json& report) {
       if (side == "from") return fmt::format("{} ({})", text_of(time), position);
       return fmt::format("{}Z ({})", text_of(time).substr(0, text_of(time).find('.')), position);
     };
-    out += labelled("Restorable", fmt::format("from {} to {}", bound("from"), bound("to")));
+    return fmt::format("from {} to {}", bound("from"), bound("to"));
+  };
+  for (const Json& range : report.at("restorable_ranges")) {
+    const Duration age = range.value("checked_within_seconds", 0) * 1s;
+    out += labelled("Restorable",
+                    span_of(range) + (age < 2min ? "" : ", as checked within " + format_duration(age)));
   }
+  for (const Json& range : report.value("unchecked_ranges", Json::array()))
+    out += labelled("Unchecked", span_of(range) + "; no loss is known, but not all was looked for yet");
   if (!report.at("timelines").empty())
     out += "\n" + draw_timelines(report.at("timelines"), report.at("backups"));
   if (!problems.empty()) out += "\n";

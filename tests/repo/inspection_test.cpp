@@ -120,6 +120,31 @@ TEST(Inspection, ALookCostsTheSameInALongArchiveAndLooksAddUp) {
   EXPECT_NEAR(costliest_look(80), costliest_look(20), 3);
 }
 
+TEST(Inspection, VouchesForNoRangeBeforeItHasSeenItsObjects) {
+  Shard shard;
+  shard.archiver.reset();
+  shard.archiver =
+      Archiver::start(shard.repository, *shard.first.log, {.max_delay = 5ms, .chunks_in_batch = 1});
+  archive_commits(shard, 3);
+  shard.back_up();
+  const std::vector<Lsn> ends = archive_commits(shard, 20);
+  shard.archiver.reset();
+  lose_chunk_ending_at(shard, ends[5]);
+
+  Inspector inspector;
+  Inspection seen = must(inspector.look(*shard.repository, ends.back(), 12, {}));
+  const WallTime first_look = seen.coverage.since;
+  ASSERT_TRUE(seen.losses.empty());
+  for (int look = 0; look < 20; ++look) {
+    for (const Range& range : seen.seen_restorable()) EXPECT_LE(range.to, ends[4]);
+    seen = must(inspector.look(*shard.repository, ends.back(), 12, {}));
+  }
+  EXPECT_THAT(seen.seen_restorable(), ElementsAre(Range{Lsn(), ends[4]}));
+  EXPECT_GT(seen.coverage.since, first_look);
+  const Inspection told = must(Inspector(seen.losses, seen.coverage).look(*shard.repository, Lsn(), 0, {}));
+  EXPECT_EQ(told.seen_restorable(), seen.seen_restorable());
+}
+
 TEST(Refill, AnyNodePutsBackLostLogOfAnyTimeline) {
   Shard shard;
   shard.second.follow(shard.first);

@@ -124,6 +124,24 @@ repo::Losses losses_in(const Json& json) {
   return losses;
 }
 
+Json json_of(const repo::Coverage& coverage) {
+  Json unseen = Json::array();
+  for (const auto& [from, to] : coverage.unseen_log) unseen.push_back({from.offset(), to.offset()});
+  return {{"unseen_log", unseen},
+          {"seen_backups", coverage.seen_backups},
+          {"age_seconds", std::chrono::ceil<std::chrono::seconds>(wall_now() - coverage.since).count()}};
+}
+
+repo::Coverage coverage_in(const Json& json) {
+  if (json.is_null()) return {};
+  repo::Coverage coverage{
+      {}, json.at("seen_backups"), wall_now() - json.at("age_seconds").get<std::int64_t>() * 1s};
+  for (const Json& range : json.at("unseen_log"))
+    coverage.unseen_log.push_back(
+        {Lsn(range.at(0).get<std::uint64_t>()), Lsn(range.at(1).get<std::uint64_t>())});
+  return coverage;
+}
+
 Json json_of(const NodeStatus& status) {
   const auto& copy = status.copy;
   return {
@@ -146,6 +164,7 @@ Json json_of(const NodeStatus& status) {
       {"archive_error", text_or_null(status.archive_error)},
       {"expiry_error", text_or_null(status.expiry_error)},
       {"repo_error", text_or_null(status.repository_error)},
+      {"repo_coverage", status.repository ? json_of(status.repository->coverage) : Json()},
       {"repo_losses", status.repository ? json_of(status.repository->losses) : Json()},
       {"etcd_error", text_or_null(status.etcd_error)},
       {"etcd_troubles", status.etcd_troubles},

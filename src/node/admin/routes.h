@@ -16,6 +16,8 @@ namespace tideline::admin {
 [[nodiscard]] Json json_of(const Member& member);
 [[nodiscard]] Json json_of(const repo::Losses& losses);
 [[nodiscard]] repo::Losses losses_in(const Json& json);
+[[nodiscard]] Json json_of(const repo::Coverage& coverage);
+[[nodiscard]] repo::Coverage coverage_in(const Json& json);
 
 // In Prometheus's text format.
 [[nodiscard]] std::string metrics_of(const NodeStatus& status, const Holdups& holdups);

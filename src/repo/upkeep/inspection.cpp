@@ -30,14 +30,15 @@ void tidy(std::vector<Gap>& gaps) {
   gaps = std::move(merged);
 }
 
-void forget_between(std::vector<Gap>& gaps, Lsn from, Lsn to) {
+template <class Span>
+void forget_between(std::vector<Span>& spans, Lsn from, Lsn to) {
   if (from >= to) return;
-  std::vector<Gap> rest;
-  for (const Gap& gap : gaps) {
-    if (gap.from < from) rest.push_back({gap.from, std::min(gap.to, from), gap.object, gap.cold});
-    if (gap.to > to) rest.push_back({std::max(gap.from, to), gap.to, gap.object, gap.cold});
+  std::vector<Span> rest;
+  for (const Span& span : spans) {
+    if (span.from < from) rest.emplace_back(span).to = std::min(span.to, from);
+    if (span.to > to) rest.emplace_back(span).from = std::max(span.from, to);
   }
-  gaps = std::move(rest);
+  spans = std::move(rest);
 }
 
 // The log stands in for an incremental that is not exact, and for those built on it.
@@ -54,6 +55,14 @@ Lsn replay_start_of(const BackupInfo& backup, const std::vector<BackupInfo>& bac
 }
 
 }  // namespace
+
+bool Coverage::has_seen(Lsn from, Lsn to) const {
+  return from >= to || std::ranges::none_of(unseen_log, [&](const Range& unseen) {
+           return unseen.from < to && unseen.to > from;
+         });
+}
+
+void Coverage::note_seen(Lsn from, Lsn to) { forget_between(unseen_log, from, to); }
 
 std::vector<std::string> Losses::describe() const {
   std::vector<std::string> lines;
@@ -105,6 +114,20 @@ std::vector<Inspection::Range> Inspection::restorable() const {
   return ranges;
 }
 
+std::vector<Inspection::Range> Inspection::seen_restorable() const {
+  Inspection at_worst{.overview = overview, .losses = losses};
+  std::vector<Gap>& gaps = at_worst.losses.gaps;
+  for (const auto& [from, to] : coverage.unseen_log) {
+    forget_between(gaps, from, to);
+    if (from < overview.archive_end) gaps.push_back({from, to});
+  }
+  std::ranges::sort(gaps, {}, &Gap::from);
+  for (const BackupInfo& backup : overview.backups) {
+    if (!coverage.seen_backups.contains(backup.id)) at_worst.losses.backups.try_emplace(backup.id);
+  }
+  return at_worst.restorable();
+}
+
 std::pair<std::optional<WallTime>, std::optional<WallTime>> Inspection::times_of(const Range& range) const {
   WallTime from = range.from == Lsn() ? overview.first_time : WallTime();
   WallTime to = range.to == overview.archive_end ? overview.last_time : WallTime();
@@ -119,8 +142,14 @@ std::pair<std::optional<WallTime>, std::optional<WallTime>> Inspection::times_of
   return {known(to == WallTime() ? from : std::min(from, to)), known(to)};
 }
 
+Inspector::Inspector(Losses known, Coverage coverage)
+    : found_{.losses = std::move(known), .coverage = std::move(coverage)} {
+  const auto& unseen = found_.coverage.unseen_log;
+  if (!unseen.empty() && unseen.back().from > Lsn()) last_end_ = unseen.back().from;
+}
+
 Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::int64_t listings,
-                                   const std::stop_token& stop, Duration patience) {
+                                   const std::stop_token& stop, Duration patience, Duration enough) {
   TRY(parallel_for("inspect", 2, 2, [&](std::size_t part) -> Result<> {
     if (part == 0) return survey(repository, stop);
     found_.verification = TRY(last_verification(repository, stop));
@@ -139,7 +168,7 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
   const Task timer = start_task("inspect-timer", [&](const std::stop_token& done) {
     if (sleep_for(patience, done)) ended.request_stop();
   });
-  const Result<> patrolled = patrol(repository, end, ended.get_token());
+  const Result<> patrolled = patrol(repository, end, enough, ended.get_token());
   if (stop.stop_requested() || !ended.stop_requested()) TRY(patrolled);
   // Expiry marks what it is about to take.
   if (!found_.losses.empty() && found_.losses != before) TRY(survey(repository, stop));
@@ -149,8 +178,10 @@ Result<Inspection> Inspector::look(Repository& repository, Lsn archived, std::in
 
 Result<> Inspector::time_ranges(Repository& repository, const std::stop_token& stop) {
   std::map<Lsn, WallTime> times;
-  for (const Inspection::Range& range : found_.restorable()) {
-    if (range.from == Lsn()) continue;
+  std::vector<Inspection::Range> ranges = found_.restorable();
+  std::ranges::copy(found_.seen_restorable(), std::back_inserter(ranges));
+  for (const Inspection::Range& range : ranges) {
+    if (range.from == Lsn() || times.contains(range.from)) continue;
     const auto known = found_.logged_by.find(range.from);
     times[range.from] =
         known != found_.logged_by.end() && known->second != WallTime()
@@ -169,6 +200,7 @@ Result<> Inspector::survey(Repository& repository, const std::stop_token& stop) 
   };
   Losses& losses = found_.losses;
   std::erase_if(losses.backups, [&](const auto& loss) { return !is_complete(loss.first); });
+  std::erase_if(found_.coverage.seen_backups, std::not_fn(is_complete));
   found_.log_needed_from = seen.from_beginning ? Lsn() : Lsn::max();
   for (const BackupInfo& backup : seen.backups) {
     if (backup.damaged) losses.backups[backup.id] = backup.failure;
@@ -193,7 +225,25 @@ Result<std::vector<Inspector::Part>> Inspector::parts_up_to(Lsn end, ArchiveInde
   return parts;
 }
 
-Result<> Inspector::patrol(Repository& repository, Lsn end, const std::stop_token& stop) {
+// Newest first, each with the log that it needs to reach its end mark.
+Result<> Inspector::check_new_backups(Repository& repository, ArchiveIndex& archive,
+                                      const std::vector<Part>& parts, const std::stop_token& stop) {
+  for (const BackupInfo& backup : std::views::reverse(found_.overview.backups)) {
+    if (credit_ <= 0) break;
+    if (backup.state != BackupState::kComplete || found_.coverage.seen_backups.contains(backup.id)) continue;
+    TRY(check_backup(repository, backup.id, stop));
+    for (const Part& part : parts) {
+      if (part.from >= backup.end || part.to <= backup.start || found_.coverage.has_seen(part.from, part.to))
+        continue;
+      TRY(check_log(archive, part.from, part.to));
+      credit_ -= kListingsForBatch;
+    }
+  }
+  return {};
+}
+
+Result<> Inspector::patrol(Repository& repository, Lsn end, Duration enough, const std::stop_token& stop) {
+  const Instant began = now();
   ArchiveIndex archive = TRY(ArchiveIndex::open(repository, found_.overview.history, stop));
   const std::set<std::string> damaged = damaged_objects(found_.findings);
   archive.distrust(damaged);
@@ -225,19 +275,25 @@ Result<> Inspector::patrol(Repository& repository, Lsn end, const std::stop_toke
     if (part != parts.end() && part->from < checked_from) TRY(check_log(archive, part->from, part->to));
   }
 
+  const std::set<std::string> seen_before = found_.coverage.seen_backups;
+  TRY(check_new_backups(repository, archive, parts, stop));
+
   const auto is_older = [&](const Part& part) {
     return !last_part_ || std::tie(part.from, part.backup) < std::tie(last_part_->from, last_part_->backup);
   };
   const auto first = static_cast<std::size_t>(std::ranges::find_if(parts, is_older) - parts.begin());
   for (std::size_t step = 0; step < parts.size() && credit_ > 0; ++step) {
+    if (now() - began > enough && found_.coverage.has_seen(found_.log_needed_from, end)) break;
     const Part& part = parts[(first + step) % parts.size()];
     if (!part.backup.empty()) {
-      TRY(check_backup(repository, part.backup, stop));
+      if (seen_before.contains(part.backup) || !found_.coverage.seen_backups.contains(part.backup))
+        TRY(check_backup(repository, part.backup, stop));
     } else if (part.from < checked_from) {
       TRY(check_log(archive, part.from, part.to));
       credit_ -= kListingsForBatch;
     }
     last_part_ = part;
+    if (&part == &parts.back()) found_.coverage.since = std::exchange(round_began_, wall_now());
   }
   return {};
 }
@@ -248,6 +304,7 @@ Result<> Inspector::check_log(ArchiveIndex& archive, Lsn from, Lsn to) {
   forget_between(gaps, from, to);
   gaps.insert(gaps.end(), found.begin(), found.end());
   tidy(gaps);
+  found_.coverage.note_seen(from, to);
   return {};
 }
 
@@ -263,6 +320,7 @@ Result<> Inspector::check_backup(Repository& repository, const std::string& id, 
   }();
   --credit_;
   if (!checked && !is_about_contents(checked.error())) return checked;
+  found_.coverage.seen_backups.insert(id);
   found_.losses.backups.erase(id);
   if (!checked) found_.losses.backups[id] = checked.error().message;
   return {};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "repo/archive/archive_index.h"
 #include "repo/restore/verify.h"
@@ -19,15 +20,28 @@ struct Losses {
   bool operator==(const Losses&) const = default;
 };
 
-struct Inspection {
+// How far the search for losses has got. An object can be lost just after it was seen, so this has an age.
+struct Coverage {
   struct Range {
     Lsn from;
     Lsn to;
     bool operator==(const Range&) const = default;
   };
 
+  std::vector<Range> unseen_log = {{Lsn(), Lsn::max()}};  // In order, and apart.
+  std::set<std::string> seen_backups;
+  WallTime since = wall_now();  // No look that counts is older.
+
+  [[nodiscard]] bool has_seen(Lsn from, Lsn to) const;
+  void note_seen(Lsn from, Lsn to);
+};
+
+struct Inspection {
+  using Range = Coverage::Range;
+
   Overview overview;
   Losses losses;
+  Coverage coverage;
   std::optional<Verification> verification;  // The last.
   std::vector<Finding> findings;
   Lsn log_needed_from = Lsn::max();  // Zero while the archive alone is meant to restore the shard.
@@ -40,20 +54,24 @@ struct Inspection {
       const Range& range) const;
   // Why a complete backup would not restore even to its end mark, as far as is known.
   [[nodiscard]] std::optional<std::string> why_broken(const BackupInfo& backup) const;
-  // The positions that a restore can reach, in order.
+  // The positions that no known loss keeps a restore from, in order.
   [[nodiscard]] std::vector<Range> restorable() const;
+  // Those of them for which every object has been seen.
+  [[nodiscard]] std::vector<Range> seen_restorable() const;
 };
 
 // For one thread.
 class Inspector {
  public:
   // `known` is what another has found. It stands until this one has looked at the same place.
-  explicit Inspector(Losses known = {}) : found_{.losses = std::move(known)} {}
+  explicit Inspector(Losses known = {}, Coverage coverage = {});
 
   // `archived` is a position that the archive is known to have reached. On average a look spends `listings`
-  // on the share. If only its `patience` runs out, it gives what it knows by then.
+  // on the share. If only its `patience` runs out, it gives what it knows by then. After `enough` it goes on
+  // only while something has never been seen.
   [[nodiscard]] Result<Inspection> look(Repository& repository, Lsn archived, std::int64_t listings,
-                                        const std::stop_token& stop, Duration patience = Duration::max());
+                                        const std::stop_token& stop, Duration patience = Duration::max(),
+                                        Duration enough = Duration::max());
 
  private:
   struct Part {
@@ -64,7 +82,9 @@ class Inspector {
 
   Result<> survey(Repository& repository, const std::stop_token& stop);
   Result<std::vector<Part>> parts_up_to(Lsn end, ArchiveIndex& archive) const;
-  Result<> patrol(Repository& repository, Lsn end, const std::stop_token& stop);
+  Result<> patrol(Repository& repository, Lsn end, Duration enough, const std::stop_token& stop);
+  Result<> check_new_backups(Repository& repository, ArchiveIndex& archive, const std::vector<Part>& parts,
+                             const std::stop_token& stop);
   Result<> time_ranges(Repository& repository, const std::stop_token& stop);
   Result<> check_log(ArchiveIndex& archive, Lsn from, Lsn to);
   Result<> check_backup(Repository& repository, const std::string& id, const std::stop_token& stop);
@@ -72,6 +92,7 @@ class Inspector {
   Inspection found_;
   std::optional<Lsn> last_end_;
   std::optional<Part> last_part_;  // Of the share.
+  WallTime round_began_ = wall_now();
   std::int64_t credit_ = 0;
 };
 
