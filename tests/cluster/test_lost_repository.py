@@ -2,7 +2,7 @@
 
 import shutil
 
-from harness import Payments, eventually
+from harness import PATIENCE_S, PROGRAM, Payments, eventually
 
 
 def test_an_election_follows_a_recovery_that_gave_the_archive_up(shard):
@@ -22,3 +22,12 @@ def test_an_election_follows_a_recovery_that_gave_the_archive_up(shard):
         "recover-etcd", "--without", "n1", "--without", "n2", "--without-repository", "--accept-data-loss"
     )
     assert shard.primary() == "n3"
+
+
+def test_a_backup_waits_for_a_repository_that_is_away_at_its_start(lone_node, spawn, folder):
+    lone_node.await_archive()
+    (lone_node.dir / "repo").rename(lone_node.dir / "away")
+    command = spawn("backup", PROGRAM, "backup", "create", *lone_node.flags)
+    eventually("it says that it waits", lambda: "Waiting up to 10" in (folder / "backup.log").read_text())
+    (lone_node.dir / "away").rename(lone_node.dir / "repo")
+    assert command.wait(PATIENCE_S) == 0

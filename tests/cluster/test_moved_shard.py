@@ -1,6 +1,7 @@
 """A shard whose nodes are all in other folders may be a copy, whose original is down."""
 
 import shutil
+from pathlib import Path
 
 from harness import Payments, eventually
 
@@ -148,3 +149,31 @@ def test_a_copy_of_a_folder_that_never_noted_its_home_is_doubted(lone_node):
         await_pulse(lone_node)
         expiry = lone_node.run("backup", "expire", "--keep", 1, check=False)
         assert ("If it is a copy" in expiry.stderr) == is_copied
+
+
+def put_in_place(snapshot, folder):
+    """As on a copy of the whole disk, the folder keeps its inode and its time of birth."""
+    for entry in folder.iterdir():
+        (shutil.rmtree if entry.is_dir() else Path.unlink)(entry)
+    shutil.copytree(snapshot, folder, dirs_exist_ok=True)
+
+
+def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, folder):
+    lone_node.sql(Payments.TABLE)
+    lone_node.sql("INSERT INTO payments VALUES (1, 1)")
+    backup = lone_node.dir / "repo/backups" / lone_node.json("backup", "create")["id"]
+    lone_node.down()
+    assert list(backup.glob("pages/*"))
+    for name in ("n1", "etcd"):
+        put_in_place(shutil.copytree(lone_node.dir / name, folder / "snapshot" / name), lone_node.dir / name)
+
+    lone_node.run("cluster", "up")
+    lone_node.sql("DELETE FROM payments")
+    lone_node.run("backup", "create")
+    assert "has a grace until" in lone_node.run("backup", "expire", "--keep", 1).stdout
+    lone_node.run("restore", "--backup", backup.name, "--timeline", 1, "--into", folder / "original")
+
+    lone_node.run("settings", "set", "backup_grace=0s")
+    assert lone_node.json("backup", "expire", "--keep", 1, "--grace", "1h")["removed"] == []
+    lone_node.run("backup", "expire", "--keep", 1)
+    assert not list(backup.glob("pages/*"))

@@ -1,41 +1,13 @@
-"""Open bugs of copies and of a standby's limits."""
+"""Open bugs of a standby's limits."""
 
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
-from harness import PROGRAM, STEADY, Payments, eventually, position
+from harness import PROGRAM, STEADY, eventually, position
 from known_issues import known_issue, shows_the_bug
 
 MIB = 1 << 20
-
-
-def put_in_place(snapshot, folder):
-    """As on a copy of the whole disk, the folder keeps its inode and its time of birth."""
-    for entry in folder.iterdir():
-        (shutil.rmtree if entry.is_dir() else Path.unlink)(entry)
-    shutil.copytree(snapshot, folder, dirs_exist_ok=True)
-
-
-@known_issue(
-    "a copy of whole disks that keeps the machine's id and cards passes for an original that is down"
-)
-def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, folder):
-    lone_node.sql(Payments.TABLE)
-    lone_node.sql("INSERT INTO payments VALUES (1, 1)")
-    backup = lone_node.dir / "repo/backups" / lone_node.json("backup", "create")["id"]
-    lone_node.down()
-    assert list(backup.glob("pages/*"))
-    for name in ("n1", "etcd"):
-        put_in_place(shutil.copytree(lone_node.dir / name, folder / "snapshot" / name), lone_node.dir / name)
-
-    lone_node.run("cluster", "up")
-    lone_node.sql("DELETE FROM payments")
-    lone_node.run("backup", "create")
-    lone_node.run("backup", "expire", "--keep", 1, check=False)
-    with shows_the_bug():
-        assert list(backup.glob("pages/*")), "the original's only backup is gone"
 
 
 def most_memory_mib(shard, name):

@@ -242,16 +242,17 @@ Result<std::optional<LogSearch::Later>> LogSearch::first_later(Walk& walk) {
   }
 }
 
-// Where the first record with an earlier time begins, if that is in the step's own chunk. Else the place
-// noted.
+// Where the times last go back in the step's chunk. If they do not, the first boundary from the place noted.
 Result<Lsn> LogSearch::place_of(const Landmarks::ClockStep& step) {
   const auto chunk = TRY(archive_.covering(step.start));
   if (!chunk) return step.start;
   Lsn place = step.start;
+  WallTime previous;
   for (RecordCursor cursor = TRY(records_of(*chunk)); const auto record = cursor.next();) {
     if (record->end <= step.start) continue;
-    if (logged_at(*record).value_or(step.from) < step.from - kClockTolerance) return record->start;
     if (record->start < step.start) place = record->end;
+    const WallTime logged = logged_at(*record).value_or(previous);
+    if (logged < std::exchange(previous, logged) - kClockTolerance) place = record->start;
   }
   return place;
 }
