@@ -12,3 +12,10 @@ A node whose clock is behind the primary's pulse writes a second lease by that c
 **Test.** `test_a_standbys_backup_hurries_the_archive`, `Proof.ALeaseFromThePastCountsWhileItIsRenewed`, `Proof.ANodeThatIsBehindThePrimaryLeasesByThatClockToo`.
 
 **Cost.** An expiry that meets an interrupted backup takes 9 s longer.
+
+## A repository that was away at the start
+
+`backup create` gave up after 30 s, not ten minutes. Until a job has its lease it does not wait, so that the command can try a node that does reach the repository, and the command counted that as a lack of progress.
+Letting the job wait would have tied the backup to a node with a bad mount. The job now says why it stopped, and the command goes round the nodes for ten minutes.
+
+**Tests.** `BackupPatience.*`, `test_a_backup_waits_for_a_repository_that_is_away_at_its_start`.

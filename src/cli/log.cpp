@@ -340,17 +340,24 @@ Result<> list_log(const LogFlags& flags) {
 
   std::set<Lsn> uncertain;
   std::vector<repo::Gap> gaps;
+  Lsn hides_renames;  // The newest commit met of which 0.3.0 recorded only the first changes.
+  Lsn all_perhaps_before;
+  bool any_certain = false;
   const auto wanted = [&](const repo::ArchivedCommit& commit) -> Result<bool> {
     if (flags.min_rows >= CommitSummary::kManyWrites && !CommitSummary::is_large(commit.summary))
       return false;
     const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
     TRY(describer.learn_names(summary));
+    if (!summary.names_every_tree && summary.later_kinds.empty())
+      hides_renames = std::max(hides_renames, commit.position);
     const auto drops = [](const Write& write) { return write.operation == Operation::kDropTree; };
     if (summary.total_writes < flags.min_rows && std::ranges::none_of(summary.writes, drops) &&
         std::ranges::none_of(summary.later_kinds, drops)) {
       return false;
     }
-    const Match match = flags.table.empty() ? Match::kYes : TRY(describer.touches(summary));
+    Match match = flags.table.empty() ? Match::kYes : TRY(describer.touches(summary));
+    if (commit.position < all_perhaps_before) match = std::max(match, Match::kPerhaps);
+    any_certain = any_certain || match == Match::kYes;
     if (match == Match::kPerhaps) uncertain.insert(commit.position);
     return match != Match::kNo;
   };
@@ -365,8 +372,15 @@ Result<> list_log(const LogFlags& flags) {
       .wanted = wanted,
       .on_progress = [&](std::uint64_t done, std::uint64_t total) { line.show("Searching", done, total); },
       .on_gap = [&](const repo::Gap& gap) { gaps.push_back(gap); }};
+  std::vector<repo::ArchivedCommit> found = TRY(repo::list_commits(*repository, log, query, {}));
+  const bool may_miss_rename = hides_renames > Lsn() && !flags.table.empty() && !flags.table.starts_with('#');
+  // Doubting every table would bury what is certain, so that is done only if nothing is.
+  if (may_miss_rename && !any_certain) {
+    all_perhaps_before = hides_renames;
+    found = TRY(repo::list_commits(*repository, log, query, {}));
+  }
   Json commits = Json::array();
-  for (const repo::ArchivedCommit& commit : TRY(repo::list_commits(*repository, log, query, {}))) {
+  for (const repo::ArchivedCommit& commit : found) {
     const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));
     commits.push_back({{"lsn", commit.position.to_string()},
                        {"time", format_time(commit.time)},
@@ -382,6 +396,12 @@ Result<> list_log(const LogFlags& flags) {
     print_commits(commits, flags.limit);
   } else if (gaps.empty()) {
     fmt::print("The archive holds no such commit.\n");
+  }
+  if (may_miss_rename && any_certain) {
+    note(fmt::format(
+        "The list may lack commits before {}. Tideline 0.3.0 or earlier wrote that log, and did not record "
+        "every rename. If another table had this name then, search for its present name too.",
+        hides_renames));
   }
   TRY(note_limits(*repository, log, flags, commits.empty()));
   if (gaps.empty()) return {};

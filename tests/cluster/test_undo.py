@@ -176,3 +176,14 @@ def test_the_log_names_a_table_by_its_schema_and_an_enum_by_its_label(lone_node)
     lone_node.await_archive()
     [commit] = lone_node.json("log", "--table", "books.totals")
     assert commit["writes"] == [{"action": "insert", "table": "books.totals", "key": "(state)=(held)"}]
+
+
+def test_the_log_follows_a_rename_that_an_old_release_did_not_record_or_warns(stored_node):
+    shard = stored_node("late-rename")
+    shard.await_archive()
+    [filled] = [each for each in shard.json("log", "--table", "former") if each["rows"] == 1]
+    assert filled["lsn"] in [each["lsn"] for each in shard.json("log", "--table", "accounts")]
+
+    shard.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (2)")
+    shard.await_archive()
+    assert "did not record every rename" in shard.run("log", "--table", "accounts").stderr
