@@ -1,5 +1,6 @@
 """A copied shard, expiry and a wrong clock must not cost the shard its history."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -134,4 +135,7 @@ def test_backups_go_on_and_a_doubtful_time_is_refused_after_a_clock_step(new_sha
     pay(shard, 3)
     shard.await_archive()
     assert "clock was stepped" in shard.refusal("restore", "--dry-run", "--to-time", before)
-    assert restored_ids(new_shard, shard.dir / "repo", "--to-time", after) == [1, 2]
+    advice = re.search(
+        r"after it, use --to-lsn (\w+/\w+)", shard.refusal("restore", "--dry-run", "--to-time", after)
+    )
+    assert restored_ids(new_shard, shard.dir / "repo", "--to-lsn", advice[1]) == [1, 2]
