@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "cli/output.h"
-#include "node/config/units.h"
 #include "node/archiving/standby_backup.h"
+#include "node/config/units.h"
 
 namespace tideline::cli {
 namespace {
