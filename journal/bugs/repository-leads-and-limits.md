@@ -6,7 +6,6 @@
 | `--to-time` is refused before the first commit that 0.3.0's expiry has left | That expiry removed every time that the primary had logged before the backup, and its steps of the clock. The same objects are left whether those commits came before the target or after it. The backup's own time is what once gave wrong restores, and a local store shares that clock |
 | 0.2.1 restores a newer backup into an unusable node | 0.2.1 and 0.3.0 read manifests, plans and pieces with the same code. So whatever makes one refuse shuts the other out, and a mixed shard needs it, as does going back to 0.3.0 by a restore. Their log records, histories and objects' names were compared too, and 0.2.1 refuses none that 0.3.0 takes. Storing free pages again would bring deleted rows back into backups |
 | `backup create` fails after 30 s if the repository is away when it begins | A run that cannot connect ends at once, so that the command can try another node, and the command gives all its tries 30 s. It cannot tell an outage from a wrong address or a stale mount, which would then take ten minutes to report. The failure is plain and loses nothing. No fix was tried. `test_a_backup_waits_for_a_repository_that_is_away_at_its_start` |
-| A dropped column stays in new backups | Tried: with `DROP COLUMN` rewriting the table, the values were gone. But the statement then held the table for 2.4 s for each million rows, against 0.1 s in all, and needs room for a second copy. The manual promises that it reads no rows, as in PostgreSQL, so that was undone. Rewriting in the background would be a new mechanism, since clean-up knows nothing of columns |
 
 | Lead | Outcome |
 |---|---|

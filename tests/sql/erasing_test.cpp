@@ -177,6 +177,9 @@ TEST_F(ErasingTest, VacuumDoesWhatItsOptionsSayOrRefuses) {
           {"ANALYZE (FULL) t", "42601"},
           {"VACUUM FULL t, absent", "42P01"},
           {"SELECT 1; VACUUM FULL t", "25001"},
+          {"GRANT MAINTAIN ON t TO guest", "0A000"},
+          {"GRANT SELECT, MAINTAIN ON t TO guest", "GRANT"},
+          {"CREATE EXTENSION pgcrypto SCHEMA absent", "3F000"},
           {"CLUSTER t USING t_pkey", "0A000"}});
   TestSession guest(node, "guest");
   EXPECT_EQ(guest("VACUUM FULL t"), "VACUUM");

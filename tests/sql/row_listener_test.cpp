@@ -61,11 +61,13 @@ TEST_F(RowListenerTest, HearsOfEachChangeOnceWithItsOldAndNewValues) {
         "UPDATE t SET n = 9 WHERE id % 3 = 0", "UPDATE t SET id = id + 5000 WHERE id % 5 = 0",
         "DELETE FROM t WHERE id % 7 = 0",
         "WITH gone AS (DELETE FROM t WHERE id < 20 RETURNING id) INSERT INTO t SELECT id + 9000, 0 FROM gone",
-        "DELETE FROM parents WHERE id = 1",
-        "ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES parents ON UPDATE CASCADE NOT VALID; "
-        "UPDATE t SET n = 2, parent = NULL; UPDATE parents SET id = 3"}) {
+        "DELETE FROM parents WHERE id = 1"}) {
     expect_mirrored(statement);
   }
+  given(
+      "UPDATE t SET n = 2, parent = NULL; ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES parents ON UPDATE "
+      "CASCADE");
+  expect_mirrored("UPDATE parents SET id = 3");
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ struct Column {
   Oid domain = 0;  // If it has one, `type` is the domain's base type.
 };
 
-// Older rows may still hold its value, which is passed over.
+// Older rows hold its value until ColumnEraser has come by. It is passed over.
 struct DroppedColumn {
   std::uint16_t number = 0;  // Its place among all columns that the table has had, from 0.
   TypeId type = TypeId::kUnknown;

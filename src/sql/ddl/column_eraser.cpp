@@ -59,9 +59,9 @@ bool ColumnEraser::run_round(const std::stop_token& stop) {
   };
   attempt([&] { find_work(); });
   std::vector<Oid> ended;
-  for (auto& [table, pass] : passes_) {
+  for (auto& entry : passes_) {
     attempt([&] {
-      if (continue_pass(table, pass, stop)) ended.push_back(table);
+      if (continue_pass(entry.first, entry.second, stop)) ended.push_back(entry.first);
     });
   }
   for (const Oid table : ended) passes_.erase(table);

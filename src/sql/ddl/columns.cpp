@@ -281,7 +281,7 @@ void TableEditor::renumber_after(std::uint16_t dropped) {
   bind_again();
 }
 
-// Its values stay in the rows until they are next written.
+// ColumnEraser takes its values out of the rows later.
 void TableEditor::drop_column(std::uint16_t column, bool cascade) {
   const DroppedColumn dropped{table_.number_of(column), table_.columns[column].type.id,
                               !table_.in_key(column)};

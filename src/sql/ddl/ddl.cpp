@@ -11,13 +11,15 @@ namespace {
 constexpr int kAccessShare = 1;
 constexpr int kRowExclusive = 3;
 
-void create_extension(SchemaChange& /*change*/, const PgQuery__CreateExtensionStmt& statement) {
+void create_extension(SchemaChange& change, const PgQuery__CreateExtensionStmt& statement) {
   // Dumps ask for it, to get gen_random_bytes(), which is built in.
   if (std::string_view(statement.extname) != "pgcrypto")
     throw unsupported(fmt::format("extension {}", statement.extname));
   for (const Node* option : NODES(statement, options)) {
     if (std::string_view(option->def_elem->defname) == "new_version")
       throw unsupported("an extension's VERSION");
+    if (std::string_view(option->def_elem->defname) == "schema")
+      (void)change.require_schema(option_text(*option->def_elem));
   }
 }
 

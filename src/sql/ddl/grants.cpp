@@ -98,6 +98,9 @@ class Grant {
         throw SqlError(kInvalidGrant, "invalid privilege type {} for this object",
                        node->access_priv->priv_name);
       }
+      // Among others it is what a dump has left of ALL.
+      if (found->first == "maintain" && statement_.n_privileges == 1 && granting())
+        throw unsupported("the privilege MAINTAIN");
       named |= found->second;
     }
     return named;
