@@ -20,7 +20,7 @@ Neither step depends on who asks, so it holds for a first election, and for a pr
 **Cost.** Where [the record may be old](../../docs/failover.md#when-the-record-may-be-old) and a heard machine has restarted, a silent node is awaited even if its member of etcd runs.
 
 **What remains.** Raft does not mend the outvoted member. In two of two runs it answered no read even after `recover-etcd`, while `status` called the shard healthy. Nothing was lost, and a later failover worked.
-No fix was tried. It has no test, since what such a member does depends on how etcd's elections fell.
+That was [fixed later](outvoted-member-of-etcd.md).
 
 **Not chosen.** Comparing each member's own copy of the record: one that had stored the swap, but not learnt that it was committed, drops it for the new leader's log.
 Heeding the repository's notice as well: a change among the savers gives none, as in the sibling.

@@ -12,6 +12,7 @@
 #include "base/crypto.h"
 #include "runtime/curl.h"
 #include "runtime/sync.h"
+#include "shard/etcd_agreement.h"
 
 namespace tideline {
 namespace {
@@ -22,10 +23,37 @@ constexpr std::size_t kMaxAnswerBytes = 64 * kMiB;
 constexpr const char* kWriteMethod = "kv/txn";
 
 // gRPC status codes, as the gateway reports them.
+constexpr int kUnknown = 2;
 constexpr int kInvalidArgument = 3;
 constexpr int kPermissionDenied = 7;
+constexpr int kResourceExhausted = 8;
 constexpr int kFailedPrecondition = 9;
 constexpr int kUnauthenticated = 16;
+
+// Where one code covers several of etcd's errors, their fixed texts tell them apart. No text counts without
+// its code, since an error of the transport can quote anything.
+constexpr std::string_view kNoSpace = "etcdserver: mvcc: database space exceeded";
+constexpr std::string_view kAuthOff = "etcdserver: authentication is not enabled";
+constexpr std::string_view kForLearner = "etcdserver: rpc not supported for learner";
+constexpr std::string_view kNoRight = ": permission denied";
+constexpr std::string_view kOfAuthStore = "auth: ";  // 3.4 gives some of these no code of their own.
+
+ErrorCode meaning_of(int code, std::string_view message) {
+  switch (code) {
+    case kUnauthenticated:
+    case kPermissionDenied:
+    case kInvalidArgument:
+      return ErrorCode::kDenied;
+    case kUnknown:
+      return message.starts_with(kOfAuthStore) ? ErrorCode::kDenied : ErrorCode::kUnavailable;
+    case kResourceExhausted:
+      return message == kNoSpace ? ErrorCode::kDiskFull : ErrorCode::kUnavailable;
+    case kFailedPrecondition:
+      return message == kForLearner ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
 
 Bytes bytes_in(const Json& entry, const char* field) {
   return from_base64(entry.value(field, "")).value_or("");
@@ -114,15 +142,8 @@ Result<Json> parse_answer(const std::string& text) {
   if (!json.is_object() || !json["code"].is_number_integer() || !json["message"].is_string()) {
     return fail(ErrorCode::kUnavailable, "unexpected answer: {:?}", text.substr(0, 200));
   }
-  const int code = json["code"];
   const std::string message = json["message"];
-  // Its code depends on the version, and another member may well answer.
-  if (message.contains("not supported for learner")) return fail(ErrorCode::kUnavailable, "{}", message);
-  if (message.contains("database space exceeded")) return fail(ErrorCode::kDiskFull, "{}", message);
-  if (code == kFailedPrecondition) return fail(ErrorCode::kInvalid, "{}", message);
-  const bool denied = code == kUnauthenticated || code == kPermissionDenied || code == kInvalidArgument ||
-                      message.contains("auth");
-  return fail(denied ? ErrorCode::kDenied : ErrorCode::kUnavailable, "{}", message);
+  return fail(meaning_of(json["code"], message), "{}", message);
 }
 
 template <class Read>
@@ -134,13 +155,13 @@ auto read_fields(const Read& read) -> Result<decltype(read())> {
   }
 }
 
-std::vector<EtcdEntry> entries_of(const Json& range) {
-  std::vector<EtcdEntry> entries;
+EtcdReading reading_of(const Json& header, const Json& range) {
+  EtcdReading reading{header.value("member_id", ""), std::stoll(header.value("revision", "0"))};
   for (const Json& entry : range.value("kvs", Json::array())) {
-    entries.push_back({bytes_in(entry, "key"), bytes_in(entry, "value"),
-                       std::stoll(entry.at("mod_revision").get<std::string>())});
+    reading.entries.push_back({bytes_in(entry, "key"), bytes_in(entry, "value"),
+                               std::stoll(entry.at("mod_revision").get<std::string>())});
   }
-  return entries;
+  return reading;
 }
 
 // What follows the name in the first sample of that metric.
@@ -158,24 +179,31 @@ std::string decimal_of(std::string_view hexadecimal) {
   return std::to_string(id);
 }
 
-class Gateway final : public Etcd {
+class Gateway final : public EtcdGateway {
  public:
-  explicit Gateway(EtcdOptions options) : options_(std::move(options)), logins_(options_.endpoints.size()) {}
+  explicit Gateway(EtcdOptions options)
+      : options_(std::move(options)), password_(options_.password), logins_(options_.endpoints.size()) {}
 
   void set_password(std::string password) override {
-    const std::scoped_lock lock(mutex_);
-    options_.password = std::move(password);
+    const MutexLock lock(mutex_);
+    password_ = std::move(password);
     idle_.clear();
   }
 
   Result<EtcdEntry> get(const std::string& key, const std::stop_token& stop) override {
-    std::vector<EtcdEntry> entries = TRY(range({{"key", to_base64(key)}}, stop));
-    if (entries.empty()) return fail(ErrorCode::kNotFound, "etcd has no key {}", key);
-    return std::move(entries.front());
+    return TRY(read({key}, stop)).entry_of(key);
   }
 
   Result<std::vector<EtcdEntry>> list(const std::string& prefix) override {
-    return range({{"key", to_base64(prefix)}, {"range_end", to_base64(prefix + '\xff')}}, {});
+    return TRY(read(KeyRange::under(prefix), {})).entries;
+  }
+
+  Result<EtcdReading> read(const KeyRange& keys, const std::stop_token& stop) override {
+    Json request = {{"key", to_base64(keys.from)}};
+    if (!keys.until.empty()) request["range_end"] = to_base64(keys.until);
+    if (keys.as_of != 0) request["revision"] = std::to_string(keys.as_of);
+    const Json answer = TRY(call("kv/range", request, stop));
+    return read_fields([&] { return reading_of(answer.at("header"), answer); });
   }
 
   Result<std::int64_t> swap(const std::string& key, std::int64_t expected, ByteView value,
@@ -190,13 +218,9 @@ class Gateway final : public Etcd {
                           {"success", Json::array({put, look})},
                           {"failure", Json::array({look})}};
     const Json answer = TRY(call(kWriteMethod, request, stop));
-    // Finding the value there is success, whichever of this call's tries stored it.
-    const std::vector<EtcdEntry> present =
-        TRY(read_fields([&] { return entries_of(answer.at("responses").back().at("response_range")); }));
-    if (present.empty() || present.front().value != value) {
-      return fail(ErrorCode::kConflict, "{} changed in etcd meanwhile", key);
-    }
-    return present.front().revision;
+    const EtcdReading present = TRY(read_fields(
+        [&] { return reading_of(answer.at("header"), answer.at("responses").back().at("response_range")); }));
+    return present.outcome_of_swap(key, value);
   }
 
   std::vector<std::string> troubles(const std::string& key, const std::stop_token& stop) override {
@@ -254,7 +278,8 @@ class Gateway final : public Etcd {
       std::vector<EtcdMember> members;
       for (const Json& member : answer.at("members")) {
         members.push_back({member.at("ID"), member.at("peerURLs").at(0), member.contains("name"),
-                           member.value("name", "")});
+                           member.value("name", ""), member.value("/clientURLs/0"_json_pointer, ""),
+                           member.value("isLearner", false)});
       }
       return members;
     });
@@ -271,21 +296,20 @@ class Gateway final : public Etcd {
   }
 
  private:
-  Result<std::vector<EtcdEntry>> range(const Json& request, const std::stop_token& stop) {
-    const Json answer = TRY(call("kv/range", request, stop));
-    return read_fields([&] { return entries_of(answer); });
-  }
-
-  // Starts at the endpoint that answered last, and goes round again while any is silent.
+  // Starts at the endpoint that answered last, and goes round again while any is silent. An error is only
+  // that member's word, so the others are asked too. But a refused write ends the call, which a later silence
+  // would leave in doubt.
   Result<Json> call(const std::string& method, const Json& request, const std::stop_token& stop) {
     const std::size_t count = options_.endpoints.size();
     const std::size_t first = preferred_;
     const Instant give_up_at = now() + options_.timeout;
     Error last{ErrorCode::kInvalid, "no etcd endpoint is configured"};
+    std::map<std::size_t, Error> objections;  // By endpoint. Asking again would change nothing.
     bool unanswered = false;
     for (bool any_silent = true; std::exchange(any_silent, false) && now() < give_up_at;) {
       for (std::size_t i = 0; i < count; ++i) {
         const std::size_t endpoint = (first + i) % count;
+        if (objections.contains(endpoint)) continue;
         const Instant began = now();
         const Duration patience = count > 1 ? std::min(patience_.load(), options_.timeout) : options_.timeout;
         auto answer = call_logged_in(method, request, {endpoint, patience, stop});
@@ -295,6 +319,12 @@ class Gateway final : public Etcd {
           return answer;
         }
         last = answer.error().context("etcd at " + options_.endpoints[endpoint]);
+        if (last.code == ErrorCode::kStopped) return fail(last);
+        if (method == kWriteMethod && is_refusal(last)) {
+          if (last.code == ErrorCode::kDenied) preferred_ = (endpoint + 1) % count;
+          if (unanswered) last.code = ErrorCode::kUnavailable;  // It says nothing of the earlier try.
+          return fail(last);
+        }
         if (last.code == ErrorCode::kTimeout) {
           patience_ = patience * 3 / 2;
           any_silent = true;
@@ -302,20 +332,18 @@ class Gateway final : public Etcd {
         }
         if (last.code == ErrorCode::kUnavailable) {
           unanswered = true;
-          continue;
+        } else {
+          objections.emplace(endpoint, last);
         }
-        // This refusal says nothing of the earlier try.
-        if (unanswered && method == kWriteMethod && is_refusal(last)) last.code = ErrorCode::kUnavailable;
-        return fail(last);
       }
     }
-    return fail(last);
+    return fail(objections.empty() ? last : objections.begin()->second);
   }
 
   // A token lapses when it is idle or etcd restarts, and is then refused. But an etcd that has lost its data
   // waits until it is as far as it was when it gave that token, and never answers.
   Result<Json> call_logged_in(const std::string& method, const Json& request, const Attempt& attempt) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     Login& login = logins_[attempt.endpoint];
     std::string token = login.timeouts < kTimeoutsForAToken ? login.token : "";
     lock.unlock();
@@ -326,7 +354,7 @@ class Gateway final : public Etcd {
       if (!answer && answer.error().code == ErrorCode::kTimeout && !token.empty()) ++login.timeouts;
       lock.unlock();
       if (answer || answer.error().code != ErrorCode::kDenied || options_.user.empty()) return answer;
-      if (answer.error().message.contains("permission denied")) return answer;  // The token was good.
+      if (answer.error().message.ends_with(kNoRight)) return answer;  // The token was good.
     }
     token = TRY(log_in(attempt));
     lock.lock();
@@ -336,11 +364,12 @@ class Gateway final : public Etcd {
   }
 
   Result<std::string> log_in(const Attempt& attempt) {
-    std::unique_lock lock(mutex_);
-    const Json login = {{"name", options_.user}, {"password", options_.password}};
+    MutexLock lock(mutex_);
+    const Json login = {{"name", options_.user}, {"password", password_}};
     lock.unlock();
     const auto answer = post("auth/authenticate", "", login, attempt);
-    if (!answer && answer.error().message.contains("not enabled")) return "";
+    if (!answer && answer.error().code == ErrorCode::kInvalid && answer.error().message == kAuthOff)
+      return "";
     if (!answer) return fail(answer.error());
     return read_fields([&] { return answer->at("token").get<std::string>(); });
   }
@@ -357,25 +386,26 @@ class Gateway final : public Etcd {
     std::string url = options_.endpoints[attempt.endpoint];
     if (url.ends_with('/')) url.pop_back();
     std::string answer = TRY(connection->send(url + path, token, body, attempt));
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     idle_.push_back(std::move(connection));
     return answer;
   }
 
   std::unique_ptr<Connection> take_connection() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (idle_.empty()) return std::make_unique<Connection>(options_);
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
     return connection;
   }
 
-  EtcdOptions options_;  // Its password is guarded by mutex_, and the rest never changes.
+  const EtcdOptions options_;
   std::atomic<std::size_t> preferred_ = 0;
   std::atomic<Duration> patience_ = kLeastPatience;
   Mutex mutex_;
-  std::vector<Login> logins_;                      // By endpoint. Guarded by mutex_.
-  std::vector<std::unique_ptr<Connection>> idle_;  // Guarded by mutex_.
+  std::string password_ GUARDED_BY(mutex_);
+  std::vector<Login> logins_ GUARDED_BY(mutex_);  // By endpoint.
+  std::vector<std::unique_ptr<Connection>> idle_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -394,7 +424,10 @@ Result<std::vector<EtcdMember>> Etcd::members_known_to(const std::string& peer_u
 
 std::unique_ptr<Etcd> Etcd::connect(EtcdOptions options) {
   if (stand_in != nullptr) return stand_in(options);
-  return std::make_unique<Gateway>(std::move(options));
+  const auto open = [](EtcdOptions chosen) { return std::make_unique<Gateway>(std::move(chosen)); };
+  if (options.needs_agreement && !options.endpoints.empty())
+    return connect_with_agreement(std::move(options), open);
+  return open(std::move(options));
 }
 
 }  // namespace tideline

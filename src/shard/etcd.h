@@ -21,19 +21,24 @@ struct EtcdOptions {
   std::string user;
   std::string password;
   Duration timeout = 2s;  // About the longest that one endpoint is waited for.
+  // Two members must give each answer; see etcd_agreement.h. The members' own addresses must be in reach.
+  bool needs_agreement = false;
 };
 
 struct EtcdEntry {
   std::string key;
   Bytes value;
   std::int64_t revision = 0;  // Of the key's last change.
+  bool operator==(const EtcdEntry&) const = default;
 };
 
 struct EtcdMember {
   std::string id;
   std::string peer_url;
   bool started = false;
-  std::string name;  // Empty until it has started.
+  std::string name;  // These two are empty until it has started.
+  std::string client_url;
+  bool learner = false;
 };
 
 // Which processes run etcd's members.

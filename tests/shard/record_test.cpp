@@ -157,6 +157,23 @@ TEST_F(InEtcd, ARepeatedSwapSucceedsOnce) {
   EXPECT_EQ(must(store.swap(record)), first);
 }
 
+TEST_F(InEtcd, AnAgreedSwapSucceedsAlthoughTheNextFollowsAtOnce) {
+  options_.needs_agreement = true;
+  const auto etcd = Etcd::connect(options_);
+  std::atomic<int> succeeded = 0;
+  const auto count_up = [&](const std::string& writer) {
+    for (int tries = 0; tries < 50; ++tries) {
+      const EtcdEntry present = etcd->get("key").value_or(EtcdEntry());
+      if (etcd->swap("key", present.revision, present.value + writer)) ++succeeded;
+    }
+  };
+  std::vector<Task> writers;
+  for (const char* name : {"a", "b", "c", "d"})
+    writers.push_back(start_task(name, [&, name](const std::stop_token&) { count_up(name); }));
+  writers.clear();
+  EXPECT_EQ(must(etcd->get("key")).value.size(), succeeded.load());
+}
+
 TEST_F(InEtcd, DoesNotWaitOutASilentEndpoint) {
   const auto silent = any_port();
   options_.endpoints.insert(options_.endpoints.begin(), url_of(*silent));
@@ -173,6 +190,49 @@ TEST_F(InEtcd, TriesTheNextEndpoint) {
   });
   options_.endpoints.insert(options_.endpoints.begin(), url_of(*rude));
   must(ShardStore(options_).create(two_nodes()));
+}
+
+// Answers every request as etcd's gateway does with an error.
+class FailingMember {
+ public:
+  FailingMember(int code, const std::string& message)
+      : thread_(start_task("failing", [this, code, message](const std::stop_token& stop) {
+          const std::stop_callback close(stop, [&] { listener_->shutdown(); });
+          const std::string body = fmt::format(R"({{"code": {}, "message": {:?}}})", code, message);
+          while (const auto stream = listener_->accept()) {
+            std::string byte(1, ' ');
+            if (!(*stream)->read_exactly(byte)) continue;
+            (void)(*stream)->write(fmt::format(
+                "HTTP/1.1 503 No\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}", body.size(), body));
+            while ((*stream)->read_exactly(byte)) {
+            }
+          }
+        })) {}
+  [[nodiscard]] std::string url() const { return url_of(*listener_); }
+
+ private:
+  const std::unique_ptr<Listener> listener_ = any_port();
+  Task thread_;
+};
+
+TEST_F(InEtcd, OneMembersErrorStopsNothing) {
+  constexpr int kUnavailable = 14;
+  const std::string sound = options_.endpoints[0];
+  int keys = 0;
+  for (const auto& [code, message] : std::vector<std::pair<int, std::string>>{
+           {kUnavailable, "transport: authentication handshake failed: remote error: tls: bad certificate"},
+           {kUnavailable, "upstream said: database space exceeded"},
+           {16, "etcdserver: invalid auth token"},
+           {9, "etcdserver: not capable"}}) {
+    const FailingMember failing(code, message);
+    options_.endpoints = {failing.url(), sound};
+    const std::string key = fmt::format("key{}", ++keys);
+    EXPECT_TRUE(fails_with(Etcd::connect(options_)->get(key), ErrorCode::kNotFound)) << message;
+    // A refused write is reported as such, and the next goes elsewhere.
+    const auto etcd = Etcd::connect(options_);
+    EXPECT_TRUE(etcd->swap(key, 0, "value") || (code != kUnavailable && etcd->swap(key, 0, "value")))
+        << message;
+  }
 }
 
 TEST_F(InEtcd, AFullQuotaIsATroubleAlthoughReadsWork) {

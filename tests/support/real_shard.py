@@ -75,12 +75,12 @@ class Machines(Shard):
         entries = self.call_etcd(node, "kv/range", key=key).get("kvs")
         return json.loads(base64.b64decode(entries[0]["value"])) if entries else {}
 
-    def let_lead_etcd(self, node):
+    def let_lead_etcd(self, node, among=("n1", "n2", "n3")):
         def leads():
             status = self.call_etcd(node, "maintenance/status")
             member = status.get("header", {}).get("member_id")
             if member and member != status.get("leader"):
-                for asked in ("n1", "n2", "n3"):  # All but the leader refuse.
+                for asked in among:  # All but the leader refuse.
                     self.call_etcd(asked, "maintenance/transfer-leadership", targetID=member)
             return member and member == status.get("leader")
 

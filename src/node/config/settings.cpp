@@ -13,7 +13,8 @@ EtcdOptions etcd_options(const Config& config) {
           .prefix = config.etcd_prefix,
           .tls = config.etcd_tls,
           .user = config.etcd_user,
-          .password = config.etcd_password.value};
+          .password = config.etcd_password.value,
+          .needs_agreement = config.etcd_peers.size() > 1};
 }
 
 Names etcd_hosts(const Config& config) {
