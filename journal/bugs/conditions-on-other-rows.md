@@ -26,7 +26,7 @@ a barred payee is paid, by a statement that says not to. `EXISTS` and `IN` were 
 
 `nextval('s') + jobs.id > 0`, over 9 jobs joined to 27 items. PostgreSQL's manual leaves the order of evaluation open.
 
-| Draws | PostgreSQL's own choice | PostgreSQL, held to a plain nested loop | Here |
+| Draws | PostgreSQL's own choice | PostgreSQL, held to a plain nested loop | 0.4.0 |
 |---|--:|--:|--:|
 | All items | 9 | 27 | 27 |
 | With a filter that passes 3 items | 9 | 3 | 3 |
@@ -35,8 +35,8 @@ a barred payee is paid, by a statement that says not to. `EXISTS` and `IN` were 
 join starts from the items. To draw 9 times it must start from the jobs, which would draw 9 times in the second line too.
 Neither order has fewer effects in both, so it was taken out.
 
-Likewise a volatile condition outside a subquery, such as `due < clock_timestamp()`, is not moved into it, and so spares it no effect. That was not tried.
+Planning both ways, and taking the one with fewer calls, [mended that](effects-ran-for-each-joined-row.md), along with a volatile condition outside a subquery.
 
 One more lead did not repeat in the form tried: an upsert that waited for `FOR SHARE` drew once from its sequence, as in PostgreSQL.
 
-**Tests.** `tests/known_issues/test_open_conditions.py`, expected to fail.
+**Test** of the first part: `tests/known_issues/test_open_conditions.py`, expected to fail.

@@ -11,5 +11,7 @@ was issued twice. If the old one had been dropped, the payment got `42P01`, whic
 
 **Test.** `test_an_old_snapshot_draws_from_no_sequence_that_was_replaced` in `tests/differential/test_changed_names.py`.
 
-**Cost.** A retry, where PostgreSQL draws from the new sequence. DDL under an old snapshot still binds a default to the sequence that the snapshot knows, as if it had run before the migration
-(`test_a_default_under_an_old_snapshot_names_the_newest_sequence`, expected to fail).
+**Cost.** A retry, where PostgreSQL draws from the new sequence.
+
+**Its sibling.** DDL under an old snapshot bound a default or a check to the sequence that the snapshot knew, for good. `TableEditor::bind` now makes the same test
+(`test_a_default_names_the_newest_sequence`). Views already did, and a domain's expression can name no relation.

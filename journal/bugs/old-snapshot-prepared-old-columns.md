@@ -8,10 +8,13 @@
 
 **Fix.** The columns are too, and later transactions get those, unless the client may know the earlier ones. That mends `PREPARE`, and a Parse that is not run in its own transaction.
 
-**Still open.** A driver that has described or run the statement under the old snapshot still gets `0A000`, and prepares again. It may keep the first description, as JDBC does, and would
-read [values under other names](prepared-columns-mislabelled.md). Giving the old columns for good would hide the migration in silence. Giving the new ones at once needs rows of an old snapshot
-under a newer definition, which a rewritten table does not have. That was not built: the harm is one refusal, the same as for any statement from before the migration.
+**A statement that had run** under the old snapshot kept failing with `0A000`, since the driver may keep the first description, as JDBC does, and would
+read [values under other names](prepared-columns-mislabelled.md). But libpq asks for the portal's description at every run, and psycopg never prepares again.
+So the statement now takes the new columns, and gives rows only once the client has asked for them (`needs_describe`). An Execute without that, or a Bind with a format for each column, gets `0A000`.
 
-**Test.** `tests/differential/test_statements_under_old_snapshots.py`. What is open: `test_a_statement_that_ran_under_an_old_snapshot_outlasts_it`.
+**A statement that was described** still gets `0A000`: PostgreSQL promises that such a description holds. Giving the old columns for good would hide the migration in silence. Giving the new ones at once needs rows of an old snapshot
+under a newer definition, which a rewritten table does not have. The harm is the same refusal as for any statement from before the migration.
+
+**Test.** `tests/differential/test_statements_under_old_snapshots.py`.
 
 **Cost.** A query that is prepared under an outdated snapshot is planned twice.

@@ -2,7 +2,8 @@
 
 import pytest
 from harness import connect, sql
-from psycopg import pq
+from messages import SYNC, Wire, bind, describe, execute, parse, query
+from psycopg import errors, pq
 
 
 def prepare(session, conninfo, meanwhile):
@@ -86,15 +87,50 @@ def test_a_statement_prepared_under_an_old_snapshot_outlasts_it(lone_node, postg
             assert columns_of(session.pgconn.exec_prepared(b"parsed", [])) == b"0A000"
 
 
-@pytest.mark.parametrize("learns_by", ["describing", "running"])
-def test_columns_that_a_client_knows_do_not_change_under_it(lone_node, learns_by):
-    with connect(lone_node.conninfo(), autocommit=True) as session:
-        prepare_beside_a_new_column(session, lone_node.conninfo())
-        libpq = session.pgconn
-        told = (
-            libpq.exec_prepared(b"parsed", [])
-            if learns_by == "running"
-            else libpq.describe_prepared(b"parsed")
-        )
-        session.execute("COMMIT")
-        assert columns_of(libpq.exec_prepared(b"parsed", [])) in (columns_of(told), b"0A000")
+@pytest.mark.parametrize(
+    ("learning", "using"),
+    [
+        (describe("S", "all"), bind("", "all") + describe("P", "") + execute("")),
+        (bind("", "all") + describe("P", "") + execute(""), bind("", "all") + execute("")),
+    ],
+    ids=["describing", "running"],
+)
+def test_columns_that_a_client_knows_do_not_change_under_it(lone_node, learning, using):
+    lone_node.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
+    with Wire(lone_node.conninfo()) as wire:
+        wire.ask(query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
+        lone_node.sql("ALTER TABLE accounts ADD note text")
+        told = dict(wire.ask(parse("all", "SELECT * FROM accounts") + learning + SYNC))
+        assert [name for name, _ in told["T"]] == [b"id"]
+        wire.ask(query("COMMIT"))
+        for _ in range(2):
+            later = dict(wire.ask(using + SYNC))
+            assert later["E"] == "0A000" and "D" not in later
+
+
+def test_a_client_that_asks_for_the_columns_each_time_gets_the_new_ones(lone_node, postgres):
+    for conninfo in (lone_node.conninfo(), postgres):
+        with connect(conninfo, autocommit=True) as session:
+            prepare_beside_a_new_column(session, conninfo)
+            assert session.pgconn.exec_prepared(b"parsed", []).status == pq.ExecStatus.TUPLES_OK
+            session.execute("COMMIT")
+            for _ in range(2):
+                assert columns_of(session.pgconn.exec_prepared(b"parsed", [])) == [b"id", b"note"]
+
+
+@pytest.mark.parametrize(
+    "migration",
+    ["CREATE TABLE t (id bigint DEFAULT nextval('s'))", "ALTER TABLE t ALTER id SET DEFAULT nextval('s')"],
+    ids=["new table", "new default"],
+)
+def test_a_default_names_the_newest_sequence(lone_node, postgres, migration):
+    for conninfo in (lone_node.conninfo(), postgres):
+        sql(conninfo, "CREATE SEQUENCE s" + ("; CREATE TABLE t (id bigint)" if "ALTER" in migration else ""))
+        with connect(conninfo, autocommit=True) as session:
+            session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            sql(conninfo, "ALTER SEQUENCE s RENAME TO retired; CREATE SEQUENCE s START 100")
+            try:
+                session.execute(f"{migration}; COMMIT")
+            except errors.SerializationFailure:
+                session.execute(f"ROLLBACK; {migration}")
+        assert sql(conninfo, "INSERT INTO t DEFAULT VALUES RETURNING id") == [(100,)]

@@ -71,6 +71,7 @@ TEST_F(SessionTest, InfersParametersAndReplans) {
   EXPECT_EQ(sql.answer(session.parse("", "SELECT $2::int", {})), "42P18");
   given("DROP TABLE t; CREATE TABLE t (id int, n int); INSERT INTO t VALUES (1, 9)");
   EXPECT_EQ(sql.execute("q", {"{3,1}", "5"}), "1|9");
+  ASSERT_TRUE(session.sync());
 
   ASSERT_TRUE(session.parse("", "SELECT * FROM t", {}));
   given("ALTER TABLE t ADD extra int");

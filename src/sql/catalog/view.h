@@ -29,6 +29,11 @@ struct ViewColumn {
   std::string name;
   Type type;
   std::string comment;
+
+  // A domain gives its values their modifier, though an element of an array does not show it.
+  [[nodiscard]] bool takes(Type given, bool of_its_domain) const {
+    return given == type || (of_its_domain && given.id == type.id);
+  }
 };
 
 struct View : Object {

@@ -50,6 +50,21 @@ void check_attributes(NodeList constraints) {
   }
 }
 
+// Their names were looked up as of the snapshot.
+void require_newest_relations(const Expr& expr, Runtime& runtime) {
+  const Catalog& seen = runtime.catalog();
+  (void)any_node(expr, [&](const Expr& node) {
+    if (node.kind != ExprKind::kConstant || node.type.id != TypeId::kRegclass ||
+        node.constant.get().is_null())
+      return false;
+    const auto oid = static_cast<Oid>(node.constant.get().as_integer());
+    if (!runtime.latest_catalog()->name_of(oid)) return false;  // Saving reports one that was dropped.
+    if (const Sequence* sequence = seen.find_sequence(oid)) runtime.require_not_replaced(seen, *sequence);
+    if (const Table* table = seen.find_table(oid)) runtime.require_not_replaced(seen, *table);
+    return false;
+  });
+}
+
 }  // namespace
 
 void check_storage_options(NodeList options, bool of_table) {
@@ -107,6 +122,7 @@ StoredExpr TableEditor::bind(const Node& expression, const Table* columns, std::
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, change_.runtime);
   const ExprPtr bound = coerce(binder, binder.bind(expression));
+  if (change_.runtime.mode.repeatable()) require_newest_relations(*bound, change_.runtime);
   return to_stored(bound, (columns != nullptr ? *columns : table_).column_names(), change_.runtime);
 }
 

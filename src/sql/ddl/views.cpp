@@ -31,7 +31,8 @@ void release_views_if(SchemaChange& change, const std::function<bool(const View&
   }
 }
 
-void name_columns(View& view, const std::vector<OutputColumn>& given, const std::vector<std::string>& names) {
+void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>& given,
+                  const std::vector<std::string>& names) {
   if (names.size() > given.size())
     throw SqlError(sqlstate::kSyntaxError, "CREATE VIEW specifies more column names than columns");
   if (given.size() < view.columns.size())
@@ -44,7 +45,10 @@ void name_columns(View& view, const std::vector<OutputColumn>& given, const std:
       if (std::ranges::count(view.columns, name, &ViewColumn::name) > 0)
         throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
       view.columns.push_back({name, given[i].type});
-    } else if (view.columns[i].name != name || view.columns[i].type != given[i].type) {
+    } else if (view.columns[i].name != name ||
+               !view.columns[i].takes(
+                   given[i].type,
+                   given[i].domain != 0 && given[i].domain == domain_of_view_column(runtime, view.oid, i))) {
       throw SqlError(sqlstate::kInvalidTableDefinition,
                      "cannot change the name or the data type of view column \"{}\"", view.columns[i].name);
     }
@@ -126,7 +130,7 @@ View with_query(SchemaChange& change, const View& before, const PgQuery__ViewStm
     ViewRecorder recorder(runtime, runtime.frame().text, query_of_view(runtime.frame().text, statement));
     const std::vector<OutputColumn> columns = bind_query(runtime, *statement.query, recorder);
     View view = before;
-    name_columns(view, columns, strings_of(NODES(statement, aliases)));
+    name_columns(runtime, view, columns, strings_of(NODES(statement, aliases)));
     if (runtime.casing() != Casing::kAscii) collate_columns(view, before, columns);
     recorder.fill(view, *statement.query);
     if (lock_what_it_needs(change, view)) {

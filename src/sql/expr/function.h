@@ -68,6 +68,7 @@ using FunctionBody = Value (*)(const Call&);
 struct Function {
   Function& stable() { return volatility = Volatility::kStable, *this; }
   Function& changing() { return volatility = Volatility::kVolatile, *this; }
+  Function& with_effect() { return has_effect = true, changing(); }
   Function& reading_case() { return reads_case = true, *this; }
   Function& taking_nulls() { return strict = false, *this; }
   Function& repeating_last() { return variadic = true, *this; }
@@ -88,6 +89,10 @@ struct Function {
   Volatility volatility = Volatility::kImmutable;
   bool strict = true;  // Any NULL argument gives NULL, without a call.
   bool variadic = false;
+  // It takes a lock, uses a sequence or stops a session, so it is called for as few rows as it can be. Not
+  // all that is volatile has it: a reading of the clock may guard the next term, which may read a changed
+  // setting.
+  bool has_effect = false;
   bool reads_case = false;  // Or classes of characters. Its calls have a `casing`.
   std::vector<Function>
       fields;  // Of one that gives a record: each column, as a function of the same arguments.

@@ -196,8 +196,7 @@ class PathFinder {
 
       std::vector<ExprPtr> filter = earlier_are_false;
       split_and(all_of(one.rest), filter);
-      filter = with_effects_postponed(scope_.planning.execution, std::move(filter));
-      all.arms.emplace_back(std::move(one.path), all_of(std::move(filter)));
+      all.arms.emplace_back(std::move(one.path), filter_of(scope_.planning.execution, std::move(filter)));
       all.varies = all.varies || one.varies;
       earlier_are_false.push_back(finish({.kind = ExprKind::kBooleanTest,
                                           .index = static_cast<std::uint32_t>(BooleanTest::kNotTrue),

@@ -105,6 +105,11 @@ Demand DerivedSelect::permitted(Demand demand) const {
 
 Estimate DerivedSelect::estimate(const Demand& demand) const { return bound_->estimate(permitted(demand)); }
 
+bool DerivedSelect::takes_over(const ExprPtr& condition) const {
+  return has_effects_ && !permitted({.conditions = {condition}}).conditions.empty() &&
+         bound_->can_filter_rows_by(condition);
+}
+
 void DerivedSelect::convert_output(std::size_t column, Type type) {
   bound_->convert_output(column, type);
   conversions_.emplace_back(column, type);

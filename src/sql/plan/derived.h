@@ -19,6 +19,9 @@ class Derived {
   virtual ~Derived() = default;
 
   [[nodiscard]] virtual Estimate estimate(const Demand& demand) const = 0;
+  // Whether it is sure to test this volatile condition of a Demand, ahead of its own effects. The reader then
+  // must not.
+  [[nodiscard]] virtual bool takes_over(const ExprPtr& /*condition*/) const { return false; }
   // Its rows will fill the slots from `first` on. Only one that refers to no other query may be planned
   // twice.
   [[nodiscard]] virtual PlannedSource plan(Slots& slots, Slot first, const Demand& demand) = 0;
@@ -37,6 +40,7 @@ class DerivedSelect final : public Derived {
   [[nodiscard]] PlannedSelect plan_query(const Demand& demand) { return bound_->plan(demand); }
 
   [[nodiscard]] Estimate estimate(const Demand& demand) const override;
+  [[nodiscard]] bool takes_over(const ExprPtr& condition) const override;
   [[nodiscard]] PlannedSource plan(Slots& slots, Slot first, const Demand& demand) override;
 
  private:

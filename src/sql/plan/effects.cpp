@@ -1,10 +1,10 @@
 #include "sql/plan/effects.h"
 
 #include <algorithm>
-#include <array>
 
 #include "sql/exec/subquery.h"
 #include "sql/expr/function.h"
+#include "sql/plan/scope.h"
 
 namespace tideline::sql {
 namespace {
@@ -39,19 +39,14 @@ std::size_t operators_in(const Execution& execution, const Expr& expr) {
   return total;
 }
 
-// Not every volatile term is: one that reads the clock may guard the next, and one that changes a setting may
-// be read by it. Those that read a sequence must stay with those that draw from it.
-bool is_worth_postponing(const Execution& execution, const Expr& term) {
-  constexpr std::array<std::string_view, 6> kNames{
-      "nextval", "setval", "currval", "lastval", "pg_cancel_backend", "pg_terminate_backend"};
+}  // namespace
+
+bool calls_effect(const Execution& execution, const Expr& term) {
   return any_node(term, [&](const Expr& node) {
     if (node.kind == ExprKind::kSubquery) return execution.subqueries[node.index]->has_effects;
-    const std::string_view name = function_name(node);
-    return name.contains("_advisory_") || std::ranges::count(kNames, name) > 0;
+    return node.function != nullptr && node.function->has_effect;
   });
 }
-
-}  // namespace
 
 bool has_effects(const Execution& execution, const Expr& expr) {
   return expr.volatility == Volatility::kVolatile || any_node(expr, [&](const Expr& node) {
@@ -72,13 +67,17 @@ std::vector<ExprPtr> with_effects_postponed(const Execution& execution, std::vec
     const std::size_t cost = operators_in(execution, *terms[i]);
     const auto later = std::span(least_cost_from).subspan(i + 1);
     const std::size_t passed =
-        is_worth_postponing(execution, *terms[i]) ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
+        calls_effect(execution, *terms[i]) ? std::ranges::lower_bound(later, cost) - later.begin() : 0;
     least_cost_from[i] = std::min(cost, later.front());
     placed[i] = {i + passed, cost, std::move(terms[i])};
   }
   std::ranges::stable_sort(placed, {}, [](const Placed& each) { return std::pair(each.place, each.cost); });
   std::ranges::transform(placed, terms.begin(), &Placed::term);
   return terms;
+}
+
+ExprPtr filter_of(const Execution& execution, std::vector<ExprPtr> terms) {
+  return all_of(with_effects_postponed(execution, std::move(terms)));
 }
 
 // PostgreSQL computes a volatile output after the sort, but does not look into subqueries for that. Such an

@@ -9,10 +9,16 @@ namespace tideline::sql {
 // Whether it is volatile, or has a subquery that is or that locks rows.
 [[nodiscard]] bool has_effects(const Execution& execution, const Expr& expr);
 
-// Moves each term that takes a lock or uses a sequence behind the cheaper ones, so that it runs only for the
+// Whether it calls a function with Function::has_effect, or has such a subquery as above.
+[[nodiscard]] bool calls_effect(const Execution& execution, const Expr& term);
+
+// Moves each term that calls an effect behind the cheaper ones, so that it runs only for the
 // rows that they pass. The others keep their order, since one may guard the next against an error.
 [[nodiscard]] std::vector<ExprPtr> with_effects_postponed(const Execution& execution,
                                                           std::vector<ExprPtr> terms);
+
+// All of them, in that order. Null for none.
+[[nodiscard]] ExprPtr filter_of(const Execution& execution, std::vector<ExprPtr> terms);
 
 // Which targets are computed before a sort. `sort_keys` marks those that it sorts by.
 [[nodiscard]] std::vector<bool> targets_before_sort(const Execution& execution,

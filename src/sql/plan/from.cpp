@@ -220,8 +220,11 @@ class FromBinder {
     if (std::vector<ExprPtr> fields = fields_of(*calls[0]); !fields.empty()) calls = std::move(fields);
     const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
     std::vector<OutputColumn> columns;
-    for (const ExprPtr& call : calls)
-      columns.push_back({calls.size() == 1 ? name : std::string(function_name(*call)), call->type});
+    for (const ExprPtr& call : calls) {
+      columns.push_back({.name = calls.size() == 1 ? name : std::string(function_name(*call)),
+                         .type = call->type,
+                         .domain = scope_.domain_of(*call)});
+    }
     if (item.ordinality != 0) columns.push_back({"ordinality", TypeId::kInt8});
     Relation& relation = scope_.add_relation(name, std::move(columns));
     std::vector<Assignment> sets;

@@ -75,21 +75,44 @@ bool Grouping::is_key(Slot slot) const {
   return std::ranges::find(keys_, slot, &Assignment::slot) != keys_.end();
 }
 
+void Grouping::require_domains_grouped(const Expr& expr, std::span<const ExprPtr> keys, bool is_converted) {
+  const Oid domain = is_converted ? 0 : scope_.domain_of(expr);
+  const auto is_it = [&](const ExprPtr& key) { return same_expr(*key, expr); };
+  const auto is_it_in_domain = [&](const ExprPtr& key) {
+    return is_it(key) && scope_.domain_of(*key) == domain;
+  };
+  if (expr.kind == ExprKind::kAggregate || std::ranges::any_of(keys, is_it_in_domain)) return;
+  if (std::ranges::any_of(keys, is_it)) {
+    if (domain == 0) return;
+    if (is_plain_column(expr))
+      return require_primary_key(*scope_.relation_of(expr.index), expr.index, expr.location);
+  }
+  if (expr.kind == ExprKind::kSubquery) return;
+  // An operator or a function converts its arguments to the base type, as the key does.
+  const bool keeps_domains = expr.kind == ExprKind::kIsNull || expr.kind == ExprKind::kIsNotNull ||
+                             (expr.kind != ExprKind::kCall && scope_.domain_of(expr) != 0);
+  for (const ExprPtr& arg : expr.args) require_domains_grouped(*arg, keys, !keeps_domains);
+}
+
 void Grouping::require_grouped(Slot slot, int location) {
   const Relation* relation = scope_.relation_of(slot);
   if (relation == nullptr || is_key(slot)) return;
-  const OutputColumn& column = relation->columns[slot - relation->first];
-  const Index* primary = relation->table != nullptr ? relation->table->primary_key() : nullptr;
+  require_primary_key(*relation, slot, location);
+  keys_.push_back({slot, make_column(relation->columns[slot - relation->first].type, slot)});
+}
+
+void Grouping::require_primary_key(const Relation& relation, Slot slot, int location) const {
+  const OutputColumn& column = relation.columns[slot - relation.first];
+  const Index* primary = relation.table != nullptr ? relation.table->primary_key() : nullptr;
   if (primary == nullptr || !std::ranges::all_of(primary->parts, [&](const KeyPart& part) {
-        return is_key(relation->first + part.column);
+        return is_key(relation.first + part.column);
       })) {
     throw SqlError(sqlstate::kGroupingError,
                    "column \"{}.{}\" must appear in the GROUP BY clause or be used in an aggregate function",
-                   relation->name, column.name)
+                   relation.name, column.name)
         .at(location);
   }
   if (ViewRecorder* recorder = scope_.planning.view_recorder) recorder->record_grouping_key(*primary);
-  keys_.push_back({slot, make_column(column.type, slot)});
 }
 
 // When each aggregate is the min or max of an indexed column, one row for each is enough.

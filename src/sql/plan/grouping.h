@@ -11,6 +11,9 @@ class Grouping {
 
   // Throws 42803 for a column that has no single value in a group.
   [[nodiscard]] ExprPtr translate(const ExprPtr& expr);
+  // For a view, which PostgreSQL must load: throws 42803 for a value of a domain that is used as such, where
+  // `keys` have only its cast to the base type.
+  void require_domains_grouped(const Expr& expr, std::span<const ExprPtr> keys, bool is_converted = false);
   // After every translate().
   [[nodiscard]] PlannedSource plan(const JoinGroup& from, Precision precision);
   // For DISTINCT, whose rows are already planned.
@@ -20,6 +23,7 @@ class Grouping {
   ExprPtr replace(const ExprPtr& node);
   ExprPtr add_aggregate(const ExprPtr& call);
   void require_grouped(Slot slot, int location);
+  void require_primary_key(const Relation& relation, Slot slot, int location) const;
   [[nodiscard]] bool is_key(Slot slot) const;
   [[nodiscard]] OperatorPtr plan_extremes(const JoinGroup& from) const;
   [[nodiscard]] OperatorPtr aggregate(OperatorPtr input, bool ordered);

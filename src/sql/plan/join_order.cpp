@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/plan/conditions.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/sizes.h"
 
 namespace tideline::sql {
@@ -68,8 +69,49 @@ void JoinOrder::choose() {
   } else {
     best = best_order();
   }
+  if (group_.items.size() > 1 && scope_.planning.execution.effects > 0) lessen_effects(best);
   steps = std::move(best.steps);
   estimate = best.estimate;
+}
+
+// So far each volatile term is tested once for each joined row. Where the joins multiply the rows that a term
+// with an effect reads, it is tested on those, which then come first.
+void JoinOrder::lessen_effects(Candidate& best) {
+  const RelationSet own = group_.relations();
+  std::vector<std::pair<Conjunct*, RelationSet>> other_needs;
+  RelationSet read = 0;
+  for (Conjunct& conjunct : conjuncts_) {
+    if (!is_volatile(*conjunct.expr) || !calls_effect(scope_.planning.execution, *conjunct.expr)) continue;
+    const RelationSet needs = scope_.references(*conjunct.expr).relations;
+    if ((needs & own) == 0) return;  // It may read what another has drawn, and cannot move with that.
+    other_needs.emplace_back(&conjunct, needs);
+    read |= needs & own;
+  }
+  if (read == 0 || read == own) return;
+  const auto swap_needs = [&] {
+    for (auto& [conjunct, needs] : other_needs) std::swap(conjunct->needs.relations, needs);
+    known_reads_.clear();
+  };
+  for (auto& [conjunct, needs] : other_needs) needs |= read;
+  swap_needs();
+  std::optional<Candidate> fewer;
+  double least_calls = best.estimate.rows;
+  for (const JoinGroup::Item& start : group_.items) {
+    if ((start.relations & read) == 0 || !is_ready(start, outside_)) continue;
+    Candidate order = greedy_order(start);
+    double calls = 1;
+    RelationSet joined = 0;
+    for (auto step = order.steps.begin(); (read & ~joined) != 0; joined |= step++->item->relations)
+      calls *= step->rows;
+    // A sort would make every call, though its reader may want only the first rows.
+    if (calls >= least_calls ||
+        (best.estimate.ordered && !order.estimate.ordered && order_.limit < kUnlimited))
+      continue;
+    least_calls = calls;
+    fewer = std::move(order);
+  }
+  if (!fewer) return swap_needs();
+  best = *std::move(fewer);
 }
 
 JoinOrder::Candidate JoinOrder::best_order() {
@@ -181,25 +223,32 @@ PathChoice JoinOrder::read_derived(const Relation& relation, const Conjuncts& co
   return choice;
 }
 
+ExprPtr JoinOrder::inside(const Relation& relation, const ExprPtr& expr) const {
+  const auto is_correlated = [&](const Expr& node) {
+    return node.kind == ExprKind::kSubquery &&
+           scope_.planning.execution.subqueries[node.index]->references().any();
+  };
+  if (any_node(*expr, is_correlated)) return nullptr;
+  return rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
+    if (node->kind != ExprKind::kColumn) return nullptr;
+    if (node->levels_up == 0 && scope_.relation_of(node->index) == &relation)
+      return make_column(node->type, node->index - relation.first);
+    return make_column(node->type, node->index, node->levels_up + 1);
+  });
+}
+
+bool JoinOrder::is_taken_over(const Relation& relation, const Conjunct& conjunct) const {
+  if (!relation.derived || !is_volatile(*conjunct.expr)) return false;
+  const ExprPtr moved = inside(relation, conjunct.expr);
+  return moved && relation.derived->takes_over(moved);
+}
+
 Demand JoinOrder::demand_of(const Relation& relation, const Conjuncts& conjuncts,
                             const WantedOrder& order) const {
-  const auto can_move = [&](const Expr& expr) {
-    return !is_volatile(expr) && !any_node(expr, [&](const Expr& node) {
-      return node.kind == ExprKind::kSubquery &&
-             scope_.planning.execution.subqueries[node.index]->references().any();
-    });
-  };
-  const auto moved = [&](const ExprPtr& expr) {
-    return rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
-      if (node->kind != ExprKind::kColumn) return nullptr;
-      if (node->levels_up == 0 && scope_.relation_of(node->index) == &relation)
-        return make_column(node->type, node->index - relation.first);
-      return make_column(node->type, node->index, node->levels_up + 1);
-    });
-  };
   Demand demand{.used = relation.used, .precision = precision, .reader = &scope_};
   for (const Conjunct* conjunct : conjuncts) {
-    if (!conjunct->is_hint && can_move(*conjunct->expr)) demand.conditions.push_back(moved(conjunct->expr));
+    if (conjunct->is_hint || (is_volatile(*conjunct->expr) && !is_taken_over(relation, *conjunct))) continue;
+    if (ExprPtr moved = inside(relation, conjunct->expr)) demand.conditions.push_back(std::move(moved));
   }
   const auto is_own = [&](const SortKey& key) {
     const References needs = scope_.references(*key.expr);
@@ -207,7 +256,8 @@ Demand JoinOrder::demand_of(const Relation& relation, const Conjuncts& conjuncts
   };
   if (std::ranges::all_of(order.keys, is_own)) {
     demand.order.limit = order.limit;
-    for (const SortKey& key : order.keys) demand.order.keys.push_back({moved(key.expr), key.order});
+    for (const SortKey& key : order.keys)
+      demand.order.keys.push_back({inside(relation, key.expr), key.order});
   }
   return demand;
 }

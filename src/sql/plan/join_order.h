@@ -38,6 +38,8 @@ class JoinOrder {
   // What a derived relation is asked for under these conjuncts.
   [[nodiscard]] Demand demand_of(const Relation& relation, const Conjuncts& conjuncts,
                                  const WantedOrder& order) const;
+  // Whether the relation is a derived one that tests it in its reader's place.
+  [[nodiscard]] bool is_taken_over(const Relation& relation, const Conjunct& conjunct) const;
   // Whether the one relation is a derived one, which is left to estimate itself as it is planned.
   [[nodiscard]] bool is_lone_query() const;
   void choose();
@@ -54,6 +56,9 @@ class JoinOrder {
     double cost = 0;
   };
 
+  // As a Demand has it. Null if it cannot be moved there.
+  [[nodiscard]] ExprPtr inside(const Relation& relation, const ExprPtr& expr) const;
+  void lessen_effects(Candidate& best);
   [[nodiscard]] Candidate best_order();
   [[nodiscard]] Candidate greedy_order(const JoinGroup::Item& start);
   [[nodiscard]] Conjuncts conjuncts_of(const JoinGroup::Item& item, RelationSet joined) const;

@@ -144,6 +144,8 @@ class JoinBuilder {
       scan_ = nullptr;
       return explained(make_append(slots_, std::move(scans)), "Append");
     }
+    Conjuncts left = conjuncts;
+    std::erase_if(left, [&](const Conjunct* conjunct) { return order_.is_taken_over(relation, *conjunct); });
     if (relation.derived) {
       const Demand demand = order_.demand_of(relation, conjuncts, order);
       PlannedSource planned = relation.derived->plan(slots_, relation.first, demand);
@@ -152,7 +154,7 @@ class JoinBuilder {
       derived_ = choice.estimate = planned.estimate;
       derived_.ordered = derived_.ordered && !demand.order.keys.empty();
     }
-    const ExprPtr filter = all_of(conjuncts);
+    const ExprPtr filter = all_of(left);
     return explained(make_filter(slots_, std::move(relation.source), filter), [&](PlanNode& node) {
       node.type = relation.kind;
       if (!relation.name.starts_with('*')) node.relation = relation.name;

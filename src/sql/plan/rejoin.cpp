@@ -23,7 +23,7 @@ Formula used_part(Formula formula, const std::vector<bool>& used) {
 
 // Beside a table that had no match, a formula must not be computed: that would give half a match.
 Rejoin plan_group(const QueryScope& scope, const JoinGroup& group, bool computes) {
-  Rejoin rejoin{.condition = all_of(with_effects_postponed(scope.planning.execution, group.conditions))};
+  Rejoin rejoin{.condition = filter_of(scope.planning.execution, group.conditions)};
   for (const JoinGroup::Item& item : group.items) {
     if (const Relation* relation = item.relation; relation == nullptr) {
       Rejoin side =

@@ -116,6 +116,12 @@ class SelectPlanner final : public BoundSelect {
     return nullptr;
   }
 
+  [[nodiscard]] bool can_filter_rows_by(const ExprPtr& condition) const override {
+    const auto is_plain = [&](const ExprPtr& target) { return !has_effects(slots_.execution, *target); };
+    return serves_order_of_reader() && locks_.empty() && std::ranges::all_of(targets_, is_plain) &&
+           over_rows(condition) != nullptr;
+  }
+
   [[nodiscard]] Estimate estimate(const Demand& demand) const override {
     scope_.planning.execution.check_stack();
     // Each level of stacked views asks several times, so without this the work would multiply.
@@ -275,8 +281,12 @@ class SelectPlanner final : public BoundSelect {
     std::optional<std::size_t> target = find_output(node, clause.name);
     if (!target) {
       const ExprPtr expr = scope_.bind(node, clause);
-      target = std::ranges::find_if(targets_, [&](const ExprPtr& each) { return same_expr(*each, *expr); }) -
-               targets_.begin();
+      // PostgreSQL would not load a view that takes a domain's value for its cast.
+      const auto is_it = [&](const ExprPtr& each) {
+        return same_expr(*each, *expr) && (scope_.planning.view_recorder == nullptr ||
+                                           scope_.domain_of(*each) == scope_.domain_of(*expr));
+      };
+      target = std::ranges::find_if(targets_, is_it) - targets_.begin();
       if (*target == targets_.size()) targets_.push_back(expr);
       check_target_count(targets_.size());
     }
@@ -550,6 +560,10 @@ class SelectPlanner final : public BoundSelect {
 
   Estimate plan_groups(Precision precision) {
     Grouping grouping(scope_, group_keys_);
+    if (scope_.planning.view_recorder != nullptr) {
+      for (const ExprPtr& target : targets_) grouping.require_domains_grouped(*target, group_keys_);
+      for (const ExprPtr& term : having_) grouping.require_domains_grouped(*term, group_keys_);
+    }
     for (ExprPtr& target : targets_) target = grouping.translate(target);
     for (ExprPtr& term : having_) term = grouping.translate(term);
     for (Window& window : scope_.windows) {
@@ -560,7 +574,7 @@ class SelectPlanner final : public BoundSelect {
     }
     PlannedSource groups = grouping.plan(from_, precision);
     root_ = std::move(groups.root);
-    if (const ExprPtr having = scope_.fold(all_of(with_effects_postponed(slots_.execution, having_)))) {
+    if (const ExprPtr having = scope_.fold(filter_of(slots_.execution, having_))) {
       root_ = explained(make_filter(slots_, std::move(root_), having), [&](PlanNode& node) {
         node.type = "Result";
         node.add("Filter", describe(scope_, having));

@@ -11,7 +11,7 @@ namespace tideline::sql {
 // subquery, and one of level 1 a slot of the reader.
 struct Demand {
   std::vector<bool> used;           // Empty for all.
-  std::vector<ExprPtr> conditions;  // The reader tests them again, so any may be ignored.
+  std::vector<ExprPtr> conditions;  // The reader tests them again, unless they are taken over.
   WantedOrder order;
   Precision precision = Precision::kChoice;
   const QueryScope* reader = nullptr;
@@ -44,6 +44,8 @@ class BoundSelect {
   // cannot.
   [[nodiscard]] virtual ExprPtr list_sought_values(const std::function<bool(Slot outer)>& wanted) = 0;
 
+  // Whether this condition of a Demand would join its WHERE, and be tested there for the rows that it gives.
+  [[nodiscard]] virtual bool can_filter_rows_by(const ExprPtr& condition) const = 0;
   [[nodiscard]] virtual Estimate estimate(const Demand& demand) const = 0;
   // Only once.
   [[nodiscard]] virtual PlannedSelect plan(const Demand& demand) = 0;

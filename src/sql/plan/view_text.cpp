@@ -192,10 +192,13 @@ Relation& add_view(QueryScope& scope, const View& view) {
   std::vector<OutputColumn> columns;
   for (const ViewColumn& column : view.columns)
     columns.push_back({column.name, column.type, view.oid, static_cast<std::int16_t>(columns.size() + 1)});
-  if (!std::ranges::equal(columns, derived->bound().columns(), {}, &OutputColumn::type, &OutputColumn::type))
+  const std::vector<OutputColumn> given = derived->bound().columns();
+  const auto fits = [](const ViewColumn& column, const OutputColumn& output) {
+    return column.takes(output.type, output.domain != 0);
+  };
+  if (!std::ranges::equal(view.columns, given, fits))
     throw unsupported(
         fmt::format("the query of view \"{}\", whose columns cannot be kept as they are,", view.name));
-  const std::vector<OutputColumn> given = derived->bound().columns();
   for (std::size_t i = 0; i < columns.size(); ++i) columns[i].domain = given[i].domain;
   Relation& relation = scope.add_relation(view.name, std::move(columns));
   relation.derived = std::move(derived);

@@ -115,7 +115,7 @@ class WritePlanner {
   std::pair<OperatorPtr, Target> plan_rows() {
     PlannedJoins joins = plan_joins(scope, from_);
     count_is_given = joins.only_scan != nullptr && joins.only_scan->gives_one_row_at_most();
-    const ExprPtr condition = all_of(with_effects_postponed(scope.planning.execution, from_.conditions));
+    const ExprPtr condition = filter_of(scope.planning.execution, from_.conditions);
     return {std::move(joins.root), Target{target.table_slots(), joins.only_scan, condition, writes_singly()}};
   }
 

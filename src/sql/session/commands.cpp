@@ -212,7 +212,8 @@ void Commands::renew(std::shared_ptr<Prepared>& prepared) {
   if (provisional.were_told) throw ResultChanged();
   auto fresh = std::make_shared<Prepared>(prepared->script, prepared->node);
   fresh->parameters = provisional.later;
-  fresh->columns = provisional.columns_are_known ? prepared->columns : provisional.later_columns;
+  fresh->columns = provisional.later_columns;
+  fresh->needs_describe = provisional.columns_are_known && !fresh->has_result_of(*prepared);
   fresh->described = true;
   prepared = std::move(fresh);
 }

@@ -176,7 +176,7 @@ void Connection::begin_preparing(const Prepared& prepared) {
 
 void Connection::become_idle() {
   paused_ = true;
-  has_executed_ = false;
+  has_executed_ = block_.state() == TransactionBlock::State::kImplicit;
   forget_new_statement();
   spent_preparing_ = {};
   Settings& settings = runtime_.settings;
@@ -375,6 +375,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
       commands_.check_description(prepared);
       end_preparing();
     }
+    if (prepared.needs_describe) prepared.needs_describe = false;
     StatementDescription description;
     for (const TypeId type : prepared.parameters.types)
       description.parameter_types.push_back(static_cast<Oid>(type));
@@ -386,6 +387,7 @@ Outcome<StatementDescription> Connection::describe_statement(std::string_view st
 Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::string_view name) {
   return guarded([&] {
     const Portal& portal = portals_.find(name, "portal");
+    if (portal.prepared->needs_describe) portal.prepared->needs_describe = false;
     return portal.prepared->columns ? &results_.describe(*portal.prepared->columns, portal.formats) : nullptr;
   });
 }
@@ -409,6 +411,7 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
                    "bind message supplies {} parameters, but prepared statement \"{}\" requires {}",
                    parameters.size(), statement, types.size());
   }
+  if (result_formats.size() > 1 && prepared->needs_describe) throw ResultChanged();
   if (result_formats.size() > 1 && prepared->columns && result_formats.size() != prepared->columns->size()) {
     throw SqlError(sqlstate::kProtocolViolation,
                    "bind message has {} result formats but query has {} columns", result_formats.size(),
@@ -507,7 +510,11 @@ void Connection::read_anticipated() {
 }
 
 Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
-  return guarded([&] { return run(portals_.find(portal, "portal"), row_limit, Protocol::kExtended); });
+  return guarded([&] {
+    Portal& found = portals_.find(portal, "portal");
+    if (found.prepared->needs_describe) throw ResultChanged();
+    return run(found, row_limit, Protocol::kExtended);
+  });
 }
 
 Outcome<> Connection::sync() {
@@ -521,6 +528,9 @@ Outcome<> Connection::sync() {
 PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol protocol,
                             std::string_view text) {
   begin_statement(portal.prepared->node);
+  // As in PostgreSQL, a Query of one statement joins a pipeline that awaits its Sync, and leaves it open.
+  const bool ends_block = protocol == Protocol::kLastOfSeveral ||
+                          (protocol == Protocol::kOnlyStatement && !block_.has_run_statement());
   spent_preparing_ = {};
   error_text_ = text.empty() ? std::string_view(portal.prepared->script->text()) : std::string_view();
   shown_.run(portal.prepared->script, text, block_.started_at(), runtime_.statement_started);
@@ -555,7 +565,7 @@ PortalState Connection::run(Portal& portal, std::uint32_t row_limit, Protocol pr
   if (portal.prepared->node != nullptr) block_.statement_completed();
   portals_.leave(false);
   // Before the tag, which must not report success if the commit fails.
-  if (protocol == Protocol::kOnlyStatement || protocol == Protocol::kLastOfSeveral) {
+  if (ends_block) {
     if (runtime_.transaction.has_written()) heed_interrupts();
     block_.end_implicit();
   }
@@ -617,8 +627,8 @@ Outcome<> Connection::release_output() {
 
 TransactionStatus Connection::status() const {
   if (block_.state() == TransactionBlock::State::kFailed) return TransactionStatus::kFailed;
-  return block_.state() == TransactionBlock::State::kExplicit ? TransactionStatus::kOpen
-                                                              : TransactionStatus::kIdle;
+  return block_.state() == TransactionBlock::State::kNone ? TransactionStatus::kIdle
+                                                          : TransactionStatus::kOpen;
 }
 
 Instant Connection::idle_deadline() const {

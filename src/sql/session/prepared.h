@@ -131,6 +131,8 @@ class Prepared {
     bool columns_are_known = false;  // Some drivers keep those of its first run.
   };
   std::unique_ptr<Provisional> provisional;
+  // Its columns are no longer those of its first run. It gives rows only to a client that asks for them anew.
+  bool needs_describe = false;
 
  private:
   SharedMemory* shared_ = nullptr;

@@ -129,8 +129,8 @@ void add_activity_view(std::vector<SystemView>& views) {
 
 void add_activity_functions(FunctionTable& table) {
   table.add("pg_blocking_pids", {kInt4}, array_of(kInt4), blocking_pids).changing();
-  table.add("pg_cancel_backend", {kInt4}, kBool, stop_backend).changing();
-  table.add("pg_terminate_backend", {kInt4}, kBool, stop_backend).changing();
+  table.add("pg_cancel_backend", {kInt4}, kBool, stop_backend).with_effect();
+  table.add("pg_terminate_backend", {kInt4}, kBool, stop_backend).with_effect();
 }
 
 }  // namespace tideline::sql

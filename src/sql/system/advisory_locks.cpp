@@ -52,14 +52,14 @@ void add_advisory_locks(FunctionTable& table) {
   for (const std::vector<TypeId>& key : {std::vector{kInt8}, std::vector{kInt4, kInt4}}) {
     for (const std::string_view name : {"pg_advisory_lock", "pg_advisory_lock_shared",
                                         "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared"})
-      table.add(name, key, kVoid, lock).changing();
+      table.add(name, key, kVoid, lock).with_effect();
     for (const std::string_view name : {"pg_try_advisory_lock", "pg_try_advisory_lock_shared",
                                         "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared"})
-      table.add(name, key, kBool, lock).changing();
+      table.add(name, key, kBool, lock).with_effect();
     for (const std::string_view name : {"pg_advisory_unlock", "pg_advisory_unlock_shared"})
-      table.add(name, key, kBool, unlock).changing();
+      table.add(name, key, kBool, unlock).with_effect();
   }
-  table.add("pg_advisory_unlock_all", {}, kVoid, unlock_all).changing();
+  table.add("pg_advisory_unlock_all", {}, kVoid, unlock_all).with_effect();
 }
 
 }  // namespace tideline::sql

@@ -62,3 +62,28 @@ SELECT queue FROM queued GROUP BY queue HAVING nextval('draws') + queue > 0 AND 
 UPDATE queued SET state = 'taken' WHERE nextval('draws') + id > 0 AND queue = 1
 SELECT currval('draws')
 DROP TABLE drawn, unsorted, receipts, queued; DROP SEQUENCE draws
+-- An effect runs once for each row that it reads, though a join multiplies them.
+CREATE TABLE chores (id int PRIMARY KEY, due timestamptz); CREATE TABLE steps (chore int); CREATE SEQUENCE calls
+INSERT INTO chores SELECT n, CASE WHEN n < 3 THEN timestamptz '2000-01-01' END FROM generate_series(1, 9) n
+INSERT INTO steps SELECT id FROM chores, generate_series(1, 3)
+SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM steps JOIN chores ON chore = id AND nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores LEFT JOIN steps ON chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') + chore > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') + id + chore > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN steps a ON a.chore = id JOIN steps b ON b.chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores, generate_series(1, 4) WHERE id = 5 AND nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM steps LEFT JOIN chores ON chore = id AND id > 8 WHERE nextval('calls') + coalesce(id, -1000) > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN steps ON chore = id WHERE pg_try_advisory_lock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id)
+UPDATE steps SET chore = chore FROM chores WHERE chore = id AND nextval('calls') + id > 0; SELECT nextval('calls')
+-- The volatile condition of a reader is tested once, and ahead of a subquery's effect if it is cheaper.
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) c WHERE due < clock_timestamp(); SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) b) c WHERE due < clock_timestamp(); SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) c WHERE nextval('calls') > 0; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0 OFFSET 0) c WHERE due < clock_timestamp(); SELECT nextval('calls')
+SELECT count(*) FROM (SELECT due FROM chores WHERE nextval('calls') + id > 0 GROUP BY due) c WHERE due < clock_timestamp()
+SELECT count(*) FROM (SELECT due FROM chores WHERE nextval('calls') + id > 0 UNION ALL SELECT due FROM chores) c WHERE due < clock_timestamp()
+SELECT count(*) FROM steps JOIN (SELECT * FROM chores WHERE nextval('calls') + id > 0) c ON chore = id WHERE due < clock_timestamp()
+SELECT count(*) FROM steps, LATERAL (SELECT * FROM chores WHERE id = chore AND nextval('calls') + id > 0) c WHERE due < clock_timestamp()
+DROP TABLE chores, steps; DROP SEQUENCE calls

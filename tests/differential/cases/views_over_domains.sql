@@ -20,3 +20,25 @@ CREATE VIEW latest AS SELECT NULL::pence AS amount, NULL::bigint AS mixed; CREAT
 CREATE OR REPLACE VIEW latest AS SELECT (array_agg(amount ORDER BY id DESC))[1] AS amount, (ARRAY[amount, 0])[1] AS mixed FROM nested GROUP BY id
 SELECT atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'latest'::regclass ORDER BY attnum
 DROP VIEW picked, over_latest, latest, rolled_up, passed_on, unpaid, staged; DROP TABLE nested; DROP DOMAIN pence, live_stage; DROP TYPE stage
+-- A view that groups by a domain's cast has only the base type's value.
+CREATE DOMAIN pence AS bigint; CREATE DOMAIN pounds AS numeric(12, 2); CREATE TABLE fares (id int PRIMARY KEY, p pence, total pounds); INSERT INTO fares VALUES (1, 5, 1.5)
+CREATE VIEW fares_1 AS SELECT p FROM fares GROUP BY p::bigint
+CREATE VIEW fares_1 AS SELECT coalesce(p, p) FROM fares GROUP BY p::bigint
+CREATE VIEW fares_1 AS SELECT count(*) FROM fares GROUP BY p::bigint HAVING p IS NULL
+CREATE VIEW fares_1 AS SELECT count(*) FROM fares GROUP BY p::bigint ORDER BY p
+CREATE VIEW fares_1 AS SELECT DISTINCT p FROM fares ORDER BY p::bigint
+CREATE VIEW fares_1 AS SELECT p::bigint AS a, p + 1 AS b, abs(p), coalesce(p, 0), sum(p) FROM fares GROUP BY p::bigint HAVING p > 0
+CREATE VIEW fares_2 AS SELECT p FROM fares GROUP BY p::bigint, id
+CREATE VIEW fares_3 AS SELECT p FROM fares GROUP BY p::bigint, p
+CREATE VIEW fares_4 AS SELECT p::bigint, coalesce(p, p) FROM fares GROUP BY p
+SELECT * FROM fares_1, fares_2, fares_3, fares_4
+-- A dump replaces the stub of a view that takes a domain's value from an array.
+CREATE VIEW fares_5 AS SELECT NULL::pounds AS total; CREATE VIEW fares_6 AS SELECT * FROM fares_5
+CREATE OR REPLACE VIEW fares_5 AS SELECT (array_agg(total))[1] AS total FROM fares
+SELECT total::text FROM fares_6
+CREATE OR REPLACE VIEW fares_5 AS SELECT u AS total FROM fares, unnest(ARRAY[total]) u
+SELECT total::text FROM fares_6
+CREATE OR REPLACE VIEW fares_5 AS SELECT total + 0 AS total FROM fares
+CREATE VIEW fares_7 AS WITH RECURSIVE r AS (SELECT p FROM fares UNION SELECT u FROM r, unnest(ARRAY[p]) u) SELECT * FROM r
+SELECT * FROM fares_7
+DROP TABLE fares CASCADE; DROP DOMAIN pence, pounds

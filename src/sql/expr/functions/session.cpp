@@ -79,15 +79,15 @@ void add_session_functions(FunctionTable& table) {
   table
       .add("nextval", {kRegclass}, kInt8,
            [](const Call& c) { return Value::integer(c.environment().next_value(c.oid(0))); })
-      .changing();
+      .with_effect();
   table
       .add("currval", {kRegclass}, kInt8,
            [](const Call& c) { return Value::integer(c.environment().current_value(c.oid(0))); })
-      .changing();
+      .with_effect();
   table.add("lastval", {}, kInt8, [](const Call& c) { return Value::integer(c.environment().last_value()); })
-      .changing();
-  table.add("setval", {kRegclass, kInt8}, kInt8, set_sequence).changing();
-  table.add("setval", {kRegclass, kInt8, kBool}, kInt8, set_sequence).changing();
+      .with_effect();
+  table.add("setval", {kRegclass, kInt8}, kInt8, set_sequence).with_effect();
+  table.add("setval", {kRegclass, kInt8, kBool}, kInt8, set_sequence).with_effect();
 }
 
 }  // namespace tideline::sql
