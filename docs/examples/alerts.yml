@@ -116,6 +116,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} of {{ $labels.shard }} has files that it cannot write."
 
+      - alert: TidelineRepositoryUnguarded
+        expr: tideline_concern{kind="repository_unguarded"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} of {{ $labels.shard }} cannot check the repository, so log piles up."
+
       - alert: TidelineCertificateEnding
         expr: tideline_concern{kind="certificate_ending"} == 1
         for: 10m

@@ -31,3 +31,22 @@ If the copy was mounted again before the next count, it passed, and was counted 
 **Sibling.** The pulse and the second look counted side by side, often with the same number, so one swap could catch both puts. A node's counts now take turns, for at most a minute each. `Tally.CountsTakeTurns` failed before.
 
 **Rejected.** Skipping a count that may have strayed: an even one is a prefix of the next, and skipping past all of those can double the count each time.
+
+## One step instead of heralds
+
+The limit above came from looking one address up twice. `Store::put_beside` now stores a count only in a place that has the last one, and heralds are no longer written.
+
+- **In a folder** the upload is written first. The look for the last count and the rename then go through one descriptor. If the files behind the descriptor change, the upload is not there to rename.
+- **On S3** the new count is a `CopyObject` of the last. The server looks for the source and stores the copy in one request.
+
+| Rejected | Why |
+|---|---|
+| `If-Match` on one object that is overwritten | MinIO lets it succeed on a missing key, so a copy from before that object would take it. And 0.4.0 could not read it |
+| A hard link in a folder | Not every mount has them, and all counts would share one sector |
+| A random number in both herald and count | Two swaps within one attempt still catch both |
+
+A new count has the contents of one from before heralds, which 0.4.0 accepts alone. A count of 0.4.0 still needs its herald. Each check of the place looks for one object again, not two.
+
+A copy that is still current can take a count that the true place then lacks. The next attempt therefore skips that number. That was rejected above because the stray count made an *old* copy pass, which it no longer can.
+
+**Tests.** `StaleCopy.GetsNoCount*`, `StaleCopy.ThatWasFreshWhenItTookACountIsOutdatedByTheNext`, `AnyStore.PutsBesideAWitnessOnlyIfThatIsThere`, `Tally.ACountWithAHeraldHoldsOnlyBesideItAndIsCarriedOn`.

@@ -42,6 +42,17 @@ def crc32c(data):
     return crc ^ 0xFFFFFFFF
 
 
+def test_a_primary_that_cannot_count(lone_node, watch):
+    monitor = watch(lone_node)
+    repo = lone_node.dir / "repo"
+    eventually("the primary has counted", lambda: list(repo.glob("tally/0*")))
+    loop = repo / "tally/adopted"
+    loop.symlink_to(loop)  # Only a count has to look there.
+    monitor.expect("RepositoryUnguarded", "counting up")
+    loop.unlink()
+    monitor.expect_no("RepositoryUnguarded", "keeps its archived log")
+
+
 def test_a_repository_that_would_not_restore(shard, watch, folder):
     monitor, repo = watch(shard), shard.dir / "repo"
     shard.sql(Payments.TABLE)

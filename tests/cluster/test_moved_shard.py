@@ -177,3 +177,12 @@ def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, fo
     assert lone_node.json("backup", "expire", "--keep", 1, "--grace", "1h")["removed"] == []
     lone_node.run("backup", "expire", "--keep", 1)
     assert not list(backup.glob("pages/*"))
+
+
+def test_a_single_node_that_cannot_read_its_home_is_doubted(lone_node):
+    lone_node.run("backup", "create")
+    lone_node.down()
+    (lone_node.dir / "n1/home").write_text("damaged")
+    lone_node.run("cluster", "up")
+    await_pulse(lone_node)
+    assert "If it is a copy" in lone_node.refusal("backup", "expire", "--keep", 1)

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 from harness import PROGRAM, STEADY, Payments, eventually, position
-from s3_stand_in import StandIn
+from s3_stand_in import Objects, StandIn
 
 from tests.torture.disk import Disk
 from tests.torture.machines import SHIM
@@ -186,12 +186,12 @@ def count_in(objects):
     return max((int(key[-16:], 16) for key in list(objects) if key.startswith("ledger/tally/0")), default=0)
 
 
-class SwappedAtACount(dict):
+class SwappedAtACount(Objects):
     """A copy takes its place just as an even count arrives, once it is several counts old."""
 
     copy_to_come = swapped_at = None
 
-    def setdefault(self, key, body):
+    def copy_within(self, source, key):
         if self.copy_to_come and key.startswith("ledger/tally/0"):
             count = int(key[-16:], 16)
             if count % 2 == 0 and count > count_in(self.copy_to_come) + 3:
@@ -200,7 +200,7 @@ class SwappedAtACount(dict):
                     self.pop(later, None)
                 self.update(copy)
                 self.swapped_at = count
-        return super().setdefault(key, body)
+        return super().copy_within(source, key)
 
 
 def test_an_old_copy_that_receives_a_count_stays_old(new_shard, folder):
@@ -221,3 +221,16 @@ def test_an_old_copy_that_receives_a_count_stays_old(new_shard, folder):
         eventually("it is refused, or used", lambda: counts_on() or finds_an_old_copy(shard))
         shard.down()
         assert not counts_on()
+
+
+def test_a_single_node_that_cannot_read_its_count_waits_for_a_word(lone_node):
+    lone_node.sql(Payments.TABLE)
+    lone_node.run("backup", "create")
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "n1/repository-tally").write_text("damaged")
+    lone_node.run("cluster", "start", "n1")
+    eventually("it says why", lambda: "`repository-tally`" in " ".join(lone_node.status()["problems"]))
+    lone_node.run("backup", "init")
+    lone_node.primary()
+    lone_node.sql("INSERT INTO payments VALUES (1, 1)")
+    lone_node.await_archive()

@@ -107,6 +107,17 @@ def test_a_credentials_file_must_be_closed_to_others(bucket, new_shard, folder):
     (folder / "key").chmod(0o600)
 
 
+def test_status_says_that_pulses_are_refused_and_a_key_needs_no_right_to_delete(bucket, new_shard, folder):
+    bucket.may_delete, bucket.closed_prefix = False, "ledger/pulses"
+    shard = shard_on(bucket, new_shard, folder)
+    eventually("it is reported", lambda: "pulse: PUT s3://" in " ".join(shard.status()["problems"]))
+    bucket.closed_prefix = None
+    eventually("it passes", lambda: "pulse" not in " ".join(shard.status()["problems"]))
+    pay_and_back_up(shard, 1)
+    shard.run("restore-point", "seen")
+    assert {"pulses-2", "tally"} <= {key.split("/")[1] for key in list(bucket.objects)}
+
+
 def test_status_says_that_the_bucket_denies_expiry(bucket, new_shard, folder):
     bucket.may_delete = False
     schedule = ["backup_at=00:00", "backup_interval=1s", "backup_full_every=1", "backup_keep=1"]

@@ -193,6 +193,22 @@ TEST_F(CopiedShard, TakesNoTimeInWhichItWasHeldUpItselfForSilence) {
   EXPECT_GT(looks, 3);
 }
 
+TEST_F(CopiedShard, ClaimsNothingFromAnOriginalThatArchivesWithoutAPulse) {
+  stop_original();
+  must(remove_pulses(*shard.repository, shard.first.log->history().newest(), {}));
+  std::atomic<bool> original_runs = true;
+  force_copy([&](int) {
+    if (!original_runs) return;
+    shard.commit_many(1);
+    shard.archive_all();
+  });
+  ASSERT_TRUE(eventually([&] { return looks > 10; }));
+  EXPECT_FALSE(is_claimed());
+  original_runs = false;
+  EXPECT_TRUE(eventually([&] { return is_claimed(); }));
+  stop_copy();
+}
+
 TEST_F(CopiedShard, ClaimsNothingAfterOneLookThatMissedThePulse) {
   shard.commit_many(5);
   shard.archive_all();

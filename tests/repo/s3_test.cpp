@@ -11,6 +11,18 @@
 namespace tideline::repo {
 namespace {
 
+constexpr std::string_view kAskedType = "<the type that was asked for>";
+
+// As S3 does it.
+std::string with_asked_type(std::string reply, const std::string& request) {
+  constexpr std::string_view kAsking = "response-content-type=application%2F";
+  const std::size_t place = reply.find(kAskedType);
+  if (place == std::string::npos || !request.contains(kAsking)) return reply;
+  const std::size_t from = request.find(kAsking) + kAsking.size();
+  return reply.replace(place, kAskedType.size(),
+                       "application/" + request.substr(from, request.find(' ', from) - from));
+}
+
 // Gives each connection the next reply. An empty one is silence.
 class ScriptedServer {
  public:
@@ -26,7 +38,7 @@ class ScriptedServer {
               request.append(buffer.data(), size);
             }
             ++requests;
-            (void)(*stream)->write(reply);
+            (void)(*stream)->write(with_asked_type(reply, request));
             // Closing with a body unread would reset the connection.
             if (reply.empty() || !request.starts_with("GET")) open_.push_back(*std::move(stream));
           }
@@ -56,7 +68,8 @@ class ScriptedServer {
 };
 
 std::string reply(int status, std::string_view body, std::size_t missing_bytes = 0,
-                  std::string_view headers = "ETag: \"tag\"\r\n") {
+                  std::string_view headers = fmt::format("ETag: \"tag\"\r\nContent-Type: {}\r\n",
+                                                         kAskedType)) {
   return fmt::format("HTTP/1.1 {} X\r\nConnection: close\r\nContent-Length: {}\r\n{}\r\n{}", status,
                      body.size() + missing_bytes, headers, body);
 }
@@ -110,11 +123,52 @@ TEST(S3, TakesNoStrangersPageForSuccess) {
   EXPECT_TRUE(fails_with(store->remove("key", {}), ErrorCode::kUnavailable));
 }
 
+std::string listing_of(std::string_view prefix, std::string_view contents = "") {
+  return reply(200,
+               fmt::format("<ListBucketResult><Prefix>{}</Prefix>{}</ListBucketResult>", prefix, contents));
+}
+
+TEST(S3, OnlyItsOwnAnswerSaysThatAnObjectExists) {
+  const std::string notice = reply(200, "{}", 0, "ETag: \"notice\"\r\nContent-Type: application/json\r\n");
+  const auto object = [](std::string_view tag) {
+    return listing_of(
+        "key", fmt::format("<Contents><Key>key</Key><Size>2</Size><ETag>\"{}\"</ETag></Contents>", tag));
+  };
+  const ScriptedServer server({notice, notice, notice, object("other"), notice, listing_of("key"), notice,
+                               object("notice"), reply(412, "")});
+  const auto store = server.store(1);
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(fails_with(store->has("key", {}), ErrorCode::kUnavailable));
+  EXPECT_FALSE(must(store->has("key", {})));
+  EXPECT_TRUE(must(store->has("key", {})));  // From a server that ignores the wish for a type.
+  EXPECT_TRUE(fails_with(store->put("key", Blob("x"), {}), ErrorCode::kUnavailable));
+}
+
+// A notice of maintenance is often served from another bucket.
+TEST(S3, OnlyItsOwnAnswerSaysThatAnObjectIsAbsent) {
+  const std::string absent = reply(404, "<Error><Code>NoSuchKey</Code><Key>bucket/key</Key></Error>");
+  const ScriptedServer server(
+      {absent, absent, absent, listing_of(""), listing_of(""), absent, listing_of("key")});
+  const auto store = server.store(1);
+  for (int i = 0; i < 2; ++i) EXPECT_TRUE(fails_with(store->has("key", {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(fails_with(store->list("log", {}), ErrorCode::kUnavailable));
+  EXPECT_FALSE(must(store->has("key", {})));
+}
+
+TEST(S3, ACopyCountsOnlyWithItsResultAndNeedsNoCondition) {
+  const ScriptedServer server({reply(200, ""), reply(200, "<Error><Code>InternalError</Code></Error>"),
+                               reply(501, "<Error><Code>NotImplemented</Code></Error>"),
+                               reply(200, "<CopyObjectResult/>")});
+  const auto store = server.store(1);
+  for (int i = 0; i < 2; ++i)
+    EXPECT_TRUE(fails_with(store->put_beside("a", "b", Blob("x"), {}), ErrorCode::kUnavailable));
+  EXPECT_TRUE(store->put_beside("a", "b", Blob("x"), {}));
+}
+
 TEST(S3, AnObjectIsStoredOnlyWhenTheServerVouchesForItsBytes) {
   const std::string by_md5 = reply(200, "", 0, "ETag: \"9dd4e461268c8034f5c8564e155c67a6\"\r\n");
   const ScriptedServer server({receipt_for("x"), by_md5, reply(200, ""), reply(200, "x"), receipt_for("y"),
                                reply(200, "y"), reply(200, ""),
-                               reply(404, "<Error><Code>NoSuchKey</Code></Error>")});
+                               reply(404, "<Error><Code>NoSuchKey</Code><Key>key</Key></Error>")});
   const auto store = server.store(1);
   for (int i = 0; i < 3; ++i) EXPECT_TRUE(store->put("key", Blob("x"), {}));
   for (int i = 0; i < 2; ++i)
@@ -295,7 +349,7 @@ TEST(S3, RefusesToWriteToAServerThatOverwrites) {
   const std::string identity = reply(200, must(read_file(shard.root() / "repository")));
   const ScriptedServer server({identity, reply(503, ""), identity,
                                receipt_for(must(read_file(shard.root() / "repository"))), identity,
-                               reply(412, "")});
+                               reply(412, "<Error><Code>PreconditionFailed</Code></Error>")});
   const auto repository = must(Repository::open(server.place(1)));
   EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnavailable));
   EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnsupported));

@@ -1,5 +1,7 @@
 #include "repo/archive/second_look.h"
 
+#include <gmock/gmock.h>
+
 #include "repo/archive/refill.h"
 #include "repo/fixture.h"
 
@@ -24,6 +26,18 @@ class FreshCopy : public testing::Test {
   void put_copy_in_place() const {
     std::filesystem::rename(shard.root(), shard.dir.path() / "real");
     std::filesystem::rename(copy, shard.root());
+  }
+  void expect_log_kept_while_archiving_goes_on(const char* reason) {
+    const auto archived = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
+    look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived, 0s);
+    ASSERT_TRUE(eventually([&] { return looks > 12; }));
+    EXPECT_EQ(kept_from(), copied);
+    EXPECT_THAT(look->trouble().lasting().value_or(Error{}).message, testing::HasSubstr(reason));
+  }
+  void expect_log_let_go() {
+    looks = static_cast<int>(end.bytes_since(copied));  // All of it is now archived.
+    EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+    EXPECT_FALSE(look->trouble().lasting());
   }
   [[nodiscard]] Lsn kept_from() const { return look->seen(); }
 
@@ -80,23 +94,22 @@ TEST_F(FreshCopy, ThatIsStaleConfirmsNoLog) {
   EXPECT_TRUE(eventually([&] { return look->wait(end, now(), {}); }));
 }
 
-TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsNoLogForGood) {
+TEST_F(FreshCopy, ThatOnlyThePrimarySeesKeepsTheLogWhileOthersArchive) {
   must(shard.repository->advance_tally({}));
   put_copy_in_place();
-  const auto archived_elsewhere = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
-  look = std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied,
-                                      archived_elsewhere, 1s);
-  EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
-  looks = static_cast<int>(end.bytes_since(copied));  // The standby has now archived all of it.
-  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+  expect_log_kept_while_archiving_goes_on("an old copy");
+  std::filesystem::rename(shard.root(), copy);
+  std::filesystem::rename(shard.dir.path() / "real", shard.root());
+  expect_log_let_go();
 }
 
 TEST_F(FreshCopy, ThatTookTheManifestLetsNoBackupPassForComplete) {
-  const auto leave_behind = [&](const std::stop_token&) {
+  const auto leave_behind = [&](const std::stop_token&) -> Result<> {
     std::filesystem::create_directories(copy / "backups/b");
     std::filesystem::rename(shard.root() / "backups/b/outcome", copy / "backups/b/outcome");
     must(shard.repository->advance_tally({}));
     put_copy_in_place();
+    return {};
   };
   const auto runner = BackupRunner::create(
       shard.repository, {.pages = &shard.first.cache->source(), .outdate_copies = leave_behind},
@@ -106,23 +119,57 @@ TEST_F(FreshCopy, ThatTookTheManifestLetsNoBackupPassForComplete) {
 }
 
 TEST_F(FreshCopy, ThatLacksTheManifestLetsNoBackupPassForComplete) {
-  const auto swap = [&](const std::stop_token&) {
-    std::filesystem::remove(shard.root() / "backups/b/outcome");
-  };
+  const auto swap = [&](const std::stop_token&) { return remove_file(shard.root() / "backups/b/outcome"); };
   const auto runner = BackupRunner::create(
       shard.repository, {.pages = &shard.first.cache->source(), .outdate_copies = swap}, kSmallPieces);
   must(runner->start({.id = "b"}));
   EXPECT_EQ(must(runner->wait("b", {})).phase, Phase::kInterrupted);
 }
 
-TEST_F(FreshCopy, IsNoReasonToKeepLogOnAPrimaryThatCannotLook) {
+TEST_F(FreshCopy, ThatNoCountHasOutdatedLetsNoBackupPassForComplete) {
+  const auto refuse = [](const std::stop_token&) -> Result<> { return fail(ErrorCode::kDenied, "no count"); };
+  const auto runner = BackupRunner::create(
+      shard.repository, {.pages = &shard.first.cache->source(), .outdate_copies = refuse}, kSmallPieces);
+  must(runner->start({.id = "b"}));
+  const BackupProgress backup = must(runner->wait("b", {}));
+  EXPECT_EQ(backup.phase, Phase::kInterrupted);
+  EXPECT_EQ(backup.failure, "no count");
+}
+
+TEST_F(FreshCopy, TakesNoBackupWhileThePulsesCannotBeRead) {
+  must(replace_file(shard.root() / "pulses", "a file in place of the folder"));
+  const BackupProgress backup = shard.run_backup({.id = "b"});
+  EXPECT_NE(backup.phase, Phase::kComplete);
+  EXPECT_THAT(backup.failure, testing::HasSubstr("pulses"));
+}
+
+TEST_F(FreshCopy, IsNotRuledOutByAPrimaryThatCannotLook) {
   std::filesystem::rename(shard.root(), shard.dir.path() / "away");
-  const auto archived_elsewhere = [this] { return std::min(end, copied + static_cast<unsigned>(++looks)); };
-  look =
-      std::make_unique<SecondLook>(shard.repository, shard.first.log->history(), copied, archived_elsewhere);
-  EXPECT_TRUE(eventually([&] { return kept_from() > copied; }));
-  looks = static_cast<int>(end.bytes_since(copied));  // The standby has now archived all of it.
-  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+  expect_log_kept_while_archiving_goes_on("there is no repository");
+  std::filesystem::rename(shard.dir.path() / "away", shard.root());
+  expect_log_let_go();
+}
+
+TEST_F(FreshCopy, IsNotRuledOutBeforeTheFirstCount) {
+  shard.repository = must(Repository::open(shard.options));
+  expect_log_kept_while_archiving_goes_on("first pulse");
+  must(shard.repository->advance_tally({}));
+  expect_log_let_go();
+}
+
+TEST_F(FreshCopy, IsNotRuledOutWhileThePulseFails) {
+  must(replace_file(shard.root() / "pulses", "a file in place of the folder"));
+  std::atomic<bool> archived = false;
+  Presence::Primary primary = primary_on(shard.first);
+  primary.archived = [&] { return archived ? end : copied; };
+  primary.seen_before = copied;
+  const auto presence = shard.start_presence(primary);
+  ASSERT_TRUE(eventually([&] { return presence->failure({}).has_value(); }));
+  EXPECT_THAT(presence->failure({}).value_or(Error{}).message, testing::HasSubstr("pulse"));
+  archived = true;
+  EXPECT_FALSE(presence->wait_for_second_look(end, now() + 1s, {}));
+  must(remove_file(shard.root() / "pulses"));
+  EXPECT_TRUE(presence->wait_for_second_look(end, kNever, {}));
 }
 
 TEST_F(FreshCopy, ThatFollowsAnOutageFindsTheLastLogKept) {

@@ -5,6 +5,7 @@
 #include "repo/minio.h"
 #include "repo/restore/verify.h"
 #include "repo/upkeep/expire.h"
+#include "runtime/mounts.h"
 #include "runtime/task.h"
 
 namespace tideline::repo {
@@ -59,6 +60,17 @@ TEST_P(AnyStore, SaysWhenItStoredAnObject) {
   const WallTime stored = must(store->stored_at("a/key", {})).value_or(WallTime());
   EXPECT_TRUE(before <= stored && stored <= wall_now());
   EXPECT_FALSE(must(store->stored_at("a/other", {})));
+}
+
+TEST_P(AnyStore, PutsBesideAWitnessOnlyIfThatIsThere) {
+  const Blob text("text");
+  must(store->put("a/witness", text, {}));
+  EXPECT_TRUE(fails_with(store->put_beside("a/absent", "a/new", text, {}), ErrorCode::kNotFound));
+  EXPECT_FALSE(must(store->has("a/new", {})));
+  must(store->put_beside("a/witness", "a/new", text, {}));
+  Blob stored;
+  must(store->get("a/new", stored, {}));
+  EXPECT_EQ(stored.view(), text.view());
 }
 
 TEST_P(AnyStore, ARaceHasOneWinner) {
@@ -187,6 +199,19 @@ TEST(FolderStore, TakesWritesAfterItWasCopiedWithoutEmptyFolders) {
   ASSERT_TRUE(std::filesystem::remove(dir.path() / "incoming"));
   must(repository->connect_to_write({}));
   EXPECT_TRUE(repository->put("log/chunk", "x", {}));
+}
+
+TEST(FolderStore, KnowsTheMountsOfNfsThatRememberAbsence) {
+  constexpr std::string_view kMounts =
+      "22 1 8:1 / / rw,relatime shared:1 - ext4 /dev/sda1 rw\n"
+      "90 22 0:50 / /mnt/a\\040b rw,relatime shared:7 - nfs4 files:/a rw,vers=4.2,hard,addr=10.0.0.1\n"
+      "91 22 0:51 / /mnt/b rw - nfs4 files:/b rw,vers=4.2,lookupcache=pos,local_lock=none\n"
+      "92 22 0:52 / /mnt/c rw - nfs files:/c rw,vers=3,lookupcache=none\n"
+      "93 22 0:53 / /mnt/d rw - nfs files:/d rw,vers=3,acdirmin=0,acdirmax=0,noac\n"
+      "94 22 0:54 / /mnt/e rw - nfs files:/e rw,vers=3,acdirmin=0\n";
+  for (const char* device : {"0:50", "0:54"}) EXPECT_TRUE(remembers_absence(kMounts, device)) << device;
+  for (const char* device : {"8:1", "0:51", "0:52", "0:53", "0:5"})
+    EXPECT_FALSE(remembers_absence(kMounts, device)) << device;
 }
 
 TEST(Store, RefusesBadAddresses) {

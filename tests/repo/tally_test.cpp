@@ -1,6 +1,7 @@
 #include "repo/store/tally.h"
 
 #include <gmock/gmock.h>
+#include <fstream>
 
 #include "repo/archive/refill.h"
 #include "repo/fixture.h"
@@ -175,6 +176,70 @@ TEST_F(StaleCopy, ACountThatStraysThereNeverMakesItCurrentThoughItIsFromBeforeTh
   expect_no_stray_count_to_pass();
 }
 
+// It is in place for each put, and for nothing else.
+TEST_F(StaleCopy, GetsNoCountHoweverOftenItIsMounted) {
+  const auto before = keys_in(other_, "tally/");
+  for (const char* moment : {"repo.store.before_holding", "repo.store.before_rename"}) {
+    for (int count = 0; count < 2; ++count) {
+      bool mounted = false;
+      const auto mount = [&](bool wanted) -> Result<> {
+        if (std::exchange(mounted, wanted) != wanted) swap_places();
+        return {};
+      };
+      const ArmedFault before_put(moment, [&] { return mount(true); });
+      const ArmedFault next_request("repo.store", [&] { return mount(false); });
+      (void)shard_.repository->advance_tally({});
+      must(mount(false));
+      ASSERT_EQ(keys_in(other_, "tally/"), before);
+    }
+  }
+  must(shard_.repository->advance_tally({}));
+}
+
+TEST_F(StaleCopy, GetsNoCountWhereverTwoMountsFall) {
+  const auto before = keys_in(other_, "tally/");
+  constexpr int kRequests = 8;
+  for (unsigned moments = 0; moments < 1U << kRequests; ++moments) {
+    if (std::popcount(moments) != 2) continue;
+    must(shard_.repository->advance_tally({}));
+    bool mounted = false;
+    int request = 0;
+    {
+      const ArmedFault fault("repo.store", [&]() -> Result<> {
+        const bool wanted = request < kRequests && (moments >> request++) % 2 == 1;
+        if (std::exchange(mounted, wanted) != wanted) swap_places();
+        return {};
+      });
+      (void)shard_.repository->advance_tally({});
+    }
+    if (mounted) swap_places();
+    for (const auto& key : keys_in(other_, "tally/")) ASSERT_THAT(before, testing::Contains(key));
+  }
+}
+
+TEST_F(StaleCopy, ThatWasFreshWhenItTookACountIsOutdatedByTheNext) {
+  std::filesystem::remove_all(other_);
+  std::filesystem::copy(shard_.root(), other_, std::filesystem::copy_options::recursive);
+  {
+    const ArmedFault stray("repo.store.after_put", [&]() -> Result<> { return swap_places(), Result<>(); });
+    EXPECT_FALSE(shard_.repository->advance_tally({}));
+  }
+  must(shard_.repository->advance_tally({}));
+  swap_places();
+  EXPECT_TRUE(fails_with(shard_.repository->connect_to_write({}), ErrorCode::kUnavailable));
+}
+
+TEST_F(StaleCopy, DoesNotPassWithANodeThatHasLostItsCount) {
+  swap_places();
+  const auto lost = std::make_shared<Tally>();
+  lost->lose();
+  const auto repository = must(Repository::open(shard_.options, lost));
+  EXPECT_TRUE(fails_with(repository->connect_to_write({}), ErrorCode::kUnavailable));
+  must(must(Repository::open(shard_.options))->adopt({}));
+  must(repository->advance_tally({}));
+  must(repository->connect_to_write({}));
+}
+
 TEST_F(StaleCopy, NoRepositoryIsFoundedOnTheMountPoint) {
   std::filesystem::remove_all(shard_.root());
   std::filesystem::create_directory(shard_.root());
@@ -191,7 +256,7 @@ TEST(Tally, EveryEarlierCountPassesAndNoLaterOne) {
     Tally& primary = primaries[count / 7 % 2];
     ASSERT_TRUE(must(primary.advance(*store, {})));
     ASSERT_EQ(primary.known(), count);
-    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), 2 * std::popcount(count));  // With heralds.
+    ASSERT_EQ(std::ssize(keys_in(dir.path(), "tally/")), std::popcount(count));
     for (std::uint64_t known = 0; known <= 42; ++known) {
       Tally node;
       node.learn(known);
@@ -200,7 +265,6 @@ TEST(Tally, EveryEarlierCountPassesAndNoLaterOne) {
   }
 }
 
-// Else one swap could catch the herald of the one, and the same count of the other.
 TEST(Tally, CountsTakeTurns) {
   const ScratchDir dir;
   const auto store = must(Store::open({.url = dir.path()}));
@@ -211,6 +275,37 @@ TEST(Tally, CountsTakeTurns) {
     return {};
   }));
   EXPECT_EQ(primary.known(), 20);
+}
+
+TEST(Tally, ACountWithAHeraldHoldsOnlyBesideItAndIsCarriedOn) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(store->create({}));
+  must(store->put("tally/0000000000000002", Blob(ByteView("heralded\n")), {}));
+  Tally primary;
+  primary.learn(2);
+  EXPECT_FALSE(must(primary.advance(*store, {})));
+  must(store->put("tally/herald-0000000000000002", Blob(ByteView("\n")), {}));
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(must(primary.advance(*store, {})));
+  EXPECT_EQ(keys_in(dir.path(), "tally/").size(), 1);
+  EXPECT_EQ(must(read_file(dir.path() / "tally/0000000000000004")), "\n");  // So 0.4.0 asks for no herald.
+}
+
+TEST(Tally, ASweepLeavesWhatEveryEarlierCountNeeds) {
+  const ScratchDir dir;
+  const auto store = must(Store::open({.url = dir.path()}));
+  must(make_directories(dir.path() / "tally"));
+  must(store->create({}));
+  constexpr std::uint64_t kCount = 3 * 1024 + 5;
+  for (std::uint64_t count = 1; count <= kCount; ++count)
+    std::ofstream(dir.path() / fmt::format("tally/{:016x}", count)) << '\n';
+  must(Tally::sweep(*store, {}));
+  EXPECT_EQ(keys_in(dir.path(), "tally/").size(), 2 + 5);
+  for (std::uint64_t known = 1; known <= kCount + 1; ++known) {
+    Tally node;
+    node.learn(known);
+    ASSERT_EQ(must(node.is_current(*store, {})), known <= kCount) << known;
+  }
 }
 
 TEST(Tally, ACountFromBeforeHeraldsPassesAndIsCarriedOn) {

@@ -17,6 +17,12 @@ PAGE = 1000
 IMAGINED_BYTES = 1 << 20  # An empty chunk would count as damaged.
 
 
+class Objects(dict):
+    def copy_within(self, source, key):
+        found = self.get(source)
+        return found and self.setdefault(key, found)
+
+
 class StandIn(http.server.ThreadingHTTPServer):
     request_queue_size = 256
 
@@ -24,12 +30,13 @@ class StandIn(http.server.ThreadingHTTPServer):
         super().__init__(("127.0.0.1", port), Handler)
         self.latency_s = self.listing_latency_s = latency_s
         self.bytes_a_second = bytes_a_second
-        self.objects = {}
+        self.objects = Objects()
         self.imagined = None  # Gives more objects: names_in(folder), and contents_of(key).
         self.requests = collections.Counter()
         self.busy_until = 0.0
         self.full = False
         self.may_delete = True
+        self.closed_prefix = None  # Nothing may be put there.
         self.access_key = None  # Any, if none is set.
         self.hosts = set()
 
@@ -67,7 +74,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         key = urllib.parse.unquote(url.path).split("/", 1 if host.endswith(".localhost") else 2)[-1]
         kind = "LIST" if "list-type" in query else self.command
         server.requests[kind] += 1
-        status, reply = self.refusal(kind) or self.answer(kind, key, query, body)
+        status, reply = self.refusal(kind, key) or self.answer(kind, key, query, body)
         takes = server.listing_latency_s if kind == "LIST" else server.latency_s
         takes += (len(body) + len(reply)) / server.bytes_a_second
         time.sleep(max(0, began + takes - time.monotonic()))
@@ -75,20 +82,24 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", len(reply))
         if status == 200 and kind in ("GET", "PUT"):
             self.send_header("ETag", '"tag"')
-        if status == 200 and kind == "PUT":
+        if status == 200 and "response-content-type" in query:
+            self.send_header("Content-Type", query["response-content-type"])
+        if status == 200 and "x-amz-checksum-crc32c" in self.headers:
             self.send_header("x-amz-checksum-crc32c", self.headers["x-amz-checksum-crc32c"])
         self.end_headers()
         self.wfile.write(reply)
 
     do_GET = do_PUT = do_POST = do_DELETE = handle_any
 
-    def refusal(self, kind):
+    def refusal(self, kind, key):
         server = self.server
         if time.monotonic() < server.busy_until:
             return error(503, "SlowDown")
         if server.access_key and f"Credential={server.access_key}/" not in self.headers["Authorization"]:
             return error(400, "ExpiredToken")
         if kind in ("DELETE", "POST") and not server.may_delete:
+            return error(403, "AccessDenied")
+        if kind == "PUT" and server.closed_prefix and key.startswith(server.closed_prefix):
             return error(403, "AccessDenied")
         return error(403, "QuotaExceeded") if kind == "PUT" and server.full else None
 
@@ -100,7 +111,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
             return 200, b"<ListMultipartUploadsResult/>"
         if kind == "GET":
             found = server.objects.get(key) or (server.imagined and server.imagined.contents_of(key))
-            return (200, found) if found else error(404, "NoSuchKey")
+            return (200, found) if found else error(404, "NoSuchKey", key)
+        if source := self.headers["x-amz-copy-source"]:
+            copied = server.objects.copy_within(urllib.parse.unquote(source).split("/", 2)[-1], key)
+            return (200, b"<CopyObjectResult/>") if copied else error(404, "NoSuchKey", source)
         if kind == "PUT":
             stored = server.objects.setdefault(key, body)
             return (200, b"") if stored is body else error(412, "PreconditionFailed")
@@ -126,8 +140,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
         return f"<ListBucketResult>{''.join(entries)}</ListBucketResult>"
 
 
-def error(status, code):
-    return status, f"<Error><Code>{code}</Code></Error>".encode()
+def error(status, code, key=""):
+    return status, f"<Error><Code>{code}</Code><Key>{escape(key)}</Key></Error>".encode()
 
 
 if __name__ == "__main__":

@@ -20,12 +20,12 @@ bool is_younger_than_its_log(const Path& data_dir, const FolderIdentity& folder)
 
 Home::Home(const Path& data_dir) : file_(data_dir / "home"), present_(FolderIdentity::of(data_dir)) {
   if (!present_) return;
-  const Bytes stored = read_file(file_).value_or(Bytes());
-  const Result<ByteView> earlier = kFormat.open(stored);
-  if (!earlier) {
+  const Result<Bytes> stored = read_file(file_);
+  const Result<ByteView> earlier = stored ? kFormat.open(*stored) : fail(stored.error());
+  if (!earlier && earlier.error().code == ErrorCode::kNotFound) {
     state_ = State::kUnknown;
     if (is_younger_than_its_log(data_dir, *present_)) hear(State::kMoved);
-  } else if (present_->differs_from(Decoder(*earlier).get<FolderIdentity>())) {
+  } else if (!earlier || present_->differs_from(Decoder(*earlier).get<FolderIdentity>())) {
     state_ = State::kMoved;
   }
 }

@@ -53,16 +53,25 @@ Result<Bytes> ask_for_help(Links& links, const std::string& helper, ByteView sha
   return links.peers->call(*member, Request::kHelpBackup, share, now() + 2 * repo::kOutagePatience, stop);
 }
 
-void outdate_copies(Links& links, const std::stop_token& stop) {
+Result<> outdate_copies(Links& links, const std::stop_token& stop) {
   const std::stop_source over;
   const OnStop on_stop(stop, [&] { over.request_stop(); });
   const Task timer = repo::stop_after(3 * kPatience, over);
-  const ShardRecord record = *links.records.known();
-  if (record.primary == links.config.name) {
-    (void)links.repository->outdate_copies(over.get_token());
-  } else if (const Member* primary = record.member(record.primary)) {
-    links.tally_keeper->ask_to_count_up(*primary, over.get_token());
+  const auto count_up = [&]() -> Result<> {
+    const ShardRecord record = *links.records.known();
+    if (record.primary == links.config.name) return links.repository->outdate_copies(over.get_token());
+    const Member* primary = record.member(record.primary);
+    if (primary == nullptr) return fail(ErrorCode::kUnavailable, "the shard has no primary");
+    return links.tally_keeper->ask_to_count_up(*primary, over.get_token());
+  };
+  std::string why = "it did not answer in time";
+  for (Backoff pause(50ms, 1s); !over.stop_requested(); sleep_for(pause.next(), over.get_token())) {
+    const Result<> counted = count_up();
+    if (counted) return {};
+    if (!over.stop_requested()) why = counted.error().message;
   }
+  return fail(ErrorCode::kUnavailable, "the primary could not rule out an old copy of the repository: {}",
+              why);
 }
 
 Result<Bytes> answer_as_primary(Service& service, Request request, const std::stop_token& stop) {

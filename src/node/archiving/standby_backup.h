@@ -22,8 +22,9 @@ namespace tideline {
                                                               repo::BackupRequest request,
                                                               const std::stop_token& stop);
 
-// Makes each copy of the repository stale that was taken until now, if the primary can do that soon.
-void outdate_copies(Links& links, const std::stop_token& stop);
+// Makes each copy of the repository stale that was taken until now. It fails unless the primary can do that
+// soon.
+[[nodiscard]] Result<> outdate_copies(Links& links, const std::stop_token& stop);
 
 class Service;
 // What a backup asks of the primary, be that this node or another: Request::kConfirmSaved or kHurryArchive.

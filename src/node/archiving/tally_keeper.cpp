@@ -29,8 +29,10 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
       records_(records),
       peers_(peers),
       tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
-  const Bytes stored = read_file(config_.data_dir / kFile).value_or(Bytes());
-  Decoder in(kFormat.open(stored).value_or(ByteView()));
+  const Result<Bytes> stored = read_file(config_.data_dir / kFile);
+  const Result<ByteView> payload = stored ? kFormat.open(*stored) : fail(stored.error());
+  if (!payload && payload.error().code != ErrorCode::kNotFound) tally_->lose();
+  Decoder in(payload.value_or(ByteView()));
   tally_->learn(in.get<std::uint64_t>());
   seen_earlier_ = {in.get<Timeline>(), in.get<Lsn>()};
   task_ = start_task("tally-keeper",
@@ -84,9 +86,10 @@ Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   return {};
 }
 
-void TallyKeeper::ask_to_count_up(const Member& primary, const std::stop_token& stop) {
-  if (const auto reply = peers_.call(primary, Request::kTally, "+", kNever, stop))
-    tally_->learn(Decoder(*reply).get<std::uint64_t>());
+Result<> TallyKeeper::ask_to_count_up(const Member& primary, const std::stop_token& stop) {
+  const Bytes reply = TRY(peers_.call(primary, Request::kTally, "+", kNever, stop));
+  tally_->learn(Decoder(reply).get<std::uint64_t>());
+  return {};
 }
 
 Result<> TallyKeeper::hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop) {

@@ -34,7 +34,7 @@ class TallyKeeper {
   [[nodiscard]] Lsn seen_at_least(Lsn log_start) const;
 
   // Has the primary call Repository::outdate_copies(), and learns the count.
-  void ask_to_count_up(const Member& primary, const std::stop_token& stop);
+  [[nodiscard]] Result<> ask_to_count_up(const Member& primary, const std::stop_token& stop);
 
   // Whether a primary, this node or one that it followed, knew that the shard had never archived. Unless the
   // node has heard of an archive since, it has deleted no log since either.

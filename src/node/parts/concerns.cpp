@@ -125,6 +125,12 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
     if (std::string weakness = weakness_of_copies(*status.record); !weakness.empty())
       concerns.push_back({kSingleCopy, std::move(weakness)});
   }
+  if (!status.safeguard_error.empty() && status.archive_error.empty()) {
+    concerns.push_back(
+        {kRepositoryUnguarded, fmt::format("Every node keeps its archived log, and it piles up, since {} "
+                                           "fails at {}. Mend that, or run: tideline switchover",
+                                           status.name, status.safeguard_error)});
+  }
   if (!status.unusable_file.empty()) {
     concerns.push_back(
         {kFilesUnusable,

@@ -27,11 +27,12 @@ struct Concern {
     kCertificateEnding,
     kConnectionsFull,
     kPagesDiffer,
+    kRepositoryUnguarded,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"nothing_restorable", "repository_conflict", "backup_overdue", "verification_failed",
        "verification_old", "backups_unscheduled", "single_copy", "files_unusable", "certificate_ending",
-       "connections_full", "pages_differ"});
+       "connections_full", "pages_differ", "repository_unguarded"});
 
   Kind kind;
   std::string text;  // With the next step.

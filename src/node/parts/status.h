@@ -62,9 +62,10 @@ struct NodeStatus {
   Lsn replayed;
   Lsn archived;
 
-  Duration archive_delay{};   // On the primary: the age of the oldest saved log that is not archived.
-  std::string archiver;       // On the primary: which node archives.
-  std::string archive_error;  // On the primary: why archiving fails now.
+  Duration archive_delay{};     // On the primary: the age of the oldest saved log that is not archived.
+  std::string archiver;         // On the primary: which node archives.
+  std::string archive_error;    // On the primary: why archiving fails now.
+  std::string safeguard_error;  // See repo::Presence::failure().
   std::vector<StandbyProgress> standbys;  // On the primary.
   std::optional<FlowLimit> flow_limit;    // Likewise.
 

@@ -422,6 +422,8 @@ void Leader::describe(NodeStatus& status) const {
   if (scheduler_) status.expiry_error = scheduler_->expiry_failure();
   status.archive_delay = archive.delay;
   if (archive.failure) status.archive_error = archive.failure->message;
+  if (const auto failure = presence_ ? presence_->failure() : std::nullopt)
+    status.safeguard_error = failure->message;
 }
 
 }  // namespace tideline

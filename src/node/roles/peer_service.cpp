@@ -83,7 +83,7 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {
-      if (!message.payload.empty() && links.repository) (void)links.repository->outdate_copies(stop);
+      if (!message.payload.empty() && links.repository) TRY(links.repository->outdate_copies(stop));
       const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
                           links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
       const TallyKeeper::Seen seen = links.tally_keeper->heard_seen();  // Before the count that it rests on.

@@ -245,8 +245,7 @@ class StreamArchiver final : public Archiver {
       const std::string key = stream_.end_key(seen);
       lock.unlock();
       if (!persist(stop, [&] { return repository_->put(key, {}, stop); })) return;
-      if (!previous.empty() && repository_->remove_all({&previous, 1}, stop).value_or(0) > 0)
-        ++hidden_markers_;
+      if (!previous.empty() && repository_->tidy({&previous, 1}, stop) != Removal::kGone) ++hidden_markers_;
       previous = key;
       marked_.raise(seen);
     }
@@ -281,7 +280,7 @@ class StreamArchiver final : public Archiver {
   const std::shared_ptr<Leftover> leftover_;
   Watermark archived_;
   Watermark marked_;                               // By an end marker.
-  std::atomic<std::uint64_t> hidden_markers_ = 0;  // Removed from this stream, but kept by the bucket.
+  std::atomic<std::uint64_t> hidden_markers_ = 0;  // Outdated in this stream, but kept by the bucket.
 
   // Only the task that cuts uses these.
   IfAbsent if_absent_;

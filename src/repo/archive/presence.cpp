@@ -15,32 +15,48 @@ Presence::Presence(std::shared_ptr<Repository> repository, Primary primary)
       pulse_{.history = primary_.history, .interval = primary_.interval, .place = primary_.place},
       clock_(primary_.history, primary_.log_end ? primary_.log_end : primary_.saved, primary_.wall_clock),
       second_look_(primary_.seen_before
-                       ? std::make_unique<SecondLook>(repository_, primary_.history, *primary_.seen_before,
-                                                      primary_.archived)
+                       ? std::make_unique<SecondLook>(
+                             repository_, primary_.history, *primary_.seen_before,
+                             [this] { return pulse_trouble_.lasting() ? Lsn() : primary_.archived(); })
                        : nullptr),
       tally_task_(start_task("tally", [this](const std::stop_token& stop) { keep_tally(stop); })),
       task_(start_task("presence", [this](const std::stop_token& stop) { run(stop); })) {}
 
-// The archiver reports a repository that is away, and creates a new one.
+std::optional<Error> Presence::failure(Duration at_least) const {
+  if (auto error = pulse_trouble_.lasting(at_least)) return error;
+  if (auto error = count_trouble_.lasting(at_least)) return error;
+  return second_look_ ? second_look_->trouble().lasting(at_least) : std::nullopt;
+}
+
+// It is the archiver that creates a new repository.
 void Presence::run(const std::stop_token& stop) {
   Backoff retry(std::min<Duration>(50ms, primary_.interval), primary_.interval);
+  bool reported = false;
   for (bool connected = false; !stop.stop_requested();) {
     const Instant began = now();
-    // The trial comes first, since a pile that an earlier release left could make every listing time out.
-    connected =
-        (connected || (repository_->connect_to_write(stop) && repository_->try_removal(stop))) && beat(stop);
+    const auto beaten = [&]() -> Result<bool> {
+      if (!connected) TRY(repository_->connect_to_write(stop));
+      // The trial comes first, since a pile that an earlier release left could make every listing time out.
+      if (!connected) TRY(repository_->try_removal(stop));
+      return beat(stop);
+    }();
+    if (stop.stop_requested()) return;
+    pulse_trouble_.note(beaten ? Result<>() : fail(beaten.error()));
+    const std::optional<Error> error = failure();
+    if (!std::exchange(reported, error.has_value()) && error)
+      report_warning("archive.unguarded", "archived log is kept until this works: {}", error->message);
+    connected = beaten.value_or(false);
     if (connected) retry.reset();
     sleep_for(connected ? began + primary_.interval - now() : retry.next(), stop);
   }
 }
 
-Result<> Presence::beat(const std::stop_token& stop) {
+Result<bool> Presence::beat(const std::stop_token& stop) {
   const History& history = primary_.history;
   pulse_.time = primary_.wall_clock();
   pulse_.saved = primary_.saved();
   // Until its first record is saved, a timeline may yet be abandoned.
-  if (pulse_.saved <= history.entries().back().start)
-    return fail(ErrorCode::kUnavailable, "nothing is saved");
+  if (pulse_.saved <= history.entries().back().start) return false;
   pulse_.members_need = primary_.members_need();
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
@@ -50,14 +66,13 @@ Result<> Presence::beat(const std::stop_token& stop) {
   pulse_.moved = original != Timeline();
   if (pulse_.moved) pulse_.rival = original;
   // What it has seen is no successor if its own shard still follows it afterwards.
-  TRY(primary_.confirm_role(stop));
+  if (!primary_.confirm_role(stop)) return false;
 
   if (!pulse_.admitted && pulse_.rival == Timeline()) {
-    const ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
+    ArchiveIndex archive = TRY(ArchiveIndex::open_timeline(*repository_, {}, stop));
     if (archive.history().newest().number < primary_.lossy_timeline) {
       // A forced failover is also how a copy of one machine is brought up, so the old primary must be gone.
-      // One look may miss its pulse, as when that is damaged.
-      if (others_run_ || watched_for_ < last_heard_ + pulse_.silence()) return {};
+      if (!TRY(has_fallen_silent(archive))) return true;
       TRY(claim(*repository_, history, stop));
       pulse_.admitted = true;
     }
@@ -77,7 +92,14 @@ Result<> Presence::beat(const std::stop_token& stop) {
   const std::lock_guard lock(mutex_);
   tally_due_ = pulse_.admitted;
   pulsed_.notify_one();
-  return {};
+  return true;
+}
+
+// One look may miss a pulse, as when that is damaged. And a shard may archive while its pulses fail.
+Result<bool> Presence::has_fallen_silent(ArchiveIndex& archive) {
+  const Lsn end = TRY(archive.end());
+  if (std::exchange(others_end_, end).value_or(end) != end) last_heard_ = watched_for_;
+  return !others_run_ && watched_for_ >= last_heard_ + pulse_.silence();
 }
 
 // Beside the pulses, which must not come late: finding the count takes many requests.
@@ -85,7 +107,7 @@ void Presence::keep_tally(const std::stop_token& stop) {
   for (std::unique_lock lock(mutex_); pulsed_.wait(lock, stop, [&] { return tally_due_; }); lock.lock()) {
     tally_due_ = false;
     lock.unlock();
-    (void)repository_->advance_tally(stop);
+    count_trouble_.note(repository_->advance_tally(stop));
   }
 }
 

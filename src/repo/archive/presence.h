@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "repo/archive/archive_index.h"
 #include "repo/archive/clock_watch.h"
 #include "repo/archive/pulse.h"
 #include "repo/archive/second_look.h"
@@ -40,6 +41,9 @@ class Presence {
     return !second_look_ || second_look_->wait(to, deadline, stop);
   }
 
+  // Why the pulse, the count or the second look has not worked for that long. Archived log is kept meanwhile.
+  [[nodiscard]] std::optional<Error> failure(Duration at_least = 5s) const;
+
  private:
   // An earlier primary of this shard, or else the original of which this one is a copy.
   struct Watched {
@@ -50,7 +54,10 @@ class Presence {
 
   void run(const std::stop_token& stop);
   void keep_tally(const std::stop_token& stop);
-  Result<> beat(const std::stop_token& stop);
+  // False if no pulse is due, since the node may not be the primary.
+  Result<bool> beat(const std::stop_token& stop);
+  // Whether the history that the repository has until now shows no sign of life.
+  Result<bool> has_fallen_silent(ArchiveIndex& archive);
   [[nodiscard]] bool may_be_predecessor(const Pulse& pulse) const;
   [[nodiscard]] Result<bool> was_dismissed(Timeline timeline, const std::stop_token& stop) const;
   // The last timeline that the repository has from before every node moved. Zero unless that is in doubt.
@@ -67,8 +74,11 @@ class Presence {
   std::vector<Timeline> silent_;  // Predecessors and dismissed rivals, whose pulses are to go.
   bool others_run_ = false;
   Instant last_look_ = now();
-  Duration watched_for_{};  // Silence is measured by this, to which a look adds at most one interval.
-  Duration last_heard_{};   // Of any other primary.
+  Duration watched_for_{};         // Silence is measured by this, to which a look adds at most one interval.
+  Duration last_heard_{};          // Of any other primary.
+  std::optional<Lsn> others_end_;  // Of their archive, at the last look.
+  Trouble pulse_trouble_{"leaving the primary's pulse"};
+  Trouble count_trouble_{"counting up"};
   Mutex mutex_;
   CondVar pulsed_;
   bool tally_due_ = false;  // Guarded by mutex_.

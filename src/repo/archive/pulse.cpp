@@ -11,6 +11,18 @@ namespace {
 constexpr int kAttempts = 8;
 constexpr std::size_t kNestedLevels = 3;
 constexpr std::size_t kBitsInLevel = 7;
+constexpr std::string_view kEnded = "-ended";
+// Enough for all that one pulse outdates. A pile goes little by little, since pulses must not come late.
+constexpr std::size_t kFoldersPrunedAtOnce = 5;
+
+std::string name_in_level(Timeline timeline, std::uint64_t number) {
+  return numbered_name<3>({timeline.number, timeline.id, number});
+}
+
+std::optional<std::array<std::uint64_t, 3>> numbers_of(std::string_view name) {
+  if (name.ends_with(kEnded)) name.remove_suffix(kEnded.size());
+  return numbers_in<3>(name);
+}
 
 class PulseTree {
  public:
@@ -21,18 +33,12 @@ class PulseTree {
   // kNotFound if one was renewed meanwhile. The last try passes over a name that leads nowhere.
   Result<std::vector<Pulse>> read(bool last_try) {
     std::vector<Pulse> pulses;
-    const auto top = TRY(list(0, ""));
-    for (auto next = top.begin(); next != top.end();) {
-      next = top.upper_bound(next->first);
-      std::string key = folder(0, "") + '/' + std::prev(next)->second;
-      for (std::size_t level = 1; level < levels_ && !key.empty(); ++level) {
-        const std::string parent = Path(key).filename();
-        const auto names = TRY(list(level, parent));
-        key = names.empty() ? "" : folder(level, parent) + '/' + names.rbegin()->second;
-      }
-      if (key.empty() && last_try) continue;
-      if (key.empty()) return fail(ErrorCode::kNotFound, "a pulse has moved on");
-      const auto stored = repository_.get(key, stop_);
+    for (const auto& [timeline, names] : TRY(list(0, ""))) {
+      if (names.back().ends_with(kEnded)) continue;
+      const Names path = TRY(follow(timeline, names.back()));
+      if (path.empty() && last_try) continue;
+      if (path.empty()) return fail(ErrorCode::kNotFound, "a pulse has moved on");
+      const auto stored = repository_.get(key_of(levels_ - 1, path[levels_ - 1], path.back()), stop_);
       const Result<Pulse> pulse = stored ? Pulse::decode(*stored) : fail(stored.error());
       // One that is damaged is soon replaced, if its primary runs.
       if (pulse || pulse.error().code != ErrorCode::kCorrupt) pulses.push_back(TRY(pulse));
@@ -42,36 +48,52 @@ class PulseTree {
 
   // From the bottom, so that every name leads to a pulse.
   Result<> store(const Pulse& pulse) {
-    std::vector<std::string> path = {""};
-    for (std::size_t below = levels_; below-- > 0;) {
-      path.push_back(numbered_name<3>(
-          {pulse.timeline().number, pulse.timeline().id, pulse.count >> (below * kBitsInLevel)}));
+    const Timeline timeline = pulse.timeline();
+    Names path = {""};
+    for (std::size_t below = levels_; below-- > 0;)
+      path.push_back(name_in_level(timeline, pulse.count >> (below * kBitsInLevel)));
+    // A primary that was taken for gone needs a name past its end.
+    if (const Names top = levels_ > 1 ? TRY(list(0, ""))[timeline] : Names(); !top.empty()) {
+      const std::uint64_t least = numbers_of(top.back())->back() + (top.back().ends_with(kEnded) ? 1 : 0);
+      path[1] = std::max(path[1], name_in_level(timeline, least));
     }
     for (std::size_t level = levels_; level-- > 0;) {
-      const std::string key = folder(level, path[level]) + '/' + path[level + 1];
+      const std::string key = key_of(level, path[level], path[level + 1]);
       const bool is_pulse = level + 1 == levels_;
       if (is_pulse || !TRY(repository_.store().has(key, stop_)))
         TRY(repository_.put(key, is_pulse ? pulse.encode() : Bytes(), stop_));
     }
-    TRY(prune(0, "", pulse.timeline(), path));
-    // A lock may be put on a bucket at any time.
-    return retained_ > 0 ? repository_.try_removal(stop_) : Result<>();
+    TRY(prune(0, "", timeline, path));
+    if (levels_ > 1 || removal_ == Removal::kGone) return {};
+    // A bucket may be locked, or a key lose its right, at any time. Readers then look elsewhere.
+    TRY(repository_.try_removal(stop_));
+    PulseTree tree = TRY(open(repository_, stop_));
+    return tree.levels_ > 1 ? tree.store(pulse) : Result<>();
   }
 
-  // Removes all of the timeline's names but those on `path`, from the top.
-  Result<> prune(std::size_t level, const std::string& parent, Timeline timeline,
-                 std::span<const std::string> path) {
-    for (const auto& [writer, name] : TRY(list(level, parent))) {
-      if (writer != timeline) continue;
-      const std::string key = folder(level, parent) + '/' + name;
-      if (path.empty() || parent != path[level] || name != path[level + 1])
-        retained_ += TRY(repository_.remove_all({&key, 1}, stop_));
-      if (level + 1 < levels_) TRY(prune(level + 1, name, timeline, path));
+  Result<> end(Timeline timeline) {
+    const Names top = TRY(list(0, ""))[timeline];
+    if (top.empty()) return {};
+    std::string mark = top.back();
+    if (!mark.ends_with(kEnded)) TRY(repository_.put(key_of(0, "", mark += kEnded), {}, stop_));
+    return clear(timeline, mark);
+  }
+
+  Result<> sweep() {
+    folders_left_ = SIZE_MAX;
+    for (const auto& [timeline, names] : TRY(list(0, ""))) {
+      if (names.back().ends_with(kEnded)) {
+        TRY(clear(timeline, names.back()));
+      } else if (const Names path = TRY(follow(timeline, names.back())); !path.empty()) {
+        TRY(prune(0, "", timeline, path));
+      }
     }
     return {};
   }
 
  private:
+  using Names = std::vector<std::string>;
+
   PulseTree(Repository& repository, std::size_t levels, std::stop_token stop)
       : repository_(repository), levels_(levels), stop_(std::move(stop)) {}
 
@@ -79,21 +101,61 @@ class PulseTree {
     if (levels_ == 1) return "pulses";
     return level == 0 ? "pulses-0" : fmt::format("pulses-{}/{}", level, parent);
   }
+  [[nodiscard]] std::string key_of(std::size_t level, const std::string& parent,
+                                   const std::string& name) const {
+    return folder(level, parent) + '/' + name;
+  }
 
   // Sorted, so each timeline's latest comes last.
-  Result<std::multimap<Timeline, std::string>> list(std::size_t level, const std::string& parent) {
-    std::multimap<Timeline, std::string> names;
+  Result<std::map<Timeline, Names>> list(std::size_t level, const std::string& parent) {
+    std::map<Timeline, Names> names;
     for (const auto& object : TRY(repository_.list(folder(level, parent), stop_)).objects) {
-      if (const auto numbers = numbers_in<3>(object.name))
-        names.emplace(Timeline{(*numbers)[0], (*numbers)[1]}, object.name);
+      if (const auto numbers = numbers_of(object.name))
+        names[{(*numbers)[0], (*numbers)[1]}].push_back(object.name);
     }
     return names;
+  }
+
+  // A path is "" and then a name in each level. This is the latest under `top`, or empty if there is none.
+  Result<Names> follow(Timeline timeline, const std::string& top) {
+    Names path = {"", top};
+    for (std::size_t level = 1; level < levels_; ++level) {
+      const Names names = TRY(list(level, path.back()))[timeline];
+      if (names.empty()) return Names();
+      path.push_back(names.back());
+    }
+    return path;
+  }
+
+  // The mark goes last, or what it hides would be back.
+  Result<> clear(Timeline timeline, const std::string& mark) {
+    if (TRY(prune(0, "", timeline, {"", mark})))
+      TRY(repository_.tidy(std::array{key_of(0, "", mark)}, stop_));
+    return {};
+  }
+
+  // Removes the timeline's names that come before `path`, each after what it leads to. False if some stay.
+  Result<bool> prune(std::size_t level, const std::string& parent, Timeline timeline, const Names& path) {
+    if (folders_left_ == 0 || removal_ == Removal::kDenied) return false;
+    --folders_left_;
+    const bool on_path = level + 1 < path.size() && parent == path[level];
+    Names outdated;
+    bool whole = true;
+    for (const Names names = TRY(list(level, parent))[timeline]; const std::string& name : names) {
+      if (on_path && name > path[level + 1]) break;
+      if (level + 1 < levels_ && !name.ends_with(kEnded)) whole = TRY(prune(level + 1, name, timeline, path));
+      if (!whole) break;
+      if (!on_path || name != path[level + 1]) outdated.push_back(key_of(level, parent, name));
+    }
+    removal_ = std::max(removal_, TRY(repository_.tidy(outdated, stop_)));
+    return whole && removal_ != Removal::kDenied;
   }
 
   Repository& repository_;
   std::size_t levels_;
   std::stop_token stop_;
-  std::uint64_t retained_ = 0;
+  std::size_t folders_left_ = kFoldersPrunedAtOnce;
+  Removal removal_ = Removal::kGone;  // The worst so far.
 };
 
 }  // namespace
@@ -134,7 +196,11 @@ Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop
 }
 
 Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop) {
-  return TRY(PulseTree::open(repository, stop)).prune(0, "", timeline, {});
+  return TRY(PulseTree::open(repository, stop)).end(timeline);
+}
+
+Result<> sweep_pulses(Repository& repository, const std::stop_token& stop) {
+  return TRY(PulseTree::open(repository, stop)).sweep();
 }
 
 std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses) {

@@ -7,6 +7,9 @@
 //   pulses-0/<timeline>-<its id>-<count / 16384>
 //   pulses-1/<that name>/<timeline>-<its id>-<count / 128>
 //   pulses-2/<that name>/<timeline>-<its id>-<count>
+//
+// A name at the top with "-ended" after it hides the timeline's pulses so far, since they may not be
+// removable.
 #pragma once
 
 #include <optional>
@@ -46,6 +49,9 @@ struct Pulse {
 // In place of that timeline's others.
 [[nodiscard]] Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop);
 [[nodiscard]] Result<> remove_pulses(Repository& repository, Timeline timeline, const std::stop_token& stop);
+
+// Removes the pulses that a primary without the right to delete has left behind.
+[[nodiscard]] Result<> sweep_pulses(Repository& repository, const std::stop_token& stop);
 
 // Names the histories and the remedy, if two shards use the repository.
 [[nodiscard]] std::optional<std::string> conflict_among(const std::vector<Pulse>& pulses);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "log/history.h"
+#include "repo/archive/trouble.h"
 #include "repo/store/repository.h"
 #include "runtime/task.h"
 #include "runtime/watermark.h"
@@ -10,7 +11,8 @@
 namespace tideline::repo {
 
 // For the primary. Archived log may go only once this has made all earlier copies stale, and has then seen
-// that log in the place that is left. It waits for what is missing to be put back. Destruction is prompt.
+// that log in the place that is left. It waits for what is missing to be put back, and for as long as it
+// cannot look. Destruction is prompt.
 class SecondLook {
  public:
   // `archived` gives how much counts as archived, and the log before `from` has been seen already.
@@ -19,6 +21,7 @@ class SecondLook {
              Duration patience = 3min);
 
   [[nodiscard]] Lsn seen() const { return seen_.get(); }
+  [[nodiscard]] const Trouble& trouble() const { return trouble_; }
   // Whether the log before `to` was seen in time.
   [[nodiscard]] bool wait(Lsn to, Instant deadline, const std::stop_token& stop) {
     return seen_.wait(to, deadline, stop);
@@ -26,14 +29,15 @@ class SecondLook {
 
  private:
   void run(const std::stop_token& stop);
-  // Where the first gap begins, or else `to`, if earlier copies are now stale.
-  Result<Lsn> look(Lsn to, const std::stop_token& stop);
+  // Makes earlier copies stale. False if the log before `to` has a gap.
+  Result<bool> look(Lsn to, const std::stop_token& stop);
 
   const std::shared_ptr<Repository> repository_;
   const History history_;
   const std::function<Lsn()> archived_;
   const Duration patience_;
   Watermark seen_;
+  Trouble trouble_{"looking for archived log"};
   Task task_;
 };
 

@@ -82,8 +82,8 @@ struct BackupSource {
   std::function<Result<Lsn>(const std::stop_token&)> confirmed_saved;
   // Optional: the number of the newest timeline that began with a rollback.
   std::function<std::uint64_t()> restored_timeline;
-  // Optional: Repository::outdate_copies() on the primary, as far as that can be had soon.
-  std::function<void(const std::stop_token&)> outdate_copies;
+  // Optional: Repository::outdate_copies() on the primary.
+  std::function<Result<>(const std::stop_token&)> outdate_copies;
 };
 
 // A serving node's backups, each on threads of its own. Thread-safe. Destroy it before the source:

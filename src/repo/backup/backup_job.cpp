@@ -110,11 +110,13 @@ void BackupJob::note_cause(ErrorCode code) {
 void BackupJob::run(const std::stop_token& shutdown) {
   const OnStop on_shutdown(shutdown, [this] { ending_.request_stop(); });
   report_info("backup.started", "backup {} runs on this node", request_.id);
-  const std::vector<Pulse> pulses = read_pulses(*repository_, stop_).value_or(std::vector<Pulse>());
-  if (!pulses.empty() && pulses.back().time - wall_now() > options_.lease / kRenewalsPerLease)
-    behind_primary_ = pulses.back().time - wall_now();
-  if (const auto refusal = refusal_of_a_copy(pulses)) return enter(Phase::kFailed, *refusal);
-  Result<Outcome> outcome = attempt();
+  const Result<std::vector<Pulse>> pulses = read_pulses(*repository_, stop_);
+  if (pulses && !pulses->empty()) {
+    if (const auto ahead = pulses->back().time - wall_now(); ahead > options_.lease / kRenewalsPerLease)
+      behind_primary_ = ahead;
+    if (const auto refusal = refusal_of_a_copy(*pulses)) return enter(Phase::kFailed, *refusal);
+  }
+  Result<Outcome> outcome = pulses ? attempt() : fail(pulses.error());
   if (!outcome) note_cause(outcome.error().code);
 
   const BackupFolder folder(*repository_, request_.id, shutdown);
@@ -129,9 +131,9 @@ void BackupJob::run(const std::stop_token& shutdown) {
   }
 
   if (outcome && outcome->complete() && source_.outdate_copies) {
-    source_.outdate_copies(shutdown);
-    if (const Result<> stands = confirm_manifest(*repository_, folder, shutdown); !stands)
-      outcome = fail(stands.error());
+    Result<> stands = source_.outdate_copies(shutdown);
+    if (stands) stands = confirm_manifest(*repository_, folder, shutdown);
+    if (!stands) outcome = fail(stands.error());
   }
 
   if (!outcome) {

@@ -12,6 +12,7 @@
 #include "repo/store/names.h"
 #include "runtime/fault.h"
 #include "runtime/folder_identity.h"
+#include "runtime/mounts.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 
@@ -68,6 +69,7 @@ class Folder {
   // The disk may have gone since the caller read the identity, and `incoming/` would let puts succeed there.
   Result<> prepare() {
     TRY(fault_point("repo.store"));
+    TRY(require_fresh_lookups(root_));
     if (path_exists(root_ / kIncoming)) return {};
     if (path_exists(root_ / kIdentityKey)) return make_folder(kIncoming);
     return unmounted();
@@ -75,15 +77,33 @@ class Folder {
 
   Result<> put(const std::string& key, const Blob& contents, Pace pace) {
     TRY(fault_point("repo.store"));
-    const Path temporary =
-        root_ / kIncoming /
-        fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(kUploadNonceBytes));
+    const Path temporary = root_ / new_upload();
     auto stored = write(temporary, contents, pace);
     if (stored) stored = publish(temporary, key);
     if (stored) return fault_point("repo.store.after_put");
     (void)remove_file(temporary);
     if (stored.error().code != ErrorCode::kNotFound) return stored;
     return fail(ErrorCode::kUnavailable, "{}; is the repository's disk mounted?", stored.error().message);
+  }
+
+  // The descriptor holds the folder while others are mounted over it. If what is behind the descriptor
+  // changes, as when a file server fails over to a copy, the upload is not there to be renamed.
+  Result<> put_beside(const std::string& witness, const std::string& key, const Blob& contents) {
+    TRY(fault_point("repo.store"));
+    const Path upload = new_upload();
+    const auto stored = [&]() -> Result<> {
+      TRY(write(root_ / upload, contents, Pace::kFlatOut));
+      TRY(fault_point("repo.store.before_holding"));
+      const File held = TRY(File::open(root_));
+      const Path root = lasting_path_of(held);
+      TRY(examine(root / witness));
+      TRY(fault_point("repo.store.before_rename"));
+      TRY(rename_file_if_absent(root / upload, root / key));
+      return sync_directory((root / key).parent_path());
+    }();
+    if (stored) return fault_point("repo.store.after_put");
+    (void)remove_file(root_ / upload);
+    return fail(stored.error().context(fmt::format("storing {} in {}", key, root_.string())));
   }
 
   Result<Blob> get(const std::string& key, Blob into) {
@@ -101,11 +121,11 @@ class Folder {
     return into;
   }
 
-  Result<bool> has(const std::string& key) {
+  Result<std::optional<std::uint64_t>> size_of(const std::string& key) {
     TRY(fault_point("repo.store"));
     const Result<PathFacts> facts = examine(root_ / key);
     if (!facts && facts.error().code != ErrorCode::kNotFound) return fail(facts.error());
-    return facts.has_value();
+    return facts ? std::optional(facts->bytes) : std::nullopt;
   }
 
   [[nodiscard]] Result<std::optional<WallTime>> stored_at(const std::string& key) const {
@@ -173,6 +193,11 @@ class Folder {
  private:
   [[nodiscard]] std::unexpected<Error> unmounted() const {
     return fail(ErrorCode::kUnavailable, "{} holds no repository; is its disk mounted?", root_.string());
+  }
+
+  static Path new_upload() {
+    return Path(kIncoming) /
+           fmt::format("{}-{}", wall_now().time_since_epoch().count(), random_hex(kUploadNonceBytes));
   }
 
   static Result<std::vector<std::string>> names_in(const Path& folder) {
@@ -256,8 +281,12 @@ class FolderStore final : public Store {
     }));
     return {};
   }
-  Result<bool> has(const std::string& key, const std::stop_token& stop) override {
-    return abandonable(stop, [key, folder = folder_] { return folder->has(key); });
+  Result<> put_beside(const std::string& witness, const std::string& key, const Blob& contents,
+                      const std::stop_token& stop) override {
+    return abandonable(stop, [=, folder = folder_] { return folder->put_beside(witness, key, contents); });
+  }
+  Result<std::optional<std::uint64_t>> size_of(const std::string& key, const std::stop_token& stop) override {
+    return abandonable(stop, [key, folder = folder_] { return folder->size_of(key); });
   }
   Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
     return abandonable(stop, [key, folder = folder_] { return folder->stored_at(key); });

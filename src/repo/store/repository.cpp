@@ -31,7 +31,6 @@ struct Repository::Shared {
   const std::shared_ptr<Tally> tally;
   std::atomic<bool> objects_stay = false;
   std::atomic<bool> keeps_removed = false;
-  std::atomic<std::uint64_t> refusals_as_stale = 0;
   Mutex mutex;
   // Both are set once, and guarded by the mutex.
   Bytes identity;
@@ -81,7 +80,9 @@ Result<> Repository::create(const std::stop_token& stop) {
   CHECK(!shared_->options.shard_id.empty());
   const Result<> found = connect_to_write(stop);
   // A shard with a tally has a repository, wherever that may be.
-  if (found || found.error().code != ErrorCode::kNotFound || shared_->tally->known() != 0) return found;
+  if (found || found.error().code != ErrorCode::kNotFound || shared_->tally->known() != 0 ||
+      shared_->tally->is_lost())
+    return found;
   for (const std::string& folder : TRY(shared_->store->list("", stop)).folders) {
     if (folder != "log" && folder != "backups") continue;
     if (connect(stop)) break;  // Another node of this shard has just made it.
@@ -118,10 +119,9 @@ Result<> Repository::advance_tally(const std::stop_token& stop) {
 }
 
 Result<> Repository::outdate_copies(const std::stop_token& stop) {
-  return shared_->tally->known() == 0 ? Result<>() : advance_tally(stop);
+  if (shared_->tally->known() != 0) return advance_tally(stop);
+  return fail(ErrorCode::kUnavailable, "the primary has yet to leave its first pulse and count in {}", url());
 }
-
-std::uint64_t Repository::refusals_as_stale() const { return shared_->refusals_as_stale; }
 
 Result<> Repository::connect(const std::stop_token& stop) {
   return patiently(stop, [&] { return read_identity(stop); });
@@ -231,7 +231,12 @@ Result<> Repository::confirm_current(const std::stop_token& stop) {
 
 Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
   TRY(confirm_present(stop));
-  ++shared_->refusals_as_stale;
+  if (shared_->tally->is_lost()) {
+    return fail(ErrorCode::kUnavailable,
+                "this node cannot read its file `repository-tally`, and so cannot tell {} from an old copy. "
+                "Start another node, or accept the place with `tideline backup init`",
+                url());
+  }
   return fail(
       ErrorCode::kUnavailable,
       "{} is an old copy of the repository, and lacks what the shard has stored since. Check the mount or "
@@ -241,14 +246,19 @@ Result<> Repository::refuse_as_stale(const std::stop_token& stop) {
 
 // The place may be swapped at any moment, either way. So whatever changes it, or says what it lacks, is
 // checked on both sides.
+template <class Call>
+std::invoke_result_t<Call> Repository::between_checks(const std::stop_token& stop, const Call& call) {
+  return patiently(stop, [&]() -> std::invoke_result_t<Call> {
+    TRY(confirm_current(stop));
+    auto outcome = call();
+    if (outcome || outcome.error().code == ErrorCode::kExists) TRY(confirm_current(stop));
+    return outcome;
+  });
+}
+
 Result<> Repository::store_object(const std::string& key, const Blob& contents, const std::stop_token& stop,
                                   Pace pace) {
-  return patiently(stop, [&]() -> Result<> {
-    TRY(confirm_current(stop));
-    const Result<> stored = store().put(key, contents, stop, pace);
-    if (stored || stored.error().code == ErrorCode::kExists) TRY(confirm_current(stop));
-    return stored;
-  });
+  return between_checks(stop, [&] { return store().put(key, contents, stop, pace); });
 }
 
 Result<> Repository::put(const std::string& key, ByteView contents, Blob& scratch,
@@ -329,12 +339,13 @@ Result<> Repository::remove(const std::string& key, const std::stop_token& stop)
 
 Result<std::uint64_t> Repository::remove_all(std::span<const std::string> keys, const std::stop_token& stop) {
   TRY(codec(stop));
-  return patiently(stop, [&]() -> Result<std::uint64_t> {
-    TRY(confirm_current(stop));
-    const std::uint64_t retained = TRY(store().remove_all(keys, stop));
-    TRY(confirm_current(stop));
-    return retained;
-  });
+  return between_checks(stop, [&] { return store().remove_all(keys, stop); });
+}
+
+Result<Removal> Repository::tidy(std::span<const std::string> keys, const std::stop_token& stop) {
+  if (keys.empty()) return Removal::kGone;
+  TRY(codec(stop));
+  return between_checks(stop, [&] { return store().tidy(keys, stop); });
 }
 
 Result<bool> Repository::keeps_removed(const std::stop_token& stop) {
@@ -348,7 +359,7 @@ Result<> Repository::try_removal(const std::stop_token& stop) {
   if (!is_s3() || TRY(keeps_removed(stop))) return {};
   const std::string trial = "trial-" + random_hex(8);
   TRY(put(trial, {}, stop));
-  return TRY(remove_all({&trial, 1}, stop)) == 0 ? Result<>() : put(kKeepsRemovedKey, {}, stop);
+  return TRY(tidy({&trial, 1}, stop)) == Removal::kGone ? Result<>() : put(kKeepsRemovedKey, {}, stop);
 }
 
 }  // namespace tideline::repo

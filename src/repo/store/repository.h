@@ -48,12 +48,10 @@ class Repository {
   [[nodiscard]] Result<> adopt(const std::stop_token& stop);
   // For the primary: makes every copy that was taken until now stale.
   [[nodiscard]] Result<> advance_tally(const std::stop_token& stop);
-  // The same between pulses, once a pulse has begun the tally.
+  // The same between pulses. kUnavailable until a pulse has begun the tally.
   [[nodiscard]] Result<> outdate_copies(const std::stop_token& stop);
   // kUnavailable if the place is an old copy.
   [[nodiscard]] Result<> confirm_current(const std::stop_token& stop);
-  // How often the place has turned out to be an old copy.
-  [[nodiscard]] std::uint64_t refusals_as_stale() const;
   // kNotFound if there is no repository; kDenied for a wrong key or another shard.
   [[nodiscard]] Result<> connect(const std::stop_token& stop);
   // The same, and makes the store ready for put().
@@ -82,8 +80,11 @@ class Repository {
   [[nodiscard]] Result<std::uint64_t> remove_all(std::span<const std::string> keys,
                                                  const std::stop_token& stop);
 
-  // Whether the bucket is known to keep what is removed, as under Object Lock. Each listing must then step
-  // over all that its folder ever held, so what is often renewed must be kept in another way.
+  [[nodiscard]] Result<Removal> tidy(std::span<const std::string> keys, const std::stop_token& stop);
+
+  // Whether the bucket is known to keep what is removed, as under Object Lock, or to deny removals. Each
+  // listing must then step over all that its folder ever held, so what is often renewed must be kept in
+  // another way.
   [[nodiscard]] Result<bool> keeps_removed(const std::stop_token& stop);
   // Finds that out by a trial, and leaves word for all readers.
   [[nodiscard]] Result<> try_removal(const std::stop_token& stop);
@@ -100,6 +101,9 @@ class Repository {
 
   template <class Call>
   std::invoke_result_t<Call> patiently(const std::stop_token& stop, const Call& call);
+  // For what changes the place.
+  template <class Call>
+  std::invoke_result_t<Call> between_checks(const std::stop_token& stop, const Call& call);
   Result<> read_identity(const std::stop_token& stop);
 
   const std::shared_ptr<Shared> shared_;

@@ -34,26 +34,29 @@ std::unexpected<Error> not_from_s3(long status) {
   return fail(ErrorCode::kUnavailable, "HTTP {}, in an answer that is not S3's; check s3_endpoint", status);
 }
 
-// Whether a success has the form that S3 gives it. The store checks those that are XML.
-bool has_form_of_s3(const S3Request& request, const S3Answer& answer, std::string_view content_type,
-                    ByteView reply) {
+// These can fail after the status line has gone out.
+bool is_answered_in_xml(const S3Request& request) {
+  return std::string_view(request.method) == "POST" || !request.copy_of.empty();
+}
+
+// Whether a success has the form that S3 gives it. The store checks those that are XML, and what a GET gives.
+bool has_form_of_s3(const S3Request& request, const S3Answer& answer, ByteView reply) {
   const std::string_view method = request.method;
-  if (request.key.empty() || method == "POST") return true;
-  if (method == "GET") return !answer.etag.empty() && !content_type.starts_with("text/html");
+  if (request.key.empty() || is_answered_in_xml(request)) return true;
+  if (method == "GET") return !answer.etag.empty() && !answer.content_type.starts_with("text/html");
   return reply.empty() && (method == "DELETE" || !answer.etag.empty());
 }
 
 // Nothing for success. kUnavailable is worth another attempt.
 Result<> judge(long status, const S3Request& request, ByteView reply) {
   pugi::xml_document document;
-  // Completing a multipart upload can fail after the status line has gone out.
-  if (status >= 300 || std::string_view(request.method) == "POST")
-    document.load_buffer(reply.data(), reply.size());
+  if (status >= 300 || is_answered_in_xml(request)) document.load_buffer(reply.data(), reply.size());
   const pugi::xml_node error = document.child("Error");
   if (status / 100 == 2 && !error) return {};
   const std::string_view name = error.child_value("Code");
   const std::string said = fmt::format("HTTP {} {} {}", status, name, error.child_value("Message"));
-  if (status == 412 || name == "PreconditionFailed") return fail(ErrorCode::kExists, "{}", said);
+  if ((status == 412 && error) || name == "PreconditionFailed") return fail(ErrorCode::kExists, "{}", said);
+  if (name == "NoSuchKey" && request.key.empty()) return not_from_s3(status);
   if (name == "NoSuchKey") return fail(ErrorCode::kNotFound, "{}", said);
   // Like damage, it spoils this object alone.
   if (name == "InvalidObjectState") return fail(ErrorCode::kCorrupt, "{}: it {}", said, kInColdStorage);
@@ -80,6 +83,10 @@ bool tells_of_lapse(const Error& error) {
 
 }  // namespace
 
+bool lacks_right(const Error& error) {
+  return error.code == ErrorCode::kDenied && error.message.contains("HTTP 403 AccessDenied");
+}
+
 std::string crc32c_text(ByteView body) {
   const std::uint32_t big_endian = std::byteswap(crc32c(body));
   return to_base64(bytes_of(big_endian));
@@ -87,6 +94,8 @@ std::string crc32c_text(ByteView body) {
 
 class S3Client::Connection {
  public:
+  explicit Connection(std::string bucket) : bucket_(std::move(bucket)) {}
+
   // Gives the HTTP status.
   Result<long> exchange(const std::string& url, const S3Request& request, const S3Options& options,
                         const S3Key& key, bool retrying, Blob& reply, const std::stop_token& stop) {
@@ -138,10 +147,13 @@ class S3Client::Connection {
     if (!options.ca_file.empty()) curl_.set(CURLOPT_CAINFO, options.ca_file.c_str());
   }
 
-  static std::vector<std::string> headers_for(const S3Request& request, const S3Key& key) {
+  [[nodiscard]] std::vector<std::string> headers_for(const S3Request& request, const S3Key& key) const {
     std::vector<std::string> lines = request.headers;
+    if (!request.copy_of.empty())
+      lines.push_back(
+          fmt::format("x-amz-copy-source: /{}/{}", bucket_, percent_encode(request.copy_of, "/")));
     // S3 checks an upload against a CRC, at a fraction of the cost of SHA-256. Object Lock insists on one.
-    const bool uploads = std::string_view(request.method) == "PUT";
+    const bool uploads = std::string_view(request.method) == "PUT" && request.copy_of.empty();
     lines.push_back("x-amz-content-sha256: " + (uploads ? "UNSIGNED-PAYLOAD" : sha256_hex(request.body)));
     if (uploads) lines.push_back("x-amz-checksum-crc32c: " + crc32c_text(request.body));
     if (uploads) lines.emplace_back("x-amz-sdk-checksum-algorithm: CRC32C");
@@ -180,6 +192,7 @@ class S3Client::Connection {
     return size * count;
   }
 
+  const std::string bucket_;
   Curl curl_;
   std::array<char, CURL_ERROR_SIZE> error_{};
   ByteView unsent_;
@@ -229,16 +242,15 @@ Result<S3Answer> S3Client::send(const S3Request& request, Blob& reply, const std
     connection = std::move(idle_.back());
     idle_.pop_back();
   }
-  if (!connection) connection = std::make_unique<Connection>();
+  if (!connection) connection = std::make_unique<Connection>(bucket_);
   bool retrying = false;
   const auto attempt_with = [&](const S3Key& key) -> Result<S3Answer> {
     TRY(fault_point("repo.s3.request"));
     const long status = TRY(connection->exchange(url, request, options_, key, retrying, reply, stop));
     TRY(judge(status, request, reply.view()));
     S3Answer answer{connection->header("ETag"), connection->header("x-amz-checksum-crc32c"),
-                    connection->header("x-amz-delete-marker") == "true"};
-    if (!has_form_of_s3(request, answer, connection->header("Content-Type"), reply.view()))
-      return not_from_s3(status);
+                    connection->header("x-amz-delete-marker") == "true", connection->header("Content-Type")};
+    if (!has_form_of_s3(request, answer, reply.view())) return not_from_s3(status);
     return answer;
   };
   const auto attempt = [&]() -> Result<S3Answer> {

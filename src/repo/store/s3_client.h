@@ -20,13 +20,18 @@ struct S3Request {
   ByteView body;
   bool only_if_absent = false;
   std::vector<std::string> headers;
+  std::string copy_of;  // For a PUT without a body: the key whose contents it takes.
 };
 
 struct S3Answer {
   std::string etag;
   std::string crc32c;  // Of what it has stored, if it says.
   bool left_delete_marker = false;
+  std::string content_type;
 };
+
+// Whether S3 has accepted the credentials, and refused them the right.
+[[nodiscard]] bool lacks_right(const Error& error);
 
 // As S3 writes it.
 [[nodiscard]] std::string crc32c_text(ByteView body);

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <ctime>
+#include <functional>
 #include <pugixml.hpp>
 #include <set>
 #include <sstream>
 
 #include "base/crypto.h"
+#include "base/ids.h"
 #include "repo/store/crypto.h"
 #include "repo/store/s3_client.h"
 #include "runtime/fault.h"
@@ -27,6 +29,18 @@ struct Version {
   std::string id;  // Empty for the object as such.
   std::uint64_t bytes = 0;
 };
+
+struct Listed {
+  std::uint64_t bytes;
+  std::string etag;
+  std::optional<WallTime> stored_at;
+};
+
+std::string key_in_error(ByteView reply) {
+  pugi::xml_document document;
+  document.load_buffer(reply.data(), reply.size());
+  return document.child("Error").child_value("Key");
+}
 
 std::string text_of(const pugi::xml_document& document) {
   std::ostringstream text;
@@ -77,16 +91,40 @@ class S3Store final : public Store {
     return fail(ErrorCode::kUnavailable, "{} was accepted, but not stored; check s3_endpoint", key);
   }
 
-  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
-    TRY(client_->send({"GET", prefix_ + key}, into, stop));
+  // The copy and the look for its source are one request. If-Match could only name the key that is written.
+  Result<> put_beside(const std::string& witness, const std::string& key, const Blob& /*contents*/,
+                      const std::stop_token& stop) override {
+    S3Request request{
+        .method = "PUT", .key = prefix_ + key, .only_if_absent = true, .copy_of = prefix_ + witness};
+    pugi::xml_document document;
+    auto copied = ask(request, "CopyObjectResult", document, stop);
+    // Not every server takes a condition on a copy. At worst the same bytes are stored again.
+    request.only_if_absent = false;
+    if (!copied && copied.error().code == ErrorCode::kInvalid)
+      copied = ask(request, "CopyObjectResult", document, stop);
+    TRY(copied);
     return {};
   }
 
+  // Only an answer to this very request is believed. S3 sends an object with the type that was asked for, and
+  // names the key that it lacks. Where a server does not, a listing decides.
+  Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) override {
+    const std::string type = "application/x-tideline-" + random_hex(8);
+    const auto answer = client_->send({"GET", prefix_ + key, {{"response-content-type", type}}}, into, stop);
+    if (answer && answer->content_type.starts_with(type)) return {};
+    if (!answer &&
+        (answer.error().code != ErrorCode::kNotFound || key_in_error(into.view()) == prefix_ + key))
+      return fail(answer.error());
+    const std::optional<Listed> listed = TRY(look_up(key, stop));
+    if (!listed) return fail(ErrorCode::kNotFound, "the bucket has no {}{}", prefix_, key);
+    if (answer && listed->bytes == into.size() && answer->etag.contains(listed->etag)) return {};
+    return fail(ErrorCode::kUnavailable, "the answer for {} is not what the bucket lists; check s3_endpoint",
+                key);
+  }
+
   Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
-    pugi::xml_document document;
-    const S3Request request{"GET", "", {{"list-type", "2"}, {"prefix", prefix_ + key}}};
-    return time_in(
-        TRY(ask(request, "ListBucketResult", document, stop)).child("Contents").child_value("LastModified"));
+    const std::optional<Listed> listed = TRY(look_up(key, stop));
+    return listed ? listed->stored_at : std::nullopt;
   }
 
   Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
@@ -110,6 +148,7 @@ class S3Store final : public Store {
   }
 
   Result<std::uint64_t> remove_all(std::span<const std::string> keys, const std::stop_token& stop) override {
+    TRY(fault_point("repo.s3.remove"));
     std::atomic<std::uint64_t> retained = 0;
     const std::size_t requests = (keys.size() + kRemovalsInRequest - 1) / kRemovalsInRequest;
     TRY(parallel_for("s3-remove", kRequestsAtOnce, requests, [&](std::size_t request) -> Result<> {
@@ -149,17 +188,45 @@ class S3Store final : public Store {
     return {};
   }
 
+  // Gives `take` each page of what begins with `prefix`, up to the next slash, while that asks for more.
+  Result<> read_listing(const std::string& prefix, const std::stop_token& stop,
+                        const std::function<bool(pugi::xml_node)>& take) {
+    S3Request request{"GET", "", {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", prefix}}};
+    while (true) {
+      pugi::xml_document document;
+      const pugi::xml_node page = TRY(ask(request, "ListBucketResult", document, stop));
+      // A cache in front of some other bucket drops the query.
+      if (page.child("Prefix") && page.child_value("Prefix") != prefix)
+        return fail(ErrorCode::kUnavailable,
+                    "the listing is not the one that was asked for; check s3_endpoint");
+      const std::string token = page.child_value("NextContinuationToken");
+      if (!take(page) || !page.child("IsTruncated").text().as_bool(!token.empty())) return {};
+      if (std::exchange(request.query["continuation-token"], token) == token || token.empty())
+        return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
+    }
+  }
+
+  Result<std::optional<Listed>> look_up(const std::string& key, const std::stop_token& stop) {
+    std::optional<Listed> listed;
+    TRY(read_listing(prefix_ + key, stop, [&](pugi::xml_node page) {
+      const pugi::xml_node first = page.child("Contents");
+      if (first.child_value("Key") == prefix_ + key) {
+        listed = Listed{first.child("Size").text().as_ullong(), first.child_value("ETag"),
+                        time_in(first.child_value("LastModified"))};
+      }
+      return first.empty();
+    }));
+    return listed;
+  }
+
   Result<Listing> list_share(const std::string& prefix, const std::string& share,
                              const std::stop_token& stop) {
     const auto name_in = [&](std::string_view key) {
       if (key.ends_with('/')) key.remove_suffix(1);
       return std::string(key.substr(std::min(key.size(), prefix.size())));
     };
-    S3Request request{"GET", "", {{"list-type", "2"}, {"delimiter", "/"}, {"prefix", prefix + share}}};
     Listing listing;
-    for (bool more = true; more;) {
-      pugi::xml_document document;
-      const pugi::xml_node page = TRY(ask(request, "ListBucketResult", document, stop));
+    TRY(read_listing(prefix + share, stop, [&](pugi::xml_node page) {
       for (const pugi::xml_node object : page.children("Contents")) {
         std::string name = name_in(object.child_value("Key"));
         const std::string_view tier = object.child_value("StorageClass");
@@ -170,13 +237,8 @@ class S3Store final : public Store {
       for (const pugi::xml_node inner : page.children("CommonPrefixes")) {
         listing.folders.push_back(name_in(inner.child_value("Prefix")));
       }
-      const std::string token = page.child_value("NextContinuationToken");
-      more = page.child("IsTruncated").text().as_bool(!token.empty());
-      const bool moves_on =
-          std::exchange(request.query["continuation-token"], token) != token && !token.empty();
-      if (more && !moves_on)
-        return fail(ErrorCode::kUnavailable, "S3 cut a listing short and gave no way to go on");
-    }
+      return true;
+    }));
     if (!listing.cold.empty() && TRY(were_fetched_back(prefix, listing.cold, stop))) listing.cold.clear();
     return listing;
   }
@@ -185,7 +247,8 @@ class S3Store final : public Store {
   Result<bool> were_fetched_back(const std::string& prefix, const std::set<std::string>& names,
                                  const std::stop_token& stop) {
     for (const std::string& name : std::set{*names.begin(), *names.rbegin()}) {
-      const Result<> read = call({"GET", prefix + name}, stop);
+      Blob contents;
+      const Result<> read = get(prefix.substr(prefix_.size()) + name, contents, stop);
       if (!read && read.error().code == ErrorCode::kCorrupt) return false;
       if (!read && read.error().code != ErrorCode::kNotFound) return fail(read.error());
     }

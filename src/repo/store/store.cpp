@@ -1,6 +1,7 @@
 #include "repo/store/store.h"
 
 #include "repo/store/folder_store.h"
+#include "repo/store/s3_client.h"
 #include "repo/store/s3_store.h"
 
 namespace tideline::repo {
@@ -20,11 +21,22 @@ Result<std::unique_ptr<Store>> Store::open(const RepositoryOptions& options) {
   return open_folder_store(root, options.read_urgency);
 }
 
-Result<bool> Store::has(const std::string& key, const std::stop_token& stop) {
+Result<std::optional<std::uint64_t>> Store::size_of(const std::string& key, const std::stop_token& stop) {
   Blob contents;
   const Result<> found = get(key, contents, stop);
   if (!found && found.error().code != ErrorCode::kNotFound) return fail(found.error());
-  return found.has_value();
+  return found ? std::optional(contents.size()) : std::nullopt;
+}
+
+Result<Removal> Store::tidy(std::span<const std::string> keys, const std::stop_token& stop) {
+  constexpr Duration kDenialLasts = 1min;
+  if (keys.empty()) return Removal::kGone;
+  if (now() < denied_until_.load()) return Removal::kDenied;
+  const Result<std::uint64_t> retained = remove_all(keys, stop);
+  if (retained) return *retained == 0 ? Removal::kGone : Removal::kHidden;
+  if (!lacks_right(retained.error())) return fail(retained.error());
+  denied_until_ = now() + kDenialLasts;
+  return Removal::kDenied;
 }
 
 }  // namespace tideline::repo

@@ -1,6 +1,7 @@
 // Where a repository's objects live: a folder or S3.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <set>
@@ -54,6 +55,13 @@ struct Listing {
   std::set<std::string> cold;  // Those of the objects that cannot be read until they are fetched back.
 };
 
+// What became of objects that are no longer needed.
+enum class Removal : std::uint8_t {
+  kGone,
+  kHidden,  // The bucket keeps them as old versions.
+  kDenied,  // The key may not delete.
+};
+
 // Keys are paths such as "a/b/c"; the top folder is "". Thread-safe, and every call gives kStopped
 // promptly on `stop`. A put that failed or was stopped may still take effect, but only whole.
 class Store {
@@ -71,8 +79,16 @@ class Store {
     return put_at_pace(key, contents, stop, pace);
   }
   [[nodiscard]] virtual Result<> get(const std::string& key, Blob& into, const std::stop_token& stop) = 0;
-  // For a small object.
-  [[nodiscard]] virtual Result<bool> has(const std::string& key, const std::stop_token& stop);
+  // put(), but only into a place that has `witness`, whatever is mounted or answers meanwhile. Else
+  // kNotFound. The witness must lie in the same folder, and have the same contents.
+  [[nodiscard]] virtual Result<> put_beside(const std::string& witness, const std::string& key,
+                                            const Blob& contents, const std::stop_token& stop) = 0;
+  // For a small object. Nothing if it is absent.
+  [[nodiscard]] virtual Result<std::optional<std::uint64_t>> size_of(const std::string& key,
+                                                                     const std::stop_token& stop);
+  [[nodiscard]] Result<bool> has(const std::string& key, const std::stop_token& stop) {
+    return TRY(size_of(key, stop)).has_value();
+  }
   // By the store's own clock, to the second. Nothing if it does not say.
   [[nodiscard]] virtual Result<std::optional<WallTime>> stored_at(const std::string& key,
                                                                   const std::stop_token& stop) = 0;
@@ -88,6 +104,8 @@ class Store {
     TRY(remove_all({&key, 1}, stop));
     return {};
   }
+  // remove_all() for what may as well stay. After a denial it does not ask again for a while.
+  [[nodiscard]] Result<Removal> tidy(std::span<const std::string> keys, const std::stop_token& stop);
   virtual void use_credentials(const S3Options& /*options*/) {}
   // Clears away what uploads that began before `before` and never finished have left behind.
   [[nodiscard]] virtual Result<> sweep(WallTime before, const std::stop_token& stop) = 0;
@@ -97,6 +115,8 @@ class Store {
                                Pace pace) = 0;
   virtual Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
                                          std::span<const std::string> shares) = 0;
+
+  std::atomic<Instant> denied_until_{};
 };
 
 }  // namespace tideline::repo

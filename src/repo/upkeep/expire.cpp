@@ -72,7 +72,11 @@ class Expirer {
       expiry_.still_full = lacks_room(recorded);  // A bucket may take minutes to see that it has room.
       if (!expiry_.still_full) TRY(recorded);
     }
-    if (!dry_run_) TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
+    if (!dry_run_) {
+      TRY(repository_.store().sweep(wall_now() - kAbandonedUploadAge, stop_));
+      TRY(sweep_pulses(repository_, stop_));
+      TRY(Tally::sweep(repository_.store(), stop_));
+    }
     expiry_.bytes_removed = bytes_removed_;
     expiry_.log_objects_removed = log_objects_removed_;
     expiry_.versions_retained = bytes_retained_ > 0;
