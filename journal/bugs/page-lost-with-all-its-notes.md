@@ -19,7 +19,7 @@ A node whose notes were all deleted needs a resync though its pages may be sound
   only when their page is read. So it would object after the client had its answer, and all standbys would stop while the faulty primary went on. It catches no stale read, and nothing on a single node.
 - *A count in each seal,* or *a checksum of the notes in the control file.* Neither tells a newer state, as after a crash, from an older one, unless every sync is announced first; and then a crash leaves no check at all.
 
-**Still open,** each with a test in `tests/known_issues/test_open_storage.py`:
+**Left open by that fix** (notes are now called page versions; [the last section](#digests-in-place-of-floors) closes the second case):
 
 - A loss under 0.3.0. Its folder is then byte for byte that of a node which never made the write, with a later redo pointer, and the log that would tell may be gone. Only another copy of the page
   shows it, which is what `compare` and the background check read.
@@ -42,3 +42,45 @@ So it trades three lost writes and a crash for a stop that a full disk alone cau
 What remains untried is to list, store and count notes in bounded batches. That is a new `PositionFile::sync`, its journal included, and a new version of the control file.
 
 A rewind's write that is lost later [is noticed now](rewind-lost-long-after.md).
+
+## Digests in place of floors
+
+A floor is a bound because the disk may run ahead of it. That left two holes: later versions of an interrupted checkpoint made up for a lost one, and at a page's 128th
+rewind its count of falls wrapped, so that the older version had the higher sum. Both go if the disk never runs ahead, since the check can then be an equality of hashes.
+
+| Design | Why not, or why |
+|---|---|
+| The changed pages' old values in the control file, in bounded batches | On paper: about 10,000 changes fit a batch, so 100,000 pages a second cost ten rounds of four syncs and 600 KB. It keeps sums, and so the wrap |
+| The old sum of each changed sector in the control file | A neighbour in the journal still makes up for a loss within the sector |
+| The two copies stored in turn, each equal to an announced digest | One lost write and a crash would make a sound node `unusable` |
+| A commit point of the journal in the control file | A discarded batch can come back in one copy and tie with its replacement. It needs a checksum chain, and a second way to read the journal |
+| **Every change goes through the journal, and the control file names the digests with and without the batch** | Chosen. The journal's format and reading stay, and a batch is atomic already |
+
+The paper design above had failed "wherever the journal is bypassed". So the bypass is gone:
+
+- *Many changes* go in several batches, in the order of their pages, so each pass stores few chunks.
+- *A full disk* leaves the journal the 32 KiB that each of its files takes at every open. A batch shrinks to what fits.
+- *A pass* must store only what the journal holds. A chunk's array is therefore the stored state, and recent changes wait in a map beside it. Past 262,144 of them (2 GiB of pages) the writer stores them itself.
+- *A cut* first sets the versions to zero, as changes.
+- *A batch that failed* may be in the journal, so it is repeated unchanged before another is announced.
+
+**A wrong guess.** We expected the old rule for two differing copies to do: the sealed one, or else the later version. But a bound forgives a surplus and an equality does not. When `positions.1` went back to before a cut,
+its cut versions were the later ones, and a sound node failed (`AreNotSuspectedOfOneCopyThatHasCutOnesBack`). Now a family that does not match is tried again with each copy alone.
+
+**Cost.** A checkpoint that wrote pages updates the control file once more. Reading a chunk hashes its 8,192 versions. The control file is version 5, at the same size. Recording a version no longer takes a lock that all pages share.
+If both control files go back while the versions do not, the node is now `unusable`; before, it served.
+
+**Tests.** `LostVersions.AreNoticedAtThe128thFall`, `AreNotMadeUpForByThoseOfASyncThatACrashEnds`, `AreNotSuspectedOfOneFileWhereverACrashEndsASync`, and
+`test_later_versions_of_an_interrupted_checkpoint_do_not_make_up_for_a_lost_one`.
+
+## What no local check can show
+
+Take two nodes with the same log. On the first, a page is written and its disk loses that write with every record of it. On the second, that page's change never happened, and the log that would name it has been deleted on both.
+A check that reads only the folder gives one answer for equal bytes, and must pass the second. So it passes the first whenever the bytes are equal, which they are in three cases:
+
+- **The control file has no digest for the page's family**: the loss was under 0.3.0 or earlier, or before any page of the family had been read, or on a disk that was too full for the files of versions when the node started.
+  A floor of 0.4.0 counts as it did then, until the family is next read and synced.
+- **Both control files go back too**, to the same moment as the page and its versions. If the log still reaches back to their redo pointer, replay mends the page. Otherwise the folder is an older copy, which only other nodes can tell.
+- **Two digests collide**, once in 2^62.
+
+More local files would only lengthen the list of what must go back together. Another node's copy of the page shows all three, and `compare` and the background check read it.

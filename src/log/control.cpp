@@ -24,9 +24,9 @@
 namespace tideline {
 namespace {
 
-constexpr Format kFormat{"TIDECTRL", 4};
-constexpr Format kFormatWithoutFloors{"TIDECTRL", 3, 1};  // Version 1 names no patches either.
-constexpr std::size_t kPieceBytes = 512 * kKiB;           // Room for some 25,000 timelines.
+constexpr Format kFormat{"TIDECTRL", 5, 4};                // Version 4 has only lower bounds for digests.
+constexpr Format kFormatWithoutDigests{"TIDECTRL", 3, 1};  // Version 1 names no patches either.
+constexpr std::size_t kPieceBytes = 512 * kKiB;            // Room for some 25,000 timelines.
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kLongestReason = 4 * kKiB;
 constexpr const char* kTwinName = "control.twin";
@@ -51,15 +51,15 @@ Bytes encode(const Slot& slot) {
       .put(state.consistency_point)
       .put(state.rewind_from)
       .put(state.page_count);
-  out.put_varint(state.version_floors.size());
-  for (const PositionSum floor : state.version_floors)
-    out.put(static_cast<std::uint64_t>(floor)).put(static_cast<std::uint64_t>(floor >> 64));
+  out.put_varint(state.version_digests.size());
+  for (const PositionSum entry : state.version_digests)
+    out.put(static_cast<std::uint64_t>(entry)).put(static_cast<std::uint64_t>(entry >> 64));
   for (const PatchFile& file : state.patches) out.put(file);
   return kFormat.seal(payload);
 }
 
 Result<Slot> decode(ByteView sealed) {
-  const Result<ByteView> older = kFormatWithoutFloors.open(sealed);
+  const Result<ByteView> older = kFormatWithoutDigests.open(sealed);
   Decoder in(older ? *older : TRY(kFormat.open(sealed)));
   Slot slot{.sequence = in.get<std::uint64_t>()};
   ControlState& state = slot.state;
@@ -75,7 +75,7 @@ Result<Slot> decode(ByteView sealed) {
   state.page_count = in.get<std::uint64_t>();
   for (std::uint64_t left = older ? 0 : in.get_varint(); left > 0 && in.ok(); --left) {
     const auto low = in.get<std::uint64_t>();
-    state.version_floors.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
+    state.version_digests.push_back(PositionSum{in.get<std::uint64_t>()} << 64 | low);
   }
   while (!in.rest().empty()) state.patches.push_back(in.get<PatchFile>());
   if (!in.finished() || state.condition > Condition::kUnusable) {

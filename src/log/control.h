@@ -42,9 +42,9 @@ struct ControlState {
   Lsn ceiling;            // No page changed by this log is on disk past it, and the log reaches it (I3).
   Lsn consistency_point;  // No copied page is past it; the log may end below it.
   Lsn rewind_from;        // While rewinding: the earliest fork that pages were copied for.
-  std::uint64_t page_count = 0;             // The page files were synced at this length.
-  std::vector<PatchFile> patches;           // Oldest first.
-  std::vector<PositionSum> version_floors;  // See pages/version_floors.h.
+  std::uint64_t page_count = 0;              // The page files were synced at this length.
+  std::vector<PatchFile> patches;            // Oldest first.
+  std::vector<PositionSum> version_digests;  // See pages/version_digests.h.
 
   bool operator==(const ControlState&) const = default;
 };

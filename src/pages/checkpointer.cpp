@@ -168,7 +168,6 @@ Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::st
   if (!page_count) return fail(page_count.error());
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
-  TRY(files_.positions().raise_floors());
   auto recorded = control_.update([&](ControlState& state) {
     state.redo = std::max(state.redo, redo);
     state.page_count = std::max(state.page_count, *page_count);

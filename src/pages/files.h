@@ -22,7 +22,7 @@ class PageFiles {
                                                  Urgency urgency = Urgency::kBulk) {
     return open(control.data_dir(), synced_page_count, urgency, &control);
   }
-  // Without its control file, the versions have no floors. So that is not for changing a node's folder.
+  // Without its control file, the versions have no digests. So that is not for changing a node's folder.
   static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count,
                                                  Urgency urgency = Urgency::kBulk,
                                                  Control* control = nullptr);

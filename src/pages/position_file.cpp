@@ -1,5 +1,6 @@
 #include "pages/position_file.h"
 
+#include <algorithm>
 #include <mutex>
 #include <utility>
 
@@ -16,7 +17,7 @@ constexpr std::uint64_t kHoleBit = std::uint64_t{1} << 63;
 constexpr std::uint64_t kOneFall = std::uint64_t{1} << 56;
 constexpr std::uint64_t kMostFalls = kHoleBit / kOneFall - 1;
 
-// What floors add up. It rises even where the position falls.
+// It rises even where the position falls, but for one fall in 127.
 Lsn rank_of(Lsn stored) { return Lsn(stored.offset() & ~kHoleBit); }
 
 Lsn position_in(Lsn stored) { return Lsn(stored.offset() % kOneFall); }
@@ -68,11 +69,6 @@ Result<> read_or_erase(const File& file, std::uint64_t offset, ByteSpan into) {
   return {};
 }
 
-Result<> extend_to(const File& file, std::uint64_t wanted) {
-  const std::uint64_t size = TRY(file.size());
-  return size < wanted ? file.allocate(size, wanted - size) : Result<>();
-}
-
 Result<> cut_to(const File& file, std::uint64_t wanted) {
   if (TRY(file.size()) <= wanted) return {};
   TRY(file.truncate(wanted));
@@ -108,17 +104,24 @@ PositionFile::PositionFile(File positions, File seals, File twins, PositionJourn
     : positions_(std::move(positions)),
       seals_(std::move(seals)),
       twins_(std::move(twins)),
-      floors_(control),
+      digests_(control),
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
 
-void PositionFile::Chunk::set(std::uint64_t at, Lsn version) {
+void PositionFile::StoredChunk::set(std::uint64_t at, Lsn version) {
   positions[at] = version;
   exact[at / kSectorVersions] |= std::uint64_t{1} << at % kSectorVersions;
   unstored[at / kBlockVersions] = true;
 }
 
-Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index) const {
+std::pair<Lsn, bool> PositionFile::Chunk::current(std::uint64_t at) const {
+  if (!recent.empty()) {
+    if (const auto found = recent.find(at); found != recent.end()) return {found->second, true};
+  }
+  return {positions[at], is_exact(at)};
+}
+
+Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint64_t index, Copy copy) const {
   auto chunk = std::make_unique<Chunk>();
   std::array<Seal, kChunkVersions / kSectorVersions> seals{};
   const auto twins = std::make_unique<std::array<Lsn, kChunkVersions>>();
@@ -132,40 +135,57 @@ Result<std::unique_ptr<PositionFile::Chunk>> PositionFile::read_chunk(std::uint6
       return seals[i] == seal_of(index * seals.size() + i, versions, seals[i].exact);
     };
     if (!std::ranges::equal(sector, twin)) chunk->unstored[i * kSectorVersions / kBlockVersions] = true;
-    if (!is_sealed(sector) && is_sealed(twin)) std::ranges::copy(twin, sector.begin());
+    if (copy == Copy::kTwin || (copy == Copy::kBetter && !is_sealed(sector) && is_sealed(twin)))
+      std::ranges::copy(twin, sector.begin());
     if (is_sealed(sector)) {
       chunk->exact[i] = seals[i].exact;
-    } else {
+    } else if (copy == Copy::kBetter) {
       std::ranges::transform(sector, twin, sector.begin(), later_of);
     }
   }
   return chunk;
 }
 
-// The first chunk of a group brings the others with it, since only their sum shows a loss.
+Result<bool> PositionFile::read_family(std::uint64_t family, Copy copy, Chunks& read) {
+  Stripe& stripe = stripe_of(family);
+  std::uint64_t digest = 0;
+  PositionSum sum = 0;
+  for (std::uint64_t index = family; index < chunks_at_open_; index += kFamilies) {
+    Chunk& chunk = *(read[index] = TRY(read_chunk(index, copy)));
+    if (std::ranges::count(chunk.unstored, true) > 0) stripe.uneven.push_back(index);
+    if (const auto changes = stripe.journaled.find(index); changes != stripe.journaled.end()) {
+      for (const auto [page, version] : changes->second) chunk.set(number_of(page) % kChunkVersions, version);
+    }
+    for (std::uint64_t at = 0; at < kChunkVersions; ++at) {
+      digest += VersionDigests::share_of(PageId{index * kChunkVersions + at}, chunk.positions[at]);
+      sum += rank_of(chunk.positions[at]).offset();
+    }
+  }
+  return digests_.admit(family, digest, sum);
+}
+
+// The first chunk of a family brings the others with it, since only their digest shows a loss.
 Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
-  static_assert(kGroups % std::tuple_size_v<decltype(stripes_)> == 0);
+  static_assert(kFamilies % std::tuple_size_v<decltype(stripes_)> == 0);
   Stripe& stripe = stripe_of(index);
   if (const auto found = stripe.chunks.find(index); found != stripe.chunks.end()) return found->second.get();
-  const std::uint64_t group = index % kGroups;
-  const bool is_first = !stripe.groups.contains(group);
-  std::map<std::uint64_t, std::unique_ptr<Chunk>> read;
-  for (std::uint64_t each = group; is_first && each < chunks_at_open_; each += kGroups)
-    read[each] = TRY(read_chunk(each));
-  if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
-  PositionSum sum = 0;
-  for (const auto& [each, chunk] : read) {
-    if (std::ranges::count(chunk->unstored, true) > 0) stripe.uneven.push_back(each);
-    if (const auto changes = stripe.journaled.extract(each)) {
-      for (const auto [page, version] : changes.mapped())
-        chunk->set(number_of(page) % kChunkVersions, version);
+  const std::uint64_t family = index % kFamilies;
+  Chunks read;
+  if (!stripe.families.contains(family)) {
+    // One copy alone may be right, as when the other has gone back to before a cut.
+    bool admitted = false;
+    for (const Copy copy : {Copy::kBetter, Copy::kFirst, Copy::kTwin}) {
+      if (!admitted) admitted = TRY(read_family(family, copy, read));
     }
-    for (const Lsn version : chunk->positions) sum += rank_of(version).offset();
+    stripe.families[family] = !admitted;
   }
-  bool& lost = stripe.groups[group];
-  if (is_first) lost = !floors_.admit(group, sum);
+  if (!read.contains(index)) read[index] = std::make_unique<Chunk>();
+  const bool lost = stripe.families.at(family);
   if (lost) lost_ = true;
-  for (const auto& [each, chunk] : read) chunk->lost = lost;
+  for (const auto& [each, chunk] : read) {
+    chunk->lost = lost;
+    stripe.journaled.erase(each);
+  }
   memory_ += read.size() * sizeof(Chunk);
   stripe.chunks.merge(read);
   return stripe.chunks.at(index).get();
@@ -185,11 +205,9 @@ Result<> PositionFile::read(PageId first, std::span<PageVersion> versions) {
     const Chunk& chunk = *TRY(load(page / kChunkVersions));
     if (chunk.lost) return fail(*loss());
     for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && done < versions.size(); ++at) {
-      const Lsn stored = chunk.positions[at];
+      const auto [stored, exact] = chunk.current(at);
       // As a mere lower bound, one that fell would pass the version that was taken back.
-      const bool exact =
-          (chunk.exact[at / kSectorVersions] >> at % kSectorVersions & 1) != 0 || falls_of(stored) > 0;
-      versions[done++] = {position_in(stored), exact, is_hole(stored)};
+      versions[done++] = {position_in(stored), exact || falls_of(stored) > 0, is_hole(stored)};
     }
   }
   return {};
@@ -205,22 +223,36 @@ Result<> PositionFile::set(PageId page, Lsn position, bool overrule) {
   return change(page, overrule, [position](Lsn stored) { return succeed(stored, position); });
 }
 
+void PositionFile::add_recent(PageId page, Chunk& chunk, Lsn version) {
+  const std::uint64_t index = number_of(page) / kChunkVersions;
+  if (chunk.recent.empty()) stripe_of(index).changed.insert(index);
+  if (chunk.recent.insert_or_assign(number_of(page) % kChunkVersions, version).second) ++recent_count_;
+}
+
 Result<> PositionFile::change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next) {
-  const std::uint64_t at = number_of(page) % kChunkVersions;
-  const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
-  Chunk& chunk = *TRY(load(number_of(page) / kChunkVersions));
-  const std::uint64_t bit = std::uint64_t{1} << at % kSectorVersions;
-  if (chunk.lost || (!overrule && (chunk.exact[at / kSectorVersions] & bit) != 0)) return {};
-  const Lsn before = chunk.positions[at];
-  chunk.set(at, next(before));
-  if (++unsynced_ * sizeof(Change) <= journal_room()) {
-    stripe_of(number_of(page) / kChunkVersions).unjournaled.push_back({page, chunk.positions[at]});
-  } else {
-    unlisted_ = true;
+  {
+    const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
+    Chunk& chunk = *TRY(load(number_of(page) / kChunkVersions));
+    const auto [before, exact] = chunk.current(number_of(page) % kChunkVersions);
+    if (chunk.lost || (exact && !overrule)) return {};
+    if (const Lsn after = next(before); !exact || after != before) add_recent(page, chunk, after);
   }
-  // Last, so that a sync whose sums count this change also stores it.
-  floors_.change(number_of(page) / kChunkVersions % kGroups, rank_of(before), rank_of(chunk.positions[at]));
-  return {};
+  if (recent_count_ <= kMostRecent || !sync_mutex_.try_lock()) return {};
+  const Result<> stored = store_recent();
+  sync_mutex_.unlock();
+  return stored || stored.error().code == ErrorCode::kDiskFull ? Result<>() : stored;
+}
+
+void PositionFile::for_each_in_chunk(std::span<const Change> changes,
+                                     const std::function<void(const Change&, Chunk&, std::uint64_t)>& visit) {
+  while (!changes.empty()) {
+    const std::uint64_t index = number_of(changes.front().page) / kChunkVersions;
+    const std::lock_guard lock(stripe_of(index).mutex);
+    Chunk& chunk = *stripe_of(index).chunks.at(index);
+    for (; !changes.empty() && number_of(changes.front().page) / kChunkVersions == index;
+         changes = changes.subspan(1))
+      visit(changes.front(), chunk, number_of(changes.front().page) % kChunkVersions);
+  }
 }
 
 Result<> PositionFile::grow(std::uint64_t page_count) {
@@ -231,39 +263,54 @@ Result<> PositionFile::grow(std::uint64_t page_count) {
   return {};
 }
 
+void PositionFile::take_space(std::uint64_t page_count) {
+  const MutexLock lock(sync_mutex_);
+  // A crash may have taken back growth that the journal names.
+  const Result<> grown = grow(std::max(page_count, journal_.page_limit()));
+  if (grown && journal_.take_least_space()) return;
+  short_of_space_ = true;
+  digests_.forgo();
+}
+
+// They become zeros like any other change first, so that cutting the files alters no digest.
 Result<> PositionFile::shrink(std::uint64_t page_count) {
-  const auto is_cut = [&](const Change& change) { return number_of(change.page) >= page_count; };
-  const std::uint64_t last = page_count / kChunkVersions;  // Its seals change.
-  bool any_cut = false;
-  for (std::uint64_t index = last; index < chunks_at_open_; ++index) {
-    const std::lock_guard lock(stripe_of(index).mutex);
-    if (TRY(load(index))->lost) return fail(*loss());
+  const MutexLock syncing(sync_mutex_);
+  const std::uint64_t last = page_count / kChunkVersions;
+  const auto first_cut = [&](std::uint64_t index) { return index == last ? page_count % kChunkVersions : 0; };
+  const std::uint64_t end = std::max(chunks_at_open_, (page_count_ + kChunkVersions - 1) / kChunkVersions);
+  bool any_cut = journal_.page_limit() > page_count;
+  for (std::uint64_t index = last; index < end; ++index) {
+    std::unique_lock lock(stripe_of(index).mutex);
+    Chunk& chunk = *TRY(load(index));
+    if (chunk.lost) return fail(*loss());
+    for (std::uint64_t at = first_cut(index); at < kChunkVersions; ++at) {
+      const auto [version, exact] = chunk.current(at);
+      any_cut = any_cut || exact || version != Lsn();
+      if (version != Lsn()) add_recent(PageId{index * kChunkVersions + at}, chunk, Lsn());
+    }
+    lock.unlock();
+    if (recent_count_ > kMostRecent) TRY(store_recent());
   }
-  for (Stripe& stripe : stripes_) {
-    const std::lock_guard lock(stripe.mutex);
-    std::erase_if(stripe.unjournaled, is_cut);
-    for (auto& [index, chunk] : stripe.chunks) {
-      for (std::uint64_t at = page_count - std::min(page_count, index * kChunkVersions); at < kChunkVersions;
-           ++at) {
-        const std::uint64_t bit = std::uint64_t{1} << at % kSectorVersions;
-        if (chunk->positions[at] == Lsn() && (chunk->exact[at / kSectorVersions] & bit) == 0) continue;
-        floors_.change(index % kGroups, rank_of(std::exchange(chunk->positions[at], Lsn())), Lsn());
-        chunk->exact[at / kSectorVersions] &= ~bit;
-        any_cut = true;
-        chunk->unstored[at / kBlockVersions] = true;
+  if (any_cut) {
+    TRY(store_recent());
+    for (std::uint64_t index = last; index < end; ++index) {
+      const std::lock_guard lock(stripe_of(index).mutex);
+      Chunk& chunk = *TRY(load(index));
+      for (std::uint64_t at = first_cut(index); at < kChunkVersions; ++at) {
+        if (!chunk.is_exact(at)) continue;
+        chunk.exact[at / kSectorVersions] &= ~(std::uint64_t{1} << at % kSectorVersions);
+        chunk.unstored[at / kBlockVersions] = true;
       }
     }
+    TRY(store_all());
   }
-  TRY(floors_.give_way());
-  if (journal_.page_limit() > page_count) TRY(store_all());
-  if (any_cut) TRY(store_chunks(last, last + 1));
   page_count_ = std::min(page_count_.load(), page_count);
   TRY(cut_to(twins_, page_count * sizeof(Lsn)));
   TRY(cut_to(positions_, page_count * sizeof(Lsn)));
   return cut_to(seals_, (page_count + kSectorVersions - 1) / kSectorVersions * sizeof(Seal));
 }
 
-Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
+Result<> PositionFile::store(std::uint64_t index, const StoredChunk& chunk) const {
   std::array<Seal, kChunkVersions / kSectorVersions> seals{};
   for (std::size_t i = 0; i < seals.size(); ++i) {
     seals[i] =
@@ -286,18 +333,17 @@ Result<> PositionFile::store(std::uint64_t index, const Chunk& chunk) const {
 // In no order: a crash in between leaves sectors without their seals, which only makes their versions
 // inexact.
 Result<> PositionFile::store_chunks(std::uint64_t first, std::uint64_t end) {
-  const auto copy = std::make_unique<Chunk>();
+  const auto copy = std::make_unique<StoredChunk>();
   bool stored = false;
   for (std::uint64_t index = first; index < end; ++index) {
     Stripe& stripe = stripe_of(index);
     std::unique_lock lock(stripe.mutex);
     if (!stripe.chunks.contains(index) && !stripe.journaled.contains(index)) continue;
     Chunk& chunk = *TRY(load(index));
-    if (std::ranges::count(chunk.unstored, true) == 0) continue;
-    *copy = chunk;
+    if (chunk.lost || std::ranges::count(chunk.unstored, true) == 0) continue;
+    *copy = static_cast<const StoredChunk&>(chunk);
     chunk.unstored = {};
     lock.unlock();
-    TRY(floors_.give_way());
     if (Result<> written = store(index, *copy); !written) {
       lock.lock();
       std::ranges::transform(chunk.unstored, copy->unstored, chunk.unstored.begin(), std::logical_or());
@@ -329,9 +375,9 @@ std::uint64_t PositionFile::journal_room() const {
 }
 
 // The pass keeps step with the newer generation, so it has made the older one needless when that is full.
-Result<> PositionFile::continue_pass() {
+Result<> PositionFile::continue_pass(bool to_its_end) {
   const std::uint64_t room = journal_room();
-  const bool full = journal_.bytes() >= room;
+  const bool full = to_its_end || journal_.bytes() >= room;
   const std::uint64_t goal =
       full ? chunk_count() : chunk_count() * (journal_.bytes() - pass_began_at_) / (room - pass_began_at_);
   TRY(store_chunks(passed_chunks_, goal));
@@ -343,41 +389,91 @@ Result<> PositionFile::continue_pass() {
   return {};
 }
 
-Result<> PositionFile::store_changes() {
-  // First, or a listed change might stay behind, and later overrule an unlisted one that followed it.
-  const bool unlisted = unlisted_.exchange(false);
-  unsynced_ = 0;
+// Chunk by chunk, so that a batch of them touches few.
+std::vector<PositionFile::Change> PositionFile::recent_changes() {
   std::vector<Change> changes;
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.mutex);
-    changes.insert(changes.end(), stripe.unjournaled.begin(), stripe.unjournaled.end());
-    stripe.unjournaled.clear();
+    std::erase_if(stripe.changed, [&](std::uint64_t index) {
+      auto& recent = stripe.chunks.at(index)->recent;
+      for (const auto& [at, version] : recent)
+        changes.push_back({PageId{index * kChunkVersions + at}, version});
+      return recent.empty();
+    });
   }
-  const auto lies_apart = [&](const Change& change) {
-    return number_of(change.page) / kSectorVersions != number_of(changes.front().page) / kSectorVersions;
-  };
-  if (unlisted) return store_all();
-  if (changes.empty()) return {};
-  if (journal_.page_limit() == 0 && std::ranges::none_of(changes, lies_apart)) return store_all();
-  TRY(floors_.give_way());
-  const Result<> appended = journal_.append(changes);
-  if (appended) return continue_pass();
-  return appended.error().code == ErrorCode::kDiskFull ? store_all() : appended;
+  std::ranges::sort(changes, {}, &Change::page);
+  return changes;
 }
 
-// A floor counts only what both copies hold, or the loss of one would pass for that of both.
-Result<> PositionFile::sync() {
-  floors_.take_sums();
-  std::vector<std::uint64_t> uneven;
+void PositionFile::settle(std::span<const Change> changes) {
+  for_each_in_chunk(changes, [&](const Change& change, Chunk& chunk, std::uint64_t at) {
+    chunk.set(at, change.version);
+    if (chunk.recent.at(at) != change.version) return;
+    chunk.recent.erase(at);
+    --recent_count_;
+    if (chunk.recent.empty()) chunk.recent.rehash(0);  // That frees its memory.
+  });
+}
+
+// A digest counts only what both copies hold, or the loss of one would pass for that of both.
+Result<> PositionFile::even_out_copies() {
+  digests_.adopt_admitted();
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.mutex);
-    std::ranges::copy(std::exchange(stripe.uneven, {}), std::back_inserter(uneven));
+    std::ranges::copy(std::exchange(stripe.uneven, {}), std::back_inserter(uneven_));
   }
-  Result<> stored = store_changes();
-  if (stored && !uneven.empty())
-    stored = store_chunks(std::ranges::min(uneven), std::ranges::max(uneven) + 1);
-  if (!stored) unlisted_ = true;  // The next stores all that this one took.
-  return stored;
+  if (!uneven_.empty()) TRY(store_chunks(std::ranges::min(uneven_), std::ranges::max(uneven_) + 1));
+  uneven_.clear();
+  return {};
+}
+
+Result<> PositionFile::journal_batch() {
+  VersionDigests::Steps steps;
+  for_each_in_chunk(batch_, [&](const Change& change, Chunk& chunk, std::uint64_t at) {
+    steps[number_of(change.page) / kChunkVersions % kFamilies] +=
+        VersionDigests::share_of(change.page, change.version) -
+        VersionDigests::share_of(change.page, chunk.positions[at]);
+  });
+  TRY(digests_.announce(steps));
+  TRY(journal_.append(batch_));
+  digests_.advance(steps);
+  settle(batch_);
+  batch_ = std::vector<Change>();
+  return continue_pass(false);
+}
+
+Result<> PositionFile::store_recent() {
+  if (!batch_.empty()) TRY(journal_batch());
+  const std::vector<Change> changes = recent_changes();
+  TRY(even_out_copies());
+  if (short_of_space_) {
+    TRY(digests_.record());
+    settle(changes);
+    return store_all();
+  }
+  // Where one sector takes all that the journal would hold, a later open is spared that.
+  const auto sector_of = [](const Change& change) { return number_of(change.page) / kSectorVersions; };
+  const bool is_one_sector = !changes.empty() && journal_.page_limit() == 0 &&
+                             sector_of(changes.front()) == sector_of(changes.back());
+  for (std::span<const Change> left = changes; !left.empty();) {
+    const std::size_t wanted = std::min<std::size_t>(left.size(), journal_room() / sizeof(Change));
+    std::size_t count = TRY(journal_.take_space(wanted));
+    if (count == 0) {
+      TRY(continue_pass(true));
+      count = TRY(journal_.take_space(wanted));
+    }
+    if (count == 0) return fail(ErrorCode::kDiskFull, "the journal of page versions has no space");
+    batch_.assign(left.begin(), left.begin() + static_cast<std::ptrdiff_t>(count));
+    left = left.subspan(count);
+    TRY(journal_batch());
+  }
+  TRY(digests_.record());
+  return is_one_sector ? store_all() : Result<>();
+}
+
+Result<> PositionFile::sync() {
+  const MutexLock lock(sync_mutex_);
+  return store_recent();
 }
 
 }  // namespace tideline

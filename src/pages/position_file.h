@@ -1,14 +1,16 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "pages/position_journal.h"
-#include "pages/version_floors.h"
+#include "pages/version_digests.h"
 #include "runtime/file.h"
 #include "runtime/sync.h"
 
@@ -34,9 +36,9 @@ struct PageVersion {
 //
 // A version is exact only if it has fallen or its seal matches one of the two copies, so no file can go back
 // in time unnoticed, and no version is lost with one. Versions are read once, when first needed, and then
-// stay in memory: a thousandth of the pages' size. Only sync() stores them: in the journal, which overrules
-// these files, and from there in a slow pass over them. Versions that are below their floors cannot be read.
-// Thread-safe.
+// stay in memory: a thousandth of the pages' size. A change is *recent* until the journal has it, which
+// overrules these files. Only then may a slow pass store it in them. So the disk always holds exactly what
+// the control file's digests say, and versions that differ from those cannot be read. Thread-safe.
 class PositionFile {
  public:
   // Creates the files where there are none.
@@ -54,14 +56,13 @@ class PositionFile {
   [[nodiscard]] Result<> learn(PageId page, Lsn position) { return set(page, position, false); }
   // Takes disk space for the versions below `page_count`. Those without any are not stored.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
-  // If that failed for pages that exist.
-  void forgo_floors() { floors_.forgo(); }
+  // For a folder that is opened. If a full disk refuses that, or the journal's least space, versions are
+  // stored as far as they fit, and without digests.
+  void take_space(std::uint64_t page_count);
   // Forgets the versions from `page_count` on. Nothing else may run meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
-  // One caller at a time. After kDiskFull, which btrfs can give even for an overwrite, it may be repeated.
+  // After kDiskFull, which btrfs can give even for an overwrite, it may be repeated.
   [[nodiscard]] Result<> sync();
-  // For the same caller, once that has succeeded.
-  [[nodiscard]] Result<> raise_floors() { return floors_.raise_to_sums(); }
   // Set once versions turn out to be lost in all their copies.
   [[nodiscard]] std::optional<Error> loss() const;
   [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }
@@ -70,39 +71,65 @@ class PositionFile {
   static constexpr std::uint64_t kSectorVersions = 64;   // A power cut keeps or loses these together.
   static constexpr std::uint64_t kBlockVersions = 512;   // Written together.
   static constexpr std::uint64_t kChunkVersions = 8192;  // Read together.
-  // Chunks that lie this far apart are a group with one floor, which bounds the control file.
-  static constexpr std::uint64_t kGroups = 2048;
+  // Chunks that lie this far apart are a family with one digest, which bounds the control file.
+  static constexpr std::uint64_t kFamilies = 2048;
+  // More recent changes than this are stored without waiting for a sync, which bounds their memory.
+  static constexpr std::uint64_t kMostRecent = 1 << 18;
 
   using Change = PositionJournal::Change;
-  struct Chunk {
+  // As the files and the journal have it.
+  struct StoredChunk {
     void set(std::uint64_t at, Lsn version);
+    [[nodiscard]] bool is_exact(std::uint64_t at) const {
+      return (exact[at / kSectorVersions] >> at % kSectorVersions & 1) != 0;
+    }
 
     std::array<Lsn, kChunkVersions> positions{};
     std::array<std::uint64_t, kChunkVersions / kSectorVersions> exact{};  // A bit for each version.
-    std::array<bool, kChunkVersions / kBlockVersions> unstored{};
+    std::array<bool, kChunkVersions / kBlockVersions> unstored{};         // Blocks that the files lack.
+  };
+  struct Chunk : StoredChunk {
+    // The version as it is now, and whether it is exact.
+    [[nodiscard]] std::pair<Lsn, bool> current(std::uint64_t at) const;
+
+    boost::unordered_flat_map<std::uint16_t, Lsn> recent;
     bool lost = false;  // Then it never changes.
   };
+  using Chunks = std::map<std::uint64_t, std::unique_ptr<Chunk>>;
+  // Which counts where the two differ.
+  enum class Copy : std::uint8_t { kBetter, kFirst, kTwin };
   struct Stripe {
-    Mutex mutex;
-    std::map<std::uint64_t, std::unique_ptr<Chunk>> chunks;  // Guarded by mutex, like the rest.
-    std::map<std::uint64_t, std::vector<Change>> journaled;  // For chunks that are not loaded yet.
-    std::vector<Change> unjournaled;
-    std::map<std::uint64_t, bool> groups;  // Those that are loaded, and whether they are lost.
-    std::vector<std::uint64_t> uneven;     // Chunks whose two copies were found to differ.
+    Mutex mutex;                                             // Guards the rest.
+    Chunks chunks;                                           // Those that are loaded.
+    std::map<std::uint64_t, std::vector<Change>> journaled;  // For the others.
+    std::set<std::uint64_t> changed;                         // Chunks with recent changes.
+    std::map<std::uint64_t, bool> families;  // Those that are loaded, and whether they are lost.
+    std::vector<std::uint64_t> uneven;       // Chunks whose two copies were found to differ.
   };
 
   Stripe& stripe_of(std::uint64_t index) { return stripes_.at(index % stripes_.size()); }
-  // The caller holds the stripe's mutex.
+  // For these four, the caller holds the stripe's mutex.
   Result<Chunk*> load(std::uint64_t index);
-  Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index) const;
+  void add_recent(PageId page, Chunk& chunk, Lsn version);
+  Result<std::unique_ptr<Chunk>> read_chunk(std::uint64_t index, Copy copy) const;
+  // With what the journal adds. Gives whether they are as the control file says.
+  Result<bool> read_family(std::uint64_t family, Copy copy, Chunks& read);
   Result<> set(PageId page, Lsn position, bool overrule);
   Result<> change(PageId page, bool overrule, const std::function<Lsn(Lsn stored)>& next);
-  Result<> store(std::uint64_t index, const Chunk& chunk) const;
+  // Calls `visit` with each change's chunk and its place there, under the stripe's mutex.
+  void for_each_in_chunk(std::span<const Change> changes,
+                         const std::function<void(const Change&, Chunk&, std::uint64_t at)>& visit);
+
+  Result<> store_recent() REQUIRES(sync_mutex_);
+  [[nodiscard]] std::vector<Change> recent_changes();
+  Result<> even_out_copies() REQUIRES(sync_mutex_);
+  Result<> journal_batch() REQUIRES(sync_mutex_);
+  void settle(std::span<const Change> changes);
+  Result<> store(std::uint64_t index, const StoredChunk& chunk) const;
   // Makes the files hold these chunks, durably.
   Result<> store_chunks(std::uint64_t first, std::uint64_t end);
-  Result<> store_all();
-  Result<> store_changes();
-  Result<> continue_pass();
+  Result<> store_all() REQUIRES(sync_mutex_);
+  Result<> continue_pass(bool to_its_end) REQUIRES(sync_mutex_);
   // For each generation of the journal.
   [[nodiscard]] std::uint64_t journal_room() const;
   [[nodiscard]] std::uint64_t chunk_count() const { return page_count_ / kChunkVersions + 1; }
@@ -113,15 +140,20 @@ class PositionFile {
   std::array<Stripe, 64> stripes_;
   std::atomic<std::size_t> memory_ = 0;
   std::atomic<std::uint64_t> page_count_ = 0;  // Those that have disk space.
-  std::atomic<std::uint64_t> unsynced_ =
-      0;  // Changes; past what the journal would take, they are not listed.
-  std::atomic<bool> unlisted_ = false;
+  std::atomic<std::uint64_t> recent_count_ = 0;
   std::uint64_t chunks_at_open_ = 0;  // Later ones had no versions.
   std::atomic<bool> lost_ = false;
-  VersionFloors floors_;
-  PositionJournal journal_;
-  std::uint64_t passed_chunks_ = 0;  // These lack nothing of the journal's older generation.
-  std::uint64_t pass_began_at_;      // In the newer one.
+  VersionDigests digests_;
+
+  Mutex sync_mutex_;
+  PositionJournal journal_ GUARDED_BY(sync_mutex_);
+  // It is announced. After a failure the journal may hold it, so it is repeated unchanged.
+  std::vector<Change> batch_ GUARDED_BY(sync_mutex_);
+  std::vector<std::uint64_t> uneven_ GUARDED_BY(sync_mutex_);
+  bool short_of_space_ GUARDED_BY(sync_mutex_) = false;
+  // These chunks lack nothing of the journal's older generation.
+  std::uint64_t passed_chunks_ GUARDED_BY(sync_mutex_) = 0;
+  std::uint64_t pass_began_at_ GUARDED_BY(sync_mutex_);  // In the newer one.
 };
 
 }  // namespace tideline

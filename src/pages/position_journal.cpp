@@ -11,6 +11,7 @@ using Change = PositionJournal::Change;
 
 constexpr Format kFormat{"TIDENOTE", 1};
 constexpr std::uint64_t kSectorBytes = 512;
+constexpr std::uint64_t kLeastFileBytes = 32 * kKiB;
 
 std::uint64_t round_up_to_sector(std::uint64_t bytes) {
   return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
@@ -71,6 +72,11 @@ Result<Copy> read_generation(const std::array<File, 2>& files) {
 
 }  // namespace
 
+Result<> extend_to(const File& file, std::uint64_t wanted) {
+  const std::uint64_t size = TRY(file.size());
+  return size < wanted ? file.allocate(size, wanted - size) : Result<>();
+}
+
 Result<PositionJournal> PositionJournal::open(const Path& data_dir, std::vector<Change>& changes) {
   PositionJournal journal;
   std::array<Copy, 2> found;
@@ -94,8 +100,29 @@ Result<PositionJournal> PositionJournal::open(const Path& data_dir, std::vector<
   return journal;
 }
 
-Result<> PositionJournal::append(std::span<const Change> changes) {
+Result<> PositionJournal::take_least_space() {
+  for (const auto& twins : files_) {
+    for (const File& file : twins) TRY(extend_to(file, kLeastFileBytes));
+  }
+  return {};
+}
+
+Result<std::size_t> PositionJournal::take_space(std::size_t changes) {
   while (generation_ < 2) TRY(turn_over());  // Then every file has the space that clear() needs.
+  const std::uint64_t head = kFormat.seal({}).size() + sizeof(generation_) + sizeof(end_);
+  std::uint64_t end = round_up_to_sector(end_ + head + changes * sizeof(Change));
+  for (const File& file : files_[generation_ % 2]) {
+    const std::uint64_t had = TRY(file.size());
+    if (had >= end) continue;
+    Result<> taken = fault_point("pages.journal_grow");
+    if (taken) taken = extend_to(file, end);
+    if (!taken && taken.error().code != ErrorCode::kDiskFull) return fail(taken.error());
+    if (!taken) end = had / kSectorBytes * kSectorBytes;
+  }
+  return std::min<std::size_t>(changes, (end - std::min(end, end_ + head)) / sizeof(Change));
+}
+
+Result<> PositionJournal::append(std::span<const Change> changes) {
   for (const Change& change : changes) page_limit_ = std::max(page_limit_, number_of(change.page) + 1);
   return write(generation_, end_, changes);
 }

@@ -9,6 +9,9 @@
 
 namespace tideline {
 
+// Takes disk space for the file's first `wanted` bytes.
+[[nodiscard]] Result<> extend_to(const File& file, std::uint64_t wanted);
+
 // The latest changes to the versions of a PositionFile, in the order in which they were made. Scattered
 // changes would each cost a block of that file; here they are appended, and go there many at a time.
 //
@@ -30,7 +33,12 @@ class PositionJournal {
   // Appends what the journal holds to `changes`, oldest first.
   static Result<PositionJournal> open(const Path& data_dir, std::vector<Change>& changes);
 
-  // All that follows is durable on return, and only append() needs free space, unless the journal is empty.
+  // Takes the disk space with which it gets by, in small batches, when the disk is full.
+  [[nodiscard]] Result<> take_least_space();
+  // Takes disk space for the next batch, and gives how many of these changes there is space for.
+  [[nodiscard]] Result<std::size_t> take_space(std::size_t changes);
+
+  // All that follows is durable on return. A crash keeps or loses a batch whole.
   [[nodiscard]] Result<> append(std::span<const Change> changes);
   // Forgets the older generation.
   [[nodiscard]] Result<> turn_over() { return begin(generation_ + 1); }

@@ -133,7 +133,7 @@ Result<> Repair::copy_beside_log(Sources sources, const std::stop_token& stop) {
   const CopyStart start =
       TRY(from_source(sources.pages.begin(std::max({primary_.saved, before.redo, before.log_start}))));
   // It records every page's version anew.
-  if (resyncs) TRY(control.update([](ControlState& state) { state.version_floors.clear(); }));
+  if (resyncs) TRY(control.update([](ControlState& state) { state.version_digests.clear(); }));
   const auto files = TRY(PageFiles::open(control, resyncs ? 0 : before.page_count, Urgency::kCatchingUp));
   const bool sound = before.condition == Condition::kSound && files->page_count() >= before.page_count;
   if (resyncs) {

@@ -108,7 +108,6 @@ Result<PageCopier::Outcome> PageCopier::finish() {
   const auto page_count = files_.sync();
   if (!page_count && page_count.error().code != ErrorCode::kDiskFull) panic(page_count.error().message);
   if (!page_count) return fail(page_count.error());
-  TRY(files_.positions().raise_floors());
   return Outcome{newest_, TRY(from_source(sources_.witness.begin(newest_))).history, *page_count};
 }
 

@@ -5,7 +5,7 @@ import os
 
 import psycopg
 import pytest
-from control_file import forget_version_floors
+from control_file import forget_version_digests
 from harness import STEADY, Payments, connect, eventually, position
 from prometheus import Prometheus
 
@@ -34,11 +34,11 @@ def overwrite(file, place, data):
         os.pwrite(opened.fileno(), data, place)
 
 
-def take_back_note(folder, place, old):
+def take_back_version(folder, place, old):
     overwrite(folder / "positions.1", place // PAGE * 8, old[:8])
     for file in folder.glob("position-*"):  # The journal would know better.
         file.unlink()
-    forget_version_floors(folder)
+    forget_version_digests(folder)
 
 
 def await_mending(shard, node):
@@ -143,7 +143,7 @@ def test_a_stale_page_that_its_note_hides_too(new_shard):
     assert place_of(shard, "n2", b"later words")[1] == place
     shard.run("cluster", "stop", "n2")
     overwrite(file, place, old)
-    take_back_note(shard.dir / "n2", place, old)
+    take_back_version(shard.dir / "n2", place, old)
     shard.run("cluster", "start", "n2", "--set", "page_check_interval=500ms")
     await_mending(shard, "n2")
     assert shard.sql(NOTE, node="n2") == [("later words",)]
@@ -158,7 +158,7 @@ def test_standbys_that_differ_from_the_primary_alike_are_noticed(new_shard):
     for node, file in files.items():
         shard.run("cluster", "stop", node)
         overwrite(file, place, old)
-        take_back_note(shard.dir / node, place, old)
+        take_back_version(shard.dir / node, place, old)
     for node in files:
         shard.run("cluster", "start", node, "--set", "page_check_interval=0s")
     eventually("the primary says so", lambda: "pages.differ" in (shard.dir / "n1.log").read_text())
@@ -212,7 +212,7 @@ def test_a_primarys_stale_page_is_not_spread_to_the_standbys(new_shard, standbys
     shard.kill("n1")
     shard.await_state("n1", "down")
     overwrite(file, place, old)
-    take_back_note(shard.dir / "n1", place, old)
+    take_back_version(shard.dir / "n1", place, old)
     shard.run("cluster", "start", "n1")
     shard.primary()
     with contextlib.suppress(psycopg.Error):

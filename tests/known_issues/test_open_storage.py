@@ -6,7 +6,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
-from control_file import forget_version_floors
+from control_file import forget_version_digests
 from harness import STEADY, connect, eventually, position, sql
 from known_issues import known_issue, shows_the_bug
 
@@ -46,37 +46,7 @@ def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_o
     overwrite(file, place, old)
     for versions in (shard.dir / "n1").glob("position*"):
         versions.unlink()
-    forget_version_floors(shard.dir / "n1")
-    shard.run("cluster", "start", "n1")
-    shard.primary()
-    with shows_the_bug(), contextlib.suppress(psycopg.Error):
-        assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
-
-
-@known_issue("page versions that no floor has counted yet make up for one that was lost in all its copies")
-def test_a_page_that_was_lost_with_its_versions_before_a_crash_is_not_built_on(new_shard):
-    shard = shard_with_an_account(new_shard, "page_check_interval=0s", "redo_time=1h", standbys=0)
-    shard.sql("CREATE TABLE other (note text)")
-    file, place = write_pages(shard, "n1")
-    old = file.read_bytes()[place : place + PAGE]
-    shard.sql("UPDATE account SET balance = balance + 50")
-    write_pages(shard, "n1")
-    shard.snapshot("n1", "earlier")
-    shard.sql("INSERT INTO other SELECT repeat('x', 1000) FROM generate_series(1, 50)")
-    write_pages(shard, "n1")
-    shard.kill("n1")
-    shard.run("cluster", "stop", "n1", check=False)
-
-    # The crash came after the last checkpoint had stored its versions, but before the control file knew.
-    folder = shard.dir / "n1"
-    for name in ("control", "control.twin"):
-        overwrite(folder / name, 0, (shard.dir / "earlier" / name).read_bytes())
-    overwrite(file, place, old)
-    pages = file.read_bytes()
-    for name in ("positions.1", "position-twins.1"):
-        overwrite(folder / name, 0, b"".join(pages[at : at + 8] for at in range(0, len(pages), PAGE)))
-    for journal in folder.glob("position-changes.*"):
-        journal.unlink()
+    forget_version_digests(shard.dir / "n1")
     shard.run("cluster", "start", "n1")
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):

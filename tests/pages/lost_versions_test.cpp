@@ -1,6 +1,4 @@
 // A disk that loses versions of pages in all their copies.
-#include <gtest/gtest-spi.h>
-
 #include "runtime/fault.h"
 #include "support/page_load.h"
 
@@ -21,10 +19,7 @@ class LostVersions : public testing::Test {
     versions_.reset();
     versions_ = must(PositionFile::open(dir_.path(), control_.get()));
   }
-  void sync() {
-    must(versions_->sync());
-    must(versions_->raise_floors());
-  }
+  void sync() { must(versions_->sync()); }
   void record_and_sync(std::initializer_list<std::uint64_t> pages, std::uint64_t position) {
     for (const std::uint64_t page : pages) must(versions_->record(PageId{page}, Lsn(position)));
     sync();
@@ -49,7 +44,8 @@ class LostVersions : public testing::Test {
     EXPECT_TRUE(fails_with(version_of(page), ErrorCode::kCorrupt));
     EXPECT_TRUE(versions_->loss());
   }
-  void expect_no_loss_wherever_a_sync_ends() {
+  // Calls `check` with what each crash during a sync would leave, once the control file is as it was then.
+  void for_each_crash_in_a_sync(const std::function<void(const Files&)>& check) {
     std::vector<std::pair<Files, ControlState>> crashes;
     {
       const ArmedFault watch("file.sync", [&]() -> Result<> {
@@ -61,9 +57,18 @@ class LostVersions : public testing::Test {
     ASSERT_FALSE(crashes.empty());
     for (const auto& [left, state] : crashes) {
       must(control_->update([&](ControlState& stored) { stored = state; }));
+      check(left);
+    }
+  }
+  void expect_no_loss_wherever_a_sync_ends() {
+    for_each_crash_in_a_sync([&](const Files& left) {
       reopen_with(left);
       EXPECT_TRUE(version_of(3));
-    }
+    });
+  }
+  // The control file as release 0.4.0 leaves it.
+  void keep_only_a_floor(PositionSum sum) {
+    must(control_->update([&](ControlState& state) { state.version_digests = {sum}; }));
   }
 
   ScratchDir dir_;
@@ -102,7 +107,56 @@ TEST_F(LostVersions, AreNotMadeUpForByLaterOnes) {
   expect_a_loss_at(3);
 }
 
-TEST_F(LostVersions, AreNoticedInChunksThatShareAFloor) {
+TEST_F(LostVersions, AreNotMadeUpForByThoseOfASyncThatACrashEnds) {
+  record_and_sync({3}, 100);
+  const Files older = files();
+  record_and_sync({3}, 200);
+  for (std::uint64_t page = 100; page < 1200; ++page) must(versions_->record(PageId{page}, Lsn(1000)));
+  for_each_crash_in_a_sync([&](Files left) {
+    for (const char* name : {"positions.1", "position-twins.1"})
+      left[name].replace(0, 512, older.at(name).substr(0, 512));
+    reopen_with(left);
+    expect_a_loss_at(3);
+  });
+}
+
+// Enough of them for two batches, and a pass that ends a generation.
+TEST_F(LostVersions, AreNotSuspectedOfOneFileWhereverACrashEndsASync) {
+  record_and_sync({3, 10'000}, 100);
+  const Files older = files();
+  for (std::uint64_t page = 0; page < kPages; page += 10) must(versions_->record(PageId{page}, Lsn(1000)));
+  for_each_crash_in_a_sync([&](const Files& left) {
+    for (const auto& [name, bytes] : older) {
+      Files damaged = left;
+      damaged[name] = bytes;
+      reopen_with(damaged);
+      EXPECT_TRUE(version_of(3) && version_of(10'000) && version_of(kPages - 1)) << name;
+    }
+  });
+}
+
+TEST_F(LostVersions, AreNotSuspectedAfterABatchThatFoundNoRoom) {
+  must(versions_->record(PageId{3}, Lsn(100)));
+  record_and_sync({10'000}, 100);
+  {
+    const ArmedFault full("pages.journal_appended",
+                          [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
+    must(versions_->record(PageId{3}, Lsn(200)));
+    EXPECT_TRUE(fails_with(versions_->sync(), ErrorCode::kDiskFull));
+  }
+  must(versions_->record(PageId{3}, Lsn(300)));
+  expect_no_loss_wherever_a_sync_ends();
+  EXPECT_EQ(must(version_of(3)), Lsn(300));
+}
+
+TEST_F(LostVersions, AreNoticedByTheFloorsOfAnEarlierRelease) {
+  record_and_sync({3}, 100);
+  keep_only_a_floor(101);
+  reopen();
+  expect_a_loss_at(3);
+}
+
+TEST_F(LostVersions, AreNoticedInChunksThatShareADigest) {
   constexpr std::uint64_t kFar = 2048 * 8192 + 3;
   for (const char* name : {"positions.1", "position-twins.1", "position-seals.1"})
     must(must(File::open(dir_.path() / name, {.write = true})).truncate((kFar + 61) * sizeof(Lsn)));
@@ -111,7 +165,7 @@ TEST_F(LostVersions, AreNoticedInChunksThatShareAFloor) {
   record_and_sync({kFar}, 200);
   reopen();
   EXPECT_EQ(must(version_of(3)), Lsn(100));
-  EXPECT_EQ(control_->state().version_floors.size(), 1);
+  EXPECT_EQ(control_->state().version_digests.size(), 1);
   for (const char* name : {"positions.1", "position-twins.1"})
     must(must(File::open(dir_.path() / name, {.write = true})).truncate(kPages * sizeof(Lsn)));
   reopen();
@@ -167,7 +221,7 @@ TEST_F(LostVersions, AreNotSuspectedHoweverOftenOneFalls) {
   EXPECT_EQ(must(version_of(3)), Lsn(5));
 }
 
-// A known issue, and so expected to fail: the count of falls wraps, and the older version has the higher sum.
+// The count of falls wraps, so the older version has the higher rank.
 TEST_F(LostVersions, AreNoticedAtThe128thFall) {
   for (int rewind = 1; rewind < 128; ++rewind) {
     must(versions_->record(PageId{3}, Lsn(1000)));
@@ -177,7 +231,7 @@ TEST_F(LostVersions, AreNoticedAtThe128thFall) {
   const Files older = files();
   record_and_sync({3}, 10);
   reopen_with(older);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fails_with(version_of(3), ErrorCode::kCorrupt)), "version_of(3)");
+  expect_a_loss_at(3);
 }
 
 TEST_F(LostVersions, AreNotSuspectedOfOneCopyThatHasCutOnesBack) {
@@ -205,23 +259,26 @@ TEST_F(LostVersions, AreNotSuspectedWhereverTheFirstSyncAfterARewindEnds) {
   }
 }
 
-TEST_F(LostVersions, AreNotSuspectedOfOneThatCameDuringTheSyncOfALowerOne) {
+TEST_F(LostVersions, AreNotSuspectedOfOnesThatCameDuringASync) {
   record_and_sync({3}, 1000);
   must(versions_->record(PageId{3}, Lsn(10)));
-  must(versions_->sync());
-  must(versions_->record(PageId{4}, Lsn(20)));
-  must(versions_->raise_floors());
-  must(versions_->sync());
-  reopen();
+  {
+    const ArmedFault meanwhile("pages.journal_appended", [&]() -> Result<> {
+      TRY(versions_->record(PageId{3}, Lsn(30)));
+      return versions_->record(PageId{4}, Lsn(20));
+    });
+    sync();
+  }
+  expect_no_loss_wherever_a_sync_ends();
+  EXPECT_EQ(must(version_of(3)), Lsn(30));
   EXPECT_EQ(must(version_of(4)), Lsn(20));
 }
 
-TEST_F(LostVersions, AreNotSuspectedOfOneCopyAfterACrashBetweenTheTwo) {
+TEST_F(LostVersions, AreNotSuspectedOfOneCopyAfterAnEarlierReleaseCrashedBetweenTheTwo) {
   record_and_sync({3}, 100);
   const Files older = files();
-  const ControlState before = control_->state();
   record_and_sync({3}, 200);
-  must(control_->update([&](ControlState& state) { state = before; }));
+  keep_only_a_floor(100);
   reopen_with({*older.find("position-twins.1")});
   EXPECT_EQ(must(version_of(3)), Lsn(200));
   sync();
@@ -258,7 +315,8 @@ TEST(LostVersionsOfANode, CountAsDamageWhenThePageIsNeeded) {
   must(node.cache->checkpoint());
   node.close();
   node.open_log();
-  must(node.control->update([](ControlState& state) { ++state.version_floors.at(0); }));
+  must(node.control->update(
+      [](ControlState& state) { state.version_digests.at(0) ^= PositionSum{1} << 63 | 1; }));
   node.open_cache();
   EXPECT_TRUE(fails_with(node.cache->pin(PageId{3}), ErrorCode::kCorrupt));
   EXPECT_TRUE(node.cache->damage());

@@ -107,7 +107,7 @@ TEST_F(LostWrite, ThatWasNeverSyncedIsMendedByReplay) {
 TEST_F(LostWrite, PositionsThatAreMissingAreLearntFromThePages) {
   node_.close();
   must(must(Control::open(node_.dir.path()))->update([](ControlState& state) {
-    state.version_floors.clear();
+    state.version_digests.clear();
   }));
   must(remove_file(positions()));
   must(remove_file(node_.dir.path() / "position-twins.1"));
@@ -173,11 +173,13 @@ TEST_F(LostWrite, PositionsAreSyncedWithThePages) {
   const AlignedBuffer page(kPageBytes);
   const PageBuffer victim{kVictim, page.data()};
   must(files->read({&victim, 1}));
+  store(victim.page, page_position(victim.page) + 1);
   must(files->write({&victim, 1}));
   int syncs = 0;
   const ArmedFault count("file.sync", [&]() -> Result<> { return ++syncs, Result<>(); });
   must(files->sync());
-  EXPECT_EQ(syncs, 4);
+  // The page's file, a batch in both journals, the three files of versions, and the journals' clearing.
+  EXPECT_EQ(syncs, 1 + 2 + 3 + 2);
 }
 
 TEST_F(LostWrite, OfAVersionHidesNoChange) {

@@ -76,13 +76,15 @@ TEST_F(ScatteredVersions, OutliveAnyFileOfTheJournalGoingBackInTime) {
   }
 }
 
-TEST_F(ScatteredVersions, AreStoredInPlaceOnAFullDisk) {
-  change(100);
-  must(positions_->sync());
-  const ArmedFault full("pages.journal_appended",
+TEST_F(ScatteredVersions, AreStoredOnAFullDisk) {
+  positions_->take_space(kPages);
+  const Path journal = dir_.path() / "position-changes.odd";
+  const std::uint64_t had = must(examine(journal)).bytes;
+  const ArmedFault full("pages.journal_grow",
                         []() -> Result<> { return fail(ErrorCode::kDiskFull, "full"); });
-  change(100);
+  change(kPages);
   must(positions_->sync());
+  EXPECT_EQ(must(examine(journal)).bytes, had);
   reopen();
   EXPECT_TRUE(versions() == model_);
 }

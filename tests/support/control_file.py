@@ -16,22 +16,22 @@ def varint(data, at):
     return value | data[at] << shift, at + 1
 
 
-def without_floors(payload):
+def without_digests(payload):
     at = 8
     for fixed_bytes_after in (1, 0, 16 + 7 * 8):  # Of the shard's id, the reason and the history.
         size, at = varint(payload, at)
         at += size + fixed_bytes_after
-    count, floors = varint(payload, at)
-    return payload[:at] + b"\0" + payload[floors + 16 * count :]
+    count, digests = varint(payload, at)
+    return payload[:at] + b"\0" + payload[digests + 16 * count :]
 
 
-def forget_version_floors(folder):
+def forget_version_digests(folder):
     """As in a folder that an older release left."""
     for name in ("control", "control.twin"):
         stored = bytearray((folder / name).read_bytes())
         for slot in (0, SLOT_BYTES):
             magic, version, size = HEAD.unpack_from(stored, slot)
-            payload = without_floors(stored[slot + HEAD.size :][:size])
+            payload = without_digests(stored[slot + HEAD.size :][:size])
             sealed = HEAD.pack(magic, version, len(payload)) + payload
             stored[slot : slot + len(sealed) + 4] = sealed + struct.pack("<I", crc32c(sealed))
         (folder / name).write_bytes(stored)

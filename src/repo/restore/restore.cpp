@@ -203,7 +203,6 @@ class Restore {
     TRY(fault_point("restore.after_pages"));
     const std::uint64_t page_count = TRY(files_->sync());
     TRY(fault_point("restore.after_replay"));
-    TRY(files_->positions().raise_floors());
     TRY(Log::restart_closed(*control_, plan_.target, plan_.history));
     TRY(fault_point("restore.before_finish"));
     progress_.done = progress_.total.load();
