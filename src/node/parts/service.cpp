@@ -1,4 +1,5 @@
 #include "node/parts/service.h"
+#include "base/memory.h"
 
 #include "node/archiving/link_order.h"
 #include "node/archiving/standby_backup.h"
@@ -61,7 +62,9 @@ void Service::close_instance(NodeState state, const std::string& reason) {
   if (instance_) instance_->interrupt();
   shut_clients_out(state, reason);
   replaying.withdraw();
+  if (!instance_) return;
   instance_.reset();
+  trim_heap();  // The next one allocates on other threads, which would reuse little of that.
 }
 
 Result<> Service::check_instance() {
