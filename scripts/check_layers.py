@@ -25,6 +25,8 @@ RUNTIME_OR_CLI = {
     r"|\w*directory_iterator)\b",
     "runtime/net.h": r"<(sys/socket|poll|sys/epoll|netdb)\.h>",
 }
+# Headers that only their own folder may include.
+PRIVATE_HEADERS = ("pages/parts.h",)
 
 
 def escapes(source: str, folder: str) -> Iterator[str]:
@@ -47,6 +49,9 @@ def violations() -> Iterator[str]:
             yield f"{shown}: {folder} is not in TIDELINE_MODULES"
             continue
         yield from (f"{shown}:{escape}" for escape in escapes(path.read_text(), folder))
+        for header in PRIVATE_HEADERS:
+            if not header.startswith(f"{folder}/") and f'#include "{header}"' in path.read_text():
+                yield f"{shown}: {header} is private to its folder"
         for used in re.findall(r'^#include "([^"/]+)/', path.read_text(), re.MULTILINE):
             if used == ".." or rank.get(used, 0) > rank[folder]:
                 yield f"{shown}: {folder} may not use {used}"

@@ -30,8 +30,9 @@ class EditBudget {
   void assume(Role role, std::size_t memory) {
     if (role <= role_) return;
     role_ = role;
-    const std::size_t least = role == Role::kPrimary ? most_ / 3 : most_ / 12;
-    merge_above_ = std::min(std::max(memory + step_, least), highest_mark());
+    // A promoted standby merges what it has beyond a primary's share, since its writers need those frames.
+    merge_above_ =
+        role == Role::kPrimary ? most_ / 3 : std::min(std::max(memory + step_, most_ / 12), highest_mark());
   }
 
   [[nodiscard]] std::size_t most() const { return most_; }

@@ -79,6 +79,7 @@ void Evictor::run(const std::stop_token& stop) {
     looked_in_vain = freed > 0 ? 0 : looked_in_vain + table_.clock_step();
     if (looked_in_vain < 4 * frames || !table_.starving()) continue;
     if (now() - last_freed > kPatience) stuck_at = saved;
+    table_.look_for_deadlock();
     sleep_for(1ms, stop);
   }
 }

@@ -2,7 +2,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
+#include <memory>
 
+#include "base/result.h"
 #include "pages/changed_blocks.h"
 #include "runtime/clock.h"
 #include "runtime/futex.h"
@@ -64,6 +67,8 @@ struct Reading {
 
   Lsn newest_position;  // See PageCache::pin().
   Instant last_miss;
+  // Only a client's task has one. See PageCache::pin().
+  std::weak_ptr<const std::function<Result<>()>> check_interrupt;
 };
 
 }  // namespace tideline

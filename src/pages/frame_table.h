@@ -81,6 +81,11 @@ class FrameTable {
   std::size_t finish_leaving(std::span<Frame* const> frames);
   [[nodiscard]] bool starving() const { return lines_[0].waiting > 0 || lines_[1].waiting > 0; }
 
+  // For the evictor, when it has looked for a victim in vain.
+  void look_for_deadlock();
+  // For how long tasks have waited in vain, while the frames were pinned by tasks that need no disk.
+  [[nodiscard]] Duration deadlocked_for() const;
+
   // Gives up the frames past usable() without waiting for the clock, and the pages that need a write for
   // that.
   [[nodiscard]] std::vector<PageId> retire_surplus();
@@ -116,6 +121,7 @@ class FrameTable {
   [[nodiscard]] bool detach(Frame& frame);
   void give_back(Frame& frame);
   Result<Frame*> take_free_frame(Need need);
+  Result<> reason_to_give_up() const;
   void note_spent(Frame& frame);
   Victims take_spent();
   Victims turn_clock(bool any);
@@ -159,6 +165,7 @@ class FrameTable {
   std::array<Line, 2> lines_;      // By need.
   CondVar evictor_needed_;
   std::atomic<std::size_t> hand_ = 0;
+  std::atomic<Instant> deadlocked_since_ = kNever;
   Mutex spent_mutex_;
   std::deque<std::pair<Frame*, PageId>> spent_;  // Guarded by spent_mutex_.
 };

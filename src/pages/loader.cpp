@@ -29,7 +29,7 @@ Result<> Loader::load(std::span<const PagePin> pins) {
       reads.push_back({pin.id(), pin.frame().page});
       claimed.push_back(&pin.frame());
     }
-    auto read = files_.read(reads);
+    auto read = base_.read(reads);
     for (Frame* frame : claimed) read ? finish_loading(*frame) : abandon_loading(*frame);
     if (!read) return read;
     Reading::of_this_task().last_miss = now();
@@ -43,7 +43,7 @@ Result<> Loader::load(std::span<const PagePin> pins) {
 std::optional<Lsn> Loader::missing_write(const Frame& frame) {
   PageVersion version;
   // The page's read has brought its version into memory.
-  if (!files_.positions().read(frame.id, {&version, 1}) || !version.exact) return std::nullopt;
+  if (!base_.read_versions(frame.id, {&version, 1}) || !version.exact) return std::nullopt;
   const bool may_be_replayed =
       position_.opened_at < version.position && version.position <= position_.consistent_at;
   if (may_be_replayed || page_position(frame.page) >= version.position) return std::nullopt;
@@ -82,16 +82,26 @@ bool Loader::torn(PageId id) const {
   return torn_.contains(id);
 }
 
+bool Loader::is_sound(const PagePin& pin) const {
+  const ReadLatch latch(pin);
+  return holds_sound_page(pin.frame());
+}
+
+bool Loader::holds_sound_page(const Frame& frame) const {
+  return frame.ready() && (lost_ != frame.id || page_position(frame.page) != Lsn());
+}
+
 void Loader::adopt(const PagePin& pin, const char* copy) {
   Frame& frame = pin.frame();
-  while (!claim(frame)) {
-    if (frame.loaded()) return;
-    frame.await_loading();
-  }
+  const WriteLatch latch(pin);
+  while (!frame.loaded() && !claim(frame)) frame.await_loading();
+  if (holds_sound_page(frame)) return;
   std::memcpy(frame.page, copy, kPageBytes);
   set_torn(frame, false);
   futex_wake(&frame.state);
 }
+
+void Loader::note_mended(PageId id) { lost_.compare_exchange_strong(id, PageId{kMaxPageCount}); }
 
 // Its pending edits stay until it is written, since the record that clears it may yet be lost.
 void Loader::clear(Frame& frame) {
@@ -108,13 +118,17 @@ Error Loader::damaged_page(PageId id) {
 }
 
 std::optional<Error> Loader::damage() const {
-  if (auto failure = pending_.failure()) return failure;
-  if (auto loss = files_.positions().loss()) return loss;
+  if (auto failure = damage_beyond_pages()) return failure;
   const std::optional<PageId> page = first_damaged();
   if (!page) return std::nullopt;
   Error damage = damaged_page(*page);
   if (disputed_) damage.message += kDisputed;
   return damage;
+}
+
+std::optional<Error> Loader::damage_beyond_pages() const {
+  if (auto failure = pending_.failure()) return failure;
+  return base_.loss();
 }
 
 bool Loader::is_disputed(std::string_view reason) { return reason.contains(kDisputed); }

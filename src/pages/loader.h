@@ -3,7 +3,7 @@
 #include <mutex>
 #include <set>
 
-#include "pages/files.h"
+#include "pages/base_pages.h"
 #include "pages/frame_table.h"
 #include "pages/pending.h"
 #include "pages/position.h"
@@ -11,15 +11,17 @@
 
 namespace tideline {
 
-// Gives frames their contents: the page in the files, with its pending edits. Thread-safe.
+// Gives frames their contents: the base page, with its pending edits. Thread-safe.
 class Loader {
  public:
-  Loader(PageFiles& files, PendingEdits& pending, const CachePosition& position)
-      : files_(files), pending_(pending), position_(position) {}
+  Loader(BasePages& base, PendingEdits& pending, const CachePosition& position)
+      : base_(base), pending_(pending), position_(position) {}
 
   // Returns once all these frames are loaded, by this thread or another. Sort them by page.
   [[nodiscard]] Result<> load(std::span<const PagePin> pins);
-  // Loads it from a copy that has every change, unless it is loaded already.
+  // Whether the frame is loaded, and with a page that is not damaged.
+  [[nodiscard]] bool is_sound(const PagePin& pin) const;
+  // Fills it from a copy that has every change, unless it is sound by now.
   void adopt(const PagePin& pin, const char* copy);
   // Zeroes the page without reading it. The caller holds its latch.
   void clear(Frame& frame);
@@ -29,6 +31,8 @@ class Loader {
   [[nodiscard]] bool torn(PageId id) const;
   // A page that is still torn once replay is consistent is damaged.
   [[nodiscard]] std::optional<Error> damage() const;
+  // Such damage as no copy of a page would mend.
+  [[nodiscard]] std::optional<Error> damage_beyond_pages() const;
   [[nodiscard]] std::optional<PageId> first_damaged() const;
   [[nodiscard]] static Error damaged_page(PageId id);
   // Whether the page that damage() gave this reason for was whole, and came out otherwise than the log says.
@@ -36,6 +40,7 @@ class Loader {
   [[nodiscard]] static bool is_disputed(std::string_view reason);
   void note_disputed() { disputed_ = true; }
   void note_lost(PageId id) { lost_ = id; }
+  void note_mended(PageId id);
   // For a page that is damaged in the files, though nobody has needed it from there.
   void note_suspect(PageId id) { suspect_ = id; }
   [[nodiscard]] std::optional<PageId> take_suspect();
@@ -43,11 +48,12 @@ class Loader {
   [[nodiscard]] PendingEdits& pending() { return pending_; }
 
  private:
+  [[nodiscard]] bool holds_sound_page(const Frame& frame) const;  // Under its latch.
   void finish_loading(Frame& frame);
   // For a page that is not intact: the position of a write that it lacks and that replay will not repeat.
   [[nodiscard]] std::optional<Lsn> missing_write(const Frame& frame);
 
-  PageFiles& files_;
+  BasePages& base_;
   PendingEdits& pending_;
   const CachePosition& position_;
   std::atomic<std::uint64_t> pages_read_ = 0;

@@ -25,7 +25,7 @@ PageSource::Digest PageSource::Digest::of(const char* page) {
 }
 
 std::uint64_t LocalSource::page_count() const {
-  return std::max(parts_.table.dirtied_page_count(), parts_.files->page_count());
+  return std::max(parts_.table.dirtied_page_count(), parts_.base.page_count());
 }
 
 Result<> LocalSource::wait_until_settled(Lsn position) {
@@ -75,7 +75,7 @@ Result<std::vector<PageRange>> LocalSource::changed_since(Lsn since) {
   std::vector<PageVersion> versions;
   for (std::uint64_t first = 0; first < count; first += versions.size()) {
     versions.resize(std::min(kVersionBatchPages, count - first));
-    TRY(parts_.files->positions().read(PageId{first}, versions));
+    TRY(parts_.base.read_versions(PageId{first}, versions));
     for (std::uint64_t page = first; page < first + versions.size(); ++page) {
       const PageVersion version = versions[page - first];
       // Without an exact version, all that is known is that the page was on disk when the cache opened.
@@ -113,7 +113,7 @@ Result<Lsn> LocalSource::read(std::span<const PageId> pages, ByteSpan into) {
       edits.push_back(PendingEdits::Slot(parts_.pending, pages[i]).copy());
     }
   }
-  TRY(parts_.files->read(uncached));
+  TRY(parts_.base.read(uncached));
   for (std::size_t i = 0; i < uncached.size(); ++i) {
     const auto [id, page] = uncached[i];
     if (page_is_intact(id, page) && bring_up_to_date(id, page, edits[i])) continue;
@@ -132,7 +132,7 @@ Result<> LocalSource::check_on_disk(PageId id, char* page) {
   const PagePin pin = TRY(parts_.table.find_or_add(id));
   const std::lock_guard turn(pin.frame().write_latch);
   const PageBuffer again{id, page};
-  TRY(parts_.files->read({&again, 1}));
+  TRY(parts_.base.read({&again, 1}));
   if (page_is_intact(id, page)) return {};
   // Its frame will replace it whole.
   if (const ReadLatch latch(pin); pin.frame().dirty() && pin.frame().changed.bytes() == kPageBytes) return {};
@@ -161,7 +161,7 @@ Result<std::vector<PageSource::Digest>> LocalSource::digest(PageRange range) {
       was_dirty.push_back(pin && pin.frame().dirty());
       edits.push_back(PendingEdits::Slot(parts_.pending, reads.back().id).copy());
     }
-    TRY(parts_.files->read(reads));
+    TRY(parts_.base.read(reads));
     for (std::size_t i = 0; i < reads.size(); ++i) {
       const auto [id, page] = reads[i];
       const bool intact = page_is_intact(id, page);

@@ -116,7 +116,8 @@ void Merger::run(const std::stop_token& stop) {
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.
-    set_disk_urgency(pending_.crowded() ? Urgency::kCatchingUp : Urgency::kBulk);
+    // Replay waits for room among the edits. A primary's sessions do not, and need the disk themselves.
+    set_disk_urgency(pending_.crowded() && !position_.writable ? Urgency::kCatchingUp : Urgency::kBulk);
     const Result<bool> merged = merge_some(stop);
     if (!merged && merged.error().code == ErrorCode::kStopped) return;
     if (!merged) report_warning("pages.merge_failed", "{}", merged.error().message);

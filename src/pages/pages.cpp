@@ -65,8 +65,13 @@ Lsn PageCache::applied() const { return parts_->position.applied(); }
 bool PageCache::writable() const { return parts_->position.writable; }
 Log& PageCache::log() const { return parts_->log; }
 std::size_t PageCache::capacity_pages() const { return parts_->table.capacity(); }
+std::size_t PageCache::usable_pages() const { return parts_->table.usable(); }
+Duration PageCache::deadlocked_for() const { return parts_->table.deadlocked_for(); }
 PageSource& PageCache::source() { return parts_->source; }
 std::optional<Error> PageCache::damage() const { return parts_->loader.damage(); }
+std::optional<Error> PageCache::damage_beyond_pages() const { return parts_->loader.damage_beyond_pages(); }
+std::optional<PageId> PageCache::first_damaged() const { return parts_->loader.first_damaged(); }
+std::optional<PageId> PageCache::take_suspect() { return parts_->loader.take_suspect(); }
 
 void PageCache::start_writing() {
   CHECK(parts_->position.consistent());

@@ -43,6 +43,7 @@ class PageCache {
   // Under replay, pages are at different positions. pin() then first waits until replay has passed
   // every page that this thread has read. A reader that holds one latch at a time, and pins anew
   // before each, therefore sees time move only forwards, as it would on a primary.
+  // A client's wait for a frame ends with the error of its Reading::check_interrupt, or with kNoFrameLeft.
   [[nodiscard]] Result<PagePin> pin(PageId id);
   // For a page that must have been written. Zeros pass for a page that never was, but they are also what
   // a failing disk gives; here they count as damage.
@@ -54,7 +55,7 @@ class PageCache {
   [[nodiscard]] bool holds(PageId id);
   // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.
   void prefetch(std::span<const PageId> pages);
-  [[nodiscard]] std::size_t prefetch_limit() const { return capacity_pages() / 32; }
+  [[nodiscard]] std::size_t prefetch_limit() const { return usable_pages() / 32; }
 
   // Every record up to here shows in the pages: the log's end on a primary, the replayed prefix
   // elsewhere. This is what a snapshot is.
@@ -62,6 +63,10 @@ class PageCache {
   [[nodiscard]] bool writable() const;
   [[nodiscard]] Log& log() const;
   [[nodiscard]] std::size_t capacity_pages() const;
+  // Those of them that pending edits and page versions leave at present. Limits on pins go by this.
+  [[nodiscard]] std::size_t usable_pages() const;
+  // For how long every frame has been pinned while tasks wait for one. Only closing the cache may end that.
+  [[nodiscard]] Duration deadlocked_for() const;
 
   // Requires that replay has reached the log's end and stopped.
   void start_writing();
@@ -78,7 +83,15 @@ class PageCache {
   [[nodiscard]] PageStatistics statistics() const;
   // Set once a page turns out to be damaged beyond what replay mends. The node needs a resync.
   [[nodiscard]] std::optional<Error> damage() const;
+  // The same, but for what mend_in_place() can mend.
+  [[nodiscard]] std::optional<Error> damage_beyond_pages() const;
+  [[nodiscard]] std::optional<PageId> first_damaged() const;
+  // A page that a reader of source() has found damaged in the files, though nobody has needed it from there.
+  [[nodiscard]] std::optional<PageId> take_suspect();
+  // Writes a primary's page anew while it serves: from its frame if that is sound, or else from `standby`.
+  [[nodiscard]] Result<> mend_in_place(PageId page, PageSource& standby, const std::stop_token& stop);
 
+  // For this folder and its tests.
   struct Parts;
   [[nodiscard]] Parts& parts() const { return *parts_; }
 

@@ -1,4 +1,4 @@
-// The inside of a PageCache, for this folder and for replay.
+// The inside of a PageCache, for this folder alone.
 #pragma once
 
 #include "pages/checkpointer.h"
@@ -14,6 +14,7 @@ struct PageCache::Parts {
   Parts(Control& control, Log& the_log, std::unique_ptr<PageFiles> the_files, const PageOptions& options)
       : log(the_log),
         files(std::move(the_files)),
+        base(*files),
         position(log, control.state()),
         pending(options.pending_bytes()),
         table(
@@ -24,7 +25,7 @@ struct PageCache::Parts {
             },
             [this](const PagePin& pin) { return pending.shelve(pin); }),
         prefaulter(table),
-        loader(*files, pending, position),
+        loader(base, pending, position),
         writer(control, log, *files, loader, position),
         evictor(table, writer, position),
         merger(table, pending, loader, writer, position),
@@ -47,6 +48,7 @@ struct PageCache::Parts {
 
   Log& log;
   std::unique_ptr<PageFiles> files;
+  BasePages base;
   std::stop_source interruption;
   CachePosition position;
   PendingEdits pending;

@@ -64,7 +64,10 @@ class PendingEdits {
 
   explicit PendingEdits(std::uint64_t most_bytes) : budget_(most_bytes) {}
 
-  void assume(EditBudget::Role role) { budget_.assume(role, memory()); }
+  void assume(EditBudget::Role role) {
+    budget_.assume(role, memory());
+    if (crowded()) wake_merger();
+  }
 
   // Makes a pinned frame clean without writing it. False if writing it is better, or is under way. It is
   // better if the page `had` more bytes of edits already.

@@ -10,8 +10,9 @@ void PageCache::prefetch(std::span<const PageId> pages) {
   FrameTable& table = parts_->table;
   table.warm(pages);
   boost::container::small_vector<PageId, 64> wanted;
+  const std::size_t limit = prefetch_limit();
   for (const PageId id : pages) {
-    if (wanted.size() >= prefetch_limit() || number_of(id) >= kMaxPageCount) break;
+    if (wanted.size() >= limit || number_of(id) >= kMaxPageCount) break;
     if (const PagePin present = table.search(id); present && present.frame().loaded()) {
       present.frame().touch();
     } else if (const auto at = std::ranges::lower_bound(wanted, id); at == wanted.end() || *at != id) {
@@ -24,7 +25,8 @@ void PageCache::prefetch(std::span<const PageId> pages) {
   std::optional<Allowance::Loan> room;
   if (wanted.size() > 1) {  // One is no more than pin() would take.
     const Waiting waiting(Wait::kRead);
-    room.emplace(parts_->prefetch_pins, wanted.size());
+    // The allowance is a share of all frames, so a page counts for more while fewer are usable.
+    room.emplace(parts_->prefetch_pins, wanted.size() * table.capacity() / table.usable());
   }
   boost::container::small_vector<PagePin, 64> absent;
   for (const PageId id : wanted) {

@@ -12,6 +12,8 @@ constexpr std::uint8_t kHeatOfAUse = 3;
 constexpr std::uint8_t kMostHeat = 15;
 // About what the requests that are under way on a busy node have read.
 constexpr std::size_t kMostNewcomers = 8192;
+// A client that waits for a frame looks this often for a reason to give up.
+constexpr Duration kWaitSlice = 100ms;
 
 // Gives the heat that the frame had, with that of a use since the last pass.
 unsigned cool_down(Frame& frame) {
@@ -35,19 +37,52 @@ Result<Frame*> FrameTable::take_free_frame(Need need) {
     lock.lock();
   }
   Frame* frame = nullptr;
+  Instant next_look = kNever;
   while (!has_frame_for(need) || (frame = pop_free_frame()) == nullptr) {
     if (interrupted_) return fail(ErrorCode::kStopped, "the page cache is closing");
     const Waiting waiting(Wait::kFrame);
+    if (next_look <= now()) TRY(reason_to_give_up());
+    if ((next_look == kNever || next_look <= now()) && !Reading::of_this_task().check_interrupt.expired())
+      next_look = now() + kWaitSlice;
     Line& line = lines_[std::to_underlying(need)];
     ++line.waiting;
     wake_whoever_can_go_on();
     evictor_needed_.notify_one();  // Less may be set aside by now, and nobody else would wake this task.
-    line.frame_freed.wait(lock);
+    line.frame_freed.wait_until(lock, next_look);
     --line.waiting;
   }
+  if (deadlocked_since_.load(std::memory_order_relaxed) != kNever) deadlocked_since_ = kNever;
   wake_whoever_can_go_on();
   note_newcomer(*frame);
   return frame;
+}
+
+// A client that fails lets go of its pins, and so ends a deadlock.
+Result<> FrameTable::reason_to_give_up() const {
+  const auto check_interrupt = Reading::of_this_task().check_interrupt.lock();
+  if (!check_interrupt) return {};
+  TRY((*check_interrupt)());
+  if (deadlocked_for() < kWaitSlice) return {};
+  return fail(ErrorCode::kTooLarge, "{}; try again when other transactions have ended, or raise cache_size",
+              kNoFrameLeft);
+}
+
+// Frames that are dirty, or being read, wait for the disk or a standby, which is no deadlock.
+void FrameTable::look_for_deadlock() {
+  const auto stays_pinned = [](const Frame& frame) {
+    const std::uint32_t pins = frame.pins.load(std::memory_order_relaxed);
+    return pins != 0 && frame.state.load() != Frame::kLoading;  // A retired one has kUnowned.
+  };
+  if (!starving() || !std::ranges::all_of(frames(), stays_pinned)) {
+    deadlocked_since_ = kNever;
+  } else if (deadlocked_since_.load() == kNever) {
+    deadlocked_since_ = now();
+  }
+}
+
+Duration FrameTable::deadlocked_for() const {
+  const Instant since = deadlocked_since_;
+  return since == kNever ? Duration() : now() - since;
 }
 
 // A session that needs a page now may hold a lock. If it stood in line with those that read ahead, all would
@@ -209,6 +244,7 @@ std::optional<std::vector<Frame*>> FrameTable::await_leaving(const std::stop_tok
   std::unique_lock lock(free_mutex_);
   const auto has_work = [&] {
     if (evictor_has_work()) return true;
+    if (!starving()) deadlocked_since_ = kNever;
     wake_whoever_can_go_on();  // Less may be set aside by now.
     return false;
   };

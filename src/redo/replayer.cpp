@@ -3,9 +3,11 @@
 #include <array>
 #include <mutex>
 
-#include "pages/parts.h"
+#include "base/memory.h"
+#include "pages/applier.h"
+#include "pages/group_edits.h"
+#include "pages/replay_target.h"
 #include "pages/vacant.h"
-#include "redo/applier.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -32,7 +34,7 @@ struct Batch {
 class ParallelReplayer final : public Replayer {
  public:
   ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads)
-      : parts_(cache.parts()), source_(source), limit_(limit), appliers_(threads, Applier(cache)) {
+      : target_(cache), source_(source), limit_(limit), appliers_(threads, Applier(cache)) {
     for (Batch& batch : batches_) batch.shares.resize(threads);
     for (std::size_t share = 0; share < threads; ++share) {
       workers_.push_back(
@@ -43,13 +45,13 @@ class ParallelReplayer final : public Replayer {
     });
   }
 
-  [[nodiscard]] const Watermark& replayed() const override { return parts_.position.replayed; }
+  [[nodiscard]] const Watermark& replayed() const override { return target_.replayed(); }
 
-  [[nodiscard]] bool consistent() const override { return parts_.position.consistent() && !failure(); }
+  [[nodiscard]] bool consistent() const override { return target_.consistent() && !failure(); }
 
   [[nodiscard]] std::optional<Error> failure() const override {
     if (const std::lock_guard lock(mutex_); failure_) return failure_;
-    return parts_.loader.damage();
+    return target_.damage();
   }
 
  private:
@@ -58,7 +60,7 @@ class ParallelReplayer final : public Replayer {
     int short_batches = 0;
     for (Lsn awaited = next + 1; limit_.wait(awaited, kNever, stop) && !stop.stop_requested();) {
       const Instant began = now();
-      const Lsn admitted = parts_.checkpointer.admit_replay(next, stop);
+      const Lsn admitted = target_.admit(next, stop);
       const Lsn limit = limit_.get();
       Batch* batch = free_batch();
       if (batch == nullptr) return {};
@@ -71,9 +73,9 @@ class ParallelReplayer final : public Replayer {
       const std::size_t edits = TRY(deal(*batch, {batch->records.data(), size}, next));
       next = batch->end;
       awaited = next + 1;
-      parts_.position.dispatched = next;
+      target_.note_dispatched(next);
       short_batches = next == limit && size < kBatchBytes / 2 ? short_batches + 1 : 0;
-      if (short_batches == kShortBatchesWhenCaughtUp) parts_.note_caught_up(EditBudget::Role::kStandby);
+      if (short_batches == kShortBatchesWhenCaughtUp) target_.note_caught_up();
       TRY(run(*batch, edits, next == limit));
       if (next == limit) sleep_for(began + kGatherTime - now(), stop);
     }
@@ -100,7 +102,7 @@ class ParallelReplayer final : public Replayer {
         const std::uint64_t mixed = group_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
         batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
         ++edits;
-        if (edit.clears && has_room && !vacates(edit)) has_room = parts_.take_room(edit.page).has_value();
+        if (edit.clears && has_room && !vacates(edit)) has_room = target_.take_room(edit.page).has_value();
       }));
     }
     batch.end = cursor.position();
@@ -145,17 +147,17 @@ class ParallelReplayer final : public Replayer {
   }
 
   void publish(Lsn end) {
-    parts_.position.replayed.raise(end);
-    if (auto damage = parts_.loader.damage()) give_up(*damage);
+    target_.replayed().raise(end);
+    if (auto damage = target_.damage()) give_up(*damage);
   }
 
   void give_up(const Error& error) {
     if (const std::lock_guard lock(mutex_); !failure_) failure_ = error;
     batch_finished_.notify_one();
-    parts_.position.replayed.close();
+    target_.replayed().close();
   }
 
-  PageCache::Parts& parts_;
+  const ReplayTarget target_;
   LogSource& source_;
   const Watermark& limit_;
   std::vector<Applier> appliers_;  // One for each share.

@@ -1,5 +1,6 @@
 #include "sql/error.h"
 
+#include "pages/access.h"
 #include "txn/writer_limit.h"
 
 namespace tideline::sql {
@@ -42,8 +43,9 @@ SqlState state_of(const Error& error) {
     case ErrorCode::kReadOnly:
       return sqlstate::kReadOnlyTransaction;
     case ErrorCode::kTooLarge:
-      return error.message.starts_with(txn::kTooManyWriters) ? kInsufficientResources
-                                                             : sqlstate::kLimitExceeded;
+      return error.message.starts_with(txn::kTooManyWriters) || error.message.starts_with(kNoFrameLeft)
+                 ? kInsufficientResources
+                 : sqlstate::kLimitExceeded;
   }
   return sqlstate::kInternalError;
 }

@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t kNumbersPerRange = 1 << 12;
 // An open writer keeps up to two pages pinned. Were they all pinned, nobody could finish.
 constexpr std::size_t kCachePagesPerWriter = 8;
+// Half of the cache is usable on a primary, but less until a promoted one has merged its edits.
+constexpr std::size_t kUsablePagesPerWriter = 4;
 
 struct DirectoryEntry {
   PageNumber first;
@@ -89,10 +91,11 @@ Result<> Lanes::load_lane(std::size_t lane) {
 }
 
 Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
+  const std::size_t limit = std::min(limit_, space_.cache().usable_pages() / kUsablePagesPerWriter);
   // A lane's last page is in the cache of the processor that last wrote there.
-  const std::size_t local = worker_number() % limit_;
-  for (std::size_t tried = 0; tried < limit_ + 2; ++tried) {
-    const std::size_t index = tried == 0 ? local : tried == 1 ? preferred : (workers_ + tried - 2) % limit_;
+  const std::size_t local = worker_number() % limit;
+  for (std::size_t tried = 0; tried < limit + 2; ++tried) {
+    const std::size_t index = tried == 0 ? local : (tried == 1 ? preferred : workers_ + tried - 2) % limit;
     Lane& lane = lanes_[index];
     // Clean-up must see the lane as taken before the number is, so it first shows one that is no higher.
     TransactionId none{};
@@ -111,7 +114,7 @@ Result<TransactionId> Lanes::lease(std::size_t preferred, Waiter& owner) {
     return make_transaction_id(number, index);
   }
   return fail(ErrorCode::kTooLarge, "{}: this node and its cache_size allow {}; try again when one has ended",
-              kTooManyWriters, limit_);
+              kTooManyWriters, limit);
 }
 
 Result<> Lanes::log_numbers_through(std::uint64_t number) {

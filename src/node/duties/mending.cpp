@@ -23,6 +23,22 @@ MemberPages::MemberPages(const Links& links, const Member& member, const std::st
                              {.reports_damage = true})),
       interrupt_(stop, [this] { pages_->interrupt(); }) {}
 
+bool mend_in_place(PageCache& cache, std::vector<PageId> pages, const Links& links,
+                   const std::set<std::string>& suspects, const std::stop_token& stop) {
+  const ShardRecord record = *links.records.known();
+  for (const Member& member : record.members) {
+    if (member.name == links.config.name || suspects.contains(member.name) || pages.empty()) continue;
+    const MemberPages source(links, member, stop);
+    std::erase_if(pages, [&](PageId page) {
+      if (!cache.mend_in_place(page, *source, stop)) return false;
+      report_warning("pages.mending", "wrote page {} anew, since it was damaged; check this node's disk",
+                     number_of(page));
+      return true;
+    });
+  }
+  return pages.empty();
+}
+
 bool Mending::may_help(std::span<const PageId> pages, const ShardRecord& record) {
   return record.members.size() >= 2 && !pages.empty() && pages.size() <= kMostPagesMended;
 }

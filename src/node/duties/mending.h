@@ -1,8 +1,11 @@
 #pragma once
 
+#include <set>
+
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
 #include "node/parts/storage.h"
+#include "pages/pages.h"
 #include "replication/page_service.h"
 
 namespace tideline {
@@ -47,5 +50,10 @@ class MemberPages {
   std::unique_ptr<RemotePages> pages_;
   OnStop<std::function<void()>> interrupt_;
 };
+
+// Writes these pages of a primary anew while it serves, with the help of members that are not `suspects`.
+// Gives whether it did so for all.
+bool mend_in_place(PageCache& cache, std::vector<PageId> pages, const Links& links,
+                   const std::set<std::string>& suspects, const std::stop_token& stop);
 
 }  // namespace tideline

@@ -1,15 +1,22 @@
 #include "node/parts/instance.h"
 
+#include "base/memory.h"
 #include "base/scram.h"
 #include "node/config/settings.h"
-#include "pages/parts.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
 #include "tree/space.h"
 
 namespace tideline {
+namespace {
+
+// By then every client that waited for a frame has given up, so only opening the cache anew can help.
+constexpr int kTimeoutsInDeadlock = 5;
+
+}  // namespace
 
 Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage) {
+  trim_heap();  // A repair may have read all page versions.
   auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
   storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
   return std::make_unique<Instance>(config, std::move(cache));
@@ -37,14 +44,17 @@ void Instance::note_damage(std::vector<PageId> pages) {
 
 std::vector<PageId> Instance::damaged_pages() const {
   if (const std::scoped_lock lock(mutex_); !noted_damage_.empty()) return noted_damage_;
-  const std::optional<PageId> page = cache_->parts().loader.first_damaged();
+  const std::optional<PageId> page = cache_->first_damaged();
   return page ? std::vector{*page} : std::vector<PageId>();
 }
 
-std::optional<Error> Instance::failure() const {
+std::optional<Error> Instance::failure(Pages pages) const {
   if (const std::scoped_lock lock(mutex_); !noted_damage_.empty())
     return Error{ErrorCode::kCorrupt, describe_damage(noted_damage_)};
-  if (auto damage = cache_->damage()) return damage;
+  if (auto damage = pages == Pages::kMendedInPlace ? cache_->damage_beyond_pages() : cache_->damage())
+    return damage;
+  if (cache_->deadlocked_for() > config_.failover_timeout * kTimeoutsInDeadlock)
+    return Error{ErrorCode::kUnavailable, "its cache is stuck, with every page in use; raise cache_size"};
   return replayer_ ? replayer_->failure() : std::nullopt;
 }
 

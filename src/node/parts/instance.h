@@ -29,8 +29,9 @@ class Instance {
   // Until it is promoted.
   [[nodiscard]] Replayer& replayer() const { return *replayer_; }
 
-  // Set once the pages or the log turn out to be damaged, or replay has stopped for another reason.
-  [[nodiscard]] std::optional<Error> failure() const;
+  // Set once the pages or the log turn out to be damaged, the cache is stuck, or replay has stopped.
+  enum class Pages : bool { kCount, kMendedInPlace };
+  [[nodiscard]] std::optional<Error> failure(Pages pages = Pages::kCount) const;
   // From any thread: makes that so.
   void note_damage(std::vector<PageId> pages);
   // Those that failure() is about, if any.

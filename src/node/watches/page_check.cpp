@@ -4,9 +4,7 @@
 
 #include "base/logging.h"
 #include "node/duties/mending.h"
-#include "pages/parts.h"
 #include "repair/damaged_pages.h"
-#include "repair/in_place.h"
 #include "repair/page_comparison.h"
 #include "runtime/either_stop.h"
 
@@ -74,8 +72,7 @@ void PageCheck::describe(NodeStatus& status) const {
 bool PageCheck::rest(Duration time, const std::stop_token& stop) {
   for (const Instant until = now() + time; sleep_for(std::min(until - now(), kSuspectGap), stop);) {
     std::optional<PageId> suspect;
-    if (const auto instance = service_.serving.borrow())
-      suspect = instance->cache().parts().loader.take_suspect();
+    if (const auto instance = service_.serving.borrow()) suspect = instance->cache().take_suspect();
     if (suspect) {
       const PageId first{number_of(*suspect) / kStepPages * kStepPages};
       std::unique_lock lock(mutex_);
@@ -119,21 +116,11 @@ void PageCheck::run(const std::stop_token& stop) {
 // A page that is whole but differs is left alone, since writes may have built on it.
 Result<> PageCheck::mend_as_primary(PageRange range, const std::set<std::string>& suspects,
                                     const std::stop_token& stop) {
-  const ShardRecord record = *links_.records.known();
   std::vector<PageId> pages = unreadable_pages(service_, range);
   const auto instance = service_.serving.borrow();
   if (!instance || !instance->promoted()) return {};
-  const EitherStop ended(stop, instance.recalled());
-  for (const Member& member : record.members) {
-    if (suspects.contains(member.name) || pages.empty()) continue;
-    const MemberPages source(links_, member, ended.token());
-    std::erase_if(pages, [&](PageId page) {
-      if (!mend_in_place(instance->cache(), page, *source, ended.token())) return false;
-      report_warning("pages.mending", "wrote page {} anew, since it was damaged; check this node's disk",
-                     number_of(page));
-      return true;
-    });
-  }
+  mend_in_place(instance->cache(), std::move(pages), links_, suspects,
+                EitherStop(stop, instance.recalled()).token());
   return {};
 }
 

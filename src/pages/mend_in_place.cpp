@@ -1,14 +1,12 @@
-#include "repair/in_place.h"
-
+// PageCache::mend_in_place(), of pages/pages.h.
 #include "base/memory.h"
 #include "pages/parts.h"
 
 namespace tideline {
 namespace {
 
-// Nobody changes a page without loading its frame, and the pin keeps that loaded. So while the frame is not,
-// a standby that has replayed this log up to now has the very page that the files and pending edits stand
-// for.
+// Nobody changes a page without a sound frame, and the pin keeps that. So while the frame is not sound, a
+// standby that has replayed this log up to now has the very page that the files and pending edits stand for.
 Result<> fetch(PageCache::Parts& parts, const PagePin& pin, PageSource& standby) {
   const PageId page = pin.id();
   const Lsn applied = parts.position.applied();
@@ -17,7 +15,7 @@ Result<> fetch(PageCache::Parts& parts, const PagePin& pin, PageSource& standby)
   TRY(standby.read({&page, 1}, copy.span()));
   const bool follows = before == parts.log.history() && TRY(standby.begin(applied)).history == before;
   PageVersion version;
-  TRY(parts.files->positions().read(page, {&version, 1}));
+  TRY(parts.base.read_versions(page, {&version, 1}));
   const Lsn position = page_position(copy.data());
   if (!follows || !page_is_intact(page, copy.data()) || position < version.position || position > applied)
     return fail(ErrorCode::kConflict, "the standby has another version of page {}", number_of(page));
@@ -27,15 +25,16 @@ Result<> fetch(PageCache::Parts& parts, const PagePin& pin, PageSource& standby)
 
 }  // namespace
 
-Result<> mend_in_place(PageCache& cache, PageId page, PageSource& standby, const std::stop_token& stop) {
-  PageCache::Parts& parts = cache.parts();
+Result<> PageCache::mend_in_place(PageId page, PageSource& standby, const std::stop_token& stop) {
+  Parts& parts = *parts_;
   const PagePin pin = TRY(parts.table.find_or_add(page));
-  if (!pin.frame().loaded()) TRY(fetch(parts, pin, standby));
+  if (!parts.loader.is_sound(pin)) TRY(fetch(parts, pin, standby));
+  if (!parts.loader.is_sound(pin)) return fail(Loader::damaged_page(page));
   {
     const WriteLatch latch(pin);
-    if (!pin.frame().ready()) return fail(Loader::damaged_page(page));
     parts.table.begin_edit(pin.frame(), parts.position.settled().get()).add_all();
   }
+  parts.loader.note_mended(page);
   return parts.merger.write({&page, 1}, Lsn::max(), Merger::Frames::kAsFound, stop);
 }
 

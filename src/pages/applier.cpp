@@ -1,4 +1,4 @@
-#include "redo/applier.h"
+#include "pages/applier.h"
 
 #include <boost/container/static_vector.hpp>
 

@@ -1,0 +1,46 @@
+// Transactions in a cache that has few frames left, or none.
+#include <list>
+
+#include "runtime/fault.h"
+#include "txn/fixture.h"
+#include "txn/writer_limit.h"
+
+namespace tideline::txn {
+namespace {
+
+TEST(ATinyShareOfFrames, AdmitsFewerWriters) {
+  TestNode primary({.background_clean_up = false}, 64 * kMiB);
+  primary.lead();
+  Client creator(primary);
+  const TreeId table = creator.create();
+  creator.commit();
+  for (std::size_t edit = 0; edit < 50'000; ++edit) {
+    const PagePin pin = must(primary.storage.cache->pin(PageId{10'000 + edit % 5000}));
+    const WriteLatch page(pin);
+    Change change(*primary.storage.cache);
+    change.write(page, edit / 5000 * 300, Bytes(200, 'x'));
+    change.commit();
+  }
+  const Lsn end = primary.storage.log->end();
+  ASSERT_TRUE(primary.storage.log->saved().wait(end));
+  TestNode next;
+  next.storage.follow(primary.storage);
+  ASSERT_TRUE(next.storage.replayer->replayed().wait(end));
+
+  const ArmedFault stuck("pages.merge", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
+  next.lead();
+  const std::size_t usable = next.storage.cache->usable_pages();
+  ASSERT_LT(usable, next.storage.cache->capacity_pages() * 2 / 5);
+  std::list<Client> writers;
+  Result<> written;
+  while (written) {
+    const Bytes key = numbered_key(writers.size());
+    if (const auto inserted = writers.emplace_back(next).insert(table, key, ""); !inserted)
+      written = fail(inserted.error());
+  }
+  EXPECT_TRUE(written.error().message.starts_with(kTooManyWriters));
+  EXPECT_LT(writers.size(), next.storage.cache->capacity_pages() / 9);
+}
+
+}  // namespace
+}  // namespace tideline::txn
