@@ -86,8 +86,10 @@ void print_discarded(const std::string& node, const Json& report) {
              node, format_size(report.at("log_bytes")), report.at("timeline").dump(),
              report.at("fork_lsn").get<std::string>(), transactions.size());
   if (const auto unlisted = report.value("unlisted_log_bytes", std::uint64_t{0}); unlisted > 0)
-    fmt::print("It also threw away the commits in the first {} of that log, and cannot list them.\n",
-               format_size(unlisted));
+    fmt::print(
+        "It also threw away the commits in the first {} of that log, and cannot list them. "
+        "`tideline log --timeline {}` shows those that were archived.\n",
+        format_size(unlisted), report.at("timeline").dump());
   if (transactions.empty()) return;
   Table table({"COMMIT TIME", "TRANSACTION", "POSITION", "ACTION", "TABLE", "KEY", "BEFORE", "AFTER"});
   for (const Json& transaction : transactions) {
@@ -137,7 +139,7 @@ void add_repair_commands(Command program) {
       .run([&flags] { return rewind_node(flags); });
   add("resync", "Repair a node by copying the pages that differ from the primary's", "tideline resync n3")
       .run([&flags] { return resync_node(flags); });
-  add("discarded", "List the transactions that a node's last rewind discarded",
+  add("discarded", "List the transactions that a node's last rewind or rollback discarded",
       "tideline discarded n1 --json")
       .run([&flags] { return show_discarded(flags); });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/commands.h"
+#include "cli/given_up.h"
 #include "cli/output.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
@@ -11,6 +12,8 @@
 #include "node/config/settings.h"
 #include "node/parts/settings_keeper.h"
 #include "node/roles/archived_log.h"
+#include "node/roles/carried_numbers.h"
+#include "repair/diverged_log.h"
 #include "repo/archive/archive_index.h"
 #include "repo/archive/claim.h"
 #include "repo/restore/abandoned.h"
@@ -67,6 +70,20 @@ Result<> require_all_stopped(const Survey& survey, const RollbackFlags& flags) {
   return account_for_members(unheard, flags.losses);
 }
 
+void describe(const GivenUp& given_up, const std::string& node, bool whole) {
+  if (!given_up.discarded.commits.empty())
+    fmt::print("Once it serves, `tideline discarded {}` lists the commits that were given up.\n", node);
+  if (!whole) fmt::print("Sequences may give the numbers of the lost log again.\n");
+  if (given_up.numbers.spans().empty()) return;
+  Table table({"SEQUENCE", "LOWEST", "HIGHEST"});
+  for (const auto& [sequence, span] : given_up.numbers.spans())
+    table.add({printable(sequence.first), std::to_string(span.lowest), std::to_string(span.highest)});
+  fmt::print(
+      "These numbers may have been given out since the target. Each sequence goes on past them.\n"
+      "If you create one again that the restored state lacks, START it past them.\n\n{}\n",
+      table.to_string());
+}
+
 // The folder joins no shard until the last step, so a run that is cut short can be repeated.
 Result<> roll_back(const RollbackFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
@@ -92,13 +109,23 @@ Result<> roll_back(const RollbackFlags& flags) {
       TRY(account_for_archive(repository.get(), record, control->state().history, {}, {}, {}));
   const Result<> all_archived = require_all_archived(record, abandoned);
   if (!flags.accept_data_loss) TRY(all_archived);
+  const std::uint64_t newest = std::max({record.claimed.number, control->state().promised.number,
+                                         archive.streams().front().name.timeline.number});
+  const Timeline timeline{newest + 1, random_id()};
+  const GivenUp given_up =
+      TRY(read_given_up(repository, control->state().history.branch(timeline, target), abandoned));
+  if (given_up.unread && !flags.accept_data_loss) {
+    return fail(ErrorCode::kCorrupt,
+                "the log past the target cannot all be read, so sequences may give its numbers "
+                "again: {}. Nothing was changed; put that object back, or add --accept-data-loss",
+                given_up.unread->message);
+  }
   if (!flags.yes)
     TRY(confirm(fmt::format("Shard {} will give up all that it committed after {}.", record.name, target)));
 
   TRY(keep_shard_settings(*repository, config.data_dir));
-  const std::uint64_t newest = std::max({record.claimed.number, control->state().promised.number,
-                                         archive.streams().front().name.timeline.number});
-  const Timeline timeline{newest + 1, random_id()};
+  TRY(leave_given_numbers(config.data_dir, timeline, given_up.numbers));
+  TRY(write_discarded(config.data_dir, given_up.discarded));
   const History history = TRY(start_timeline(*control, config, timeline));
   TRY(fault_point("rollback.before_record"));
   record.claimed = record.timeline = timeline;
@@ -134,6 +161,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   }
   if (!all_archived)
     fmt::print("The archive holds the old history only as far as {}; the rest is lost.\n", abandoned.end);
+  describe(given_up, flags.node, all_archived && !given_up.unread);
   // An earlier rollback may have given up more, and its own timeline may hold nothing.
   const auto present = TRY(repo::ArchiveIndex::open(*repository, history, {}));
   for (const repo::AbandonedHistory& other : TRY(repo::abandoned_histories(*repository, present, {}))) {

@@ -16,7 +16,7 @@ namespace tideline {
 inline constexpr std::size_t kMaxRecordBytes = 256 * kKiB;
 
 enum class RecordKind : std::uint8_t {
-  kPages = 1,
+  kPages = 1,          // A payload says which numbers a sequence may give; sql's encoding.
   kCommit = 2,         // The payload is a CommitPayload.
   kTimelineStart = 3,  // The payload is the wall time.
   kRestorePoint = 4,   // The payload is the name.

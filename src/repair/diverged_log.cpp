@@ -47,7 +47,16 @@ Bytes hide_created_trees(ByteView encoded, Discarded& discarded) {
 
 }  // namespace
 
-Result<> for_each_record(Log& log, Lsn from, Lsn end, const std::function<Result<>(const Record&)>& visit) {
+Result<> add_commit(Discarded& discarded, const Record& record) {
+  if (record.kind != RecordKind::kCommit) return {};
+  const CommitPayload note = TRY(CommitPayload::decode(record.payload));
+  discarded.commits.push_back(
+      {record.end, note.time, note.transaction, hide_created_trees(note.summary, discarded)});
+  return {};
+}
+
+Result<> for_each_record(LogSource& log, Lsn from, Lsn end,
+                         const std::function<Result<>(const Record&)>& visit) {
   const AlignedBuffer buffer(4 * kMiB);
   for (Lsn at = from; at < end;) {
     const std::size_t size = TRY(log.read(at, end, buffer.span()));
@@ -67,11 +76,7 @@ Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
   TRY(for_each_record(log, fork, end, [&](const Record& record) -> Result<> {
     if (record.end <= ceiling)
       TRY(for_each_edit(record.edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
-    if (record.kind == RecordKind::kCommit) {
-      const CommitPayload note = TRY(CommitPayload::decode(record.payload));
-      found.discarded.commits.push_back(
-          {record.end, note.time, note.transaction, hide_created_trees(note.summary, found.discarded)});
-    }
+    TRY(add_commit(found.discarded, record));
     // Memory follows the pages, not the edits.
     if (found.pages.size() > 2 * distinct_pages) {
       sort_and_deduplicate(found.pages);

@@ -15,8 +15,11 @@ struct DivergedLog {
   static Result<DivergedLog> scan(Log& log, Lsn fork, Lsn ceiling);
 };
 
-[[nodiscard]] Result<> for_each_record(Log& log, Lsn from, Lsn end,
+[[nodiscard]] Result<> for_each_record(LogSource& log, Lsn from, Lsn end,
                                        const std::function<Result<>(const Record&)>& visit);
+
+// Lists `record` if it is a commit. Records must come in order, from the fork on.
+[[nodiscard]] Result<> add_commit(Discarded& discarded, const Record& record);
 
 // Writes them and begins to list their rows, unless an earlier attempt did, when the pages were still the
 // node's own.

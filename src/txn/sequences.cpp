@@ -18,14 +18,14 @@ std::optional<std::int64_t> value_after(const SequenceState& state, const Sequen
   return rules.increment > 0 ? rules.min : rules.max;
 }
 
-Result<Lsn> write_state(PageCache& cache, TreeId sequence, const SequenceState& state) {
+Result<Lsn> write_state(PageCache& cache, TreeId sequence, const SequenceState& state, ByteView payload) {
   Bytes value;
   Encoder(value).put(state.last).put(static_cast<std::uint8_t>(state.called));
   const WriteNode root = TRY(Tree(cache, sequence).find<true>({}));
   Change change(cache);
   NodeEditor node(change, root.latch);
   node.count() == 0 ? node.append({}, value) : node.replace(0, value);
-  return change.commit();
+  return change.commit(RecordKind::kPages, payload);
 }
 
 }  // namespace
@@ -45,7 +45,8 @@ void Sequences::forget(TreeId sequence) {
 }
 
 Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId sequence,
-                                                    const SequenceRules& rules, Lsn& dependency) {
+                                                    const SequenceRules& rules, const RangePayload& payload,
+                                                    Lsn& dependency) {
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
   if (!entry->state) {
@@ -60,7 +61,7 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
       if (!further) break;
       end.last = *further;
     }
-    entry->logged_at = TRY(write_state(cache, sequence, end));
+    entry->logged_at = TRY(write_state(cache, sequence, end, payload ? payload(*value, end.last) : Bytes()));
     entry->logged_values = count;
     entry->rules = rules;
   }
@@ -72,10 +73,12 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
   return value;
 }
 
-Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, Lsn& dependency) {
+Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, const RangePayload& payload,
+                        Lsn& dependency) {
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
-  entry->logged_at = TRY(write_state(cache, sequence, state));
+  entry->logged_at = TRY(write_state(cache, sequence, state,
+                                     payload && state.called ? payload(state.last, state.last) : Bytes()));
   entry->logged_values = 0;
   entry->state = state;
   dependency = std::max(dependency, entry->logged_at);

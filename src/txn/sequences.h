@@ -16,8 +16,10 @@ namespace tideline::txn {
 class Sequences {
  public:
   [[nodiscard]] Result<std::optional<std::int64_t>> next(PageCache& cache, TreeId sequence,
-                                                         const SequenceRules& rules, Lsn& dependency);
-  [[nodiscard]] Result<> set(PageCache& cache, TreeId sequence, SequenceState state, Lsn& dependency);
+                                                         const SequenceRules& rules,
+                                                         const RangePayload& payload, Lsn& dependency);
+  [[nodiscard]] Result<> set(PageCache& cache, TreeId sequence, SequenceState state,
+                             const RangePayload& payload, Lsn& dependency);
   [[nodiscard]] Result<std::optional<SequenceState>> read(PageCache& cache, TreeId sequence, Lsn& dependency);
   void forget(TreeId sequence);
 

@@ -82,6 +82,9 @@ struct SequenceRules {
   bool operator==(const SequenceRules&) const = default;
 };
 
+// Gives the payload for a log record that lets a sequence give these numbers.
+using RangePayload = std::function<Bytes(std::int64_t first, std::int64_t last)>;
+
 struct SequenceState {
   std::int64_t last = 0;
   bool called = false;  // Whether `last` has been given out.
@@ -290,8 +293,9 @@ class Transaction {
 
   // A sequence is a tree, created or well-known, that is used for nothing else. Its values ignore
   // rollbacks, and a failover may skip some. Empty when the sequence is exhausted.
-  [[nodiscard]] Result<std::optional<std::int64_t>> next_value(TreeId sequence, const SequenceRules& rules);
-  [[nodiscard]] Result<> set_sequence(TreeId sequence, SequenceState state);
+  [[nodiscard]] Result<std::optional<std::int64_t>> next_value(TreeId sequence, const SequenceRules& rules,
+                                                               const RangePayload& payload = {});
+  [[nodiscard]] Result<> set_sequence(TreeId sequence, SequenceState state, const RangePayload& payload = {});
   // Empty if never used or set. A standby gives the end of the logged range.
   [[nodiscard]] Result<std::optional<SequenceState>> read_sequence(TreeId sequence);
 

@@ -117,3 +117,41 @@ def test_the_restored_node_copies_the_pages_of_an_older_one_that_was_forced_to_l
     assert shard.node("n1")["last_rejoin"]["method"] == "resync"
     shard.run("status", "--wait", "90s")
     shard.run("compare")
+
+
+def draw(shard):
+    rows = shard.sql("INSERT INTO transfers SELECT FROM generate_series(1, 3000) RETURNING id")
+    return {number for (number,) in rows}
+
+
+def roll_back_to_good(shard, name):
+    shard.await_archive()
+    for_each(shard, "stop", *shard.standbys(), shard.primary())
+    restore(shard, name)
+    return shard.run("rollback", name, "--yes").stdout
+
+
+def test_a_rollback_gives_no_number_again_and_lists_what_it_gave_up(steady_shard):
+    shard = steady_shard
+    shard.sql("CREATE TABLE transfers (id bigserial PRIMARY KEY)")
+    shard.run("restore-point", "good")
+    given = draw(shard)
+    shard.sql("DROP TABLE transfers; CREATE SEQUENCE later; SELECT nextval('later')")
+    assert "public.later" in roll_back_to_good(shard, "n1")
+
+    # Its folder is lost before it has led.
+    restore(shard, "n2")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("rollback", "n2", "--yes")
+    for_each(shard, "start", "n1", "n2", "n3")
+    shard.run("status", "--wait", "90s")
+    assert not given & draw(shard)
+    inserted, _ = shard.json("discarded", "n2")["transactions"]
+    assert {"action": "insert", "table": "transfers", "key": "(id)=(1)"} in inserted["writes"]
+
+    # Only the first start moves a sequence.
+    shard.sql("SELECT setval('transfers_id_seq', 7)")
+    shard.run("switchover", "--to", "n3")
+    shard.run("status", "--wait", "90s")
+    shard.run("switchover", "--to", "n2")
+    assert shard.sql("SELECT nextval('transfers_id_seq')", node=shard.primary()) == [(8,)]

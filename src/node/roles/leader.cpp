@@ -7,6 +7,7 @@
 #include "node/archiving/standby_backup.h"
 #include "node/config/repo_settings.h"
 #include "node/peers/standbys.h"
+#include "node/roles/carried_numbers.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
 #include "repair/damaged_pages.h"
@@ -109,6 +110,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   interrupt.reset();
   if (!promoted) TRY(service_.check_instance());  // A damaged node must not campaign again.
   TRY(promoted);
+  TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
   service_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
   service_.serve_copies();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/given_numbers.h"
 #include "sql/catalog/view.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/statement_runner.h"
@@ -262,7 +263,8 @@ const Sequence& Runtime::open_sequence(Oid oid, Privileges any_of) {
 std::int64_t Runtime::next_value(Oid oid) {
   require_writable("nextval()");
   const Sequence& sequence = open_sequence(oid, kToDraw);
-  const auto value = must(transaction.next_value(sequence.tree, sequence.rules));
+  const auto value = must(
+      transaction.next_value(sequence.tree, sequence.rules, range_payload(*latest_view_.catalog, sequence)));
   if (!value) {
     const bool rising = sequence.rules.increment > 0;
     throw SqlError(sqlstate::kSequenceLimitExceeded, "nextval: reached {} value of sequence \"{}\" ({})",
@@ -299,7 +301,8 @@ void Runtime::set_value(Oid oid, std::int64_t value, bool called) {
                    "setval: value {} is out of bounds for sequence \"{}\" ({}..{})", value, sequence.name,
                    sequence.rules.min, sequence.rules.max);
   }
-  must(transaction.set_sequence(sequence.tree, {value, called}));
+  must(transaction.set_sequence(sequence.tree, {value, called},
+                                range_payload(*latest_view_.catalog, sequence)));
   if (called) sequence_values_[oid] = value;
 }
 

@@ -1,0 +1,44 @@
+#include "node/roles/carried_numbers.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr Format kFormat{"TLGIVNUM", 1};
+constexpr const char* kName = "given-numbers";
+
+}  // namespace
+
+Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const sql::GivenNumbers& given) {
+  Bytes payload;
+  Encoder(payload).put(timeline).put_raw(given.encode());
+  return replace_file(data_dir / kName, kFormat.seal(payload));
+}
+
+Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,
+                            const std::stop_token& stop) {
+  const Path path = data_dir / kName;
+  const Result<Bytes> sealed = read_file(path);
+  if (!sealed && sealed.error().code == ErrorCode::kNotFound) return {};
+  if (!sealed) return fail(sealed.error());
+  const Result<ByteView> payload = kFormat.open(*sealed);
+  if (!payload)
+    return fail(ErrorCode::kIo, "{} is damaged; restore again, and repeat the rollback", path.string());
+  Decoder in(*payload);
+  const auto timeline = in.get<Timeline>();
+  // Otherwise that rollback was cut short, and the folder was resynced.
+  if (const History history = log.history();
+      std::ranges::count(history.entries(), timeline, &History::Entry::timeline) > 0) {
+    TRY(TRY(sql::GivenNumbers::decode(in.rest())).pass(database));
+    if (!log.flushed().wait(log.end(), kNever, stop)) return fail(ErrorCode::kStopped, "the turn ended");
+  }
+  TRY(fault_point("rollback.numbers_passed"));
+  TRY(remove_file(path));
+  return sync_directory(data_dir);
+}
+
+}  // namespace tideline

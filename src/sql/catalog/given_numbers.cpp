@@ -1,0 +1,94 @@
+#include "sql/catalog/given_numbers.h"
+
+#include <algorithm>
+
+#include "sql/catalog/namespaces.h"
+#include "sql/catalog/store.h"
+#include "sql/error.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr std::uint8_t kRangePayload = 1;
+
+using Span = GivenNumbers::Span;
+
+void put_span(Bytes& out, std::string_view name, Oid oid, const Span& span) {
+  Encoder(out).put(kRangePayload).put_sized(name).put(oid).put(span);
+}
+
+// The last of the sequence's own steps that is not past the span, if that is ahead of `state`.
+std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState state,
+                                         const txn::SequenceRules& rules) {
+  if (rules.cycle) return std::clamp(span.latest, rules.min, rules.max);
+  const bool rising = rules.increment > 0;
+  const std::int64_t goal = rising ? std::min(span.highest, rules.max) : std::max(span.lowest, rules.min);
+  if (rising ? goal < state.last : goal > state.last) return std::nullopt;
+  return goal - static_cast<std::int64_t>((__int128_t{goal} - state.last) % rules.increment);
+}
+
+void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequence& sequence,
+               const Span& span) {
+  const txn::SequenceState state =
+      must(transaction.read_sequence(sequence.tree)).value_or(txn::SequenceState{sequence.rules.start});
+  if (const auto step = step_to_pass(span, state, sequence.rules))
+    must(transaction.set_sequence(sequence.tree, {*step, true}, range_payload(catalog, sequence)));
+}
+
+}  // namespace
+
+txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence) {
+  return [&catalog, &sequence](std::int64_t first, std::int64_t last) {
+    Bytes payload;
+    put_span(payload, qualified_name(catalog, sequence.schema, sequence.name), sequence.oid,
+             {std::min(first, last), std::max(first, last), last});
+    return payload;
+  };
+}
+
+Result<> GivenNumbers::add(ByteView payload) {
+  for (Decoder in(payload); !in.finished();) {
+    const bool is_range = in.get<std::uint8_t>() == kRangePayload;
+    const std::string name(in.get_sized());
+    const auto oid = in.get<Oid>();
+    const auto span = in.get<Span>();
+    if (!is_range || !in.ok()) return fail(ErrorCode::kCorrupt, "the payload of a sequence is malformed");
+    Span& known = spans_.try_emplace({name, oid}, span).first->second;
+    known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
+  }
+  return {};
+}
+
+Result<> GivenNumbers::pass(txn::Database& database) const try {
+  txn::Transaction transaction(database);
+  transaction.begin();
+  const CatalogPtr newest = CatalogCache().get(transaction, must(transaction.snapshot()));
+  const Catalog& catalog = *newest;
+  std::map<std::string, const Sequence*> by_name;
+  for (const auto& [oid, sequence] : catalog.sequences)
+    by_name[qualified_name(catalog, sequence->schema, sequence->name)] = sequence.get();
+  for (const auto& [key, span] : spans_) {
+    const auto& [name, oid] = key;
+    if (const Sequence* same = catalog.find_sequence(oid)) pass_span(transaction, catalog, *same, span);
+    if (const auto namesake = by_name.find(name); namesake != by_name.end() && namesake->second->oid != oid)
+      pass_span(transaction, catalog, *namesake->second, span);
+  }
+  return {};
+} catch (const SqlError& error) {
+  return fail(ErrorCode::kUnavailable, "moving sequences past the numbers that were given out: {}",
+              error.message);
+}
+
+Bytes GivenNumbers::encode() const {
+  Bytes bytes;
+  for (const auto& [key, span] : spans_) put_span(bytes, key.first, key.second, span);
+  return bytes;
+}
+
+Result<GivenNumbers> GivenNumbers::decode(ByteView bytes) {
+  GivenNumbers given;
+  TRY(given.add(bytes));
+  return given;
+}
+
+}  // namespace tideline::sql

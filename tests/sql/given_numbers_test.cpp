@@ -1,0 +1,68 @@
+#include "sql/catalog/given_numbers.h"
+
+#include "base/memory.h"
+#include "sql/engine_fixture.h"
+
+namespace tideline::sql_test {
+namespace {
+
+// Two databases begin alike. One goes on, and is given up for the other.
+class GivenNumbersTest : public EngineTest {
+ protected:
+  void roll_back(std::string_view shared, std::string_view later) {
+    TestNode abandoned;
+    abandoned.lead();
+    TestSession other(abandoned);
+    given(shared);
+    ASSERT_TRUE(other.session->query(shared));
+    Log& log = abandoned.storage.cache->log();
+    Lsn at = log.end();
+    ASSERT_TRUE(other.session->query(later));
+
+    const Lsn end = log.end();
+    ASSERT_TRUE(log.flushed().wait(end));
+    GivenNumbers numbers;
+    for (const AlignedBuffer buffer(kMaxRecordBytes); at < end;) {
+      RecordCursor cursor({buffer.data(), tideline::must(log.read(at, end, buffer.span()))}, at);
+      while (const auto record = cursor.next()) {
+        if (record->kind == RecordKind::kPages) tideline::must(numbers.add(record->payload));
+      }
+      at = cursor.position();
+    }
+    for (int times = 0; times < 2; ++times)
+      tideline::must(tideline::must(GivenNumbers::decode(numbers.encode())).pass(*node.database));
+  }
+};
+
+TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
+  roll_back(
+      "CREATE SEQUENCE up START 3 INCREMENT 10; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE idle;"
+      "CREATE SEQUENCE ring MAXVALUE 9000 CYCLE; SELECT setval('ring', 8990)",
+      "ALTER SEQUENCE up INCREMENT 1; SELECT nextval('up'), nextval('down'), nextval('ring')");
+  expect({{"SELECT nextval('up'), nextval('down'), nextval('idle'), nextval('ring')", "1033|-1025|1|1015"}});
+}
+
+TEST_F(GivenNumbersTest, WhatWasDoneToASequenceLaterHidesNoNumber) {
+  roll_back(
+      "CREATE SEQUENCE dropped; CREATE SEQUENCE renamed; CREATE SEQUENCE remade; CREATE SEQUENCE set_back;"
+      "CREATE TABLE t (id bigserial)",
+      "SELECT nextval('dropped'); DROP SEQUENCE dropped;"
+      "ALTER SEQUENCE renamed RENAME TO other; SELECT nextval('other');"
+      "DROP SEQUENCE remade; CREATE SEQUENCE remade START 5000; SELECT nextval('remade');"
+      "SELECT setval('set_back', 70), setval('set_back', 7);"
+      "INSERT INTO t SELECT FROM generate_series(1, 2000); TRUNCATE t RESTART IDENTITY;"
+      "INSERT INTO t DEFAULT VALUES; CREATE SEQUENCE fresh; SELECT nextval('fresh')");
+  expect({{"SELECT nextval('dropped'), nextval('renamed'), nextval('remade'), nextval('set_back')",
+           "1025|1025|6024|71"},
+          {"INSERT INTO t DEFAULT VALUES RETURNING id", "2049"}});
+}
+
+TEST_F(GivenNumbersTest, NoSequenceGoesBackOrLeavesItsBounds) {
+  roll_back("CREATE SEQUENCE ahead START 9000; CREATE SEQUENCE narrow MAXVALUE 5",
+            "ALTER SEQUENCE ahead RESTART 1; ALTER SEQUENCE narrow NO MAXVALUE;"
+            "SELECT nextval('ahead'), nextval('narrow')");
+  expect({{"SELECT nextval('ahead')", "9000"}, {"SELECT nextval('narrow')", "2200H"}});
+}
+
+}  // namespace
+}  // namespace tideline::sql_test
