@@ -1,5 +1,6 @@
 // `tideline node ...`. In a local shard these also start and stop the process.
 #include "cli/commands.h"
+#include "cli/failover.h"
 #include "cli/output.h"
 #include "cli/own_etcd.h"
 #include "cli/shard_kit.h"
@@ -36,6 +37,8 @@ class Membership {
     const Survey survey = link_.survey();
     const NodeView* leaving = TRY(survey.require_member(flags_.old_name));
     if (survey.nodes.size() == 2 && leaving != survey.primary()) TRY(confirm_one_copy());
+    if (holds_election_up(survey, *leaving))
+      TRY(TRY(plan_failover(link_, survey, {.losses = {{flags_.old_name}}})).run(link_));
     return retire();
   }
 
@@ -97,6 +100,13 @@ class Membership {
   }
 
  private:
+  // Only a new primary can take it out of its place in the record.
+  static bool holds_election_up(const Survey& survey, const NodeView& node) {
+    const std::string& name = node.member.name;
+    return survey.primary() == nullptr && !survey.primary_is_hidden() && !node.answers() && survey.record &&
+           (survey.record->primary == name || survey.record->is_sync(name));
+  }
+
   static bool all_other_standbys(const Survey& survey, const NodeView& node, const auto& holds) {
     return std::ranges::all_of(survey.nodes, [&](const NodeView& each) {
       return &each == &node || &each == survey.primary() || holds(each);

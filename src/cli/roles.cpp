@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.h"
+#include "cli/failover.h"
 #include "cli/output.h"
 #include "cli/shard_kit.h"
 #include "cli/shard_link.h"
@@ -11,11 +12,8 @@
 namespace tideline::cli {
 namespace {
 
-struct Flags {
+struct Flags : FailoverWish {
   ShardChoice shard;
-  std::string to;
-  Losses losses;
-  bool accept_data_loss = false;
   bool yes = false;
   bool json = false;
 };
@@ -50,72 +48,15 @@ Result<> switchover(const Flags& flags) {
   return report_new_primary(flags, link, survey, result.at("primary"), began);
 }
 
-// The one with the best log, so that the least has to be fetched.
-Result<const NodeView*> choose_successor(const Survey& survey) {
-  const auto merit = [&](const NodeView& node) {
-    return std::tuple(node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
-                      node.serves());
-  };
-  const NodeView* best = nullptr;
-  for (const NodeView& node : survey.nodes) {
-    const bool able = node.state() == "standby" || node.state() == "catching_up";
-    if (survey.record && survey.record->is_barred(node.member.name)) continue;
-    if (able && (best == nullptr || merit(node) > merit(*best))) best = &node;
-  }
-  if (best != nullptr) return best;
-  return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
-}
-
-Json arguments_for(const Flags& flags, const Names& lost) {
-  return {{"accept_data_loss", flags.accept_data_loss},
-          {"without", lost},
-          {"without_repository", flags.losses.repository}};
-}
-
-bool all_predate_rollback(const Survey& survey) {
-  return survey.record && std::ranges::none_of(survey.nodes, [&](const NodeView& node) {
-           return node.answers() &&
-                  node.status.value("timeline", std::uint64_t{0}) >= survey.record->restored_timeline;
-         });
-}
-
 Result<> failover(const Flags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Survey survey = link.survey();
-  const Member successor =
-      TRY(flags.to.empty() ? choose_successor(survey) : survey.require_answering(flags.to))->member;
-  const Json plan = TRY(link.call_with_progress(successor, "failover.plan"));
-  const bool may_lose = plan.at("may_lose");
-  // The loss is accepted for the members that are named here, and not for one that falls silent later.
-  const Names lost = flags.losses.members.empty() ? plan.value("unheard", Names()) : flags.losses.members;
-  if (may_lose) {
-    const std::string silent = fmt::format("{}", fmt::join(plan.at("silent").get<Names>(), ", "));
-    note(fmt::format(
-        "The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
-        "Making {} the primary loses those that are not archived, for good.",
-        plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(), silent,
-        successor.name));
-    if (!lost.empty()) {
-      note(
-          fmt::format("It takes {} for lost. Make sure that they are stopped: what they still acknowledge is "
-                      "lost too.",
-                      fmt::join(lost, ", ")));
-    }
-    if (flags.losses.repository && all_predate_rollback(survey))
-      note("The shard was rolled back, and none of these nodes has that state. This undoes the rollback.");
-    if (!flags.accept_data_loss) {
-      return fail(ErrorCode::kConflict, "nothing was changed; bring back {}, or add --accept-data-loss",
-                  silent);
-    }
-  } else {
-    note(fmt::format("{} can take over with every saved write. Open transactions will be cut off.",
-                     successor.name));
-  }
+  const Failover chosen = TRY(plan_failover(link, survey, flags));
   // A script has said all that it can by its flags.
-  if (!flags.yes && can_ask()) TRY(confirm(may_lose ? "Accept the loss?" : "Fail over?"));
+  if (!flags.yes && can_ask()) TRY(confirm(chosen.may_lose ? "Accept the loss?" : "Fail over?"));
   const Instant began = now();
-  TRY(link.call_with_progress(successor, "failover", arguments_for(flags, lost)));
-  return report_new_primary(flags, link, survey, successor.name, began);
+  TRY(chosen.run(link));
+  return report_new_primary(flags, link, survey, chosen.successor.name, began);
 }
 
 // Directly, since any one node may be cut off from etcd, and then through every node, so that each has
@@ -165,7 +106,7 @@ Result<> recover_etcd(const Flags& flags) {
   // The node checks this too, unless it runs version 0.3.0.
   TRY(require_second_copy(flags.losses, flags.accept_data_loss));
   const Json result = TRY(
-      link.call_with_progress(node->member, "record.recover", arguments_for(flags, flags.losses.members)));
+      link.call_with_progress(node->member, "record.recover", json_of(flags.losses, flags.accept_data_loss)));
   TRY(remember_members(flags.shard, link));
   if (flags.json) {
     print_json(result);
@@ -188,11 +129,11 @@ void add_role_commands(Command program) {
       .option("--to NODE", flags.to, "The new primary; by default the best standby")
       .run([&flags] { return switchover(flags); });
   add("failover", "Force a new primary. Shows what may be lost, and asks",
-      {"tideline failover", "tideline failover --accept-data-loss"})
+      {"tideline failover", "tideline failover --without n1", "tideline failover --accept-data-loss"})
       .option("--to NODE", flags.to, "The new primary; by default the one with the best log")
       .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if saved writes may be lost")
       .option("--without NODE", flags.losses.members,
-              "A node that is lost; by default all that do not answer")
+              "A node whose disk is lost for good. If it is the only one, nothing is lost")
       .flag("--without-repository", flags.losses.repository, "The repository is lost too; do not read it")
       .flag("--yes", flags.yes, "Do not ask")
       .run([&flags] { return failover(flags); });

@@ -2,9 +2,11 @@
 
 #include <cmath>
 
+#include "cli/failover.h"
 #include "cli/status.h"
 #include "cli/weak_points.h"
 #include "node/config/units.h"
+#include "shard/losses.h"
 #include "shard/rehearsal.h"
 
 namespace tideline::cli {
@@ -45,6 +47,15 @@ std::string pinned_log(const Survey& survey, const std::string& name) {
   return "";
 }
 
+// A standby leaves the sync set only for another that may save writes, or as the last.
+std::string commands_to_release(const Survey& survey, const std::string& name) {
+  const ShardRecord record = survey.record.value_or(ShardRecord());
+  const bool leaves_only_barred =
+      record.is_sync(name) && !record.barred.empty() && record.members.size() == record.barred.size() + 2;
+  return fmt::format("{}tideline node remove {}",
+                     leaves_only_barred ? "tideline node unbar " + record.barred.front() + "; " : "", name);
+}
+
 // Nodes fill at much the same rate, so only the first to be full is named.
 void add_space_problem(std::vector<std::string>& problems, const Survey& survey) {
   const auto first = std::ranges::min_element(survey.nodes, {}, seconds_left);
@@ -59,20 +70,25 @@ void add_space_problem(std::vector<std::string>& problems, const Survey& survey)
 void add_node_problems(std::vector<std::string>& problems, const Survey& survey, const NodeView& node) {
   const std::string& name = node.member.name;
   const NodeView* primary = survey.primary();
-  // A node that is cut off advises as if the primary were lost.
+  // A node that is cut off advises as if the primary were lost, and no failover works without etcd.
   const auto cause = [&](const std::string& reason) {
-    return primary != nullptr && reason.contains("accept-data-loss") ? std::string(cause_in(reason)) : reason;
+    return (primary != nullptr || survey.etcd_error) && reason.contains("`tideline failover --")
+               ? std::string(cause_in(reason))
+               : reason;
   };
   if (!node.answers() && !node.mistrust && primary != nullptr) {
-    problems.push_back(fmt::format("{}.{} Start it, or release it with: tideline node remove {}",
-                                   node.describe(), pinned_log(survey, name), name));
+    problems.push_back(fmt::format("{}.{} Start it, or release it with: {}", node.describe(),
+                                   pinned_log(survey, name), commands_to_release(survey, name)));
   } else if (node.state() == "unusable") {
     problems.push_back(fmt::format("{}.{} Repair it with: tideline resync {}", node.describe(),
                                    pinned_log(survey, name), name));
   } else if (!node.serves()) {
     problems.push_back(cause(node.describe()) + ".");
   } else if (node.state() == "primary" && &node != primary) {
-    problems.push_back(fmt::format("{} has not yet learnt that it was replaced. It can save nothing.", name));
+    problems.push_back(
+        fmt::format("{} was replaced, but still acts as a primary. If that lasts, stop it: anything that it "
+                    "still acknowledges is lost.",
+                    name));
   } else if (node.state() == "standby" && text_at(node, "following").empty()) {
     problems.push_back(
         fmt::format("{} follows no primary: {}.{}", name, cause(text_at(node, "reason")),
@@ -160,9 +176,30 @@ void add_primary_problems(std::vector<std::string>& problems, const NodeView& pr
   }
 }
 
+// The usual advice would bring the members that were left out back to life, beside the shard.
+std::optional<std::string> problem_of_those_left_out(const Survey& survey) {
+  for (const NodeView& node : survey.nodes) {
+    const std::optional<ShardRecord> later = node.remembered_record();
+    if (!survey.record || !later || !has_leapt_past(later->generation, *survey.record) ||
+        !text_at(node, "etcd_error").empty())
+      continue;
+    Names left_out;
+    for (const Member& member : survey.record->members) {
+      if (!later->has(member.name, member.peer)) left_out.push_back(member.name);
+    }
+    if (left_out.empty()) continue;
+    return fmt::format(
+        "{0} went on without {1}, with another etcd. Stop {1} and their etcd, and use the settings of {0}. "
+        "Keep their folders: what they have acknowledged since is not in the shard.",
+        node.member.name, fmt::join(left_out, " and "));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey) {
+  if (auto problem = problem_of_those_left_out(survey)) return {*std::move(problem)};
   std::vector<std::string> problems;
   const NodeView* primary = survey.primary();
   if (primary == nullptr) {
@@ -177,6 +214,8 @@ std::vector<std::string> problems_of(const ShardLink& link, const Survey& survey
   } else if (survey.etcd_error) {
     problems.push_back(
         fmt::format("Roles cannot change while etcd is away: {}.", survey.etcd_error->message));
+    if (primary == nullptr && !survey.primary_is_hidden())
+      problems.push_back(fmt::format("{}.", kWayPastLostEtcd));
   }
   if (survey.record && survey.record->paused) {
     problems.emplace_back("Automatic failover is paused. Turn it on with: tideline resume");

@@ -150,9 +150,11 @@ class RunningNode final : public Node {
     if (!lock) return fail(ErrorCode::kConflict, "a switchover is already under way");
     return hand_over(storage_, standing_, links_, service_, to);
   }
-  Result<FailoverPlan> plan_failover() override { return plan_forced_failover(standing_, links_); }
-  Result<> failover(const std::optional<Losses>& accepted) override {
-    return force_failover(standing_, links_, accepted);
+  Result<FailoverPlan> plan_failover(const Names& lost) override {
+    return plan_forced_failover(standing_, links_, lost);
+  }
+  Result<> failover(const std::optional<Losses>& accepted, const Names& lost) override {
+    return force_failover(standing_, links_, accepted, lost);
   }
 
   Result<> set_paused(bool paused) override {

@@ -75,10 +75,10 @@ class Node {
   // On the primary. Drains, then hands over to `to`, or to the best standby when that is empty. Gives
   // the new primary's name once it is recorded.
   [[nodiscard]] virtual Result<std::string> switchover(const std::string& to) = 0;
-  // On the node that is to lead. The plan changes nothing.
-  [[nodiscard]] virtual Result<FailoverPlan> plan_failover() = 0;
+  // On the node that is to lead. The plan changes nothing. An operator declares the disks of `lost` gone.
+  [[nodiscard]] virtual Result<FailoverPlan> plan_failover(const Names& lost) = 0;
   // Without `accepted`, it gives up no saved write.
-  [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted) = 0;
+  [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Names& lost) = 0;
 
   // On any node. Removing a member of the sync set needs the primary.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;

@@ -97,7 +97,10 @@ LogTip tip_of(const ShardRecord& record, const NodeReport& report) {
   return {report.history.timeline_until(end), end};
 }
 
-Names still_needed(const ShardRecord& record, Reports reports) {
+Names still_needed(const ShardRecord& record, Reports reports, const Names& lost) {
+  const auto is_awaited = [&](const std::string& name) {
+    return report_of(reports, name) == nullptr && std::ranges::count(lost, name) == 0;
+  };
   const NodeReport* primary = report_of(reports, record.primary);
   if (vouches_alone(record, primary)) return {};
   const bool primary_kept = primary != nullptr && kept_its_log(record, *primary, reports);
@@ -107,13 +110,13 @@ Names still_needed(const ShardRecord& record, Reports reports) {
   for (const std::string& name : record.sync_set) {
     const NodeReport* standby = report_of(reports, name);
     if (vouches_alone(record, standby)) continue;
-    if (standby == nullptr) {
+    if (is_awaited(name)) {
       needed.push_back(name);
-    } else if (primary == nullptr) {
+    } else if (is_awaited(record.primary)) {
       needed.push_back(record.primary);
     } else if (!primary_kept && record.seat(name).incarnation == kAbsent) {
       needed.push_back(record.primary);
-    } else if (!primary_kept && !kept_its_log(record, *standby, reports)) {
+    } else if (!primary_kept && (standby == nullptr || !kept_its_log(record, *standby, reports))) {
       needed.insert(needed.end(), {name, record.primary});
     }
   }
@@ -152,7 +155,7 @@ bool outdates(const NodeReport& report, const ShardRecord& record) {
   // Before the first election, a restored folder's timelines are not this shard's.
   const bool unclaimed_log =
       record.timeline != Timeline{} && report.history.newest().number > record.claimed.number;
-  return unclaimed_log || std::max(report.record_generation, report.led_generation) > record.generation;
+  return unclaimed_log || report.newest_generation() > record.generation;
 }
 
 ShardRecord with_claim(ShardRecord record, const std::string& claimant, Reports reports, std::uint64_t id) {
@@ -239,8 +242,8 @@ Result<std::string> choose_relief(const ShardRecord& record, const Symptom& symp
       ->name;
 }
 
-Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,
-                         Mandate mandate) {
+Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports, Mandate mandate,
+                         const Names& lost) {
   const NodeReport* own = report_of(reports, self);
   CHECK(own != nullptr);
   if (mandate == Mandate::kNone) {
@@ -262,7 +265,7 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
     return wait_because(
         fmt::format("waiting for {} to start the shard, or for etcd to show that it did", record.primary));
   }
-  if (const Names needed = still_needed(record, reports);
+  if (const Names needed = still_needed(record, reports, lost);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
     if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
         record.sync_set.empty() && record.incarnations.empty()) {
@@ -270,11 +273,11 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
           "the shard was rolled back; waiting for {} to start on the folder that was restored for that",
           record.primary));
     }
-    return wait_because(
-        fmt::format("waiting for the log of {}, which may hold saved writes; if it is lost for good, run "
-                    "`tideline failover "
-                    "--accept-data-loss`",
-                    fmt::join(needed, " and ")));
+    const bool dispensable = needed.size() == 1 && still_needed(record, reports, needed).empty();
+    return wait_because(fmt::format(
+        "waiting for the log of {}, which may hold saved writes; if it is lost for good, run `tideline "
+        "failover {}`",
+        fmt::join(needed, " and "), dispensable ? "--without " + needed.front() : "--accept-data-loss"));
   }
   if (record.is_barred(self) && mandate != Mandate::kAcceptDataLoss)
     return wait_because(

@@ -1,6 +1,7 @@
 // The decisions of a failover (I10), as pure functions. README.md argues why they are safe.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <string>
@@ -55,6 +56,9 @@ struct NodeReport {
   std::uint64_t notice = 0;             // The newest that it has stored. See notice.h.
   Inheritance inheritance;
 
+  [[nodiscard]] std::uint64_t newest_generation() const {
+    return std::max(record_generation, led_generation);
+  }
   bool operator==(const NodeReport&) const = default;
 };
 
@@ -66,8 +70,8 @@ using Reports = std::span<const NodeReport>;
 [[nodiscard]] LogTip tip_of(const ShardRecord& record, const NodeReport& report);
 
 // Step 3: the nodes that must still answer before the best of `reports` is known to hold every saved
-// byte. Empty when it is.
-[[nodiscard]] Names still_needed(const ShardRecord& record, Reports reports);
+// byte. Empty when it is. One whose disk an operator has declared `lost` counts as if it answered empty.
+[[nodiscard]] Names still_needed(const ShardRecord& record, Reports reports, const Names& lost = {});
 
 // The way out where the only recorded holder has lost its log: it let no client in, and another has all from
 // before. Such a claim counts as lossy, since the archive and the followers may have more of that timeline.
@@ -134,6 +138,6 @@ enum class Mandate : std::uint8_t {
 
 // `reports` includes that of `self`.
 [[nodiscard]] Candidacy consider_claim(const ShardRecord& record, const std::string& self, Reports reports,
-                                       Mandate mandate);
+                                       Mandate mandate, const Names& lost = {});
 
 }  // namespace tideline

@@ -18,6 +18,12 @@ Names unheard_members(const ShardRecord& record, Reports reports) {
   return unheard;
 }
 
+std::string way_past(const Names& unheard) {
+  if (unheard.size() == 1)
+    return fmt::format("if its disk is lost for good, run `tideline failover --without {}`", unheard.front());
+  return "start one of them, or remove what is lost for good with `tideline node remove`";
+}
+
 Result<> account_for_members(Names unheard, const Losses& losses) {
   std::erase_if(unheard,
                 [&](const std::string& name) { return std::ranges::count(losses.members, name) > 0; });
@@ -54,6 +60,16 @@ Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const
     return refuse(
         fmt::format("{} had no synchronous standby, so the last writes may be there alone", known.primary));
   return {};
+}
+
+bool has_leapt_past(std::uint64_t generation, const ShardRecord& record) {
+  return generation > record.generation + kRecoveryLeap / 2;
+}
+
+bool supersedes(const NodeReport& report, const ShardRecord& record) {
+  const std::uint64_t generation = report.newest_generation();
+  return has_leapt_past(generation, record) ||
+         (generation > record.generation && report.history.newest().number > record.claimed.number);
 }
 
 bool ArchivedLog::is_ahead_of(const ShardRecord& record, Reports reports) const {

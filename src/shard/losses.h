@@ -15,6 +15,9 @@ struct Losses {
 
 [[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);
 
+// How an operator ends a wait for `unheard` that are lost for good.
+[[nodiscard]] std::string way_past(const Names& unheard);
+
 // kUnavailable, naming them, unless all of `unheard` are declared lost.
 [[nodiscard]] Result<> account_for_members(Names unheard, const Losses& losses);
 
@@ -25,6 +28,15 @@ struct Losses {
 // alone may have held saved writes, or if a rollback began there.
 [[nodiscard]] Result<> require_no_sole_holder(const ShardRecord& known, Reports reports,
                                               const History& archived);
+
+// A record that is rebuilt without some members leaps so many generations. Those may return with the old
+// record, in an etcd of their own, and no number of elections there must make that pass for the newer one.
+inline constexpr std::uint64_t kRecoveryLeap = 1'000'000 * kGenerationsAnEpoch;
+[[nodiscard]] bool has_leapt_past(std::uint64_t generation, const ShardRecord& record);
+
+// Whether the node shows that the shard has gone on without the primary of `record`. Unlike outdates(), it is
+// not true of a change that this primary has merely yet to read.
+[[nodiscard]] bool supersedes(const NodeReport& report, const ShardRecord& record);
 
 // How far the archive reaches. All of it was saved.
 struct ArchivedLog {

@@ -68,7 +68,7 @@ Action Machine::on(RecordRead read) {
     if (!time_to_claim(read.record)) return rest();
     return Stand{std::move(read.record), std::move(reports_), why_, now_ + timeout_ / 10};
   }
-  const Candidacy candidacy = consider_claim(read.record, self_, reports_, order_);
+  const Candidacy candidacy = consider_claim(read.record, self_, reports_, order_, lost_);
   if (candidacy.verdict != Candidacy::Verdict::kClaim)
     return End{{ErrorCode::kUnavailable, fmt::format("{} cannot lead: {}", self_, candidacy.reason)}};
   const bool lossy = order_ == Mandate::kAcceptDataLoss;

@@ -65,8 +65,12 @@ using Event = std::variant<Began, Parted, LeaderAnswered, MembersAnswered, Recor
 class Machine {
  public:
   // `leader` claimed the turn's timeline, and is empty if nobody did. `order` is kNone without an order.
-  Machine(std::string self, std::string leader, Mandate order, Duration failover_timeout)
-      : self_(std::move(self)), leader_(std::move(leader)), order_(order), timeout_(failover_timeout) {}
+  Machine(std::string self, std::string leader, Mandate order, Duration failover_timeout, Names lost = {})
+      : self_(std::move(self)),
+        leader_(std::move(leader)),
+        order_(order),
+        lost_(std::move(lost)),
+        timeout_(failover_timeout) {}
 
   [[nodiscard]] Action step(Event event, Instant now);
   // What the node waits for, if the last step had news of that.
@@ -90,6 +94,7 @@ class Machine {
   const std::string self_;
   const std::string leader_;
   const Mandate order_;
+  const Names lost_;  // The disks that the order declares lost.
   const Duration timeout_;
 
   Instant now_;

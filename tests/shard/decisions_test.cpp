@@ -55,6 +55,25 @@ TEST(Election, NeedsBothSyncStandbysOrATrustedPrimary) {
   EXPECT_THAT(needed({standby("n2", 90), standby("n4", 90), standby("n5", 90)}), ElementsAre("n3"));
 }
 
+TEST(Election, ADiskThatIsDeclaredLostCountsAsEmpty) {
+  ShardRecord record = five_nodes();
+  const std::vector reports{restarted("n2", 90), restarted("n3", 80)};
+  EXPECT_THAT(candidacy("n2", reports).reason, HasSubstr("failover --without n1"));
+  EXPECT_THAT(still_needed(record, reports, {"n1"}), IsEmpty());
+  EXPECT_THAT(still_needed(record, std::vector{restarted("n1", 90), reports[1]}, {"n2"}), IsEmpty());
+
+  // The other copy is unheard, lost too, empty, or was never made.
+  EXPECT_THAT(still_needed(record, std::span(reports).first(1), {"n1"}), ElementsAre("n3"));
+  EXPECT_THAT(still_needed(record, std::span(reports).first(1), {"n1", "n3"}), ElementsAre("n1", "n3"));
+  const std::vector one_empty{reports[0], restarted("n3", 0, {})};
+  EXPECT_THAT(still_needed(record, one_empty, {"n1"}), ElementsAre("n1", "n3"));
+  EXPECT_THAT(candidacy("n2", one_empty).reason, HasSubstr("--accept-data-loss"));
+  record.incarnations["n3"] = kAbsent;
+  EXPECT_THAT(still_needed(record, reports, {"n1"}), ElementsAre("n1"));
+  record.sync_set.clear();
+  EXPECT_THAT(still_needed(record, reports, {"n1"}), ElementsAre("n1"));
+}
+
 TEST(Election, ALogOfAnUnclaimedTimelineShowsThatEtcdWentBack) {
   const NodeReport ahead = restarted("n2", 200, first_history().branch(kSecond, Lsn(100)));
   ShardRecord record = five_nodes();

@@ -36,6 +36,20 @@ TEST(Losses, EachUnheardMemberMustBeNamed) {
   EXPECT_TRUE(account_for_members(unheard, {unheard}));
 }
 
+TEST(Losses, APrimaryIsSupersededByANewerHistoryButNotByAChangeThatItHasYetToRead) {
+  const ShardRecord record = on(kFirst);
+  const std::uint64_t later = record.generation + kGenerationsAnEpoch;
+  EXPECT_FALSE(supersedes({.history = first(), .record_generation = later}, record));
+  EXPECT_TRUE(supersedes({.history = second_from(50), .led_generation = later}, record));
+  // A folder that was restored from another shard, and is to be resynced.
+  EXPECT_FALSE(supersedes({.history = second_from(50), .record_generation = record.generation}, record));
+
+  ShardRecord after_many_elections = on({900, 1});
+  after_many_elections.generation += 2000 * kGenerationsAnEpoch;
+  EXPECT_TRUE(supersedes({.history = second_from(50), .record_generation = later + kRecoveryLeap},
+                         after_many_elections));
+}
+
 TEST(Losses, TheArchiveIsAheadOfLogsThatLackItsBytes) {
   EXPECT_TRUE((ArchivedLog{first(), Lsn(101)}).is_ahead_of(on(kFirst), one_log(first(), 100)));
   EXPECT_FALSE((ArchivedLog{first(), Lsn(100)}).is_ahead_of(on(kFirst), one_log(first(), 100)));

@@ -30,7 +30,7 @@ std::vector<Commands::Kind> Commands::kinds() {
   // clang-format off
   return {
     {"switchover", [this](Host& host) { return status_of(switchover(dice().one_in(3) ? "" : host.config.name)); }},
-    {"failover", [](Host& host) { return run_on(host, [](Node& node) { return node.failover(std::nullopt); }); }},
+    {"failover", [](Host& host) { return run_on(host, [](Node& node) { return node.failover(std::nullopt, {}); }); }},
     {"resync", [](Host& host) { return run_on(host, [](Node& node) { return node.resync({}); }); }},
     {"rewind", [](Host& host) { return run_on(host, [](Node& node) { return node.rewind(dice().one_in(2), {}); }); }},
     {"checkpoint", [](Host& host) {

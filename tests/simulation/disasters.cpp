@@ -34,7 +34,7 @@ void Disasters::lose_the_last_two() {
   } else {
     insist(
         "failover --accept-data-loss", [&] { return dice().pick(survivors); },
-        [losses](Node& node) { return node.failover(losses); });
+        [losses](Node& node) { return node.failover(losses, {}); });
   }
   check_survivors(survivors, losses.members);
 }

@@ -31,8 +31,13 @@ Result<Json> add_member(Node& node, const Json& given, Stop /*stop*/) {
   return nothing(node.add_member(member, given.value("barred", false)));
 }
 
-Result<Json> plan_failover(Node& node, const Json& /*given*/, Stop /*stop*/) {
-  const FailoverPlan plan = TRY(node.plan_failover());
+Names names_in(const Json& given, const char* field) {
+  const auto names = given.value(field, std::set<std::string>());
+  return {names.begin(), names.end()};
+}
+
+Result<Json> plan_failover(Node& node, const Json& given, Stop /*stop*/) {
+  const FailoverPlan plan = TRY(node.plan_failover(names_in(given, "lost_disks")));
   return Json{{"silent", plan.silent},
               {"unheard", plan.unheard},
               {"may_lose", plan.may_lose},
@@ -41,15 +46,15 @@ Result<Json> plan_failover(Node& node, const Json& /*given*/, Stop /*stop*/) {
 }
 
 Losses losses_in(const Json& given) {
-  const auto members = given.value("without", std::set<std::string>());
-  return {{members.begin(), members.end()}, given.value("without_repository", false)};
+  return {names_in(given, "without"), given.value("without_repository", false)};
 }
 
 Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
-  if (!given.value("accept_data_loss", false)) return nothing(node.failover(std::nullopt));
+  const Names lost = names_in(given, "lost_disks");
+  if (!given.value("accept_data_loss", false)) return nothing(node.failover(std::nullopt, lost));
   Losses losses = losses_in(given);
-  if (!given.contains("without")) losses.members = TRY(node.plan_failover()).unheard;
-  return nothing(node.failover(losses));
+  if (!given.contains("without")) losses.members = TRY(node.plan_failover(lost)).unheard;
+  return nothing(node.failover(losses, lost));
 }
 
 Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {

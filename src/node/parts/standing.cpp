@@ -54,7 +54,9 @@ Result<Promise<Result<>>> Standing::order(Mandate mandate, const Losses& losses)
   if (closed_) return fail(ErrorCode::kStopped, "{} is stopping", name_);
   if (view_.state == NodeState::kPrimary)
     return fail(ErrorCode::kInvalid, "{} is already the primary", name_);
-  if (is_leading(view_.activity) || order_)
+  // A winner may be waiting for the very member that is now declared lost.
+  const bool starts_over = view_.activity == Activity::kLeading && !losses.members.empty();
+  if ((is_leading(view_.activity) && !starts_over) || order_)
     return fail(ErrorCode::kConflict, "{} is already campaigning", name_);
   order_ = std::make_shared<Order>(mandate, losses);
   turn_.request_stop();

@@ -20,6 +20,11 @@ std::vector<NodeReport> with(std::vector<NodeReport> reports, NodeReport own) {
   return reports;
 }
 
+// Where the loss of data is accepted, the election gives up those members instead.
+Names lost_disks(Mandate mandate, const Losses& losses) {
+  return mandate == Mandate::kAcceptDataLoss ? Names() : losses.members;
+}
+
 class Fetcher {
  public:
   Fetcher(Storage& storage, Standing& standing, Links& links, Service& service)
@@ -27,7 +32,7 @@ class Fetcher {
 
   // A log that cannot be read is as good as unheard, so the election goes on without it if it can.
   Result<> fetch_best_log(const ShardRecord& claim, std::vector<NodeReport> reports, Mandate mandate,
-                          const std::stop_token& stop) {
+                          const Names& lost, const std::stop_token& stop) {
     while (true) {
       const NodeReport best = best_log(claim, reports, links_.config.name);
       if (best.name == links_.config.name) return {};
@@ -51,7 +56,7 @@ class Fetcher {
       const bool damaged = fetched.error().code == ErrorCode::kCorrupt;
       // It is fenced all the same, and is the one disk that may be lost.
       if (damaged) reports.push_back({.name = best.name, .promised = best.promised});
-      if (!still_needed(claim, reports).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
+      if (!still_needed(claim, reports, lost).empty() && !(damaged && mandate == Mandate::kAcceptDataLoss)) {
         return fail(fetched.error().context("fetching the log of " + best.name));
       }
       report_warning("election.fetch", "going on without the log of {}: {}", best.name,
@@ -158,7 +163,7 @@ Result<std::vector<NodeReport>> fence_members(Standing& standing, Links& links, 
       return fail(ErrorCode::kConflict, "{} has promised timeline {}", report.name, report.promised.number);
     }
   }
-  const Names needed = still_needed(record, reports);
+  const Names needed = still_needed(record, reports, lost_disks(mandate, losses));
   if (needed.empty() || (abandons && may_abandon_timeline(record, reports))) return reports;
   if (mandate != Mandate::kAcceptDataLoss)
     return fail(ErrorCode::kUnavailable, "{} did not answer the fence", fmt::join(needed, " and "));
@@ -222,7 +227,8 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     known.push_back(archive.as_report());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));
   } else {
-    TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping()));
+    TRY(check_record_is_current(standing, links, record, probed, Proof::kWitness, standing.stopping(),
+                                losses.members));
   }
   ShardRecord claim = with_claim(record, links.config.name, known, random_id());
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
@@ -239,11 +245,12 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
       TRY(fence_members(standing, links, claim, victory.turn, mandate, losses, abandons));
   TRY(fault_point("election.fenced"));
   victory.predecessor = record.primary;
+  victory.lost = losses.members;
   victory.predates_rollback = predates_rollback(record, standing.report());
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);
   Fetcher fetcher(storage, standing, links, service);
   TRY(fetcher.check_own_tail(claim, reports, stop));
-  TRY(fetcher.fetch_best_log(claim, std::move(reports), mandate, stop));
+  TRY(fetcher.fetch_best_log(claim, std::move(reports), mandate, lost_disks(mandate, losses), stop));
   standing.expect_progress_by(kNever);
   if (takes_archive) TRY(fetcher.fetch_archived_log(record, claim, losses, stop));
   standing.expect_progress_by(now() +

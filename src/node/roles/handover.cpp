@@ -179,7 +179,7 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
   (void)links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
 }
 
-Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links) {
+Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, const Names& lost) {
   if (!links.joined)
     return fail(ErrorCode::kUnavailable, "{} has not joined its shard yet", links.config.name);
   const std::stop_token stop = standing.stopping();
@@ -187,12 +187,13 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links) {
   const std::vector<NodeReport> reports =
       probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
   const NodeReport& best = best_log(record, reports, links.config.name);
-  FailoverPlan plan{.silent = still_needed(record, reports),
+  FailoverPlan plan{.silent = still_needed(record, reports, lost),
                     .unheard = unheard_members(record, reports),
                     .log_end = tip_of(record, best).end,
                     .best_owner = best.name};
   if (plan.silent.empty()) {
-    const Result<> current = check_record_is_current(standing, links, record, reports, Proof::kWitness, stop);
+    const Result<> current =
+        check_record_is_current(standing, links, record, reports, Proof::kWitness, stop, lost);
     if (!current && current.error().code == ErrorCode::kUnavailable)
       plan.silent = plan.unheard.empty() ? Names{"a newer copy of " + best.name} : plan.unheard;
   }
@@ -200,11 +201,12 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links) {
   return plan;
 }
 
-Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted) {
-  const FailoverPlan plan = TRY(plan_forced_failover(standing, links));
+Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted,
+                        const Names& lost) {
+  const FailoverPlan plan = TRY(plan_forced_failover(standing, links, lost));
   if (!plan.may_lose) {
     // Such a node still cannot lead if it is the last one left, which accepting the loss allows.
-    const Result<> taken = take_over(standing, links, Mandate::kTakeOver);
+    const Result<> taken = take_over(standing, links, Mandate::kTakeOver, {.members = lost});
     if (taken || !accepted || taken.error().code != ErrorCode::kUnavailable) return taken;
   } else if (!accepted) {
     return fail(ErrorCode::kInvalid,

@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kBusyTick = 5ms;
 constexpr Duration kIdleTick = 100ms;
 constexpr Duration kNoticeRetryGap = 1s;
+constexpr Duration kSuccessorGap = 1s;
 constexpr Duration kFlowNewsGap = 10s;
 constexpr std::uint64_t kUsualReplayBytes = 2 * kMiB;
 constexpr Duration kLongestStranding = 5s;  // By then, a standby knows whether it reaches etcd.
@@ -124,6 +125,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   }
   service_.leader.offer(*this);
 
+  const Task watch = start_task("successor-watch", std::bind_front(&Leader::watch_for_successor, this));
   const Result<> outcome = tend(reason, order);
   ended_because_ = outcome.error().message;
   return outcome;
@@ -138,7 +140,9 @@ Result<Seats> Leader::record_timeline(Lsn started) {
     note_closed(next, storage_.log().history());
     // Its free pages are not the blank ones of the restore, so all others must copy its own.
     if (victory_.predates_rollback) next.restored_timeline = turn_.timeline.number;
-    if (const Result<> given = give_notice(links_, record, next, turn_.stop); !given) {
+    if (const Result<> given =
+            give_notice(links_, record, next, turn_.stop, [this] { return victory_.lost; });
+        !given) {
       standing_.set_reason(given.error().message);
       if (!sleep_for(kNoticeRetryGap, turn_.stop)) return fail(deposed());
       record = links_.records.refresh(turn_.stop).value_or(record);
@@ -215,6 +219,23 @@ Result<> Leader::give_way_if_stranded(bool needs_etcd) {
   return fail(ErrorCode::kUnavailable, "it can save no write without etcd, which only the others reach");
 }
 
+void Leader::watch_for_successor(const std::stop_token& stop) {
+  while (sleep_for(kSuccessorGap, stop)) {
+    const ShardRecord record = *links_.records.known();
+    std::vector<Member> apart = record.members;
+    for (const StandbyProgress& standby : standbys()) {
+      if (standby.present)
+        std::erase_if(apart, [&](const Member& each) { return each.name == standby.name; });
+    }
+    for (const NodeReport& report : links_.peers->canvass(apart, {.patience = kSuccessorGap}, stop).reports) {
+      if (!supersedes(report, record)) continue;
+      standing_.led_under(report.newest_generation());  // So that no election goes by this record again.
+      standing_.resign(turn_.timeline);
+      return report_warning("role.superseded", "it stands down, since {} has a newer history", report.name);
+    }
+  }
+}
+
 Result<> Leader::finish_replay(Lsn started) {
   if (!standing_.view().serving()) standing_.set_reason("replaying its log before it takes writes");
   if (const Result<> opened = service_.open_instance(); !opened) {
@@ -287,6 +308,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
       !why.empty() && standing_.vitals().gave_way)
     return fail(ErrorCode::kStopped, "{}", why);
   const std::string successor = standing_.view().leader;
+  if (successor == config_.name) return fail(ErrorCode::kStopped, "it stood down");
   return fail(ErrorCode::kStopped, "deposed by {}", successor.empty() ? "a recovery of etcd" : successor);
 }
 

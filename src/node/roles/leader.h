@@ -60,6 +60,8 @@ class Leader {
   [[nodiscard]] bool partner_prepares(const ShardRecord& record);
   // Fails, and ends the turn, once this node has needed etcd in vain for a while, and another could lead.
   [[nodiscard]] Result<> give_way_if_stranded(bool needs_etcd);
+  // Ends the turn once a member that does not follow shows a newer history, which its etcd may not know of.
+  void watch_for_successor(const std::stop_token& stop);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);

@@ -17,7 +17,8 @@ constexpr Duration kLongestRetraction = 5s;  // Also while the node stops.
 
 class Notice {
  public:
-  Notice(Links& links, const ShardRecord& record) : links_(links), record_(record) {}
+  Notice(Links& links, const ShardRecord& record, const LostMembers& lost)
+      : links_(links), record_(record), lost_(lost) {}
 
   // The repository is asked only if too few members are prompt.
   Result<> give(const std::stop_token& stop) {
@@ -53,6 +54,8 @@ class Notice {
   bool ask_members(Duration patience, const std::stop_token& stop) {
     const auto enough = [&](const Canvass& answers) {
       for (const NodeReport& report : answers.reports) witnesses_.insert(report.name);
+      // A reader never hears that one, so it doubts the record as soon as it misses any other.
+      for (const std::string& name : lost_()) witnesses_.insert(name);
       // An upgrade must not stop for a node of 0.3.0.
       for (const auto& [name, error] : answers.failures) {
         if (error.code == ErrorCode::kUnsupported) witnesses_.insert(name);
@@ -68,6 +71,7 @@ class Notice {
 
   Links& links_;
   const ShardRecord& record_;
+  const LostMembers& lost_;
   std::set<std::string> witnesses_;
   std::atomic<bool> in_repository_ = false;
 };
@@ -75,10 +79,10 @@ class Notice {
 }  // namespace
 
 Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
-                     const std::stop_token& stop) {
+                     const std::stop_token& stop, const LostMembers& lost) {
   // Without a repository, no election relies on notices.
   if (!links.repository || !needs_notice(record, next, etcd_hosts(links.config))) return {};
-  Result<> given = Notice(links, record).give(stop);
+  Result<> given = Notice(links, record, lost).give(stop);
   if (given) return given;
   // Those who did store it would go on doubting this epoch.
   ShardRecord retracted = record;

@@ -5,8 +5,12 @@
 
 namespace tideline {
 
+// Those that an operator has declared lost by now. They are excused as witnesses.
+using LostMembers = std::function<Names()>;
+
 // Before `next` replaces `record`, which etcd has just given. After a failure, read the record again.
-[[nodiscard]] Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
-                                   const std::stop_token& stop);
+[[nodiscard]] Result<> give_notice(
+    Links& links, const ShardRecord& record, const ShardRecord& next, const std::stop_token& stop,
+    const LostMembers& lost = [] { return Names(); });
 
 }  // namespace tideline

@@ -33,12 +33,11 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
   if (doubt > Doubt::kSlight && archive && is_open(archive->notice, record)) doubt = Doubt::kUntilHeard;
   if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), archive.has_value()))
     return {};
-  return fail(
-      ErrorCode::kUnavailable,
-      "waiting for {}{}, since nothing else shows that etcd has not gone back in time; remove what is "
-      "lost for good with `tideline node remove`",
-      fmt::join(unheard_members(record, probed), " and "),
-      doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "");
+  const Names unheard = unheard_members(record, probed);
+  return fail(ErrorCode::kUnavailable,
+              "waiting for {}{}, since nothing else shows that etcd has not gone back in time; {}",
+              fmt::join(unheard, " and "), doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "",
+              way_past(unheard));
 }
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
@@ -91,9 +90,10 @@ Result<> check_against_members(const ShardRecord& record, Reports probed) {
 }
 
 Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record, Reports probed,
-                                 Proof proof, const std::stop_token& stop) {
+                                 Proof proof, const std::stop_token& stop, const Names& lost) {
   TRY(check_against_members(record, probed));
-  if (!still_needed(record, probed).empty()) return {};  // The record claims nothing of these logs.
+  if (lost.size() == 1 && lost == unheard_members(record, probed)) proof = Proof::kNoneAgainst;
+  if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
   if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
   std::unique_lock lock(links.unexplained_mutex);
@@ -101,7 +101,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   lock.unlock();
   if (!archive.is_ahead_of(record, probed)) {
     const Doubt doubt = doubt_here(links, record, probed, stop);
-    if (doubt == Doubt::kNone) return {};
+    if (doubt == Doubt::kNone && lost.empty()) return {};
     if (proof == Proof::kWitness) TRY(require_no_stray_copy(links, record));
     const bool sole_witness =
         record.members.size() == 1 ||
@@ -121,7 +121,8 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
     const std::vector<NodeReport> later =
         probe_members(standing, links, record, Mandate::kTakeOver, links.config.failover_timeout, stop);
     if (!archive.is_ahead_of(record, later)) return witness(later);
-    if (!still_needed(record, later).empty() || TRY(links.records.refresh(stop)).revision != record.revision)
+    if (!still_needed(record, later, lost).empty() ||
+        TRY(links.records.refresh(stop)).revision != record.revision)
       return fail(ErrorCode::kConflict, "the shard changed while the archive was read");
     lock.lock();
     links.unexplained = archive;

@@ -17,8 +17,10 @@ enum class Proof : std::uint8_t {
 };
 
 // Also fails if the archive shows saved writes that no member in `probed` has, or for want of `proof`.
+// If the only unheard member's disk is declared `lost`, no other can be an older one, and none is needed.
 [[nodiscard]] Result<> check_record_is_current(Standing& standing, Links& links, const ShardRecord& record,
-                                               Reports probed, Proof proof, const std::stop_token& stop);
+                                               Reports probed, Proof proof, const std::stop_token& stop,
+                                               const Names& lost = {});
 
 // Whether the members that have not answered yet must be waited for, lest they pass for absent.
 [[nodiscard]] bool silence_matters(const Links& links, const ShardRecord& record, Reports probed,

@@ -110,6 +110,7 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     record.incarnations[report.name] = kAbsent;
   }
   record.begin_epoch();
+  if (leaves_out) record.generation += kRecoveryLeap;
   std::ranges::sort(record.sync_set);
   if (losses.members.size() > 1 || record.awaits_archive || !whole)
     record.lossy_timeline = record.claimed.number;

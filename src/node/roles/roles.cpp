@@ -34,7 +34,7 @@ class Driver {
         repairs_(repairs),
         turn_(turn),
         machine_(links.config.name, turn.leader, turn.order ? turn.order->mandate() : Mandate::kNone,
-                 links.config.failover_timeout) {}
+                 links.config.failover_timeout, turn.order ? turn.order->losses().members : Names()) {}
 
   void run() {
     for (role::Event event = role::Began{};;) {

@@ -1,0 +1,107 @@
+#include "cli/failover.h"
+
+#include <fmt/format.h>
+
+#include "cli/output.h"
+
+namespace tideline::cli {
+namespace {
+
+// The one with the best log, so that the least has to be fetched. A barred one is the last resort.
+Result<const NodeView*> choose_successor(const Survey& survey) {
+  const auto merit = [&](const NodeView& node) {
+    return std::tuple(!survey.record || !survey.record->is_barred(node.member.name),
+                      node.status.at("timeline").get<std::uint64_t>(), node.position("flushed_lsn"),
+                      node.serves());
+  };
+  const NodeView* best = nullptr;
+  for (const NodeView& node : survey.nodes) {
+    const bool able = node.state() == "standby" || node.state() == "catching_up";
+    if (survey.primary() != nullptr && survey.record && survey.record->is_barred(node.member.name)) continue;
+    if (able && (best == nullptr || merit(node) > merit(*best))) best = &node;
+  }
+  if (best != nullptr) return best;
+  return fail(ErrorCode::kUnavailable, "no standby can take over; start one, or restore from the repository");
+}
+
+bool all_predate_rollback(const Survey& survey) {
+  return survey.record && std::ranges::none_of(survey.nodes, [&](const NodeView& node) {
+           return node.answers() &&
+                  node.status.value("timeline", std::uint64_t{0}) >= survey.record->restored_timeline;
+         });
+}
+
+Result<Json> ask_for_plan(const ShardLink& link, const Survey& survey, const Member& successor,
+                          const Names& lost) {
+  Result<Json> plan = link.call_with_progress(successor, "failover.plan", {{"lost_disks", lost}});
+  if (plan || !survey.etcd_error) return plan;
+  return fail(plan.error().code, "{}. {}", plan.error().message, kWayPastLostEtcd);
+}
+
+// With `--without`, if that would do.
+Error refusal(const ShardLink& link, const Survey& survey, const Member& successor, const Json& plan) {
+  const auto silent = plan.at("silent").get<Names>();
+  const auto without = silent.size() == 1 ? ask_for_plan(link, survey, successor, silent) : plan;
+  const bool would_do = without && without->at("may_lose") == false;
+  return {
+      ErrorCode::kConflict,
+      fmt::format(
+          "nothing was changed; bring back {}, or run `tideline failover --accept-data-loss`{}",
+          fmt::join(silent, ", "),
+          would_do ? fmt::format(". If no other disk is lost, `tideline failover --without {}` loses nothing",
+                                 silent.front())
+                   : "")};
+}
+
+void describe_loss(const Survey& survey, const Member& successor, const Json& plan, const Losses& losses) {
+  note(
+      fmt::format("The best log within reach ends at {}, on {}. Saved writes past it may exist only on {}.\n"
+                  "Making {} the primary loses those that are not archived, for good. Sequences may give "
+                  "their numbers again.",
+                  plan.at("log_end_lsn").get<std::string>(), plan.at("best_owner").get<std::string>(),
+                  fmt::join(plan.at("silent").get<Names>(), ", "), successor.name));
+  if (!losses.members.empty()) {
+    note(fmt::format(
+        "It takes {} for lost. Make sure that they are stopped: what they still acknowledge is lost too.",
+        fmt::join(losses.members, ", ")));
+  }
+  if (losses.repository && all_predate_rollback(survey))
+    note("The shard was rolled back, and none of these nodes has that state. This undoes the rollback.");
+}
+
+}  // namespace
+
+Json json_of(const Losses& losses, bool accept_data_loss) {
+  return {{"accept_data_loss", accept_data_loss},
+          {"without", losses.members},
+          {"without_repository", losses.repository}};
+}
+
+Result<Failover> plan_failover(const ShardLink& link, const Survey& survey, const FailoverWish& wish) {
+  for (const std::string& name : wish.losses.members) TRY(survey.require_member(name));
+  const Member successor =
+      TRY(wish.to.empty() ? choose_successor(survey) : survey.require_answering(wish.to))->member;
+  const Json plan = TRY(ask_for_plan(link, survey, successor, wish.losses.members));
+  const bool may_lose = plan.at("may_lose");
+  // The loss is accepted for the members that are named here, and not for one that falls silent later.
+  Losses losses = wish.losses;
+  if (losses.members.empty()) losses.members = plan.value("unheard", Names());
+  if (may_lose) {
+    describe_loss(survey, successor, plan, losses);
+    if (!wish.accept_data_loss) return fail(refusal(link, survey, successor, plan));
+  } else {
+    note(fmt::format("{} can take over with every saved write{}. Open transactions will be cut off.",
+                     successor.name,
+                     wish.losses.members.empty() ? "" : ", unless another disk was lost or put back too"));
+  }
+  Json arguments = json_of(losses, wish.accept_data_loss);
+  arguments["lost_disks"] = wish.losses.members;
+  return Failover{successor, may_lose, std::move(arguments)};
+}
+
+Result<> Failover::run(const ShardLink& link) const {
+  TRY(link.call_with_progress(successor, "failover", arguments));
+  return {};
+}
+
+}  // namespace tideline::cli

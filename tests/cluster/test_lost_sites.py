@@ -1,0 +1,147 @@
+"""A site loses power or is lost. What `status` then advises must work."""
+
+import re
+import shutil
+
+import harness
+import pytest
+from harness import Payments, eventually
+
+PAY = "INSERT INTO payments VALUES (%s, 5)"
+PAID = "SELECT id FROM payments ORDER BY id"
+
+
+def await_advice(shard, advice):
+    eventually(f"status advises {advice}", lambda: advice in " ".join(shard.status()["problems"]))
+
+
+def cut_power(machines, keep_off):
+    """Gives the machine that does not return."""
+    machines.sql(Payments.TABLE)
+    machines.sql(PAY, [1])
+    machines.run("pause")
+    eventually("both standbys save", lambda: len(machines.status()["sync_set"]) == 2)
+    gone = keep_off(machines.status())
+    machines.power_off("n1", "n2", "n3")
+    for node in {"n1", "n2", "n3"} - {gone}:
+        machines.start(node, "serve-etcd", "serve")
+    eventually("etcd is back", lambda: machines.run("resume", check=False).returncode == 0)
+    await_advice(machines, f"`tideline failover --without {gone}`")
+    return gone
+
+
+@pytest.mark.parametrize("remedy", [("failover", "--without"), ("node", "remove")])
+def test_a_power_cut_that_takes_the_primarys_machine_loses_nothing(machines, remedy):
+    gone = cut_power(machines, lambda status: status["primary"])
+    assert f"--without {gone}" in machines.refusal("failover")
+    assert "no node n9" in machines.refusal("failover", "--without", "n9")
+    machines.run(*remedy, gone)
+    machines.sql(PAY, [2], node=machines.primary())
+    assert machines.sql(PAID) == [(1,), (2,)]
+
+
+def test_a_power_cut_that_takes_a_standbys_machine_loses_nothing(machines):
+    gone = cut_power(machines, lambda status: status["sync_set"][0])
+    machines.run("failover", "--without", gone)
+    machines.sql(PAY, [2], node=machines.primary())
+    assert machines.sql(PAID) == [(1,), (2,)]
+
+
+def test_two_lost_holders_still_need_the_loss_accepted(shard):
+    shard.run("node", "bar", "n3")
+    shard.await_sync_set("n2")
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    shard.run("pause")
+    shard.kill("n1", "n2")
+    shard.await_state("n1", "down")
+    shard.await_state("n2", "down")
+    for lost in (["n1"], ["n1", "n2"]):
+        flags = [word for name in lost for word in ("--without", name)]
+        assert "--accept-data-loss" in shard.refusal("failover", "--to", "n3", *flags)
+    assert "--accept-data-loss" in shard.refusal("node", "remove", "n1")
+    assert "sequences may give" in shard.run("failover", "--accept-data-loss").stderr.lower()
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name)
+    assert shard.sql(PAID, node=shard.primary()) == []
+
+
+def test_a_lost_standby_is_removed_once_a_barred_one_may_take_its_place(shard):
+    shard.run("node", "bar", "n3")
+    shard.await_sync_set("n2")
+    shard.kill("n2")
+    await_advice(shard, "tideline node unbar n3")
+    shard.run("node", "unbar", "n3")
+    shard.run("node", "remove", "n2")
+    shard.sql(Payments.TABLE)
+
+
+@pytest.mark.parametrize("lost", ["primary"])
+def test_a_lost_member_is_removed_while_the_repository_is_away(machines, folder, lost):
+    machines.sql(Payments.TABLE)
+    machines.await_archive()
+    primary = machines.primary()
+    saver, spare = sorted({"n1", "n2", "n3"} - {primary})
+    machines.processes[spare, "serve"].kill()
+    machines.await_sync_set(saver)
+    machines.sql(PAY, [1])
+    (folder / "repo").rename(folder / "unmounted")
+    gone = primary if lost == "primary" else saver
+    machines.processes[gone, "serve"].kill()
+    machines.start(spare, "serve")
+    await_advice(machines, "to witness that another node may save writes")
+    machines.run("node", "remove", gone)
+    machines.sql(PAY, [2], node=machines.primary())
+    assert machines.sql(PAID) == [(1,), (2,)]
+
+
+def take_over_far_away(machines, folder):
+    """n3 goes on alone, by the manual's steps. Gives the commands' way to it."""
+    far = harness.Shard("--config", machines.home / "n3/etc/node.toml")
+    await_advice(far, "recover-etcd")
+    assert "recover-etcd" in far.refusal("failover", "--accept-data-loss")
+    machines.power_off("n3")
+    (folder / "far-repo").mkdir()
+    settings = machines.home / "n3/etc/shard.toml"
+    text = settings.read_text()
+    for key, value in {
+        "etcd_peers": f'["n3=127.0.0.1:{machines.port("n3") + 4}"]',
+        "etcd_endpoints": f'["https://127.0.0.1:{machines.port("n3") + 3}"]',
+        "repo": f'"{folder / "far-repo"}"',
+    }.items():
+        text = re.sub(rf"(?m)^{key} =.*$", f"{key} = {value}", text)
+    settings.write_text(text)
+    shutil.rmtree(f"{machines.data('n3')}.etcd")
+    machines.start("n3", "serve-etcd", "serve")
+    await_advice(far, "etcd has no record")
+    losses = ("--without", "n1", "--without", "n2", "--without-repository", "--accept-data-loss")
+    eventually("n3 answers", lambda: far.run("recover-etcd", *losses, check=False).returncode == 0)
+    assert far.primary() == "n3"
+    far.run("backup", "init")
+    far.await_archive()
+    return far
+
+
+def test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over(machines, folder):
+    machines.sql(Payments.TABLE)
+    machines.await_replay()
+    machines.run("node", "bar", "n3")
+    machines.await_sync_set(*({"n1", "n2"} - {machines.primary()}))
+    machines.power_off("n1", "n2")
+    far = take_over_far_away(machines, folder)
+    far.sql(PAY, [1])
+
+    machines.power_off("n3")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve-etcd", "serve")
+    machines.primary()
+    for _ in range(3):  # Its timelines now outnumber those of n3.
+        eventually("a switchover", lambda: machines.run("switchover", check=False).returncode == 0)
+
+    machines.start("n3", "serve")
+    eventually("home stands down", lambda: all(machines.node(n)["state"] != "primary" for n in ("n1", "n2")))
+    machines.start("n3", "serve-etcd")
+    await_advice(machines, "went on without n1 and n2")
+    assert far.sql(PAID, node=far.primary()) == [(1,)]
+    assert machines.status()["primary"] not in ("n1", "n2")
+    assert "newer shard record" in machines.refusal("failover", "--to", "n1", "--accept-data-loss")
