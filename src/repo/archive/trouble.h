@@ -17,12 +17,12 @@ class Trouble {
 
   // The outcome of its latest run.
   void note(const Result<>& outcome) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!error_) since_ = now();
     error_ = outcome ? std::nullopt : std::optional(outcome.error().context(doing_));
   }
   [[nodiscard]] std::optional<Error> lasting(Duration at_least = {}) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return now() - since_ >= at_least ? error_ : std::nullopt;
   }
 
