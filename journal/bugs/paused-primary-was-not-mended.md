@@ -12,3 +12,17 @@ must be of its own history, and no older than the page's note.
 **Cost.** None.
 
 **Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query or a merge of edits that meets the damage first still ends the primary, and under `pause` nobody takes over unasked.
+
+## When a query meets the page
+
+The background check mended in place, but a page that a query had loaded made the primary resign, and under `pause` nobody then led.
+
+**Fix.** A torn frame can be replaced like an empty one, since nobody can change it either. Under `pause` the leader leaves damaged pages out of the instance's failure, and a task fetches them.
+It keeps trying while no standby answers, as `pause` is for work on the network. If the promotion itself needs the page, the node mends it and stands again.
+
+**Considered.** Fetching inside `pin()` would spare the one statement its `XX001`, but every session that needs the page would wait for the network, in a call that no cancel reaches.
+Letting the others elect in spite of `pause` would break what `pause` promises.
+
+**Not covered.** Damage that replay meets before the promotion, as when its edits overflow their memory, still makes the node `unusable`, and the shard waits for `resume`.
+
+**Test.** `test_a_paused_shards_primary_mends_a_damaged_page_that_it_meets`.

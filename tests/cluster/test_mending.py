@@ -6,7 +6,7 @@ import os
 import psycopg
 import pytest
 from control_file import forget_version_digests
-from harness import STEADY, Payments, connect, eventually, position
+from harness import STEADY, Payments, connect, eventually, position, sql
 from prometheus import Prometheus
 
 PAGE = 8192
@@ -107,6 +107,28 @@ def test_a_paused_shards_primary_mends_a_damaged_page_from_a_standby(new_shard):
         damage_and_await_mending_in_place(shard, file, place)
     assert shard.sql("SELECT id FROM payments") == [(1,)]
     assert shard.sql(NOTE) == [("later words",)]
+
+
+@pytest.mark.parametrize("needed_by", ["a query", "its promotion"])
+def test_a_paused_shards_primary_mends_a_damaged_page_that_it_meets(new_shard, needed_by):
+    shard = shard_with_a_note(new_shard, STEADY, "page_check_interval=0s")
+    file, place = place_of(shard, "n1", b"first words")
+    place = place if needed_by == "a query" else 0
+    conninfo = shard.conninfo("n1")
+    shard.run("pause")
+    shard.kill("n1")
+    shard.run("cluster", "stop", "n1", check=False)
+    overwrite(file, place + 4000, b"!")
+    shard.run("cluster", "start", "n1", check=False)
+
+    def writes():
+        with contextlib.suppress(psycopg.Error):
+            return sql(conninfo, "UPDATE notes SET note = note RETURNING note")
+
+    eventually("it takes a write", lambda: writes() == [("first words",)])
+    assert f"wrote page {place // PAGE} anew" in (shard.dir / "n1.log").read_text()
+    eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0)
+    assert shard.primary() == "n1"
 
 
 def test_a_bad_page_that_compare_meets_is_fetched(new_shard):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from control_file import forget_version_digests
-from harness import STEADY, connect, eventually, position, sql
+from harness import STEADY, connect, eventually, position
 from known_issues import known_issue, shows_the_bug
 
 MIB = 1 << 20
@@ -51,25 +51,6 @@ def test_a_page_that_was_lost_with_its_version_before_the_upgrade_is_not_built_o
     shard.primary()
     with shows_the_bug(), contextlib.suppress(psycopg.Error):
         assert shard.sql("UPDATE account SET balance = balance + 1 RETURNING balance") == [(151,)]
-
-
-@known_issue("under `pause`, a primary that meets a damaged page resigns, and nobody leads")
-def test_a_paused_shards_primary_mends_a_damaged_page_that_a_query_meets(new_shard):
-    shard = shard_with_an_account(new_shard, STEADY, "page_check_interval=0s")
-    file, place = write_pages(shard, "n1")
-    conninfo = shard.conninfo("n1")
-    shard.run("pause")
-    shard.kill("n1")
-    shard.run("cluster", "stop", "n1", check=False)
-    overwrite(file, place + 4000, b"!")
-    shard.run("cluster", "start", "n1", check=False)
-
-    def pays():
-        with contextlib.suppress(psycopg.Error):
-            return sql(conninfo, "UPDATE account SET balance = balance + 1 RETURNING balance")
-
-    with shows_the_bug():
-        eventually("it takes the payment", pays, patience_s=10)
 
 
 @known_issue("a standby that another program has filled cannot take an unsaved tail, so no election ends")

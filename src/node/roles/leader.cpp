@@ -42,6 +42,7 @@ Leader::~Leader() {
     service_.shut_clients_out(NodeState::kCatchingUp, ended_because_);  // First, as the rest may be slow.
   }
   service_.leader.withdraw();
+  mending_.stop();
   scheduler_.reset();
   settings_.reset();
   presence_.reset();
@@ -109,7 +110,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
   instance.database().set_standby_horizon(Lsn());
   const Result<> promoted = instance.promote(*sender_, links_.peers->self().shard_id);
   interrupt.reset();
-  if (!promoted) TRY(service_.check_instance());  // A damaged node must not campaign again.
+  // A damaged node must not campaign again.
+  if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());
   TRY(promoted);
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
   service_.clients->hold_logins({});
@@ -287,7 +289,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
     if (order != nullptr) order->answer({});
     standing_.set_starved(starvation_.observe(sync_keeper_->starved()) > config_.failover_timeout / 4);
     TRY(give_way_if_stranded(sync_keeper_->starved()));
-    if (const std::optional<Error> failure = instance.failure()) {
+    if (const std::optional<Error> failure = mending_.failure_of(instance)) {
       standing_.end_turn();
       // A read of the patch files that merely failed is tried again when the cache next opens.
       if (failure->code == ErrorCode::kCorrupt)

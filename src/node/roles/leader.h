@@ -5,6 +5,7 @@
 
 #include "node/archiving/archive_duty.h"
 #include "node/archiving/presence.h"
+#include "node/duties/paused_mending.h"
 #include "node/parts/links.h"
 #include "node/parts/repairs.h"
 #include "node/parts/service.h"
@@ -105,6 +106,7 @@ class Leader {
   LogNeeds inherited_needs_;
   const Instant elected_at_ = now();
   StandbyHolds holds_of_standbys_;
+  PausedMending mending_{links_};
 };
 
 }  // namespace tideline
