@@ -41,7 +41,7 @@ TEST(Control, LosesNothingToDamageInEitherSlotAndMendsIt) {
 TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   const ScratchDir dir;
   store_state(dir);
-  overwrite(dir, 0, Format{"TIDECTRL", 5}.seal("newer"));
+  overwrite(dir, 0, Format{"TIDECTRL", 6}.seal("newer"));
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kUnsupported));
   EXPECT_TRUE(
       fails_with(Control::open(dir.path(), Control::IfDamaged::kAwaitResync), ErrorCode::kUnsupported));
@@ -50,12 +50,12 @@ TEST(Control, RefusesDamageInBothSlotsAndUnknownVersions) {
   EXPECT_TRUE(fails_with(Control::open(dir.path()), ErrorCode::kCorrupt));
 }
 
-// It would change pages and leave the journal of their notes as it is.
-TEST(Control, IsRefusedByAProgramThatKnowsOnlyVersionTwo) {
+// It would change pages and leave the journal of their versions, or their digests, as it is.
+TEST(Control, IsRefusedByAProgramThatKnowsOnlyEarlierVersions) {
   const ScratchDir dir;
   store_state(dir);
   const Bytes stored = must(read_file(dir.path() / "control"));
-  EXPECT_TRUE(fails_with(Format{"TIDECTRL", 2, 1}.open(stored), ErrorCode::kUnsupported));
+  EXPECT_TRUE(fails_with(Format{"TIDECTRL", 4, 1}.open(stored), ErrorCode::kUnsupported));
 }
 
 TEST(Control, GrowsWithItsHistory) {
@@ -153,7 +153,7 @@ TEST(Control, OneThatIsLostLeavesTheNodeUnusableAndItsLogUntouched) {
 
 // The checksum is mended, so that the fields themselves are tried.
 TEST(Control, AnyFieldsGiveAnErrorOrAPossibleState) {
-  constexpr Format kFormat{"TIDECTRL", 4};
+  constexpr Format kFormat{"TIDECTRL", 5};
   const ScratchDir dir;
   must(must(Control::open(dir.path()))->update([](ControlState& state) {
     state.shard_id = "shard";
