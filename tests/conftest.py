@@ -64,6 +64,26 @@ def ports():
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def run_dirs():
+    """In place of /run/tideline, where killed nodes would leave files, and copies of a shard would meet."""
+    with (
+        tempfile.TemporaryDirectory(prefix="tideline-run-", dir=SCRATCH) as path,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        os.chmod(path, 0o1777)  # Some nodes run as another user.
+        patch.setenv("TIDELINE_RUN_DIR", path)
+        yield path
+
+
+@pytest.fixture(autouse=True)
+def run_dir(run_dirs, monkeypatch):
+    path = Path(tempfile.mkdtemp(dir=run_dirs))
+    path.chmod(0o1777)
+    monkeypatch.setenv("TIDELINE_RUN_DIR", str(path))
+    return path
+
+
 @pytest.fixture
 def folder():
     """Scratch space on a real disk. What the processes in it logged is shown if the test fails."""

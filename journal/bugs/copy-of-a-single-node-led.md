@@ -14,4 +14,4 @@
 (`test_a_copy_of_a_crashed_single_node_does_not_lead_at_another_address`). The cost falls on a single node behind address translation that has moved without `backup claim`: after a crash it needs a forced failover.
 
 **What remains.** A copy at the node's own address, or on a clone of its whole machine. The first is the same as a crashed node whose disk was moved to a spare machine, or whose container was made anew, and those must start by themselves.
-`test_a_copy_of_a_crashed_single_node_does_not_lead_at_its_address` shows it.
+A position in the machine's memory has since [closed that, but for a reboot](../copies-of-a-primary.md).

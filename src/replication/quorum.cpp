@@ -20,13 +20,14 @@ Lsn newest_start(const History& history) {
 
 Quorum::Quorum(Log& log) : log_(log), timeline_start_(newest_start(log.history())) {}
 
-void Quorum::count(std::vector<std::string> members, bool only_self) {
+void Quorum::count(std::vector<std::string> members, std::function<void(Lsn)> saving_alone) {
   const std::lock_guard lock(mutex_);
   counted_ = std::move(members);
-  only_self_ = only_self;
+  saving_alone_ = std::move(saving_alone);
+  only_self_ = saving_alone_ != nullptr;
   limit_log();
   raise_saved();
-  if (only_self && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
+  if (only_self_ && !confirmed_.closed()) confirmed_.raise(Lsn(newest_ticket()));
 }
 
 bool Quorum::awaits(const std::string& seat) const {
@@ -163,7 +164,9 @@ void Quorum::raise_saved() {
   const Lsn saved = std::min(log_.flushed().get(), only_self_ ? Lsn::max() : best_flush(counted_));
   // The inherited tail is safe only behind a record of this timeline; until then a log from a
   // timeline in between could still outrank it (I10).
-  if (saved > timeline_start_) log_.saved().raise(saved);
+  if (saved <= timeline_start_) return;
+  if (saving_alone_) saving_alone_(saved);
+  log_.saved().raise(saved);
 }
 
 bool Quorum::wait_for_flush(const std::vector<std::string>& members, Lsn position, Instant deadline,

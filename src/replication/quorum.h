@@ -15,7 +15,8 @@ class Quorum {
  public:
   explicit Quorum(Log& log);
 
-  void count(std::vector<std::string> members, bool only_self);
+  // With `saving_alone`, the local flush alone saves; see LogSender::count_only_self().
+  void count(std::vector<std::string> members, std::function<void(Lsn)> saving_alone);
   void rule_out(std::vector<std::string> streams);
   // Whether a commit or a promotion may be waiting for this standby.
   [[nodiscard]] bool awaits(const std::string& seat) const;
@@ -81,6 +82,7 @@ class Quorum {
   std::map<std::string, Standby> standbys_;
   std::map<std::string, Admissions> admissions_;
   std::vector<std::string> counted_;
+  std::function<void(Lsn)> saving_alone_;
   std::vector<std::string> ruled_out_;
 };
 

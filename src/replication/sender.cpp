@@ -89,12 +89,14 @@ class Sender final : public LogSender, LogObserver {
   }
 
   void count(std::vector<std::string> members) override {
-    quorum_.count(std::move(members), false);
+    quorum_.count(std::move(members), nullptr);
     (void)quorum_.take_ticket();  // A new member may have answered the last probe before it counted.
     for (const auto& subscriber : subscribers()) refresh(*subscriber);
     reroute();
   }
-  void count_only_self() override { quorum_.count({}, true); }
+  void count_only_self(std::function<void(Lsn)> before_saving) override {
+    quorum_.count({}, std::move(before_saving));
+  }
   void rule_out(std::vector<std::string> streams) override { quorum_.rule_out(std::move(streams)); }
   void close() override { quorum_.close(); }
 

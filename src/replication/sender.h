@@ -38,8 +38,9 @@ class LogSender {
   // From now on, saved is the lower of the local flush and the best flush among `members` (I9). Once
   // this returns, nobody else's flush raises it, or confirms leadership. Members go by their seat_of().
   virtual void count(std::vector<std::string> members) = 0;
-  // For a shard without standbys: the local flush alone saves.
-  virtual void count_only_self() = 0;
+  // For a shard without standbys: the local flush alone saves. `before_saving` hears of each position before
+  // it counts as saved, and must not wait.
+  virtual void count_only_self(std::function<void(Lsn)> before_saving) = 0;
   // These streams may never be counted, so the room on their disks admits no write.
   virtual void rule_out(std::vector<std::string> streams) = 0;
   // Saves and confirms nothing more, and fails waits, now and later. Call it before answering a fence.

@@ -528,7 +528,8 @@ def test_standbys_learn_from_their_primary_that_etcd_went_back(new_shard):
     assert "newer shard record" in shard.refusal("failover", "--to", "n2")
 
 
-def crash_after_a_copy_and_a_payment(lone_node):
+def crash_after_a_copy_and_a_payment(lone_node, run_dir):
+    """The whole machine does, so that only the archive can show the payment."""
     lone_node.sql(Payments.TABLE)
     lone_node.await_archive()
     eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
@@ -538,11 +539,12 @@ def crash_after_a_copy_and_a_payment(lone_node):
     lone_node.kill("n1")  # A clean stop would leave its position in etcd.
     lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(run_dir)
 
 
 @pytest.mark.parametrize("repository", ["there", "late"])
-def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, repository):
-    crash_after_a_copy_and_a_payment(lone_node)
+def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node, run_dir, repository):
+    crash_after_a_copy_and_a_payment(lone_node, run_dir)
     shutil.rmtree(lone_node.dir / "n1")
     (lone_node.dir / "older").rename(lone_node.dir / "n1")
     if repository == "late":
@@ -556,8 +558,8 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     assert lone_node.sql(PAID) == [(1, 5)]
 
 
-def test_a_single_node_on_older_files_waits_for_the_repository(lone_node):
-    crash_after_a_copy_and_a_payment(lone_node)
+def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_dir):
+    crash_after_a_copy_and_a_payment(lone_node, run_dir)
     for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:
         file.unlink()
     shutil.copytree(lone_node.dir / "older", lone_node.dir / "n1", dirs_exist_ok=True)

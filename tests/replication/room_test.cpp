@@ -49,7 +49,7 @@ TEST_F(StandbysRoom, ItsLackOutlastsTheConnection) {
   full_.receiver.reset();
   ASSERT_TRUE(eventually([&] { return !primary_.sender->standbys().front().connected; }));
   EXPECT_TRUE(refuses());
-  primary_.sender->count_only_self();
+  primary_.sender->count_only_self([](Lsn) {});
   EXPECT_FALSE(refuses());
 }
 

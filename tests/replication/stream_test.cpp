@@ -83,7 +83,7 @@ TEST(Stream, DoesNotSaveBeforeTheLocalFlush) {
 
 TEST(Stream, AloneTheLocalFlushSaves) {
   Primary primary;
-  primary.sender->count_only_self();
+  primary.sender->count_only_self([](Lsn) {});
   EXPECT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
   must(primary.confirm_leadership(generously()));
   primary.sender->close();

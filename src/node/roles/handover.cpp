@@ -7,6 +7,7 @@
 #include "node/roles/leader.h"
 #include "node/roles/peer_service.h"
 #include "node/roles/record_check.h"
+#include "node/roles/saved_mark.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -176,7 +177,10 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
     if (leads(record)) record.stopped_at = stopped_at;
     return {};
   };
-  (void)links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
+  const auto stored = links.records.update(note_stop, TimeLimit(kLastRecordTime, {}).token());
+  // An etcd on this machine may go back in time together with the folder.
+  if (stored && stored->stopped_at && !links.config.etcd_peers.contains(links.config.name))
+    SavedMark::remove(*stored, links.config);
 }
 
 Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, const Names& lost) {

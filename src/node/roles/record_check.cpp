@@ -5,6 +5,7 @@
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
+#include "node/roles/saved_mark.h"
 #include "shard/notice.h"
 
 namespace tideline {
@@ -68,6 +69,22 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
       links.config.name);
 }
 
+// What a primary saved on one disk, only its machine may know of.
+Result<> require_all_saved_alone(Standing& standing, const Links& links, const ShardRecord& record,
+                                 Reports probed) {
+  if (record.primary != links.config.name || (record.members.size() > 1 && !record.growing)) return {};
+  const LogTip saved = TRY(SavedMark::open(record, links.config)).read();
+  if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
+  const NodeReport own = standing.report();  // After the mark, which a running primary still raises.
+  if (std::max(tip_of(record, own), tip_of(record, best_log(record, probed, {}))) >= saved) return {};
+  return fail(
+      ErrorCode::kUnavailable,
+      "{} has saved writes up to {} on this machine, but its log ends at {}, so this folder is an older "
+      "copy or its log is damaged. Start the newest; if that is lost for good, run `tideline failover "
+      "--accept-data-loss`",
+      own.name, saved.end, own.end);
+}
+
 // An operator has accepted a loss since that log was written, and may have declared the repository lost.
 bool was_given_up(const ArchivedLog& archive, const ShardRecord& record) {
   return record.lossy_timeline > std::max(record.timeline.number, archive.history.newest().number);
@@ -96,6 +113,7 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
   if (!still_needed(record, probed, lost).empty()) return {};  // The record claims nothing of these logs.
   // `recover-etcd` has heard everyone, and an operator has given up the rest.
   if (record.lossy_timeline > record.timeline.number && unheard_members(record, probed).empty()) return {};
+  TRY(require_all_saved_alone(standing, links, record, probed));
   std::unique_lock lock(links.unexplained_mutex);
   ArchivedLog archive = links.unexplained;
   lock.unlock();

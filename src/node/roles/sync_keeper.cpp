@@ -49,6 +49,7 @@ void SyncKeeper::run(const std::stop_token& stop) {
 }
 
 bool SyncKeeper::step(const std::stop_token& stop) {
+  if (lacks_mark_ && now() >= next_try_) count();
   const ShardRecord known = *links_.records.known();
   sender_.rule_out(ineligible_streams(known, config_.name));
   const Seats wish = choose(known);
@@ -174,8 +175,27 @@ Names SyncKeeper::leaving() {
 }
 
 void SyncKeeper::count() {
-  if (set_.alone()) return sender_.count_only_self();
-  sender_.count(stream_seats(*links_.records.known(), set_.counted()));
+  if (set_.alone()) return save_alone();
+  const ShardRecord record = *links_.records.known();
+  sender_.count(stream_seats(record, set_.counted()));
+  lacks_mark_ = false;
+  if (set_.recorded().empty() || !mark_) return;
+  mark_.reset();  // A standby has all that it stood for.
+  SavedMark::remove(record, config_);
+}
+
+void SyncKeeper::save_alone() {
+  if (!mark_) {
+    Result<SavedMark> opened = SavedMark::open(*links_.records.known(), config_);
+    lacks_mark_ = !opened;
+    if (!opened) {
+      sender_.count({});
+      return hold_off(opened.error());
+    }
+    mark_ = *std::move(opened);
+    mark_->begin(timeline_);
+  }
+  sender_.count_only_self(std::bind_front(&SavedMark::raise, *mark_));
 }
 
 void SyncKeeper::settle(const Seats& recorded) {
@@ -199,7 +219,7 @@ bool SyncKeeper::filled() {
 
 std::string SyncKeeper::doubt() {
   const std::scoped_lock lock(mutex_);
-  return starved_ ? doubt_ : "";
+  return starved_ || lacks_mark_ ? doubt_ : "";
 }
 
 bool SyncKeeper::could_save(const StandbyProgress& standby) {

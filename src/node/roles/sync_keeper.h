@@ -6,6 +6,7 @@
 #include "node/parts/links.h"
 #include "node/parts/standing.h"
 #include "node/parts/storage.h"
+#include "node/roles/saved_mark.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
 #include "shard/sync_set.h"
@@ -42,6 +43,7 @@ class SyncKeeper {
   [[nodiscard]] Seats choose(const ShardRecord& record);
   [[nodiscard]] Names leaving();
   void count();
+  void save_alone();
   void settle(const Seats& recorded);
 
   const Config& config_;
@@ -57,8 +59,10 @@ class SyncKeeper {
   bool swap_may_land_ = false;
   Instant next_try_;
   std::string obstacle_;
+  std::optional<SavedMark> mark_;
 
   std::atomic<bool> starved_ = false;
+  std::atomic<bool> lacks_mark_ = false;
 
   Mutex mutex_;  // Guards the next four.
   CondVar changed_;

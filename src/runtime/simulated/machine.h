@@ -6,6 +6,7 @@
 #include <string>
 
 #include "runtime/device.h"
+#include "runtime/run_file.h"
 #include "runtime/simulated/scheduler.h"
 #include "runtime/simulated/volume.h"
 
@@ -50,6 +51,7 @@ struct Machine {
   Time off_until{};
   std::map<std::string, Mount> mounts;   // By the first name of a path.
   std::map<const Machine*, Link> links;  // By where they lead.
+  std::map<std::string, std::shared_ptr<RunFile>> run_files;
 };
 
 }  // namespace tideline::simulated

@@ -35,6 +35,7 @@ Process& World::start_process(Machine& machine) {
 
 void World::cut_power(Machine& machine, Time until) {
   machine.off_until = until;
+  machine.run_files.clear();
   machine.mounts.at(machine.name).disk->volume.lose_power(dice);
   // The newest comes last, and may be the caller's.
   for (Process& process : processes_) {

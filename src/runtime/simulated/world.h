@@ -26,6 +26,9 @@ class World final : public StandIn {
   std::size_t cpu_count() override { return scheduler.process().machine->cpus; }
   void start_task(std::string name, std::function<void()> body) override;
   FileSystem& file_system() override { return *file_system_; }
+  std::map<std::string, std::shared_ptr<RunFile>>& run_files() override {
+    return scheduler.process().machine->run_files;
+  }
   Result<std::unique_ptr<Stream>> connect(const Address& to, Instant deadline) override;
   Result<std::unique_ptr<Listener>> listen(const Address& on) override { return network.listen(on); }
   Result<> fault_point(std::string_view name) override;

@@ -1,0 +1,21 @@
+// A few words in the machine's memory. They outlive their process, but not a reboot, and no copy of a disk
+// takes them along. Changing them takes no system call.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+
+namespace tideline {
+
+using RunFile = std::array<std::atomic<std::uint64_t>, 8>;
+
+// A new one holds zeros. Its folder is $TIDELINE_RUN_DIR; else /run/tideline, if that is in memory and this
+// user may write there; else /dev/shm/tideline-UID.
+[[nodiscard]] Result<std::shared_ptr<RunFile>> open_run_file(const std::string& name);
+void remove_run_file(const std::string& name);
+
+}  // namespace tideline

@@ -1,0 +1,94 @@
+"""A single node's last writes are on one disk. After a crash, its machine still knows how far they went."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from harness import eventually, sql
+
+PAID = "SELECT id FROM payments"
+
+
+def crash_after_an_unarchived_payment(lone_node, before=lambda: None):
+    lone_node.sql("CREATE TABLE payments (id int, memo text)")
+    lone_node.await_archive()
+    before()
+    (lone_node.dir / "repo").rename(lone_node.dir / "disk")
+    conninfo = lone_node.conninfo()
+    pid = lone_node.pid("n1")
+    sql(conninfo, "INSERT INTO payments VALUES (1, 'the last payment')")
+    os.kill(pid, signal.SIGKILL)
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    (lone_node.dir / "disk").rename(lone_node.dir / "repo")
+
+
+def start_and_await_decision(lone_node, words):
+    """Gives the primary, if there is one."""
+    lone_node.run("cluster", "start", "n1")
+    eventually("a decision", lambda: lone_node.status()["primary"] or words in lone_node.reason("n1"))
+    return lone_node.status()["primary"]
+
+
+def put_in_place(lone_node, folder, former_goes_to):
+    (lone_node.dir / "n1").rename(lone_node.dir / former_goes_to)
+    (lone_node.dir / folder).rename(lone_node.dir / "n1")
+
+
+@pytest.mark.parametrize("remedy", ["the newest folder", "accepting the loss"])
+def test_a_copy_of_a_crashed_single_node_does_not_lead_at_its_address(lone_node, remedy):
+    crash_after_an_unarchived_payment(lone_node, before=lambda: lone_node.snapshot("n1", "copy"))
+    put_in_place(lone_node, "copy", former_goes_to="newest")
+    assert not start_and_await_decision(lone_node, "older copy")
+
+    if remedy == "the newest folder":
+        lone_node.run("cluster", "stop", "n1")
+        put_in_place(lone_node, "newest", former_goes_to="copy")
+        lone_node.run("cluster", "start", "n1")
+    else:
+        assert "--accept-data-loss" in lone_node.refusal("failover")
+        lone_node.run("failover", "--accept-data-loss")
+    assert lone_node.sql(PAID, node=lone_node.primary()) == ([(1,)] if remedy == "the newest folder" else [])
+
+
+def test_a_copy_does_not_lead_although_etcd_went_back_with_it(lone_node):
+    def copy_both_and_restart():
+        lone_node.down()
+        for name in ("n1", "etcd"):
+            shutil.copytree(lone_node.dir / name, lone_node.dir / f"older-{name}")
+        shutil.copytree(lone_node.dir / "repo", lone_node.dir / "older-repo")
+        lone_node.run("cluster", "up")
+
+    crash_after_an_unarchived_payment(lone_node, before=copy_both_and_restart)
+    lone_node.down()
+    for name in ("n1", "etcd", "repo"):
+        shutil.rmtree(lone_node.dir / name)
+        (lone_node.dir / f"older-{name}").rename(lone_node.dir / name)
+    lone_node.run("cluster", "start", "etcd")
+    assert not start_and_await_decision(lone_node, "older copy")
+
+
+def test_damage_in_a_single_nodes_last_log_does_not_pass_for_a_torn_tail(lone_node):
+    crash_after_an_unarchived_payment(lone_node)
+    [segment] = [file for file in (lone_node.dir / "n1/log").glob("*") if holds_payment(file)]
+    segment.write_bytes(segment.read_bytes().replace(b"the last payment", b"the lost payment"))
+    assert not start_and_await_decision(lone_node, "damaged")
+
+
+def holds_payment(file):
+    return file.is_file() and b"the last payment" in file.read_bytes()
+
+
+def test_a_single_node_waits_while_it_cannot_keep_its_position(lone_node, run_dir):
+    lone_node.run("cluster", "stop", "n1")
+    assert not list(run_dir.iterdir())
+    run_dir.rmdir()
+    run_dir.touch()
+    assert not start_and_await_decision(lone_node, "TIDELINE_RUN_DIR")
+    run_dir.unlink()
+    lone_node.primary()
+
+
+def test_a_shard_with_standbys_keeps_no_position(shard, run_dir):
+    eventually("the first primary's is gone", lambda: not list(run_dir.iterdir()))
