@@ -176,24 +176,15 @@ TEST_F(StaleCopy, ACountThatStraysThereNeverMakesItCurrentThoughItIsFromBeforeTh
   expect_no_stray_count_to_pass();
 }
 
-// It is in place for each put, and for nothing else.
-TEST_F(StaleCopy, GetsNoCountHoweverOftenItIsMounted) {
+TEST_F(StaleCopy, GetsNoCountThoughTheRealOneIsInPlaceForJustTheCheck) {
   const auto before = keys_in(other_, "tally/");
-  for (const char* moment : {"repo.store.before_holding", "repo.store.before_rename"}) {
-    for (int count = 0; count < 2; ++count) {
-      bool mounted = false;
-      const auto mount = [&](bool wanted) -> Result<> {
-        if (std::exchange(mounted, wanted) != wanted) swap_places();
-        return {};
-      };
-      const ArmedFault before_put(moment, [&] { return mount(true); });
-      const ArmedFault next_request("repo.store", [&] { return mount(false); });
-      (void)shard_.repository->advance_tally({});
-      must(mount(false));
-      ASSERT_EQ(keys_in(other_, "tally/"), before);
-    }
-  }
-  must(shard_.repository->advance_tally({}));
+  const auto swap = [&]() -> Result<> { return swap_places(), Result<>(); };
+  swap_places();
+  const ArmedFault real_one("repo.store.before_holding", swap);
+  const ArmedFault copy("repo.store.before_rename", swap);
+  EXPECT_FALSE(shard_.repository->store().put_beside("tally/0000000000000002", "tally/0000000000000003",
+                                                     Blob("\n"), {}));
+  EXPECT_EQ(keys_in(shard_.root(), "tally/"), before);
 }
 
 TEST_F(StaleCopy, GetsNoCountWhereverTwoMountsFall) {
