@@ -22,7 +22,6 @@ Names rehearsed_losses(const ShardLink& link, const Survey& survey) {
     return {};
   });
   if (asked) return fatal_losses(all);
-  if (asked.error().code == ErrorCode::kUnsupported) return {};  // An upgrade is under way.
   return {fmt::format("It is not known whether a failover would work: {}.", asked.error().message)};
 }
 

@@ -76,15 +76,12 @@ Result<> Intake::ask(Lock& lock, PeerConnection& connection, const auto& request
 
 Result<> Intake::subscribe(Lock& lock, Conduit& conduit, PeerConnection& connection, ByteSpan buffer) {
   const auto [source, share, awaited] = conduit.subscription.value_or(Subscription{});
-  const bool stands = connection.both_have(Feature::kShares);  // 0.3.0 is asked for each stripe.
   Lsn& from = conduit.owed.from;
   from = first_missing(share);
   conduit.silence = conduit.lateness = {};
-  if (stands) TRY(ask(lock, connection, stream::Subscribe{origin_.timeline, from, share, awaited}));
-  for (; conduit.active(); from = share.first_from(from)) {
-    if (!stands) TRY(ask(lock, connection, stream::Want{origin_.timeline, from, share.stripe_end(from), 0}));
+  TRY(ask(lock, connection, stream::Subscribe{origin_.timeline, from, share, awaited}));
+  for (; conduit.active(); from = share.first_from(from))
     TRY(receive_until(lock, conduit, connection, share.stripe_end(from), buffer));
-  }
   return {};
 }
 

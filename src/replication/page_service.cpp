@@ -12,8 +12,8 @@
 namespace tideline {
 namespace {
 
-// Only 0.3.0 asks kChangedSince.
-enum Request : MessageType { kBegin = 1, kChangedSince = 2, kRead = 3, kDigest = 4, kChangedInBrief = 5 };
+// 2 is retired.
+enum Request : MessageType { kBegin = 1, kRead = 3, kDigest = 4, kChangedInBrief = 5 };
 
 constexpr std::size_t kPagesPerRead = 1024;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
@@ -59,9 +59,9 @@ Result<std::vector<PageRange>> decode_in_brief(ByteView bytes) {
 }
 
 // The ranges may cover more than changed, so too many for one message are joined in pairs.
-Bytes encode_ranges(std::vector<PageRange> ranges, bool in_brief) {
+Bytes encode_ranges(std::vector<PageRange> ranges) {
   while (true) {
-    Bytes bytes = in_brief ? encode_in_brief(ranges) : Bytes(bytes_of_all<PageRange>(ranges));
+    Bytes bytes = encode_in_brief(ranges);
     if (bytes.size() <= kMaxMessageBytes) return bytes;
     for (std::size_t i = 0; i < ranges.size(); i += 2) {
       const PageRange last = ranges[std::min(i + 1, ranges.size() - 1)];
@@ -86,9 +86,8 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
         .put(start.replay_start)
         .put(start.page_count)
         .put_raw(start.history.encode());
-  } else if ((request.type == kChangedSince || request.type == kChangedInBrief) &&
-             in.rest().size() == sizeof(Lsn)) {
-    reply = encode_ranges(TRY(source.changed_since(in.get<Lsn>())), request.type == kChangedInBrief);
+  } else if (request.type == kChangedInBrief && in.rest().size() == sizeof(Lsn)) {
+    reply = encode_ranges(TRY(source.changed_since(in.get<Lsn>())));
   } else if (request.type == kRead && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
     const auto pages = TRY(decode_all<PageId>(in.rest()));
     bulk = buffer.first(pages.size() * kPageBytes);
@@ -125,7 +124,6 @@ class PooledPages final : public RemotePages {
     return start;
   }
 
-  // It fails with a node of 0.3.0, whose answer rests on one file and may leave pages out.
   Result<std::vector<PageRange>> changed_since(Lsn since) override {
     return decode_in_brief(TRY(call(kChangedInBrief, bytes_of(since))));
   }

@@ -16,8 +16,8 @@ namespace tideline {
 inline constexpr std::size_t kMaxMessageBytes = 64 * kMiB;
 
 // What a version can do. Each end names its own in the handshake, and uses one only if both have it. An end
-// without kFeeds is older than 0.3.0, and is refused.
-enum class Feature : std::uint64_t { kFeeds = 1, kRoom = 2, kShares = 4, kLineage = 8 };
+// without all of kBase is older than 0.4.0, and is refused.
+enum class Feature : std::uint64_t { kBase = 15 };
 inline constexpr std::uint64_t kAllFeatures = 15;
 
 // Who this end is. Both ends prove that they know the secret, which is never sent.
@@ -80,7 +80,7 @@ class PeerConnection {
   [[nodiscard]] const std::string& peer_name() const { return peer_name_; }
   [[nodiscard]] Incarnation peer_incarnation() const { return peer_incarnation_; }
   [[nodiscard]] bool both_have(Feature feature) const {
-    return (features_ & std::to_underlying(feature)) != 0;
+    return (features_ & std::to_underlying(feature)) == std::to_underlying(feature);
   }
   // As it was during the handshake.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }

@@ -30,9 +30,9 @@ struct StandbyProgress {
   Lsn joined_at;  // The primary's log ended there when the stream began.
   Lsn replayed;
   Lsn oldest_snapshot;
-  LogRoom room;  // Without limit until it says otherwise, which 0.3.0 never does.
+  LogRoom room;  // Without limit until it says otherwise.
   bool serving = false;
-  bool unread = false;  // It serves, but has no snapshot and has had none lately. 0.3.0 never says so.
+  bool unread = false;  // It serves, but has no snapshot and has had none lately.
 
   // What ProgressTable makes of that.
   bool present = false;  // It was heard within half of the limit. If not, both lags are far.

@@ -129,7 +129,7 @@ class Receiver final : public LogReceiver, LogObserver {
     ack_.oldest_snapshot = state.oldest_snapshot;
     ack_.serving = state.unread ? stream::Ack::kServesUnread : static_cast<std::uint64_t>(state.serving);
     acknowledge();
-    if (!fenced_ && control_->both_have(Feature::kRoom)) report_room(state);
+    if (!fenced_) report_room(state);
   }
 
   // Log that is not replayed yet may take as much again in pages.
@@ -217,12 +217,10 @@ Result<std::unique_ptr<LogReceiver>> LogReceiver::connect(const PeerIdentity& se
   if (message.type != stream::kGreetingType) return fail(ErrorCode::kCorrupt, "the primary sent no greeting");
   PrimaryGreeting greeting{TRY(History::decode(in.rest())), fixed.log_start, fixed.log_end, fixed.saved,
                            fixed.needed_by_others};
-  if (control->both_have(Feature::kLineage)) {
-    const Message lineage = TRY(control->receive(deadline));
-    if (lineage.type != stream::kLineageType) return fail(ErrorCode::kCorrupt, "the primary sent no lineage");
-    for (Decoder listed(lineage.payload); listed.rest().size() >= sizeof(Incarnation);)
-      greeting.lineage.push_back(listed.get<Incarnation>());
-  }
+  const Message lineage = TRY(control->receive(deadline));
+  if (lineage.type != stream::kLineageType) return fail(ErrorCode::kCorrupt, "the primary sent no lineage");
+  for (Decoder listed(lineage.payload); listed.rest().size() >= sizeof(Incarnation);)
+    greeting.lineage.push_back(listed.get<Incarnation>());
   return std::make_unique<Receiver>(self, primary, options, std::move(control), fixed.stream_id,
                                     std::move(greeting));
 }

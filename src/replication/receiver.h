@@ -17,7 +17,7 @@ struct PrimaryGreeting {
   Lsn log_end;      // A node that has flushed through here is trusted (I10).
   Lsn saved;
   Lsn needed_by_others;  // The archive and the other members have all log before this.
-  Lineage lineage;       // Of this node, which ends it. 0.3.0 sends none.
+  Lineage lineage;       // Of this node, which ends it.
 };
 
 // The primary as of its last heartbeat.

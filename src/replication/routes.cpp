@@ -22,10 +22,9 @@ Bytes Route::encode() const {
   Bytes bytes;
   Encoder out(bytes);
   out.put(static_cast<std::uint8_t>(awaited)).put_sized(feeder);
-  for (const auto* names : {&helpers, &sync_set}) {
-    out.put(static_cast<std::uint16_t>(names->size()));
-    for (const std::string& name : *names) out.put_sized(name);
-  }
+  out.put(static_cast<std::uint16_t>(helpers.size()));
+  for (const std::string& name : helpers) out.put_sized(name);
+  out.put<std::uint16_t>(0);  // A second list of names, which no node reads.
   if (shares.empty()) return bytes;
   out.put(stripe_bytes);
   for (const std::string& name : shares) out.put_sized(name);
@@ -36,10 +35,9 @@ Result<Route> Route::decode(ByteView bytes) {
   Decoder in(bytes);
   Route route{.awaited = in.get<std::uint8_t>() != 0};
   route.feeder = in.get_sized();
-  for (auto* names : {&route.helpers, &route.sync_set}) {
-    for (auto left = in.get<std::uint16_t>(); left > 0 && in.ok(); --left)
-      names->emplace_back(in.get_sized());
-  }
+  for (auto left = in.get<std::uint16_t>(); left > 0 && in.ok(); --left)
+    route.helpers.emplace_back(in.get_sized());
+  for (auto left = in.get<std::uint16_t>(); left > 0 && in.ok(); --left) in.get_sized();
   if (in.ok() && !in.finished()) route.stripe_bytes = in.get<std::uint64_t>();
   while (route.stripe_bytes > 0 && in.ok() && !in.finished()) route.shares.emplace_back(in.get_sized());
   if (!in.finished()) return fail(ErrorCode::kCorrupt, "the primary sent a malformed route");
@@ -100,17 +98,15 @@ std::map<std::string, Route> plan_routes(const std::string& primary_zone, std::s
   for (const Place& place : standbys) {
     Route& route = routes[place.name];
     for (const Place& other : standbys) {
-      if (other.awaited) route.sync_set.push_back(other.name);
       if (can_help(other, place)) route.helpers.push_back(other.name);
     }
-    if (place.starved && place.takes_shares) route.helpers.emplace_back();
+    if (place.starved) route.helpers.emplace_back();
   }
   return routes;
 }
 
 void weave_mesh(std::map<std::string, Route>& routes, std::span<const Place> standbys,
                 std::uint64_t stripe_bytes) {
-  if (!std::ranges::all_of(standbys, &Place::takes_shares)) return;
   std::vector<const Place*> relays;
   for (const Place& place : standbys) {
     if (place.may_relay) relays.push_back(&place);

@@ -25,7 +25,6 @@ struct Place {
   bool awaited = false;      // Commits may wait for it.
   bool fit = false;          // It answers, and keeps up.
   bool has_old_log = false;  // It is less than kOldBytes behind.
-  bool takes_shares = true;  // 0.3.0 does not.
   bool may_relay = false;    // In a mesh.
   bool starved = false;      // It is behind, and its helpers have not sufficed.
   bool sound = false;
@@ -34,9 +33,8 @@ struct Place {
 };
 
 struct Route {
-  std::string feeder;                 // Empty for the primary, which also stands in for a feeder that fails.
-  std::vector<std::string> helpers;   // Whom else to draw on while far behind. An empty name is the primary.
-  std::vector<std::string> sync_set;  // Only 0.3.0 reads it, to leave these room for commits.
+  std::string feeder;                // Empty for the primary, which also stands in for a feeder that fails.
+  std::vector<std::string> helpers;  // Whom else to draw on while far behind. An empty name is the primary.
   bool awaited = false;
   // In a mesh, in place of the feeder: who brings each share. Empty names are the primary.
   std::vector<std::string> shares;

@@ -33,7 +33,6 @@ struct Subscriber {
         name(connection.peer_name()),
         lineage(std::move(admitted)),
         seat(seat_of(name, lineage.back())),
-        takes_shares(connection.both_have(Feature::kShares)),
         round_trip(connection.round_trip()),
         control(&connection) {}
 
@@ -41,7 +40,6 @@ struct Subscriber {
   const std::string name;
   const Lineage lineage;
   const std::string seat;
-  const bool takes_shares;
   const Duration round_trip;
   std::atomic<bool> awaited = true;
   std::atomic<Lsn> flushed{};
@@ -177,7 +175,6 @@ class Sender final : public LogSender, LogObserver {
       places.push_back({.name = name,
                         .zone = subscriber->zone,
                         .awaited = subscriber->awaited,
-                        .takes_shares = subscriber->takes_shares,
                         .round_trip = subscriber->round_trip});
     }
     for (const auto& [name, route] : router_.plan(std::move(places), progress(), log_.written().get())) {
@@ -239,11 +236,9 @@ class Sender final : public LogSender, LogObserver {
                               needed_by_all_but(subscriber.name)})
         .put_raw(log_.history().encode());
     TRY(connection.send(stream::kGreetingType, greeting, now() + options_.silence_limit));
-    if (connection.both_have(Feature::kLineage)) {
-      Bytes lineage;
-      for (const Incarnation each : subscriber.lineage) Encoder(lineage).put(each);
-      TRY(connection.send(stream::kLineageType, lineage, now() + options_.silence_limit));
-    }
+    Bytes lineage;
+    for (const Incarnation each : subscriber.lineage) Encoder(lineage).put(each);
+    TRY(connection.send(stream::kLineageType, lineage, now() + options_.silence_limit));
     Message zone = TRY(connection.receive(now() + kStartTime));
     if (zone.type != stream::kZoneType) return fail(ErrorCode::kCorrupt, "{} named no zone", subscriber.name);
     subscriber.zone = std::move(zone.payload);

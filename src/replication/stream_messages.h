@@ -82,7 +82,7 @@ struct Want {
   std::uint64_t verified;  // Then both positions are record boundaries.
 };
 
-// Follows each report, between ends that have Feature::kRoom. See LogRoom.
+// Follows each report. See LogRoom.
 struct Room {
   static constexpr MessageType kType = 12;
   Lsn for_writes;
@@ -106,7 +106,6 @@ struct Share {
   bool operator==(const Share&) const = default;
 };
 
-// Needs Feature::kShares.
 struct Subscribe {
   static constexpr MessageType kType = 13;
   Timeline timeline;
@@ -115,7 +114,7 @@ struct Subscribe {
   std::uint64_t awaited;  // By commits, so nothing is held back to make larger chunks.
 };
 
-// Follows the greeting, between ends that have Feature::kLineage: an array of Incarnation. See Lineage.
+// Follows the greeting: an array of Incarnation. See Lineage.
 inline constexpr MessageType kLineageType = 14;
 
 template <class Body>

@@ -11,33 +11,40 @@
 namespace tideline {
 namespace {
 
-PeerIdentity member_of_0_3_0(std::string name) {
-  PeerIdentity self = member(std::move(name));
-  self.features = std::to_underlying(Feature::kFeeds);
-  return self;
-}
-
-// Stands between a standby and its feeder's log. As 0.3.0 it is asked for each stripe, and counts what it is
-// asked for.
+// Stands between a standby and its feeder's log, and counts what it is asked for. Each stripe of a
+// subscription counts as a request, and one that goes unanswered silences the rest.
 struct Tap {
   enum class Mood : std::uint8_t { kHonest, kSilent, kBroken, kGarbling, kLosingOne };
 
   explicit Tap(Log& log) : feed(*unused, log, {}) {
-    service = server->serve(
-        Purpose::kFeed, [this](PeerConnection& conduit, const std::stop_token& stop) -> Result<> {
-          Bytes buffer(stream::kChunkBytes, 'x');
-          while (true) {
-            const auto want = TRY(stream::decode<stream::Want>(TRY(conduit.receive())));
-            ++asked;
-            if (mood == Mood::kBroken) return fail(ErrorCode::kIo, "broken");
-            if (mood == Mood::kGarbling)
-              TRY(stream::send(conduit, stream::Chunk{want.from, 1}, kNever, Bytes(99, 'x')));
-            if (Mood losing = Mood::kLosingOne; mood.compare_exchange_strong(losing, Mood::kHonest)) continue;
-            if (mood != Mood::kHonest) continue;
-            TRY(feed.send(conduit, want, buffer, stop));
-            sent += want.until.bytes_since(want.from);
-          }
-        });
+    service = server->serve(Purpose::kFeed, std::bind_front(&Tap::serve, this));
+  }
+
+  Result<> serve(PeerConnection& conduit, const std::stop_token& stop) {
+    Bytes buffer(stream::kChunkBytes, 'x');
+    const auto answer = [&](const stream::Want& want) -> Result<bool> {
+      ++asked;
+      if (mood == Mood::kBroken) return fail(ErrorCode::kIo, "broken");
+      if (mood == Mood::kGarbling)
+        TRY(stream::send(conduit, stream::Chunk{want.from, 1}, kNever, Bytes(99, 'x')));
+      if (Mood losing = Mood::kLosingOne; mood.compare_exchange_strong(losing, Mood::kHonest)) return false;
+      if (mood != Mood::kHonest) return false;
+      TRY(feed.send(conduit, want, buffer, stop));
+      sent += want.until.bytes_since(want.from);
+      return true;
+    };
+    while (true) {
+      const Message request = TRY(conduit.receive());
+      if (request.type != stream::Subscribe::kType) {
+        TRY(answer(TRY(stream::decode<stream::Want>(request))));
+        continue;
+      }
+      const auto asked_for = TRY(stream::decode<stream::Subscribe>(request));
+      const stream::Share share = asked_for.share;
+      Lsn from = share.first_from(asked_for.from);
+      while (TRY(answer({asked_for.timeline, from, share.stripe_end(from), 0})))
+        from = share.first_from(share.stripe_end(from));
+    }
   }
 
   std::atomic<Mood> mood = Mood::kHonest;
@@ -45,7 +52,7 @@ struct Tap {
   std::atomic<std::uint64_t> sent = 0;
   std::unique_ptr<PeerServer> unused = start_server();
   Feed feed;
-  std::unique_ptr<PeerServer> server = start_server(member_of_0_3_0("tap"));
+  std::unique_ptr<PeerServer> server = start_server(member("tap"));
   std::unique_ptr<PeerService> service;
 };
 

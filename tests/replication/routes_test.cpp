@@ -65,8 +65,8 @@ TEST(Routes, OneThatStarvesAlsoDrawsOnThePrimaryAndOnThoseWellAheadOfIt) {
   EXPECT_THAT(routes.at("d").helpers, ElementsAre("a", "b", "c", ""));
   EXPECT_EQ(must(Route::decode(routes.at("d").encode())), routes.at("d"));
 
-  places[1].sound = places[3].takes_shares = false;
-  EXPECT_THAT(plan_routes("", places).at("d").helpers, ElementsAre("a", "c")) << "0.3.0 knows no empty name";
+  places[1].sound = false;
+  EXPECT_THAT(plan_routes("", places).at("d").helpers, ElementsAre("a", "c", ""));
 }
 
 TEST(Hunger, LastsFromFailingToGainUntilHavingCaughtUp) {
@@ -95,13 +95,11 @@ TEST(Routes, InAMeshThePrimarySendsEachShareOnce) {
   EXPECT_EQ(must(Route::decode(routes.at("a").encode())), routes.at("a"));
 }
 
-TEST(Routes, AMeshNeedsTwoRelaysAndNoOlderRelease) {
+TEST(Routes, AMeshNeedsTwoRelays) {
   std::vector places{relay(sync("a")), sync("b"), other("c")};
   EXPECT_EQ(mesh_of(places), plan_routes("", places));
   places[1].may_relay = true;
   EXPECT_NE(mesh_of(places), plan_routes("", places));
-  places[2].takes_shares = false;
-  EXPECT_EQ(mesh_of(places), plan_routes("", places));
 }
 
 TEST(LinkGauge, SaysFullAfterALastingQueueUntilTheRateHasFallen) {

@@ -95,7 +95,7 @@ Result<Bytes> ask_primary(Service& service, Links& links, Request request, const
   // A primary lets clients in just before it answers these.
   Result<Bytes> reply = ask();
   const Instant deadline = now() + kPatience;
-  for (Backoff pause(10ms, 500ms); !reply && reply.error().code != ErrorCode::kUnsupported; reply = ask()) {
+  for (Backoff pause(10ms, 500ms); !reply; reply = ask()) {
     if (now() > deadline || !sleep_for(pause.next(), stop))
       return fail(ErrorCode::kUnavailable, "no primary confirms its role: {}", reply.error().message);
   }

@@ -32,9 +32,7 @@ void Service::serve_copies() {
     (void)ask_primary(*this, links_, Request::kHurryArchive, stop);
   };
   const auto confirmed_saved = [this](const std::stop_token& stop) -> Result<Lsn> {
-    const Result<Bytes> reply = ask_primary(*this, links_, Request::kConfirmSaved, stop);
-    if (!reply && reply.error().code == ErrorCode::kUnsupported) return Lsn();  // It is of 0.3.0.
-    return Decoder(TRY(reply)).get<Lsn>();
+    return Decoder(TRY(ask_primary(*this, links_, Request::kConfirmSaved, stop))).get<Lsn>();
   };
   instance_->serve_copies(*links_.peer_server, links_.repository,
                           {.hurry_archive = hurry_archive,

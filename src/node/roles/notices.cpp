@@ -56,10 +56,6 @@ class Notice {
       for (const NodeReport& report : answers.reports) witnesses_.insert(report.name);
       // A reader never hears that one, so it doubts the record as soon as it misses any other.
       for (const std::string& name : lost_()) witnesses_.insert(name);
-      // An upgrade must not stop for a node of 0.3.0.
-      for (const auto& [name, error] : answers.failures) {
-        if (error.code == ErrorCode::kUnsupported) witnesses_.insert(name);
-      }
       return count() >= kNoticeWitnesses;
     };
     const Question question{.request = Request::kNotice,

@@ -173,9 +173,7 @@ Result<> HealthWatch::try_processor_of(const Member& successor, const Load& load
   if (now() >= next_processor_trial_) {
     const auto answer =
         peers_.call(successor, Request::kTryProcessor, {}, now() + kLongestProcessorTrial, stop);
-    if (answer ? has_processor_to_spare(Decoder(*answer).get<double>(), load.cores)
-               : answer.error().code == ErrorCode::kUnsupported)
-      return {};
+    if (answer && has_processor_to_spare(Decoder(*answer).get<double>(), load.cores)) return {};
     next_processor_trial_ = now() + config_.failover_timeout * 2;
   }
   return fail(ErrorCode::kDenied, "the processor of {} would do no better", successor.name);
