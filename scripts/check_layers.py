@@ -27,6 +27,22 @@ RUNTIME_OR_CLI = {
 }
 # Headers that only their own folder may include.
 PRIVATE_HEADERS = ("pages/parts.h",)
+# The layers inside a folder. Each uses only those before it, and "" is the folder's own files.
+INNER_LAYERS = {
+    "repo": "store archive backup restore upkeep".split(),
+    "node": [*"common config peers repository parts archiving duties watches roles".split(), "", "admin"],
+}
+
+
+def inner_violations(folder: str, path: Path, source: str) -> Iterator[str]:
+    layers = INNER_LAYERS[folder]
+    layer = "/".join(path.parts[2:-1])
+    if layer not in layers:
+        yield f"{path}: its folder is not in INNER_LAYERS"
+    else:
+        for used in re.findall(rf'^#include "{folder}/(?:(\w+)/)?\w+\.h"', source, re.MULTILINE):
+            if used not in layers[: layers.index(layer) + 1]:
+                yield f"{path}: {folder}/{layer} may not use {folder}/{used}"
 
 
 def escapes(source: str, folder: str) -> Iterator[str]:
@@ -49,6 +65,10 @@ def violations() -> Iterator[str]:
             yield f"{shown}: {folder} is not in TIDELINE_MODULES"
             continue
         yield from (f"{shown}:{escape}" for escape in escapes(path.read_text(), folder))
+        if folder in INNER_LAYERS:
+            yield from inner_violations(folder, shown, path.read_text())
+        if folder != "cli" and re.search(r'data_dir_?(\(\))? / "', path.read_text()):
+            yield f"{shown}: name what is in a data folder in log/data_folder.h"
         for header in PRIVATE_HEADERS:
             if not header.startswith(f"{folder}/") and f'#include "{header}"' in path.read_text():
                 yield f"{shown}: {header} is private to its folder"

@@ -85,20 +85,12 @@ Result<> create(const BackupFlags& flags) {
   repo::BackupRequest request = flags.request;
   request.id = repo::new_backup_id();
   const Instant began = now();
-  std::string entry = TRY(drive_backup(link, request, flags.from));
-  if (entry.empty()) {
-    const std::vector<BackupInfo> backups = backups_in(link.config()).value_or(std::vector<BackupInfo>());
-    const auto listed = std::ranges::find(backups, request.id, &BackupInfo::id);
-    if (listed != backups.end()) entry = repo::entry_of(*listed);
-  }
-  // Only a node of 0.3.0 gives none, and the repository may be out of this machine's reach.
-  const Json made = entry.empty() ? Json{{"id", request.id}, {"state", "complete"}} : Json::parse(entry);
+  const Json made = Json::parse(TRY(drive_backup(link, request, flags.from)));
   if (flags.json) {
     print_json(made);
     return {};
   }
   fmt::print("Backup {} is complete, after {}.\n", request.id, format_duration(now() - began));
-  if (entry.empty()) return {};
   fmt::print("It is {}: {} read, {} stored. It restores to any point from {} on.\n",
              made.at("parent").is_null() ? "a full one" : "built on " + made.at("parent").get<std::string>(),
              format_size(made.at("bytes_read")), format_size(made.at("bytes")),

@@ -163,7 +163,7 @@ Result<std::string> drive_backup(const ShardLink& link, repo::BackupRequest requ
     request.helpers.push_back(TRY(survey.require_answering(helper))->member.name);
   if (from.empty() && !link.local() && survey.record)
     request.helpers = backup_helpers(*survey.record, node->member.name);
-  // The node asks for this again, with proof, unless it or the primary is of 0.3.0.
+  // The node asks for this again, with proof.
   request.at_least = TRY(survey.require_primary())->position("saved_lsn");
   return BackupDriver(link, request).run(node->member);
 }

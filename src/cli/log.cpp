@@ -197,7 +197,7 @@ class Describer {
         continue;
       }
       const auto [known, is_new] = definitions_.try_emplace(write.key);
-      // The shard may have given a table's number anew too, and a node of 0.3.0 does not say.
+      // The shard may have given a table's number anew too.
       if (is_new && link_ && distrusted_.empty()) {
         const Json said = TRY(ask(std::array{write})).value("redefined", Json::array());
         if (!said.empty() && said.at(0) != "") known->second = said.at(0);

@@ -90,7 +90,6 @@ class Membership {
                        barred ? ", and then `tideline node bar`" : ""));
     }
     const std::string name = TRY(admitted);
-    if (barred) TRY(set_barred(name, true));  // A primary of 0.3.0 has not done that.
     if (!goes_first && (works || is_last)) {
       TRY(await(name));
       return retire();

@@ -103,8 +103,6 @@ Result<> recover_etcd(const Flags& flags) {
     if (!each.remembered_record()) unheard.push_back(each.member.name);
   }
   TRY(account_for_members(unheard, flags.losses));
-  // The node checks this too, unless it runs version 0.3.0.
-  TRY(require_second_copy(flags.losses, flags.accept_data_loss));
   const Json result = TRY(
       link.call_with_progress(node->member, "record.recover", json_of(flags.losses, flags.accept_data_loss)));
   TRY(remember_members(flags.shard, link));

@@ -14,6 +14,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/clock.h"
 #include "runtime/fault.h"
@@ -29,7 +30,6 @@ constexpr Format kFormatWithoutDigests{"TIDECTRL", 3, 1};  // Version 1 names no
 constexpr std::size_t kPieceBytes = 512 * kKiB;            // Room for some 25,000 timelines.
 constexpr Duration kFullDiskRetry = 50ms;
 constexpr std::size_t kLongestReason = 4 * kKiB;
-constexpr const char* kTwinName = "control.twin";
 // A sequence number's low bits count updates. The others are drawn when a state is made anew, since counts
 // from before then say nothing about which is newer.
 constexpr int kCountBits = 40;
@@ -136,17 +136,17 @@ Result<> create_copy(const Path& path, const Slot& slot) {
 }
 
 Result<> create(const Path& data_dir, const ControlState& state) {
-  if (path_exists(data_dir / kTwinName)) {
-    TRY(remove_file(data_dir / kTwinName));
+  if (path_exists(data_dir / data_folder::kControlTwin)) {
+    TRY(remove_file(data_dir / data_folder::kControlTwin));
     TRY(sync_directory(data_dir));
   }
-  return create_copy(data_dir / "control", {random_id() << kCountBits, state});
+  return create_copy(data_dir / data_folder::kControl, {random_id() << kCountBits, state});
 }
 
 Result<Slot> newer_of(Slot own, const Slot& twin, const Path& data_dir) {
   if (own.sequence >> kCountBits != twin.sequence >> kCountBits) {
-    return fail(ErrorCode::kCorrupt, "{} and {} do not belong together", (data_dir / "control").string(),
-                kTwinName);
+    return fail(ErrorCode::kCorrupt, "{} and {} do not belong together",
+                (data_dir / data_folder::kControl).string(), data_folder::kControlTwin);
   }
   if (twin.sequence > own.sequence) return twin;
   return own;
@@ -177,7 +177,7 @@ struct Copy {
 
 // Raises `slot` to the twin's state if that is newer. Empty only if there is no room for a new twin.
 Result<std::optional<Copy>> open_twin(const Path& data_dir, Slot& slot) {
-  const Path path = data_dir / kTwinName;
+  const Path path = data_dir / data_folder::kControlTwin;
   if (path_exists(path)) {
     File file = TRY(File::open(path, {.write = true, .direct = true}));
     TRY(file.sync());
@@ -193,7 +193,7 @@ Result<std::optional<Copy>> open_twin(const Path& data_dir, Slot& slot) {
   const Result<> created = create_copy(path, slot);
   if (!created && created.error().code == ErrorCode::kDiskFull) {
     report_warning("control.no_twin", "until a start with more room: {}", created.error().message);
-    (void)remove_file(data_dir / "control.new");
+    (void)remove_file(data_dir / data_folder::kNewControl);
     return std::nullopt;
   }
   TRY(created);
@@ -202,10 +202,10 @@ Result<std::optional<Copy>> open_twin(const Path& data_dir, Slot& slot) {
 }
 
 Result<> create_in_empty_folder(const Path& data_dir) {
-  for (const char* folder : {"pages", "log"}) {
+  for (const char* folder : data_folder::kVolumes) {
     if (!path_exists(data_dir / folder)) continue;
     for (const std::string& name : TRY(list_directory(data_dir / folder))) {
-      if (name == "lost+found") continue;  // It is a new disk.
+      if (data_folder::belongs_to_disk(name)) continue;
       return fail(ErrorCode::kCorrupt, "{} has {} but no control file", data_dir.string(), folder);
     }
   }
@@ -214,7 +214,8 @@ Result<> create_in_empty_folder(const Path& data_dir) {
 
 // No log reaches as far as this state says, so the log is not opened, and stays as it is until a resync.
 Result<> replace_with_unusable(const Path& data_dir, const Error& damage) {
-  if (path_exists(data_dir / "control")) TRY(rename_file(data_dir / "control", data_dir / "control.damaged"));
+  if (path_exists(data_dir / data_folder::kControl))
+    TRY(rename_file(data_dir / data_folder::kControl, data_dir / data_folder::kDamagedControl));
   return create(
       data_dir,
       {.condition = Condition::kUnusable, .unusable_because = damage.message, .log_reached = Lsn::max()});
@@ -275,8 +276,8 @@ class ControlFile final : public Control {
 
 // Takes `lock` only if it succeeds.
 Result<std::unique_ptr<Control>> open_locked(const Path& data_dir, FolderLock& lock) {
-  if (!path_exists(data_dir / "control")) TRY(create_in_empty_folder(data_dir));
-  File file = TRY(File::open(data_dir / "control", {.write = true, .direct = true}));
+  if (!path_exists(data_dir / data_folder::kControl)) TRY(create_in_empty_folder(data_dir));
+  File file = TRY(File::open(data_dir / data_folder::kControl, {.write = true, .direct = true}));
   TRY(file.lock());  // Somebody may have taken the lock file for stale, and deleted it.
   // A process that crashed may have left these unsynced.
   TRY(sync_directory(data_dir));
@@ -306,9 +307,9 @@ Result<Slot> peek_at(const Path& path) {
 Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged if_damaged) {
   TRY(make_directories(data_dir));
   FolderLock lock{.folder = TRY(HeldFolder::hold(data_dir))};
-  lock.file = TRY(File::open(data_dir / "lock", {.create = true}));
+  lock.file = TRY(File::open(data_dir / data_folder::kLock, {.create = true}));
   TRY(lock.file.lock());
-  for (const Path& path : {data_dir, data_dir / "log", data_dir / "pages"}) {
+  for (const Path& path : {data_dir, data_dir / data_folder::kLog, data_dir / data_folder::kPages}) {
     if (const Result<File> folder = File::open(path)) overwrite_in_place(*folder);
   }
   auto control = open_locked(data_dir, lock);
@@ -319,8 +320,9 @@ Result<std::unique_ptr<Control>> Control::open(const Path& data_dir, IfDamaged i
 }
 
 Result<ControlState> Control::peek(const Path& data_dir) {
-  Slot slot = TRY(peek_at(data_dir / "control"));
-  if (const Result<Slot> twin = peek_at(data_dir / kTwinName)) slot = TRY(newer_of(slot, *twin, data_dir));
+  Slot slot = TRY(peek_at(data_dir / data_folder::kControl));
+  if (const Result<Slot> twin = peek_at(data_dir / data_folder::kControlTwin))
+    slot = TRY(newer_of(slot, *twin, data_dir));
   return slot.state;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/checksum.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
@@ -41,7 +42,7 @@ Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan 
 }  // namespace
 
 Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
-  std::unique_ptr<Segments> segments(new Segments(data_dir / "log"));
+  std::unique_ptr<Segments> segments(new Segments(data_dir / data_folder::kLog));
   TRY(make_directories(segments->folder_));
   segments->held_ = TRY(HeldFolder::hold(segments->folder_));
   TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced.

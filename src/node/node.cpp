@@ -16,8 +16,8 @@
 #include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
+#include "node/roles/room_watch.h"
 #include "node/watches/page_check.h"
-#include "node/watches/room_watch.h"
 #include "node/watches/self_check.h"
 #include "repo/restore/restore.h"
 #include "runtime/sync.h"
@@ -49,8 +49,8 @@ class RunningNode final : public Node {
                [this](const ShardRecord& record) { note(record); }),
         service_(storage_, standing_, links_, repairs_, std::move(clients)),
         housekeeping_(storage_, standing_, links_, service_),
-        repository_watch_(storage_, standing_, links_),
-        verify_duty_(start_verify_duty(standing_, links_)),
+        repository_watch_(storage_, standing_, links_, links_.repo),
+        verify_duty_(start_verify_duty(standing_, links_, links_.repo)),
         self_check_(standing_, links_),
         role_thread_(start_task(
             "role",
@@ -131,7 +131,7 @@ class RunningNode final : public Node {
 
   void reload(const Config& config) override {
     links_.records.set_etcd_password(config.etcd_password.value);
-    links_.reload_repository(config);
+    links_.repo.reload(config);
     repository_watch_.reload(config);
     self_check_.note_certificates(config);
     links_.settings.reload(config);

@@ -8,6 +8,7 @@
 
 #include "node/config/config.h"
 #include "node/config/settings.h"
+#include "node/parts/repairs.h"
 #include "node/parts/settings_keeper.h"
 #include "node/parts/status.h"
 #include "node/watches/holdups.h"
@@ -18,23 +19,6 @@
 #include "sql/engine.h"
 
 namespace tideline {
-
-// What a forced failover onto one node would do.
-struct FailoverPlan {
-  Names silent;            // Recorded holders of saved writes that did not answer, or are not trusted.
-  Names unheard;           // All members that did not answer.
-  bool may_lose = false;   // Whether saved writes past `log_end` may exist only on those.
-  Lsn log_end;             // Of the best log that can be reached.
-  std::string best_owner;  // Who has it.
-};
-
-struct RewindSummary {
-  bool diverged = false;
-  std::string source;
-  Lsn fork;
-  std::uint64_t discarded_log_bytes = 0;
-  std::uint64_t pages = 0;
-};
 
 struct DiscardedTransaction {
   Lsn position;

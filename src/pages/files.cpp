@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "pages/edit.h"
 #include "pages/peek.h"
 #include "pages/vacant.h"
@@ -45,7 +46,7 @@ Result<> peek_at_pages(const Path& data_dir, std::span<const PageBuffer> pages) 
   Path opened;
   std::optional<File> file;
   for (const auto& [id, page] : pages) {
-    const Path path = segment_path(data_dir / "pages", number_of(id) / kSegmentPages);
+    const Path path = segment_path(data_dir / data_folder::kPages, number_of(id) / kSegmentPages);
     if (path != opened) {
       if (!path_exists(path)) break;
       file = TRY(File::open(path, {.urgency = Urgency::kCatchingUp, .direct = true}));
@@ -64,9 +65,10 @@ PageFiles::PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgen
 
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count,
                                                    Urgency urgency, Control* control) {
-  TRY(make_directories(data_dir / "pages"));
+  TRY(make_directories(data_dir / data_folder::kPages));
   auto positions = TRY(PositionFile::open(data_dir, control));
-  std::unique_ptr<PageFiles> files(new PageFiles(data_dir / "pages", std::move(positions), urgency));
+  std::unique_ptr<PageFiles> files(
+      new PageFiles(data_dir / data_folder::kPages, std::move(positions), urgency));
   files->held_ = TRY(HeldFolder::hold(files->folder_));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;

@@ -5,6 +5,7 @@
 
 #include "base/checksum.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
 
@@ -24,7 +25,7 @@ using Take = std::function<bool(const GroupEdits::Piece&)>;
 
 std::string name_of(std::uint32_t number) { return fmt::format("{:02}.patches", number); }
 
-Path folder_of(const Control& control) { return control.data_dir() / "patches"; }
+Path folder_of(const Control& control) { return control.data_dir() / data_folder::kPatches; }
 
 std::uint32_t first_unused(const std::vector<PatchFile>& files) {
   std::uint32_t number = 0;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
 #include "runtime/file_advice.h"
@@ -79,9 +80,9 @@ Result<> cut_to(const File& file, std::uint64_t wanted) {
 
 // Apart from the pages, so that an older copy of their folder does not bring its own.
 Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir, Control* control) {
-  File positions = TRY(File::open(data_dir / "positions.1", {.create = true}));
-  File seals = TRY(File::open(data_dir / "position-seals.1", {.create = true}));
-  File twins = TRY(File::open(data_dir / "position-twins.1", {.create = true}));
+  File positions = TRY(File::open(data_dir / data_folder::kPageVersions, {.create = true}));
+  File seals = TRY(File::open(data_dir / data_folder::kPageVersionSeals, {.create = true}));
+  File twins = TRY(File::open(data_dir / data_folder::kPageVersionTwins, {.create = true}));
   std::vector<Change> changes;
   PositionJournal journal = TRY(PositionJournal::open(data_dir, changes));
   TRY(sync_directory(data_dir));

@@ -1,6 +1,7 @@
 #include "pages/position_journal.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 #include "runtime/fault.h"
 #include "runtime/file_advice.h"
 
@@ -84,7 +85,8 @@ Result<PositionJournal> PositionJournal::open(const Path& data_dir, std::vector<
     for (std::size_t twin = 0; twin < 2; ++twin) {
       const auto name =
           fmt::format("position-changes.{}{}", parity == 0 ? "even" : "odd", twin == 0 ? "" : ".twin");
-      journal.files_[parity][twin] = TRY(File::open(data_dir / name, {.create = true}));
+      journal.files_[parity][twin] =
+          TRY(File::open(data_dir / data_folder::kPageVersionJournals[parity][twin], {.create = true}));
     }
     found[parity] = TRY(read_generation(journal.files_[parity]));
   }

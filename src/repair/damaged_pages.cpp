@@ -3,13 +3,13 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "pages/files.h"
 #include "pages/patches.h"
 
 namespace tideline {
 namespace {
 
-constexpr const char* kFileName = "damaged-pages";
 constexpr Format kFormat{"TLDAMAGE", 1};
 constexpr std::uint64_t kNeighbourhoodPages = 512;
 
@@ -18,7 +18,7 @@ Result<> store_pages(const Control& control, std::string_view reason, std::span<
   Encoder out(payload);
   out.put_sized(reason);
   for (const PageId page : pages) out.put(page);
-  return replace_file(control.data_dir() / kFileName, kFormat.seal(payload));
+  return replace_file(control.data_dir() / data_folder::kDamagedPages, kFormat.seal(payload));
 }
 
 }  // namespace
@@ -44,7 +44,7 @@ void mark_unusable(Control& control, const Error& damage, std::span<const PageId
 std::vector<PageId> damaged_pages(const Control& control) {
   const std::string reason = control.state().unusable_because;
   if (reason.empty()) return {};
-  const Bytes sealed = read_file(control.data_dir() / kFileName).value_or(Bytes());
+  const Bytes sealed = read_file(control.data_dir() / data_folder::kDamagedPages).value_or(Bytes());
   Decoder in(kFormat.open(sealed).value_or(ByteView()));
   std::vector<PageId> pages;
   if (in.get_sized() != reason) return pages;

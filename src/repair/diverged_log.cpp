@@ -5,6 +5,7 @@
 #include "base/checksum.h"
 #include "base/logging.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 #include "pages/edit.h"
 #include "repair/data_folder.h"
 #include "txn/summary.h"
@@ -16,7 +17,7 @@ constexpr Format kDiscardedFormat{"TLDISCRD", 1};
 constexpr Format kPartialFormat{"TLDISPRT", 1};  // The same, after the number of bytes that are not listed.
 constexpr std::string_view kSuffix = ".commits";
 
-Path discarded_folder(const Path& data_dir) { return data_dir / "discarded"; }
+Path discarded_folder(const Path& data_dir) { return data_dir / data_folder::kDiscarded; }
 
 Path file_of(const Path& data_dir, const Discarded& discarded) {
   return discarded_folder(data_dir) /

@@ -27,7 +27,7 @@ struct NodeReport {
   Lsn owed;     // Log up to here is saved. While its own ends earlier, it may have dropped or lost the rest.
   bool trusted = false;
   bool sound = false;            // Replay alone makes its pages usable.
-  bool monitors_record = false;  // For these three, see RecordMonitor. 0.3.0 sets none.
+  bool monitors_record = false;  // For these three, see RecordMonitor.
   bool monitor_broken = false;
   bool awaits_monitor = false;
 
@@ -46,7 +46,7 @@ struct NodeReport {
   Lsn start;                        // Of its log.
   Lsn replayed;                     // Its redo pointer, while its cache is closed.
   std::uint8_t strain_percent = 0;  // It leads, and the archive or replay has used so much of its slack.
-  Names behind;                     // It leads, and these standbys are not current. 0.3.0 names none.
+  Names behind;                     // It leads, and these standbys are not current.
 
   Vitals vitals;
 

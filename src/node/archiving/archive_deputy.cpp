@@ -8,28 +8,29 @@ namespace {
 
 constexpr int kSilentTimeouts = 10;
 
-Result<> consider(Storage& storage, Links& links, const Message& offer, const std::stop_token& stop) {
+Result<> consider(Storage& storage, RepositoryLink& link, const Message& offer, const std::stop_token& stop) {
   Decoder in(offer.payload);
   const auto timeline = in.get<Timeline>();
   const auto archived = in.get<Lsn>();
   const Log& log = storage.log();
   if (offer.type != kArchiveOffer || !in.ok()) return fail(ErrorCode::kCorrupt, "malformed offer to archive");
   if (timeline != log.history().newest()) return fail(ErrorCode::kConflict, "it follows another timeline");
-  if (in.rest() != links.config.repo) return fail(ErrorCode::kInvalid, "its `repo` is {}", links.config.repo);
+  if (in.rest() != link.url()) return fail(ErrorCode::kInvalid, "its `repo` is {}", link.url());
   // It would leave a gap that another node could fill.
   if (log.start() > std::max(archived, storage.archived()))
     return fail(ErrorCode::kNotFound, "it lacks the log before {}", log.start());
-  return links.repository->connect_to_write(stop);
+  return link.repository()->connect_to_write(stop);
 }
 
 // Ends only in an error.
-Result<> deputise(Storage& storage, Links& links, PeerConnection& primary, const std::stop_token& stop) {
+Result<> deputise(Storage& storage, Links& links, RepositoryLink& link, PeerConnection& primary,
+                  const std::stop_token& stop) {
   const auto deadline = [&] { return now() + kSilentTimeouts * links.config.failover_timeout; };
-  TRY(consider(storage, links, TRY(primary.receive(deadline())), stop));
+  TRY(consider(storage, link, TRY(primary.receive(deadline())), stop));
   TRY(primary.send(kArchiveOffer, {}, deadline()));
   for (std::optional<ArchiveWork> work;;) {
     const Message ask = TRY(primary.receive(deadline()));
-    if (!work) work.emplace(storage, links, repo::Archiver::IfAbsent::kWait);
+    if (!work) work.emplace(storage, links, link, repo::Archiver::IfAbsent::kWait);
     TRY(primary.send(kArchiveAsk, work->ask(Decoder(ask.payload).get<Lsn>()).encode(), deadline()));
   }
 }
@@ -49,8 +50,9 @@ Result<ArchiveReport> ArchiveReport::decode(ByteView bytes) {
   return report;
 }
 
-ArchiveWork::ArchiveWork(Storage& storage, Links& links, repo::Archiver::IfAbsent if_absent)
-    : archiver_(repo::Archiver::start(links.repository, storage.log(), archive_options(links.config),
+ArchiveWork::ArchiveWork(Storage& storage, Links& links, RepositoryLink& link,
+                         repo::Archiver::IfAbsent if_absent)
+    : archiver_(repo::Archiver::start(link.repository(), storage.log(), archive_options(links.config),
                                       if_absent, leftover_for_archive(storage.log(), *links.others))) {
   drainer_ = start_task("archive-drain", [this, &saved = storage.log().saved()](const std::stop_token& stop) {
     while (wanted_.wait(drained_.get() + 1, kNever, stop)) {
@@ -68,10 +70,10 @@ ArchiveReport ArchiveWork::ask(Lsn drain_to) {
   return {status.archived, drained, status.failure ? status.failure->message : ""};
 }
 
-std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links) {
-  if (!links.repository) return nullptr;
-  return links.peer_server->serve(Purpose::kArchiveDuty,
-                                  std::bind_front(deputise, std::ref(storage), std::ref(links)));
+std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links, RepositoryLink& link) {
+  if (!link.repository()) return nullptr;
+  return links.peer_server->serve(
+      Purpose::kArchiveDuty, std::bind_front(deputise, std::ref(storage), std::ref(links), std::ref(link)));
 }
 
 }  // namespace tideline

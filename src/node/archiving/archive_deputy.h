@@ -29,7 +29,7 @@ struct ArchiveReport {
 // An archiver that is asked without waiting, so that it can be asked from afar.
 class ArchiveWork {
  public:
-  ArchiveWork(Storage& storage, Links& links, repo::Archiver::IfAbsent if_absent);
+  ArchiveWork(Storage& storage, Links& links, RepositoryLink& link, repo::Archiver::IfAbsent if_absent);
   [[nodiscard]] ArchiveReport ask(Lsn drain_to);
 
  private:
@@ -40,6 +40,7 @@ class ArchiveWork {
 };
 
 // Null without a repository. The log must be neither cut nor closed while the service lives.
-[[nodiscard]] std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links);
+[[nodiscard]] std::unique_ptr<PeerService> offer_to_archive(Storage& storage, Links& links,
+                                                            RepositoryLink& link);
 
 }  // namespace tideline

@@ -13,10 +13,12 @@ constexpr Duration kWaitForStandbys = 500ms;
 
 }  // namespace
 
-ArchiveDuty::ArchiveDuty(Storage& storage, Links& links, const LogSender& sender, IfAbsent if_absent)
+ArchiveDuty::ArchiveDuty(Storage& storage, Links& links, RepositoryLink& link, const LogSender& sender,
+                         IfAbsent if_absent)
     : config_(links.config),
       storage_(storage),
       links_(links),
+      link_(link),
       sender_(sender),
       if_absent_(if_absent),
       rota_(links.config.name, links.config.archive_interval),
@@ -80,7 +82,7 @@ std::vector<ArchiveRota::Candidate> ArchiveDuty::candidates() const {
 Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& stop) {
   if (name == config_.name) {
     deputy_.reset();
-    own_work_.emplace(storage_, links_, known_archived() == Lsn() ? if_absent_ : IfAbsent::kWait);
+    own_work_.emplace(storage_, links_, link_, known_archived() == Lsn() ? if_absent_ : IfAbsent::kWait);
   } else {
     TRY(fault_point("archive.before_offer"));
     const ShardRecord record = *links_.records.known();

@@ -19,7 +19,8 @@ namespace tideline {
 class ArchiveDuty final : public repo::Archiver {
  public:
   // `if_absent` is for the primary alone, and only until something is archived.
-  ArchiveDuty(Storage& storage, Links& links, const LogSender& sender, IfAbsent if_absent);
+  ArchiveDuty(Storage& storage, Links& links, RepositoryLink& link, const LogSender& sender,
+              IfAbsent if_absent);
 
   const Watermark& archived() const override { return archived_; }
   bool drain(Instant deadline, const std::stop_token& stop) override;
@@ -40,6 +41,7 @@ class ArchiveDuty final : public repo::Archiver {
   const Config& config_;
   Storage& storage_;
   Links& links_;
+  RepositoryLink& link_;
   const LogSender& sender_;
   const IfAbsent if_absent_;
   Watermark archived_;

@@ -4,8 +4,8 @@
 
 namespace tideline {
 
-std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, LogSender& sender,
-                                               const ArchiveDuty& archiver) {
+std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, RepositoryLink& link,
+                                               LogSender& sender, const ArchiveDuty& archiver) {
   Log& log = storage.log();
   const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
   repo::Presence::Primary primary{
@@ -23,12 +23,12 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, L
           },
       .archived = [&archiver] { return archiver.status().archived; },
       .log_end = [&log] { return log.end(); },
-      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, links.tally_keeper.get()),
-      .settle = [&links] { links.tally_keeper->home().settle(); },
+      .all_have_moved = std::bind_front(&TallyKeeper::all_have_moved, &link.tally_keeper()),
+      .settle = [&link] { link.tally_keeper().home().settle(); },
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
       .seen_before =
-          storage.released() != Lsn() ? storage.released() : links.tally_keeper->seen_at_least(log.start())};
-  return std::make_unique<repo::Presence>(links.repository, std::move(primary));
+          storage.released() != Lsn() ? storage.released() : link.tally_keeper().seen_at_least(log.start())};
+  return std::make_unique<repo::Presence>(link.repository(), std::move(primary));
 }
 
 }  // namespace tideline

@@ -12,6 +12,7 @@ namespace tideline {
 
 // For a primary whose timeline is recorded. Destroy it before `sender` and `archiver`.
 [[nodiscard]] std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links,
-                                                             LogSender& sender, const ArchiveDuty& archiver);
+                                                             RepositoryLink& link, LogSender& sender,
+                                                             const ArchiveDuty& archiver);
 
 }  // namespace tideline

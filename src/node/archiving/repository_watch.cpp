@@ -18,11 +18,12 @@ constexpr std::int64_t kListingsForEachLook = 24;
 
 }  // namespace
 
-RepositoryWatch::RepositoryWatch(Storage& storage, Standing& standing, Links& links)
+RepositoryWatch::RepositoryWatch(Storage& storage, Standing& standing, Links& links, RepositoryLink& link)
     : config_(links.config),
       storage_(storage),
       standing_(standing),
       links_(links),
+      link_(link),
       options_(repository_options(links.config)),
       task_(start_task("repo-watch", [this](const std::stop_token& stop) { watch(stop); })) {}
 
@@ -58,7 +59,7 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
     if (!storage_.knows_of_archive()) {
       // It may have stopped before it noted its archive, which it cannot find again if a history is lost.
       if (view.state == NodeState::kPrimary && ++ticks_without_archive % kTicksBetweenMendings == 0)
-        (void)refill(*links_.repository, Lsn(), stop);
+        (void)refill(*link_.repository(), Lsn(), stop);
       continue;
     }
     const bool new_role = std::exchange(looked_as, view.state) != view.state;
@@ -71,7 +72,7 @@ void RepositoryWatch::watch(const std::stop_token& stop) {
     }
     const Result<> looked = [&]() -> Result<> {
       if (!repository_) {
-        repository_ = TRY(repo::Repository::open(options(), links_.tally_keeper->tally()));
+        repository_ = TRY(repo::Repository::open(options(), link_.tally_keeper().tally()));
       }
       if (leads) return inspect(inspector, stop);
       TRY(repo::check_writable(*repository_, stop));

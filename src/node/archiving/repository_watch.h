@@ -12,7 +12,7 @@ namespace tideline {
 // A standby also tries whether it could archive.
 class RepositoryWatch {
  public:
-  explicit RepositoryWatch(Storage& storage, Standing& standing, Links& links);
+  explicit RepositoryWatch(Storage& storage, Standing& standing, Links& links, RepositoryLink& link);
 
   void reload(const Config& config);
   void describe(NodeStatus& status) const;
@@ -27,6 +27,7 @@ class RepositoryWatch {
   Storage& storage_;
   Standing& standing_;
   Links& links_;
+  RepositoryLink& link_;
   // Not the node's own, which keeps to the first repository that it meets, and so would refuse one begun
   // anew.
   std::shared_ptr<repo::Repository> repository_;

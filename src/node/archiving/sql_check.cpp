@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "log/data_folder.h"
 #include "pages/pages.h"
 #include "runtime/sync.h"
 #include "sql/engine.h"
@@ -77,7 +78,7 @@ Result<> run_sql_checks(const Config& config, const Path& data_dir, const std::s
   const auto log = TRY(Log::open(*control, {}));
   const auto cache = TRY(PageCache::open(*control, *log, {.cache_bytes = config.cache_size}));
   txn::Database database(*cache, {});
-  const auto engine = TRY(sql::Engine::open(database, {.temporary_dir = data_dir / "temporary"}));
+  const auto engine = TRY(sql::Engine::open(database, {.temporary_dir = data_dir / data_folder::kTemporary}));
   if (!TRY(engine->find_role(config.superuser))) {
     return fail(ErrorCode::kInvalid, "the restored copy has no role {}; name one with --set superuser=NAME",
                 config.superuser);

@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "node/common/waiting.h"
-#include "node/parts/service.h"
-#include "node/roles/leader.h"
 #include "repo/store/patience.h"
 #include "runtime/backoff.h"
 
@@ -59,10 +57,10 @@ Result<> outdate_copies(Links& links, const std::stop_token& stop) {
   const Task timer = repo::stop_after(3 * kPatience, over);
   const auto count_up = [&]() -> Result<> {
     const ShardRecord record = *links.records.known();
-    if (record.primary == links.config.name) return links.repository->outdate_copies(over.get_token());
+    if (record.primary == links.config.name) return links.repo.repository()->outdate_copies(over.get_token());
     const Member* primary = record.member(record.primary);
     if (primary == nullptr) return fail(ErrorCode::kUnavailable, "the shard has no primary");
-    return links.tally_keeper->ask_to_count_up(*primary, over.get_token());
+    return links.repo.tally_keeper().ask_to_count_up(*primary, over.get_token());
   };
   std::string why = "it did not answer in time";
   for (Backoff pause(50ms, 1s); !over.stop_requested(); sleep_for(pause.next(), over.get_token())) {
@@ -72,34 +70,6 @@ Result<> outdate_copies(Links& links, const std::stop_token& stop) {
   }
   return fail(ErrorCode::kUnavailable, "the primary could not rule out an old copy of the repository: {}",
               why);
-}
-
-Result<Bytes> answer_as_primary(Service& service, Request request, const std::stop_token& stop) {
-  const auto leader = service.leader.borrow();
-  if (!leader) return fail(ErrorCode::kUnavailable, "the shard has no primary");
-  const EitherStop either(stop, leader.recalled());
-  if (request == Request::kConfirmSaved)
-    return Bytes(bytes_of(TRY(leader->confirmed_saved(now() + kPatience, either.token()))));
-  (void)leader->drain_archive(now() + kPatience, either.token());
-  return Bytes();
-}
-
-Result<Bytes> ask_primary(Service& service, Links& links, Request request, const std::stop_token& stop) {
-  const auto ask = [&]() -> Result<Bytes> {
-    const ShardRecord record = *links.records.known();
-    const Member* primary = record.member(record.primary);
-    if (primary == nullptr || primary->name == links.config.name)
-      return answer_as_primary(service, request, stop);
-    return links.peers->call(*primary, request, {}, now() + 2 * kPatience, stop);
-  };
-  // A primary lets clients in just before it answers these.
-  Result<Bytes> reply = ask();
-  const Instant deadline = now() + kPatience;
-  for (Backoff pause(10ms, 500ms); !reply; reply = ask()) {
-    if (now() > deadline || !sleep_for(pause.next(), stop))
-      return fail(ErrorCode::kUnavailable, "no primary confirms its role: {}", reply.error().message);
-  }
-  return reply;
 }
 
 Result<repo::BackupProgress> back_up_on_standby(Storage& storage, Links& links, repo::BackupRequest request,

@@ -26,10 +26,4 @@ namespace tideline {
 // soon.
 [[nodiscard]] Result<> outdate_copies(Links& links, const std::stop_token& stop);
 
-class Service;
-// What a backup asks of the primary, be that this node or another: Request::kConfirmSaved or kHurryArchive.
-[[nodiscard]] Result<Bytes> ask_primary(Service& service, Links& links, Request request,
-                                        const std::stop_token& stop);
-[[nodiscard]] Result<Bytes> answer_as_primary(Service& service, Request request, const std::stop_token& stop);
-
 }  // namespace tideline

@@ -35,17 +35,17 @@ std::optional<std::size_t> rank_of(const Links& links) {
   return std::ranges::find(standbys, links.config.name, &Member::name) - standbys.begin();
 }
 
-Result<bool> is_due(Links& links, const std::stop_token& stop) {
-  const auto last = TRY(repo::last_verification(*links.repository, stop));
+Result<bool> is_due(Links& links, RepositoryLink& link, const std::stop_token& stop) {
+  const auto last = TRY(repo::last_verification(*link.repository(), stop));
   if (last && std::chrono::abs(wall_now() - last->time) < interval_of(links)) return false;
   const auto complete = [](const repo::BackupInfo& backup) {
     return backup.state == repo::BackupState::kComplete;
   };
-  return std::ranges::any_of(TRY(repo::list_backups(*links.repository, stop)), complete) &&
-         !TRY(repo::is_being_read(*links.repository, stop));
+  return std::ranges::any_of(TRY(repo::list_backups(*link.repository(), stop)), complete) &&
+         !TRY(repo::is_being_read(*link.repository(), stop));
 }
 
-Result<> verify_now(Links& links, const std::stop_token& stop) {
+Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& stop) {
   Config config = links.config;
   config.cache_size = std::clamp(config.cache_size / 4, 64 * kMiB, 8 * kGiB);
   repo::VerifyRequest request{
@@ -64,17 +64,17 @@ Result<> verify_now(Links& links, const std::stop_token& stop) {
   TRY(remove_tree(request.work_dir));  // A crash may have left it.
   report_info("verify.started", "verifying {} on this node", config.repo);
   repo::Progress progress;
-  const repo::VerifyReport report = TRY(repo::verify(links.repository, request, progress, stop));
+  const repo::VerifyReport report = TRY(repo::verify(link.repository(), request, progress, stop));
   if (report.problems.empty()) report_info("verify.passed", "see {} in the repository", report.stored_as);
   for (const std::string& problem : report.problems) report_error("verify.failed", "{}", problem);
   if (report.stored_as.empty()) return fail(ErrorCode::kIo, "its report could not be stored");
   return {};
 }
 
-void run(Standing& standing, Links& links, const std::stop_token& stop) {
+void run(Standing& standing, Links& links, RepositoryLink& link, const std::stop_token& stop) {
   for (std::size_t looks_overdue = 0; await_next_look(links, stop);) {
     const auto rank = links.joined && standing.view().serving() ? rank_of(links) : std::nullopt;
-    looks_overdue = rank && is_due(links, stop).value_or(false) ? looks_overdue + 1 : 0;
+    looks_overdue = rank && is_due(links, link, stop).value_or(false) ? looks_overdue + 1 : 0;
     if (!rank || looks_overdue <= 2 * *rank) continue;
     const std::stop_source ended;
     const OnStop on_stop(stop, [&] { ended.request_stop(); });
@@ -87,7 +87,7 @@ void run(Standing& standing, Links& links, const std::stop_token& stop) {
         if (leads_others(standing.view())) ended.request_stop();
       }
     });
-    const Result<> verified = verify_now(links, ended.get_token());
+    const Result<> verified = verify_now(links, link, ended.get_token());
     if (verified || ended.stop_requested()) continue;
     report_warning("verify.delayed", "{}", verified.error().message);
     sleep_for(interval_of(links) / 4, stop);  // Another node may do better.
@@ -96,9 +96,9 @@ void run(Standing& standing, Links& links, const std::stop_token& stop) {
 
 }  // namespace
 
-Task start_verify_duty(Standing& standing, Links& links) {
-  if (links.config.repo.empty()) return {};
-  return start_task("verify-duty", [&](const std::stop_token& stop) { run(standing, links, stop); });
+Task start_verify_duty(Standing& standing, Links& links, RepositoryLink& link) {
+  if (link.url().empty()) return {};
+  return start_task("verify-duty", [&](const std::stop_token& stop) { run(standing, links, link, stop); });
 }
 
 }  // namespace tideline

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
+#include "node/config/settings.h"
 #include "pages/loader.h"
 #include "repair/damaged_pages.h"
 
@@ -39,16 +40,12 @@ bool mend_in_place(PageCache& cache, std::vector<PageId> pages, const Links& lin
   return pages.empty();
 }
 
-bool Mending::may_help(std::span<const PageId> pages, const ShardRecord& record) {
-  return record.members.size() >= 2 && !pages.empty() && pages.size() <= kMostPagesMended;
-}
-
 Mending::Outcome Mending::try_to_begin(const std::stop_token& stop) {
   Control& control = storage_.control();
   const ShardRecord record = *links_.records.known();
   const std::string damage = control.state().unusable_because;
   std::erase_if(mended_at_, [](Instant at) { return now() - at > 24h; });
-  if (!may_help(damaged_pages(control), record) || !storage_.has_log() ||
+  if (!may_be_mended(damaged_pages(control), record) || !storage_.has_log() ||
       mended_at_.size() >= kMostMendingsADay)
     return Outcome::kNotInSight;
   if (std::exchange(damage_, damage) != damage) {

@@ -19,8 +19,6 @@ class Mending {
   explicit Mending(Storage& storage, Links& links, Repairs& repairs)
       : config_(links.config), storage_(storage), links_(links), repairs_(repairs) {}
 
-  [[nodiscard]] static bool may_help(std::span<const PageId> pages, const ShardRecord& record);
-
   enum class Outcome : std::uint8_t { kBegun, kSoon, kNotInSight };
   // For an unusable node whose instance is closed. Call it again until it has begun.
   [[nodiscard]] Outcome try_to_begin(const std::stop_token& stop);

@@ -2,6 +2,7 @@
 
 #include "base/memory.h"
 #include "base/scram.h"
+#include "log/data_folder.h"
 #include "node/config/settings.h"
 #include "repair/damaged_pages.h"
 #include "replication/page_service.h"
@@ -65,7 +66,8 @@ Result<> Instance::admit_write(bool frees_space) const {
 
 Result<> Instance::open_sql() {
   if (sql_) return {};
-  sql::EngineOptions options{.temporary_dir = config_.data_dir / "temporary", .commit_times = &commit_times_};
+  sql::EngineOptions options{.temporary_dir = config_.data_dir / data_folder::kTemporary,
+                             .commit_times = &commit_times_};
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =
       config_.query_memory != 0 ? config_.query_memory : std::max(kGiB, config_.cache_size / 4);

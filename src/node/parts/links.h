@@ -1,15 +1,14 @@
 // A node's ways to the rest of its shard: etcd, the other members and the repository. Thread-safe.
 #pragma once
 
-#include "node/archiving/tally_keeper.h"
 #include "node/parts/settings_keeper.h"
 #include "node/peers/notice_file.h"
 #include "node/peers/peer_watch.h"
 #include "node/peers/peers.h"
 #include "node/peers/record_cache.h"
 #include "node/peers/strays.h"
+#include "node/repository/repository_link.h"
 #include "replication/peer_server.h"
-#include "repo/store/repository.h"
 #include "shard/losses.h"
 
 namespace tideline {
@@ -22,8 +21,6 @@ class Links {
 
   // For the role thread, once it knows the shard's id.
   [[nodiscard]] Result<> join(const std::string& shard_id, Incarnation incarnation);
-  // New credentials for the repository, which may come before join().
-  void reload_repository(const Config& from_file);
   [[nodiscard]] bool is_member(const ShardRecord& record) const {
     return record.has(config.name, config.peer_address);
   }
@@ -41,16 +38,11 @@ class Links {
   ArchivedLog unexplained;
 
   // Set by join(). Other threads must see `joined` first.
-  std::shared_ptr<repo::Repository> repository;  // Null without one.
   std::unique_ptr<PeerServer> peer_server;
   std::unique_ptr<Peers> peers;
   std::unique_ptr<PeerWatch> others;
-  std::unique_ptr<TallyKeeper> tally_keeper;
+  RepositoryLink repo{config};
   std::atomic<bool> joined = false;
-
- private:
-  Mutex reloading_;  // Guards the next, and the setting of `repository`.
-  std::optional<repo::RepositoryOptions> reloaded_;
 };
 
 }  // namespace tideline

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/data_folder.h"
+
 namespace tideline {
 namespace {
 
@@ -18,8 +20,9 @@ Result<> require_volumes(const Control& control) {
   const ControlState state = control.state();
   if (state.condition != Condition::kSound && state.condition != Condition::kRewinding) return {};
   if (std::max({state.log_reached, state.redo, state.ceiling}) > state.log_start)
-    TRY(require_files(control.data_dir() / "log", ".log"));
-  return state.page_count > 0 ? require_files(control.data_dir() / "pages", ".pages") : Result<>();
+    TRY(require_files(control.data_dir() / data_folder::kLog, ".log"));
+  return state.page_count > 0 ? require_files(control.data_dir() / data_folder::kPages, ".pages")
+                              : Result<>();
 }
 
 }  // namespace tideline

@@ -1,6 +1,12 @@
 #include "node/parts/repairs.h"
 
+#include "repair/damaged_pages.h"
+
 namespace tideline {
+
+bool may_be_mended(std::span<const PageId> pages, const ShardRecord& record) {
+  return record.members.size() >= 2 && !pages.empty() && pages.size() <= kMostPagesMended;
+}
 
 void Repairs::begin_rejoin() {
   const MutexLock lock(mutex_);

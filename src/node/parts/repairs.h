@@ -1,10 +1,22 @@
 #pragma once
 
-#include "node/node.h"
+#include "node/parts/status.h"
 #include "repair/plan.h"
+#include "repair/rewind.h"
 #include "runtime/sync.h"
 
 namespace tideline {
+
+struct RewindSummary {
+  bool diverged = false;
+  std::string source;
+  Lsn fork;
+  std::uint64_t discarded_log_bytes = 0;
+  std::uint64_t pages = 0;
+};
+
+// Whether a node with these damaged pages could fetch just those, and so need no resync.
+[[nodiscard]] bool may_be_mended(std::span<const PageId> pages, const ShardRecord& record);
 
 // Which repair a node is asked for, how far it has got, and what its last rejoin took. Thread-safe.
 class Repairs {

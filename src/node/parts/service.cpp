@@ -1,11 +1,7 @@
 #include "node/parts/service.h"
-#include "base/memory.h"
 
-#include "node/archiving/link_order.h"
-#include "node/archiving/standby_backup.h"
+#include "base/memory.h"
 #include "node/common/waiting.h"
-#include "node/duties/mending.h"
-#include "node/roles/leader.h"
 #include "repair/damaged_pages.h"
 
 namespace tideline {
@@ -25,22 +21,6 @@ Result<> Service::open_instance() {
   if (!instance_) instance_ = TRY(Instance::open(config_, storage_));
   replaying.offer(*instance_);
   return {};
-}
-
-void Service::serve_copies() {
-  const auto hurry_archive = [this](const std::stop_token& stop) {
-    (void)ask_primary(*this, links_, Request::kHurryArchive, stop);
-  };
-  const auto confirmed_saved = [this](const std::stop_token& stop) -> Result<Lsn> {
-    return Decoder(TRY(ask_primary(*this, links_, Request::kConfirmSaved, stop))).get<Lsn>();
-  };
-  instance_->serve_copies(*links_.peer_server, links_.repository,
-                          {.hurry_archive = hurry_archive,
-                           .leftover = leftover_for_backups(standing_, *links_.others),
-                           .ask_helper = std::bind_front(ask_for_help, std::ref(links_)),
-                           .confirmed_saved = confirmed_saved,
-                           .restored_timeline = [this] { return links_.records.known()->restored_timeline; },
-                           .outdate_copies = std::bind_front(outdate_copies, std::ref(links_))});
 }
 
 void Service::let_clients_in(NodeState state, std::string reason) {
@@ -79,7 +59,7 @@ Result<> Service::check_instance() {
 void Service::give_up_on(const Error& damage) {
   standing_.end_turn();
   const std::vector<PageId> pages = instance_ ? instance_->damaged_pages() : std::vector<PageId>();
-  const bool mendable = Mending::may_help(pages, *links_.records.known());
+  const bool mendable = may_be_mended(pages, *links_.records.known());
   close_instance(mendable ? NodeState::kCatchingUp : NodeState::kUnusable, damage.message);
   mark_unusable(storage_.control(), damage, pages);
 }

@@ -26,7 +26,6 @@ class Service {
   [[nodiscard]] Instance* instance() const { return instance_.get(); }
   // Does nothing if it is open.
   [[nodiscard]] Result<> open_instance();
-  void serve_copies();
   void let_clients_in(NodeState state, std::string reason);
   void shut_clients_out(NodeState state, const std::string& reason);
   // Ends every session and drops the cache.

@@ -2,6 +2,7 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
+#include "log/data_folder.h"
 #include "node/parts/links.h"
 #include "repo/archive/claim.h"
 #include "runtime/memory_limit.h"
@@ -9,17 +10,16 @@
 namespace tideline {
 namespace {
 
-constexpr const char* kCopyFile = "shard-settings";
 constexpr Format kCopyFormat{"TLSHSETS", 1};
 constexpr Duration kGap = 2s;
 
 StoredSettings read_copy(const Path& data_dir) {
-  const Bytes sealed = read_file(data_dir / kCopyFile).value_or(Bytes());
+  const Bytes sealed = read_file(data_dir / data_folder::kShardSettings).value_or(Bytes());
   return StoredSettings::from_json(kCopyFormat.open(sealed).value_or(ByteView())).value_or(StoredSettings());
 }
 
 Result<> write_copy(const Path& data_dir, const StoredSettings& settings) {
-  return replace_file(data_dir / kCopyFile, kCopyFormat.seal(settings.to_json()));
+  return replace_file(data_dir / data_folder::kShardSettings, kCopyFormat.seal(settings.to_json()));
 }
 
 }  // namespace
@@ -149,7 +149,7 @@ MemberFiles SettingsKeeper::Lead::exchange(const std::stop_token& stop) {
 
 Result<StoredSettings> SettingsKeeper::Lead::settle(const MemberFiles& files, const SettingChanges& changes,
                                                     const std::stop_token& stop) {
-  repo::Repository& repository = *links_.repository;
+  repo::Repository& repository = *links_.repo.repository();
   const StoredSettings copy = links_.settings.view().shard;
   const StoredSettings stored = TRY(repo::load_settings(repository, stop));
   // A repository that is new or an old copy, or whose settings are damaged, gets the node's.

@@ -43,6 +43,15 @@ struct WorkProgress {
   std::uint64_t bytes_total = 0;
 };
 
+// What a forced failover onto one node would do.
+struct FailoverPlan {
+  Names silent;            // Recorded holders of saved writes that did not answer, or are not trusted.
+  Names unheard;           // All members that did not answer.
+  bool may_lose = false;   // Whether saved writes past `log_end` may exist only on those.
+  Lsn log_end;             // Of the best log that can be reached.
+  std::string best_owner;  // Who has it.
+};
+
 struct NodeStatus {
   std::string name;
   NodeState state = NodeState::kCatchingUp;

@@ -1,19 +1,18 @@
 #include "node/parts/storage.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 #include "node/config/settings.h"
 
 namespace tideline {
 namespace {
-constexpr const char* kArchiveMark = "archive-begun";
-constexpr const char* kNeedFile = "members-need";
 constexpr Format kNeedFormat{"TLMBNEED", 1};
 constexpr std::uint64_t kNeedStepBytes = 16 * kMiB;  // An older position only keeps more log.
 }  // namespace
 
 Storage::Storage(const Config& config, std::unique_ptr<Control> control)
     : config_(config), control_(std::move(control)) {
-  const Bytes stored = read_file(control_->data_dir() / kNeedFile).value_or(Bytes());
+  const Bytes stored = read_file(control_->data_dir() / data_folder::kMembersNeed).value_or(Bytes());
   needed_by_members_ = stored_need_ = Decoder(kNeedFormat.open(stored).value_or(ByteView())).get<Lsn>();
   archive_marked_ = knows_of_archive();
 }
@@ -42,7 +41,7 @@ bool Storage::leaves_to_archive(Lsn needed) const {
 void Storage::store_members_need() {
   const Lsn needed = needed_by_members();
   if (needed >= stored_need_ && needed < stored_need_ + kNeedStepBytes) return;
-  if (replace_file(control_->data_dir() / kNeedFile, kNeedFormat.seal(bytes_of(needed))))
+  if (replace_file(control_->data_dir() / data_folder::kMembersNeed, kNeedFormat.seal(bytes_of(needed))))
     stored_need_ = needed;
 }
 
@@ -80,7 +79,7 @@ Result<> Storage::reshaping(const std::function<Result<>()>& work) {
 
 void Storage::set_archived(Lsn archived, Lsn seen) {
   if (!archive_marked_ && !config_.repo.empty() && archived > Lsn()) {
-    const Path mark = control_->data_dir() / kArchiveMark;
+    const Path mark = control_->data_dir() / data_folder::kArchiveBegun;
     const Result<> marked = examine(mark) ? Result<>() : replace_file(mark, {});
     if (!marked && marked.error().code != ErrorCode::kDiskFull) panic(marked.error().message);
     archive_marked_ = marked.has_value();
@@ -102,7 +101,7 @@ void Storage::enter_timeline() {
 }
 
 bool Storage::knows_of_archive() const {
-  return archived() > Lsn() || path_exists(control_->data_dir() / kArchiveMark);
+  return archived() > Lsn() || path_exists(control_->data_dir() / data_folder::kArchiveBegun);
 }
 
 void Storage::describe(NodeReport& report) {

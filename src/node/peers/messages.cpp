@@ -98,7 +98,7 @@ Result<NodeReport> decode_report(ByteView bytes) {
   report.start = in.get<Lsn>();
   report.replayed = in.get<Lsn>();
   for (const auto flag : kReportFlags) report.*flag = in.get<std::uint8_t>() != 0;
-  Decoder later(in.rest().empty() ? ByteView() : in.get_sized());  // A node of 0.3.0 sends a tool none.
+  Decoder later(in.get_sized());
   report.incarnation = later.get<Incarnation>();
   report.owed = later.get<Lsn>();
   report.starved = later.get<std::uint8_t>() != 0;

@@ -1,6 +1,7 @@
 #include "node/peers/notice_file.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 
 namespace tideline {
 namespace {
@@ -14,7 +15,8 @@ std::uint64_t stored_in(const Path& file) {
 
 }  // namespace
 
-NoticeFile::NoticeFile(const Path& data_dir) : file_(data_dir / "notice"), newest_(stored_in(file_)) {}
+NoticeFile::NoticeFile(const Path& data_dir)
+    : file_(data_dir / data_folder::kNotice), newest_(stored_in(file_)) {}
 
 Result<> NoticeFile::store(std::uint64_t generation) {
   const std::scoped_lock lock(writing_);

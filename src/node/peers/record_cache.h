@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "log/data_folder.h"
 #include "node/common/waiting.h"
 #include "node/config/config.h"
 #include "runtime/sync.h"
@@ -23,7 +24,7 @@ class RecordCache {
   // etcd gave or took, before the call that got it returns.
   RecordCache(const Config& config, std::string shard_id, std::function<void(const ShardRecord&)> on_read);
 
-  [[nodiscard]] static Path copy_in(const Path& data_dir) { return data_dir / "shard.json"; }
+  [[nodiscard]] static Path copy_in(const Path& data_dir) { return data_dir / data_folder::kShardRecord; }
 
   [[nodiscard]] Result<ShardRecord> refresh(const std::stop_token& stop);
   // See ShardStore.

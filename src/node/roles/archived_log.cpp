@@ -58,8 +58,8 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
 
 std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
                                              Duration patience, const std::stop_token& stop) {
-  if (!links.repository) return std::nullopt;
-  auto archive = read_within(patience, *links.repository, record, known, Witnesses::kPulses, stop);
+  if (!links.repo.repository()) return std::nullopt;
+  auto archive = read_within(patience, *links.repo.repository(), record, known, Witnesses::kPulses, stop);
   return archive ? std::optional(*std::move(archive)) : std::nullopt;
 }
 

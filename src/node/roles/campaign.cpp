@@ -41,7 +41,7 @@ class Fetcher {
       Result<> fetched;
       // A node that was rebuilt has left older log to the archive.
       const Log& log = storage_.log();
-      if (links_.repository && std::min(log.end(), log.history().fork_from(best.history)) < best.start)
+      if (links_.repo.repository() && std::min(log.end(), log.history().fork_from(best.history)) < best.start)
         fetched = fetch_from_archive(best, best.start, stop);
       if (fetched)
         fetched = fetch_log(best, tip_of(claim, best).end, *links_.peers->log_of(*owner, stop),
@@ -92,7 +92,7 @@ class Fetcher {
     TRY(storage_.await_flush(patience_for(claim, links_.config.failover_timeout)));
     const std::array own{standing_.report()};
     const ArchivedLog archive =
-        TRY(account_for_archive(links_.repository.get(), record, own[0].history, own, losses, stop));
+        TRY(account_for_archive(links_.repo.repository().get(), record, own[0].history, own, losses, stop));
     if (!archive.is_ahead_of(claim, own)) return {};
     if (archive.history.newest().number >= claim.claimed.number)
       return fail(ErrorCode::kConflict, "timeline {} was archived meanwhile",
@@ -104,8 +104,8 @@ class Fetcher {
   enum class Reads : std::uint8_t { kEndByThemselves, kMayHang };
 
   Result<> fetch_from_archive(const NodeReport& best, Lsn end, const std::stop_token& stop) {
-    return fetch_log(best, end, *repo::read_archive(links_.repository, best.history, stop), Reads::kMayHang,
-                     stop);
+    return fetch_log(best, end, *repo::read_archive(links_.repo.repository(), best.history, stop),
+                     Reads::kMayHang, stop);
   }
 
   // Makes this node's log that of `best` up to `end`.
@@ -221,8 +221,8 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
     TRY(check_against_members(record, probed));
     // Read here as well, so that a refusal changes nothing, and the claim is later than all that is archived.
     const ArchivedLog archive =
-        TRY(account_for_archive(links.repository.get(), record, best_log(record, probed, {}).history, probed,
-                                losses, standing.stopping()));
+        TRY(account_for_archive(links.repo.repository().get(), record, best_log(record, probed, {}).history,
+                                probed, losses, standing.stopping()));
     TRY(check_could_take(archive, record, probed, links.config.name));
     known.push_back(archive.as_report());
     if (!losses.repository) TRY(check_keeps_rollback(record, probed, archive));

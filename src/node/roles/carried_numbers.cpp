@@ -3,25 +3,25 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 #include "runtime/fault.h"
 
 namespace tideline {
 namespace {
 
 constexpr Format kFormat{"TLGIVNUM", 1};
-constexpr const char* kName = "given-numbers";
 
 }  // namespace
 
 Result<> leave_given_numbers(const Path& data_dir, Timeline timeline, const sql::GivenNumbers& given) {
   Bytes payload;
   Encoder(payload).put(timeline).put_raw(given.encode());
-  return replace_file(data_dir / kName, kFormat.seal(payload));
+  return replace_file(data_dir / data_folder::kGivenNumbers, kFormat.seal(payload));
 }
 
 Result<> pass_given_numbers(const Path& data_dir, Log& log, txn::Database& database,
                             const std::stop_token& stop) {
-  const Path path = data_dir / kName;
+  const Path path = data_dir / data_folder::kGivenNumbers;
   const Result<Bytes> sealed = read_file(path);
   if (!sealed && sealed.error().code == ErrorCode::kNotFound) return {};
   if (!sealed) return fail(sealed.error());

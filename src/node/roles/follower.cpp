@@ -4,6 +4,7 @@
 #include "node/archiving/archive_deputy.h"
 #include "node/common/waiting.h"
 #include "node/peers/standbys.h"
+#include "node/roles/copies.h"
 #include "node/roles/page_sources.h"
 #include "repair/executor.h"
 #include "runtime/backoff.h"
@@ -100,7 +101,7 @@ class Follower {
         TRY(links_.peers->ask(leader_, {.request = Request::kAwaitLeader, .patience = patience}, turn_.stop));
     if (!report.leading) return fail(ErrorCode::kUnavailable, "{} does not lead", leader_.name);
     const Duration handshakes = std::min(now() - asked_at, patience / 2) * kRoundTripsToStream;
-    TRY(links_.tally_keeper->hear_from(leader_, turn_.timeline, turn_.stop));
+    TRY(links_.repo.tally_keeper().hear_from(leader_, turn_.timeline, turn_.stop));
     parting_.last_heard = now();
 
     // The rest of the timeout is for asking the others.
@@ -332,7 +333,7 @@ class Follower {
       return outcome;
     }
 
-    const auto archiving = offer_to_archive(storage_, links_);
+    const auto archiving = offer_to_archive(storage_, links_, links_.repo);
     service_.clients->hold_logins({});
     if (!serving_) outcome = catch_up(ended.token());
     if (outcome) wait_for_trouble(ended.token());
@@ -368,7 +369,7 @@ class Follower {
                                heard_saved_ = primary.saved;
                                storage_.keep_for_shard(primary.retention_floor);
                                storage_.set_archived(primary.archived,
-                                                     links_.tally_keeper->seen_in(turn_.timeline));
+                                                     links_.repo.tally_keeper().seen_in(turn_.timeline));
                              },
                          .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); }});
   }
@@ -402,7 +403,7 @@ class Follower {
       const Lsn reached = replayed.get();
       if (instance.replayer().consistent() && TRY(instance.ready_for_clients())) {
         serving_ = true;
-        service_.serve_copies();
+        serve_copies(standing_, links_, service_);
         standing_.rejoined(repairs_.finish_rejoin());
         service_.let_clients_in(NodeState::kStandby, following());
         break;

@@ -8,6 +8,7 @@
 #include "node/config/repo_settings.h"
 #include "node/peers/standbys.h"
 #include "node/roles/carried_numbers.h"
+#include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
 #include "repair/damaged_pages.h"
@@ -61,8 +62,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
   if (turn_.stop.stop_requested()) return fail(deposed());
   // Only a shard that has deleted no log could make a whole archive. A restored one's log starts past zero.
   if (links_.records.known()->timeline == Timeline() || log.start() == Lsn())
-    links_.tally_keeper->note_no_archive();
-  if (links_.records.known()->timeline == Timeline()) links_.tally_keeper->home().settle();
+    links_.repo.tally_keeper().note_no_archive();
+  if (links_.records.known()->timeline == Timeline()) links_.repo.tally_keeper().home().settle();
   SenderOptions options{
       .heartbeat = std::min<Duration>(100ms, config_.failover_timeout / 10),
       .silence_limit = config_.failover_timeout * 3,
@@ -71,8 +72,8 @@ Result<> Leader::run(const std::string& why, Order* order) {
       .on_change = [this] { standbys_changed_.ring(); },
       .limps = [this](const std::string& stream) { return links_.others->limping(plain_name(stream)); },
       .admit = std::bind_front(admit_standby, std::ref(links_))};
-  if (links_.repository) {
-    options.open_archive = [repository = links_.repository,
+  if (links_.repo.repository()) {
+    options.open_archive = [repository = links_.repo.repository(),
                             history = log.history()](const std::stop_token& stop) {
       return repo::read_archive(repository, history, stop);
     };
@@ -91,11 +92,12 @@ Result<> Leader::run(const std::string& why, Order* order) {
   TRY(fault_point("promotion.recorded"));
   sync_keeper_ = std::make_unique<SyncKeeper>(storage_, standing_, links_, *sender_, turn_.timeline, sync_set,
                                               standbys_changed_);
-  if (links_.repository) {
-    const bool is_new = links_.tally_keeper->began_without_archive() && !storage_.knows_of_archive();
+  if (links_.repo.repository()) {
+    const bool is_new = links_.repo.tally_keeper().began_without_archive() && !storage_.knows_of_archive();
     using enum repo::Archiver::IfAbsent;
-    archiver_ = std::make_unique<ArchiveDuty>(storage_, links_, *sender_, is_new ? kCreate : kWait);
-    presence_ = start_presence(storage_, links_, *sender_, *archiver_);
+    archiver_ =
+        std::make_unique<ArchiveDuty>(storage_, links_, links_.repo, *sender_, is_new ? kCreate : kWait);
+    presence_ = start_presence(storage_, links_, links_.repo, *sender_, *archiver_);
   }
   const std::string reason =
       fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);
@@ -116,13 +118,13 @@ Result<> Leader::run(const std::string& why, Order* order) {
   TRY(pass_given_numbers(config_.data_dir, log, instance.database(), turn_.stop));
   service_.clients->hold_logins({});
   TRY(fault_point("promotion.writable"));
-  service_.serve_copies();
+  serve_copies(standing_, links_, service_);
   if (instance.backups() != nullptr) {
     settings_ = std::make_unique<SettingsKeeper::Lead>(links_, log.history());
     const repo::Scheduler::Policy policy{[this] { return schedule_options(links_.settings.current()); },
                                          std::bind_front(&SettingsKeeper::Lead::retention, settings_.get())};
     scheduler_ =
-        repo::Scheduler::start(links_.repository, *instance.backups(), policy,
+        repo::Scheduler::start(links_.repo.repository(), *instance.backups(), policy,
                                std::bind_front(back_up_on_standby, std::ref(storage_), std::ref(links_)));
   }
   service_.leader.offer(*this);
@@ -383,8 +385,8 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
   std::erase_if(member_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
   std::erase_if(inherited_needs_, [&](const auto& need) { return record.member(need.first) == nullptr; });
   const Lsn archived = archiver_ ? archiver_->archived().get() : Lsn();
-  if (presence_) links_.tally_keeper->hear_seen({turn_.timeline, presence_->seen()});
-  const Lsn seen = links_.tally_keeper->seen_in(turn_.timeline);
+  if (presence_) links_.repo.tally_keeper().hear_seen({turn_.timeline, presence_->seen()});
+  const Lsn seen = links_.repo.tally_keeper().seen_in(turn_.timeline);
   const Lsn saved = storage_.log().saved().get();
   Lsn floor = saved;
   LogNeeds by_member{{config_.name, saved}};

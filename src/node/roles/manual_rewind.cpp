@@ -1,6 +1,7 @@
 // `tideline rewind`. A running node rewinds by itself, so only a stopped one has anything to do here.
 #include "node/roles/manual_rewind.h"
 
+#include "node/config/settings.h"
 #include "node/roles/page_sources.h"
 #include "pages/files.h"
 #include "repair/damaged_pages.h"

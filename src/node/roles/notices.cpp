@@ -33,7 +33,8 @@ class Notice {
         while (sleep_for(links_.config.failover_timeout / 4, done) && !ask_members(patience, done)) continue;
         enough.source().request_stop();
       });
-      in_repository_ = repo::store_notice(*links_.repository, record_.generation, enough.token()).has_value();
+      in_repository_ =
+          repo::store_notice(*links_.repo.repository(), record_.generation, enough.token()).has_value();
     }
     if (count() >= kNoticeWitnesses || ask_members(patience, stop)) return {};
     Names silent;
@@ -77,7 +78,7 @@ class Notice {
 Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord& next,
                      const std::stop_token& stop, const LostMembers& lost) {
   // Without a repository, no election relies on notices.
-  if (!links.repository || !needs_notice(record, next, etcd_hosts(links.config))) return {};
+  if (!links.repo.repository() || !needs_notice(record, next, etcd_hosts(links.config))) return {};
   Result<> given = Notice(links, record, lost).give(stop);
   if (given) return given;
   // Those who did store it would go on doubting this epoch.

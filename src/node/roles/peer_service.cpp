@@ -1,7 +1,7 @@
 #include "node/roles/peer_service.h"
 
-#include "node/archiving/standby_backup.h"
 #include "node/common/waiting.h"
+#include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/watches/disk_trial.h"
 #include "node/watches/processor_trial.h"
@@ -83,18 +83,10 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {
-      if (!message.payload.empty() && links.repository) TRY(links.repository->outdate_copies(stop));
-      const bool is_new = standing.view().activity == Standing::Activity::kLeading &&
-                          links.tally_keeper->began_without_archive() && !storage.knows_of_archive();
-      const TallyKeeper::Seen seen = links.tally_keeper->heard_seen();  // Before the count that it rests on.
-      Bytes reply;
-      Encoder(reply)
-          .put(links.tally_keeper->tally()->known())
-          .put(static_cast<std::uint8_t>(is_new))
-          .put(links.tally_keeper->home().state())
-          .put(seen.timeline)
-          .put(seen.before);
-      return reply;
+      if (!message.payload.empty() && links.repo.repository())
+        TRY(links.repo.repository()->outdate_copies(stop));
+      return links.repo.tally_keeper().answer(standing.view().activity == Standing::Activity::kLeading &&
+                                              !storage.knows_of_archive());
     }
     case Request::kWhoAnswers:
       return Bytes(bytes_of(TRY(who_answers(links, std::string(message.payload), stop))));

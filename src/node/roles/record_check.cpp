@@ -47,7 +47,7 @@ Result<> require_archive(Links& links, const ShardRecord& record, const NodeRepo
   const bool stop_is_witnessed =
       record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
                             links.records.etcd_ran_on(stop).members.contains(own.name));
-  if (!links.repository || !own.knows_archive || stop_is_witnessed) return {};
+  if (!links.repo.repository() || !own.knows_archive || stop_is_witnessed) return {};
   return fail(
       ErrorCode::kUnavailable,
       "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
@@ -59,7 +59,7 @@ Result<> require_archive(Links& links, const ShardRecord& record, const NodeRepo
 // But after a crash, both together are all that shows of a copy that has never met the node.
 Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
   if (record.members.size() > 1 || record.stopped_at || links.address_confirmed ||
-      links.tally_keeper->home().state() != Home::State::kMoved)
+      links.repo.tally_keeper().home().state() != Home::State::kMoved)
     return {};
   return fail(
       ErrorCode::kUnavailable,

@@ -59,12 +59,13 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
 
   // The archive is read before the members are asked, since a primary may still be adding to both.
   const std::array own{standing.report()};
-  const ArchivedLog archive = losses.members.empty() && !losses.repository
-                                  ? glance_at_archive(links, known, own[0].history,
-                                                      links.config.failover_timeout, standing.stopping())
-                                        .value_or(ArchivedLog())
-                                  : TRY(account_for_archive(links.repository.get(), known, own[0].history,
-                                                            own, losses, standing.stopping()));
+  const ArchivedLog archive =
+      losses.members.empty() && !losses.repository
+          ? glance_at_archive(links, known, own[0].history, links.config.failover_timeout,
+                              standing.stopping())
+                .value_or(ArchivedLog())
+          : TRY(account_for_archive(links.repo.repository().get(), known, own[0].history, own, losses,
+                                    standing.stopping()));
   std::vector<NodeReport> probed = TRY(ask_everyone(standing, links, record, {.patience = kPatience}));
   record.revision = TRY(revision_to_replace(links, known, probed));
   for (const NodeReport& report : probed) {

@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "base/memory.h"
+#include "log/data_folder.h"
 
 namespace tideline {
 namespace {
@@ -45,7 +46,7 @@ Result<> try_disk(const Path& folder, const Work& work, Duration time) {
 }
 
 Path folder_on(Resource disk, const Path& data_dir) {
-  return data_dir / (disk == Resource::kLogDisk ? "log" : "pages");
+  return data_dir / (disk == Resource::kLogDisk ? data_folder::kLog : data_folder::kPages);
 }
 
 }  // namespace tideline

@@ -1,6 +1,7 @@
 #include "node/watches/self_check.h"
 
 #include "base/certificates.h"
+#include "log/data_folder.h"
 #include "runtime/ownership.h"
 
 namespace tideline {
@@ -13,13 +14,13 @@ constexpr Duration kLongestCutOff = 30s;
 Result<> check_files(const Path& data_dir) {
   TRY(check_read_and_write(data_dir));
   for (const std::string& name : list_directory(data_dir).value_or(std::vector<std::string>())) {
-    if (name.starts_with("position") || name == "control" || name == "control.twin" || name == "lock")
+    if (std::ranges::count(data_folder::kFilesOpenedInPlace, name) > 0)
       TRY(check_read_and_write(data_dir / name));
   }
-  for (const char* folder : {"log", "pages", "patches", "temporary", "discarded"}) {
+  for (const char* folder : data_folder::kFoldersOpenedInPlace) {
     TRY(check_read_and_write(data_dir / folder));
     for (const std::string& name : list_directory(data_dir / folder).value_or(std::vector<std::string>())) {
-      if (name != "lost+found") TRY(check_read_and_write(data_dir / folder / name));
+      if (!data_folder::belongs_to_disk(name)) TRY(check_read_and_write(data_dir / folder / name));
     }
   }
   return {};

@@ -48,7 +48,7 @@ struct BackupProgress {
   std::uint64_t bytes_total = 0;
   std::uint64_t bytes_done = 0;
   std::string failure;
-  std::string entry;  // Once it is complete: entry_of() it. Nodes of 0.3.0 leave it empty.
+  std::string entry;  // Once it is complete: entry_of() it.
 
   [[nodiscard]] bool finished() const { return phase >= Phase::kComplete; }
   [[nodiscard]] std::string to_json() const;

@@ -62,8 +62,7 @@ class Activity {
 
 // What to do with a page. One that is free counts only if it has changed since the backup's start, because
 // replay may then have edits for what it held before.
-// The last two fill up a slice of an incremental, with pages that its parent has too. So it does no harm that
-// a helper of 0.3.0 takes them for kCopyIfChanged.
+// The last two fill up a slice of an incremental, with pages that its parent has too.
 enum Choice : char { kLeave, kCopy, kCopyIfChanged, kCopyAnyway, kBlankIfUnchanged };
 
 // Consecutive slices, with all that a node needs to copy them.

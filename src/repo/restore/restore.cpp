@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/data_folder.h"
 #include "log/log.h"
 #include "redo/bulk_replay.h"
 #include "repo/archive/archive_stretches.h"
@@ -17,11 +18,6 @@ namespace tideline::repo {
 namespace {
 
 constexpr std::string_view kUnfinished = "a restore into this folder did not finish; run it again";
-constexpr const char* kScratchFolder = "replay";
-// All that a node keeps about its shard, besides its control state, pages and log.
-constexpr std::array kNodeFiles = {
-    "patches",        "temporary",  "archive-begun", "members-need", "repository-tally",
-    "shard-settings", "shard.json", "damaged-pages", "home",         "notice"};
 
 constexpr std::size_t kMaxThreads = 16;
 constexpr std::uint64_t kProgramBytes = 32 * kMiB;
@@ -47,16 +43,16 @@ Result<> check_state(const ControlState& state, const Path& data_dir, const Rest
 Result<> remove_contents(const Path& folder) {
   if (!path_exists(folder)) return {};
   for (const std::string& name : TRY(list_directory(folder))) {
-    if (name != "lost+found") TRY(remove_tree(folder / name));
+    if (!data_folder::belongs_to_disk(name)) TRY(remove_tree(folder / name));
   }
   return sync_directory(folder);
 }
 
 // An empty disk may be mounted for the log or the pages.
 bool is_empty_part(const Path& folder) {
-  if (folder.filename() != "log" && folder.filename() != "pages") return false;
+  if (std::ranges::count(data_folder::kVolumes, folder.filename().string()) == 0) return false;
   const auto names = list_directory(folder);
-  return names && std::ranges::all_of(*names, [](const std::string& name) { return name == "lost+found"; });
+  return names && std::ranges::all_of(*names, data_folder::belongs_to_disk);
 }
 
 class Restore {
@@ -164,12 +160,11 @@ class Restore {
     progress_.kept = std::min(slices * kept.slice_pages * kPageBytes, plan_.page_bytes);
     if (slices == 0 || !is_ours(control_->state())) TRY(ResumePoint::remove(data_dir_));
     TRY(mark_unfinished());
-    if (slices == 0) TRY(remove_contents(data_dir_ / "pages"));
+    if (slices == 0) TRY(remove_contents(data_dir_ / data_folder::kPages));
     files_ = TRY(PageFiles::open(*control_, 0));
     if (slices != 0) TRY(note(kept));
-    TRY(remove_contents(data_dir_ / "log"));
-    TRY(remove_tree(data_dir_ / kScratchFolder));
-    for (const char* name : kNodeFiles) TRY(remove_tree(data_dir_ / name));
+    TRY(remove_contents(data_dir_ / data_folder::kLog));
+    for (const char* name : data_folder::kRemovedByRestore) TRY(remove_tree(data_dir_ / name));
     return sync_directory(data_dir_);
   }
 
@@ -191,7 +186,7 @@ class Restore {
         .kept = kept,
         .store_progress = std::bind_front(&Restore::note, this),
         .noting_bytes = options_.noting_bytes,
-        .scratch = data_dir_ / kScratchFolder,
+        .scratch = data_dir_ / data_folder::kRestoreScratch,
         .memory_bytes = memory_bytes_ - std::min(memory_bytes_ / 2, kProgramBytes + threads_ * kLoadingBytes),
         .threads = threads_,
         .bytes_done = progress_.done,
@@ -246,7 +241,8 @@ Result<> check_restore_folder(const Path& data_dir, const RestoreOptions& option
     TRY(check_state(*state, data_dir, options));
   } else if (path_exists(data_dir)) {
     for (const std::string& name : TRY(list_directory(data_dir))) {
-      if (name != "lost+found" && name != "lock" && name != "control.new" && !is_empty_part(data_dir / name))
+      if (!data_folder::belongs_to_disk(name) && name != data_folder::kLock &&
+          name != data_folder::kNewControl && !is_empty_part(data_dir / name))
         return not_empty(data_dir);
     }
   }

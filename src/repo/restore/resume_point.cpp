@@ -1,13 +1,14 @@
 #include "repo/restore/resume_point.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 
 namespace tideline::repo {
 namespace {
 
 constexpr Format kFormat{"TLRESUME", 1};
 
-Path path_in(const Path& data_dir) { return data_dir / "pages" / "restored"; }
+Path path_in(const Path& data_dir) { return data_dir / data_folder::kResumePoint; }
 
 std::optional<Lsn> get_position(Decoder& in) {
   const auto position = in.get<Lsn>();
@@ -34,9 +35,9 @@ Result<> ResumePoint::write(const Path& data_dir) const {
 }
 
 Result<> ResumePoint::remove(const Path& data_dir) {
-  if (!path_exists(data_dir / "pages")) return {};
+  if (!path_exists(data_dir / data_folder::kPages)) return {};
   TRY(remove_file(path_in(data_dir)));
-  return sync_directory(data_dir / "pages");
+  return sync_directory(data_dir / data_folder::kPages);
 }
 
 }  // namespace tideline::repo

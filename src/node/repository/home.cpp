@@ -1,6 +1,7 @@
-#include "node/archiving/home.h"
+#include "node/repository/home.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 
 namespace tideline {
 namespace {
@@ -10,15 +11,17 @@ constexpr Format kFormat{"TLNDHOME", 1};
 // Every start writes log. So if all of that is older than the folder, the node has last run in another.
 bool is_younger_than_its_log(const Path& data_dir, const FolderIdentity& folder) {
   WallTime newest;
-  for (const std::string& name : list_directory(data_dir / "log").value_or(std::vector<std::string>()))
-    newest = std::max(newest, written_at(data_dir / "log" / name).value_or(WallTime::max()));
+  for (const std::string& name :
+       list_directory(data_dir / data_folder::kLog).value_or(std::vector<std::string>()))
+    newest = std::max(newest, written_at(data_dir / data_folder::kLog / name).value_or(WallTime::max()));
   const WallTime born(std::chrono::microseconds(folder.born_ns / 1000));
   return newest != WallTime() && newest < born;
 }
 
 }  // namespace
 
-Home::Home(const Path& data_dir) : file_(data_dir / "home"), present_(FolderIdentity::of(data_dir)) {
+Home::Home(const Path& data_dir)
+    : file_(data_dir / data_folder::kHome), present_(FolderIdentity::of(data_dir)) {
   if (!present_) return;
   const Result<Bytes> stored = read_file(file_);
   const Result<ByteView> earlier = stored ? kFormat.open(*stored) : fail(stored.error());

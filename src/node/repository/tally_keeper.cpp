@@ -1,11 +1,11 @@
-#include "node/archiving/tally_keeper.h"
+#include "node/repository/tally_keeper.h"
 
 #include "base/checksum.h"
+#include "log/data_folder.h"
 
 namespace tideline {
 namespace {
 
-constexpr const char* kFile = "repository-tally";
 constexpr Format kFormat{"TLRTALLY", 1};
 constexpr Duration kGap = 1s;
 
@@ -29,7 +29,7 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
       records_(records),
       peers_(peers),
       tally_(std::make_shared<repo::Tally>(std::bind_front(&TallyKeeper::ask_shard, this))) {
-  const Result<Bytes> stored = read_file(config_.data_dir / kFile);
+  const Result<Bytes> stored = read_file(config_.data_dir / data_folder::kRepositoryTally);
   const Result<ByteView> payload = stored ? kFormat.open(*stored) : fail(stored.error());
   if (!payload && payload.error().code != ErrorCode::kNotFound) tally_->lose();
   Decoder in(payload.value_or(ByteView()));
@@ -40,7 +40,7 @@ TallyKeeper::TallyKeeper(const Config& config, RecordCache& records, Peers& peer
 }
 
 void TallyKeeper::run(std::uint64_t stored_count, const std::stop_token& stop) {
-  const Path file = config_.data_dir / kFile;
+  const Path file = config_.data_dir / data_folder::kRepositoryTally;
   if (!config_.repo.empty() && !path_exists(file)) (void)store(file, 0, {});  // While there is room.
   for (Seen stored = seen_earlier_; !stop.stop_requested();) {
     if (!heard_.sleep(kGap, stop)) ask_shard(stop);
@@ -76,6 +76,18 @@ Lsn TallyKeeper::seen_in(Timeline timeline) const {
   return stored_seen_.timeline == timeline ? stored_seen_.before : Lsn();
 }
 
+Bytes TallyKeeper::answer(bool leads_without_archive) const {
+  const Seen seen = heard_seen();  // Before the count that it rests on.
+  Bytes reply;
+  Encoder(reply)
+      .put(tally_->known())
+      .put(static_cast<std::uint8_t>(leads_without_archive && began_without_archive_))
+      .put(home_.state())
+      .put(seen.timeline)
+      .put(seen.before);
+  return reply;
+}
+
 Result<> TallyKeeper::ask(const Member& member, const std::stop_token& stop) {
   const Bytes reply = TRY(peers_.call(member, Request::kTally, {}, now() + config_.failover_timeout, stop));
   Decoder in(reply);
@@ -99,7 +111,7 @@ Result<> TallyKeeper::hear_from(const Member& leader, Timeline timeline, const s
     leaders_timeline_ = timeline;
   }
   if (has_followed_) return {};
-  if (auto asked = ask(leader, stop); !asked && asked.error().code != ErrorCode::kUnsupported) return asked;
+  TRY(ask(leader, stop));
   has_followed_ = true;
   heard_.ring();
   return {};
@@ -111,21 +123,14 @@ void TallyKeeper::ask_shard(const std::stop_token& stop) {
   const Member leader = leader_;
   const Timeline followed = leaders_timeline_;
   lock.unlock();
-  if (followed > record.timeline) return ask_primary(leader, followed, stop);
+  if (followed > record.timeline) return (void)ask(leader, stop);
   if (record.primary != config_.name) {
-    if (const Member* primary = record.member(record.primary)) ask_primary(*primary, record.timeline, stop);
+    if (const Member* primary = record.member(record.primary)) (void)ask(*primary, stop);
     return;
   }
   // A node that leads straight after its start may have an old folder, and so asks all the others.
   if ((has_followed_ || has_canvassed_) && tally_->known() != 0) return;
   canvass(record, stop);
-}
-
-void TallyKeeper::ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop) {
-  if (timeline.number == unaware_timeline_) return;
-  if (const auto asked = ask(primary, stop); asked || asked.error().code != ErrorCode::kUnsupported) return;
-  unaware_timeline_ = timeline.number;
-  hear_seen({timeline, Lsn::max()});  // It takes no second look.
 }
 
 bool TallyKeeper::all_have_moved(const std::stop_token& stop) {
@@ -140,8 +145,7 @@ void TallyKeeper::canvass(const ShardRecord& record, const std::stop_token& stop
   const std::vector<Member>& members = record.members;
   (void)parallel_for("tally-ask", members.size(), members.size(), [&](std::size_t index) -> Result<> {
     if (members[index].name == config_.name) return {};
-    if (const auto asked = ask(members[index], stop); asked || asked.error().code == ErrorCode::kUnsupported)
-      has_canvassed_ = true;
+    if (ask(members[index], stop)) has_canvassed_ = true;
     return {};
   });
 }

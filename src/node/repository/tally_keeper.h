@@ -1,8 +1,8 @@
 #pragma once
 
-#include "node/archiving/home.h"
 #include "node/peers/peers.h"
 #include "node/peers/record_cache.h"
+#include "node/repository/home.h"
 #include "repo/store/tally.h"
 
 namespace tideline {
@@ -22,6 +22,9 @@ class TallyKeeper {
   [[nodiscard]] const std::shared_ptr<repo::Tally>& tally() const { return tally_; }
   // Before a node follows, since it may lead a moment later. Only its first leader is asked at once.
   [[nodiscard]] Result<> hear_from(const Member& leader, Timeline timeline, const std::stop_token& stop);
+
+  // For Request::kTally.
+  [[nodiscard]] Bytes answer(bool leads_without_archive) const;
 
   // The tally must already have the count of that look.
   void hear_seen(Seen seen);
@@ -48,9 +51,7 @@ class TallyKeeper {
  private:
   void run(std::uint64_t stored_count, const std::stop_token& stop);
   void ask_shard(const std::stop_token& stop);
-  void ask_primary(const Member& primary, Timeline timeline, const std::stop_token& stop);
   void canvass(const ShardRecord& record, const std::stop_token& stop);
-  // kUnsupported from a node of 0.3.0.
   Result<> ask(const Member& member, const std::stop_token& stop);
 
   const Config& config_;
@@ -62,9 +63,8 @@ class TallyKeeper {
   std::atomic<bool> began_without_archive_ = false;
   std::atomic<bool> has_followed_ = false;
   std::atomic<bool> has_canvassed_ = false;
-  std::atomic<std::uint64_t> unaware_timeline_ = 0;  // One whose primary is of 0.3.0, and keeps no tally.
-  mutable Mutex mutex_;                              // Guards the next four.
-  Member leader_;  // The last one followed. Without etcd, the record may not name it.
+  mutable Mutex mutex_;  // Guards the next four.
+  Member leader_;        // The last one followed. Without etcd, the record may not name it.
   Timeline leaders_timeline_;
   Seen heard_seen_;
   Seen stored_seen_;

@@ -1,4 +1,4 @@
-#include "node/watches/room_watch.h"
+#include "node/roles/room_watch.h"
 
 #include "base/logging.h"
 #include "node/common/waiting.h"
