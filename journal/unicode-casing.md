@@ -26,4 +26,13 @@ It is stored only on a shard with Unicode, so an old shard's records stay readab
 A whole class has some 700 ranges, and `\w{1,255}` repeats it, so we did not try that. A class gets only those members that occur in the texts seen so far,
 and is compiled again when a new character comes.
 
+**Cost.** Milliseconds for a scan of 300,000 short names, best of five, in two rounds on a crowded machine. 0.4.0's answers outside ASCII were the wrong ones.
+
+| | `lower` | `ILIKE` | `~*` |
+|---|--:|--:|--:|
+| ASCII, 0.4.0 | 86, 87 | 137, 115 | 109, 103 |
+| ASCII, now | 77, 86 | 163, 103 | 123, 111 |
+| With umlauts, 0.4.0 | 85, 80 | 125, 100 | 88, 79 |
+| With umlauts, now | 143, 120 | 205, 190 | 121, 106 |
+
 **Tests.** `tests/differential/cases/casing.sql`, and `test_casing.py`, which compares over 15,000 characters with PostgreSQL 18 and upgrades and restores an old shard.

@@ -78,40 +78,34 @@ void JoinOrder::choose() {
 // with an effect reads, it is tested on those, which then come first.
 void JoinOrder::lessen_effects(Candidate& best) {
   const RelationSet own = group_.relations();
-  std::vector<std::pair<Conjunct*, RelationSet>> other_needs;
+  std::vector<Conjunct*> effects;
   RelationSet read = 0;
   for (Conjunct& conjunct : conjuncts_) {
     if (!is_volatile(*conjunct.expr) || !calls_effect(scope_.planning.execution, *conjunct.expr)) continue;
-    const RelationSet needs = scope_.references(*conjunct.expr).relations;
-    if ((needs & own) == 0) return;  // It may read what another has drawn, and cannot move with that.
-    other_needs.emplace_back(&conjunct, needs);
-    read |= needs & own;
+    const RelationSet needs = scope_.references(*conjunct.expr).relations & own;
+    if (needs == 0 || needs == own) continue;
+    effects.push_back(&conjunct);
+    conjunct.needs = scope_.references(*conjunct.expr);
+    read |= needs;
   }
-  if (read == 0 || read == own) return;
-  const auto swap_needs = [&] {
-    for (auto& [conjunct, needs] : other_needs) std::swap(conjunct->needs.relations, needs);
-    known_reads_.clear();
+  const auto calls_in = [&](const Candidate& order) {
+    double calls = 0;
+    double rows = 1;
+    for (const JoinStep& step : order.steps) {
+      rows *= step.rows;
+      for (const Conjunct* effect : effects)
+        calls += std::ranges::count(step.conjuncts, effect) > 0 ? rows : 0;
+    }
+    return calls;
   };
-  for (auto& [conjunct, needs] : other_needs) needs |= read;
-  swap_needs();
-  std::optional<Candidate> fewer;
-  double least_calls = best.estimate.rows;
+  // A sort would make every call, though its reader may want only the first rows.
+  const bool must_keep_order = best.estimate.ordered && order_.limit < kUnlimited;
   for (const JoinGroup::Item& start : group_.items) {
     if ((start.relations & read) == 0 || !is_ready(start, outside_)) continue;
     Candidate order = greedy_order(start);
-    double calls = 1;
-    RelationSet joined = 0;
-    for (auto step = order.steps.begin(); (read & ~joined) != 0; joined |= step++->item->relations)
-      calls *= step->rows;
-    // A sort would make every call, though its reader may want only the first rows.
-    if (calls >= least_calls ||
-        (best.estimate.ordered && !order.estimate.ordered && order_.limit < kUnlimited))
-      continue;
-    least_calls = calls;
-    fewer = std::move(order);
+    if (calls_in(order) < calls_in(best) && (order.estimate.ordered || !must_keep_order))
+      best = std::move(order);
   }
-  if (!fewer) return swap_needs();
-  best = *std::move(fewer);
 }
 
 JoinOrder::Candidate JoinOrder::best_order() {

@@ -73,6 +73,7 @@ SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') + ch
 SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') > 0; SELECT nextval('calls')
 SELECT count(*) FROM chores JOIN steps ON chore = id WHERE nextval('calls') + id + chore > 0; SELECT nextval('calls')
 SELECT count(*) FROM chores JOIN steps a ON a.chore = id JOIN steps b ON b.chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM steps JOIN chores ON chore = id WHERE nextval('calls') + chore > 0 AND nextval('calls') + id > 0; SELECT nextval('calls')
 SELECT count(*) FROM chores, generate_series(1, 4) WHERE id = 5 AND nextval('calls') + id > 0; SELECT nextval('calls')
 SELECT count(*) FROM steps LEFT JOIN chores ON chore = id AND id > 8 WHERE nextval('calls') + coalesce(id, -1000) > 0; SELECT nextval('calls')
 SELECT count(*) FROM chores JOIN steps ON chore = id WHERE pg_try_advisory_lock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id)
