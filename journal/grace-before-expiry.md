@@ -20,10 +20,19 @@ The runs first differ when the original returns. All that can be chosen is how l
 | Ask for `backup claim` after every restart of all nodes | Until someone claims | Each power cut stops expiry until a person acts, and a claim becomes a habit |
 | Keep all that precedes a timeline until it is three days old | Three days from the copy's start | A shard that fails over every two days never expires anything |
 | A grace for every outdated backup | Three days from the first wish to remove it | With the defaults, ten backups for seven, always; `expire --keep N` never does what it says |
-| **A grace for outdated backups of earlier timelines** | The same | Up to three days' more backups, only after a failover or restart |
+| **A grace for outdated backups of earlier timelines** | The same | Up to three more backups, only after a failover or restart |
 
 The last is enough because every primary that starts begins a timeline, so all of the original's backups are of earlier ones. The log from position 0 restores without a backup, and gets the same grace.
-Three days span a weekend. They come on top of the schedule's own window.
+
+## How long
+
+The first try was a fixed three days, to span a weekend, on top of the schedule's window. That was wrong twice. An hourly schedule that keeps 24 backups would keep 96 after each failover. And the backups of a history that was rolled back
+no longer went with the window, as the manual promises.
+
+A window is a grace already: the original's last backup goes only once one of the copy's is as old as the window, and the older ones go no sooner than the original would have removed them. So the window counts, and the grace is
+given in `backup_interval`s: three, which is three days by default and three more backups at most. It matters for `backup expire`, which has no window, and for schedules that keep fewer than four.
+
+## The notes
 
 Expiry writes a note in `outdated/` when it first finds something outdated, and removes the note if that is wanted again. Until it goes, the backup is listed and restores like any other. When the original returns, the two
 report a conflict, and expiry stops.
@@ -35,6 +44,6 @@ rule a repository with room for just the old retention would never have complete
 
 ## What is left
 
-A copy that runs for longer than the grace, fills the repository, or is told `--grace 0s` still removes the original's backups. So does an expiry run by 0.4.0. `docs/guarantees.md` has the condition.
+A copy that runs for longer than both the grace and the window, fills the repository, or is told `--grace 0s` still removes the original's backups. So does an expiry run by 0.4.0. `docs/guarantees.md` has the condition.
 
 **Tests.** `Restarted.*`, `test_a_copy_of_whole_disks_cannot_expire_the_originals_backups`.

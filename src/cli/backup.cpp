@@ -138,7 +138,7 @@ Result<> expire(const BackupFlags& flags) {
   TRY(repository->connect({}));
   repo::Keep keep(flags.keep);
   keep.grace = flags.grace.empty()
-                   ? with_values(config, TRY(repo::load_settings(*repository, {})).values).backup_grace
+                   ? grace_of(with_values(config, TRY(repo::load_settings(*repository, {})).values))
                    : TRY(parse_duration(flags.grace));
   const repo::Expiry expiry = TRY(repo::expire(*repository, keep, flags.dry_run, {}));
   if (expiry.still_full)
@@ -318,7 +318,7 @@ void add_backup_commands(Command program) {
   expiring.option("--keep N", flags.keep, "How many complete backups stay, with all that they build on")
       .required()
       .option("--grace DURATION", flags.grace,
-              "How much longer those of earlier timelines stay; by default the shard's backup_grace")
+              "How much longer those of earlier timelines stay; by default as backup_grace_intervals says")
       .flag("--dry-run", flags.dry_run, "Say what would go, and remove nothing");
   flags.repo.add_options(expiring);
   expiring.json(flags.json).run([&flags] { return expire(flags); });

@@ -173,7 +173,7 @@ def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, fo
     assert "has a grace until" in lone_node.run("backup", "expire", "--keep", 1).stdout
     lone_node.run("restore", "--backup", backup.name, "--timeline", 1, "--into", folder / "original")
 
-    lone_node.run("settings", "set", "backup_grace=0s")
+    lone_node.run("settings", "set", "backup_grace_intervals=0")
     assert lone_node.json("backup", "expire", "--keep", 1, "--grace", "1h")["removed"] == []
     lone_node.run("backup", "expire", "--keep", 1)
     assert not list(backup.glob("pages/*"))

@@ -312,6 +312,13 @@ TEST_F(Restarted, GivesAWholeGraceAgainToABackupThatWasWantedMeanwhile) {
   EXPECT_THAT(removed_with(72h, 2), ElementsAre());
 }
 
+TEST_F(Restarted, CountsTheSchedulesWindowTowardsTheGrace) {
+  take(shard, "0-scheduled");
+  Keep keep(1, 1us);
+  keep.grace = 1us;
+  EXPECT_THAT(ids_of(must(expire(*shard.repository, keep, false, {})).removed), testing::Contains("old"));
+}
+
 TEST_F(Restarted, IsNotHeldUpByANoteFromTheFuture) {
   EXPECT_THAT(removed_with(72h), ElementsAre("own"));
   move_notes_to(wall_now() + 10'000h);

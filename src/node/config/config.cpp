@@ -250,7 +250,7 @@ const std::vector<Setting>& settings() {
     {"Scheduled backups", "backup_interval", duration(&C::backup_interval, 1s), "The time between backups, counted from `backup_at`.", kSchedule},
     {"Scheduled backups", "backup_full_every", number(&C::backup_full_every, 1, 1000), "One backup in this many is full, and the rest are incremental.", kSchedule},
     {"Scheduled backups", "backup_keep", number(&C::backup_keep, 0, 100'000), "How many complete backups to keep. 0 keeps all.", kSchedule},
-    {"Scheduled backups", "backup_grace", duration(&C::backup_grace, 0s), "How much longer any expiry keeps the backups of earlier timelines, in case this shard is a copy.", kSchedule},
+    {"Scheduled backups", "backup_grace_intervals", number(&C::backup_grace_intervals, 0, 1000), "For how many of `backup_interval` any expiry leaves the last state of an earlier timeline restorable, in case this shard is a copy.", kSchedule},
     // A limit spares a disk or link that other programs need. Off, since backups give way to commits by
     // themselves, and no one rate suits both night and peak. See journal/order-on-links.md.
     {"Scheduled backups", "backup_max_rate", size(&C::backup_max_rate, kMiB), "The most that a scheduled backup reads a second. 0 is no limit.", kSchedule},

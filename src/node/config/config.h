@@ -85,7 +85,7 @@ struct Config {
   Duration backup_interval = 24h;
   std::uint64_t backup_full_every = 7;  // Scheduled backups; those between are incremental.
   std::uint64_t backup_keep = 7;        // 0 never expires.
-  Duration backup_grace = 72h;
+  std::uint64_t backup_grace_intervals = 3;
   std::uint64_t backup_max_rate = 0;  // Bytes a second; 0 is no limit.
   Duration verify_interval{};         // 0 is never.
   Path verify_dir = "/var/tmp";

@@ -100,6 +100,12 @@ StoredSettings inherited_from(const StoredSettings& old_shard) {
   return settings;
 }
 
+Duration grace_of(const Config& config) {
+  constexpr Duration kLongestInterval = 24h * 30;  // So that the product cannot overflow.
+  return static_cast<Duration::rep>(config.backup_grace_intervals) *
+         std::min(config.backup_interval, kLongestInterval);
+}
+
 Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const MemberFiles& files) {
   const bool settled = shard.values.contains("backup_keep") && shard.values.contains("backup_interval");
   if (!settled && !files.silent.empty()) {
@@ -119,7 +125,7 @@ Result<std::optional<repo::Keep>> retention(const StoredSettings& shard, const M
     if (wish.backup_keep == 0 ||
         std::cmp_greater(wish.backup_keep, Duration::max() / 2 / wish.backup_interval))
       return std::nullopt;
-    most.grace = std::max(most.grace, wish.backup_grace);
+    most.grace = std::max(most.grace, grace_of(wish));
     most.backups = std::max<std::size_t>(most.backups, wish.backup_keep);
     most.window =
         std::max<Duration>(*most.window, static_cast<Duration::rep>(wish.backup_keep - 1) *

@@ -42,6 +42,9 @@ using SettingChanges = std::map<std::string, std::optional<std::string>>;
 // The schedule alone, for a new shard whose files may not name one.
 [[nodiscard]] StoredSettings inherited_from(const StoredSettings& old_shard);
 
+// See repo/upkeep/grace.h.
+[[nodiscard]] Duration grace_of(const Config& config);
+
 // The most that the shard, or an edit that has not reached every file yet, would keep. Nothing for all.
 // Fails if the shard has no such values yet and a member is silent.
 [[nodiscard]] Result<std::optional<repo::Keep>> retention(const StoredSettings& shard,

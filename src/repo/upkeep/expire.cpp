@@ -350,7 +350,9 @@ Result<Expiry> expire(Repository& repository, Keep keep, bool dry_run, const std
     return fail(ErrorCode::kInvalid, "the last complete backup is never expired; keep 1 or more");
   const Result<> writable = dry_run ? check_writable(repository, stop) : repository.connect_to_write(stop);
   if (!dry_run || !lacks_room(writable)) TRY(writable);
-  return Expirer(repository, keep.grace, dry_run, stop).run(keep);
+  // A timeline's last backup is outdated only once a later one is as old as the window, so that counts too.
+  const Duration grace = keep.grace - std::min(keep.grace, keep.window.value_or(Duration()));
+  return Expirer(repository, grace, dry_run, stop).run(keep);
 }
 
 }  // namespace tideline::repo

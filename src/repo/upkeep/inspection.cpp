@@ -233,7 +233,7 @@ Result<> Inspector::check_new_backups(Repository& repository, ArchiveIndex& arch
     if (backup.state != BackupState::kComplete || found_.coverage.seen_backups.contains(backup.id)) continue;
     TRY(check_backup(repository, backup.id, stop));
     for (const Part& part : parts) {
-      if (part.from >= backup.end || part.to <= backup.start || found_.coverage.has_seen(part.from, part.to))
+      if (part.from > backup.end || part.to <= backup.start || found_.coverage.has_seen(part.from, part.to))
         continue;
       TRY(check_log(archive, part.from, part.to));
       credit_ -= kListingsForBatch;
