@@ -57,6 +57,14 @@ TEST_F(FreshCopy, IsStaleBeforeThatLogMayGo) {
   EXPECT_TRUE(fails_with(shard.repository->connect_to_write({}), ErrorCode::kUnavailable));
 }
 
+TEST_F(FreshCopy, IsOutdatedByAStoreThatIsTooSlowForTheFirstLooks) {
+  const ArmedFault slow("repo.store", []() -> Result<> { return sleep_for(5ms), Result<>(); });
+  look = std::make_unique<SecondLook>(
+      shard.repository, shard.first.log->history(), copied, [this] { return end; }, 3min, 20ms);
+  EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
+  look.reset();
+}
+
 TEST_F(FreshCopy, ThatIsInPlaceAlreadyKeepsThatLogUntilItIsPutBack) {
   put_copy_in_place();
   start_looking();

@@ -54,14 +54,6 @@ TEST_P(AnyStore, KeepsObjectsOfEverySizeAndNeverOverwrites) {
   }
 }
 
-TEST_P(AnyStore, SaysWhenItStoredAnObject) {
-  const WallTime before = wall_now() - 2s;
-  must(store->put("a/key", Blob("x"), {}));
-  const WallTime stored = must(store->stored_at("a/key", {})).value_or(WallTime());
-  EXPECT_TRUE(before <= stored && stored <= wall_now());
-  EXPECT_FALSE(must(store->stored_at("a/other", {})));
-}
-
 TEST_P(AnyStore, PutsBesideAWitnessOnlyIfThatIsThere) {
   const Blob text("text");
   must(store->put("a/witness", text, {}));

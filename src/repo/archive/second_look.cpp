@@ -7,16 +7,16 @@ namespace tideline::repo {
 namespace {
 
 constexpr Duration kPause = 250ms;
-constexpr Duration kLongestLook = 30s;  // One that hangs is reported, and tried again.
 
 }  // namespace
 
 SecondLook::SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from,
-                       std::function<Lsn()> archived, Duration patience)
+                       std::function<Lsn()> archived, Duration patience, Duration longest_look)
     : repository_(std::move(repository)),
       history_(std::move(history)),
       archived_(std::move(archived)),
       patience_(patience),
+      longest_look_(longest_look),
       seen_(from),
       task_(start_task("second-look", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -36,13 +36,16 @@ void SecondLook::run(const std::stop_token& stop) {
 Result<bool> SecondLook::look(Lsn to, const std::stop_token& stop) {
   const std::stop_source over;
   const OnStop on_stop(stop, [&] { over.request_stop(); });
-  const Task timer = stop_after(kLongestLook, over);
+  const Task timer = stop_after(longest_look_, over);
   auto whole = [&]() -> Result<bool> {
     TRY(repository_->outdate_copies(over.get_token()));
     ArchiveIndex archive = TRY(ArchiveIndex::open(*repository_, history_, over.get_token()));
     return TRY(lost_between(archive, seen(), to)).empty();
   }();
   if (whole || !over.stop_requested()) return whole;
+  // One that hangs is reported, and tried again. But the store may only be slow, and no look would then ever
+  // end.
+  longest_look_ = std::min(2 * longest_look_, kOutagePatience);
   return fail(ErrorCode::kTimeout, "{} does not answer in time", repository_->url());
 }
 

@@ -18,7 +18,7 @@ class SecondLook {
   // `archived` gives how much counts as archived, and the log before `from` has been seen already.
   // Inspections come at least each minute, and put back all that some restore needs within `patience`.
   SecondLook(std::shared_ptr<Repository> repository, History history, Lsn from, std::function<Lsn()> archived,
-             Duration patience = 3min);
+             Duration patience = 3min, Duration longest_look = 30s);
 
   [[nodiscard]] Lsn seen() const { return seen_.get(); }
   [[nodiscard]] const Trouble& trouble() const { return trouble_; }
@@ -36,6 +36,7 @@ class SecondLook {
   const History history_;
   const std::function<Lsn()> archived_;
   const Duration patience_;
+  Duration longest_look_;
   Watermark seen_;
   Trouble trouble_{"looking for archived log"};
   Task task_;

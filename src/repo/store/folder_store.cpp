@@ -128,10 +128,6 @@ class Folder {
     return facts ? std::optional(facts->bytes) : std::nullopt;
   }
 
-  [[nodiscard]] Result<std::optional<WallTime>> stored_at(const std::string& key) const {
-    return written_at(root_ / key);
-  }
-
   // A name that cannot be found may have been replaced, or have gone with its disk. So the names are read
   // again, until all of one reading have been examined.
   Result<Listing> list(const std::string& folder) {
@@ -287,9 +283,6 @@ class FolderStore final : public Store {
   }
   Result<std::optional<std::uint64_t>> size_of(const std::string& key, const std::stop_token& stop) override {
     return abandonable(stop, [key, folder = folder_] { return folder->size_of(key); });
-  }
-  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
-    return abandonable(stop, [key, folder = folder_] { return folder->stored_at(key); });
   }
   Result<Listing> list_in_shares(const std::string& name, const std::stop_token& stop,
                                  std::span<const std::string> /*shares*/) override {

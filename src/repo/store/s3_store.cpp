@@ -3,7 +3,6 @@
 #include <re2/re2.h>
 
 #include <algorithm>
-#include <ctime>
 #include <functional>
 #include <pugixml.hpp>
 #include <set>
@@ -33,7 +32,6 @@ struct Version {
 struct Listed {
   std::uint64_t bytes;
   std::string etag;
-  std::optional<WallTime> stored_at;
 };
 
 std::string key_in_error(ByteView reply) {
@@ -54,13 +52,6 @@ bool vouches_for(const S3Answer& answer, ByteView contents) {
   std::string digits;
   for (const char byte : md5(contents)) digits += fmt::format("{:02x}", static_cast<unsigned char>(byte));
   return answer.etag.contains(digits);
-}
-
-// Such as "2027-01-04T21:00:00.000Z".
-std::optional<WallTime> time_in(const char* text) {
-  std::tm parts{};
-  if (strptime(text, "%Y-%m-%dT%H:%M:%S", &parts) == nullptr) return std::nullopt;
-  return WallTime(std::chrono::seconds(timegm(&parts)));
 }
 
 // Only pieces and chunks are large enough to go up in parts.
@@ -120,11 +111,6 @@ class S3Store final : public Store {
     if (answer && listed->bytes == into.size() && answer->etag.contains(listed->etag)) return {};
     return fail(ErrorCode::kUnavailable, "the answer for {} is not what the bucket lists; check s3_endpoint",
                 key);
-  }
-
-  Result<std::optional<WallTime>> stored_at(const std::string& key, const std::stop_token& stop) override {
-    const std::optional<Listed> listed = TRY(look_up(key, stop));
-    return listed ? listed->stored_at : std::nullopt;
   }
 
   Result<Listing> list_in_shares(const std::string& folder, const std::stop_token& stop,
@@ -211,8 +197,7 @@ class S3Store final : public Store {
     TRY(read_listing(prefix_ + key, stop, [&](pugi::xml_node page) {
       const pugi::xml_node first = page.child("Contents");
       if (first.child_value("Key") == prefix_ + key) {
-        listed = Listed{first.child("Size").text().as_ullong(), first.child_value("ETag"),
-                        time_in(first.child_value("LastModified"))};
+        listed = Listed{first.child("Size").text().as_ullong(), first.child_value("ETag")};
       }
       return first.empty();
     }));

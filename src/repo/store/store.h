@@ -89,9 +89,6 @@ class Store {
   [[nodiscard]] Result<bool> has(const std::string& key, const std::stop_token& stop) {
     return TRY(size_of(key, stop)).has_value();
   }
-  // By the store's own clock, to the second. Nothing if it does not say.
-  [[nodiscard]] virtual Result<std::optional<WallTime>> stored_at(const std::string& key,
-                                                                  const std::stop_token& stop) = 0;
   // If every name of interest begins with one of `shares`, a store may list these side by side.
   [[nodiscard]] Result<Listing> list(const std::string& folder, const std::stop_token& stop,
                                      std::span<const std::string> shares = {}) {
