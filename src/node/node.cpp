@@ -219,9 +219,16 @@ class RunningNode final : public Node {
     TRY(log.admit());
     const Lsn point = log.append(RecordKind::kRestorePoint, name);
     if (!log.saved().wait(point, deadline, either.token()) ||
-        !leader->confirm_archived(point, deadline, either.token())) {
+        !leader->drain_archive(deadline, either.token())) {
       return fail(ErrorCode::kTimeout,
                   "the restore point at {} is not archived yet, and may never be; see `tideline status`",
+                  point);
+    }
+    // The second look makes many requests in series, which takes minutes with a slow store.
+    if (!leader->confirm_archived(point, now() + repo::kOutagePatience, either.token())) {
+      return fail(ErrorCode::kTimeout,
+                  "the restore point at {} was stored, but could not be confirmed; see `tideline status` and "
+                  "`tideline backup points`",
                   point);
     }
     return point;

@@ -11,7 +11,6 @@
 #include "base/ids.h"
 #include "repo/store/names.h"
 #include "runtime/fault.h"
-#include "runtime/folder_identity.h"
 #include "runtime/mounts.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
