@@ -7,30 +7,8 @@ import harness
 import pytest
 from harness import eventually, position
 from known_issues import known_issue, shows_the_bug
-from s3_stand_in import StandIn
 
 OLDEST_RELEASE = os.environ.get("TIDELINE_0_2_1_PROGRAM")
-
-
-def lone_node_on(bucket, new_shard, folder):
-    key = folder / "key"
-    key.touch(0o600)
-    key.write_text('{"AccessKeyId": "dummy", "SecretAccessKey": "dummy"}')
-    settings = [f"s3_endpoint=http://localhost:{bucket.server_port}", f"s3_credentials_file={key}"]
-    return new_shard().up("--repo", "s3://backups/ledger", standbys=0, settings=settings)
-
-
-@known_issue("`restore-point` gives up on a slow S3, since its second look makes many requests in series")
-def test_a_restore_point_is_confirmed_on_a_slow_s3(new_shard, folder):
-    with StandIn() as bucket:
-        shard = lone_node_on(bucket, new_shard, folder)
-        shard.run("restore-point", "fast")
-        bucket.latency_s = bucket.listing_latency_s = 2
-        done = shard.run("restore-point", "slow", check=False)
-        bucket.latency_s = bucket.listing_latency_s = 0
-        shard.run("cluster", "stop", "n1")
-    with shows_the_bug():
-        assert "not archived yet" not in done.stderr
 
 
 @known_issue("where 0.3.0 has expired a quiet shard's log, a time before the next commit is refused")
