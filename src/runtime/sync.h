@@ -104,8 +104,8 @@ class CondVar {
   }
 
   template <class Guard, class Predicate>
-  void wait(Guard& lock, Predicate holds) {
-    while (!holds()) wait(lock);
+  void wait(Guard& lock, Predicate holds) NOT_ANALYSED {
+    while (!holds()) wait(lock);  // The linter cannot tell that `lock` holds what `holds` requires.
   }
   template <class Guard, class Predicate>
   bool wait_for(Guard& lock, Duration at_most, Predicate holds) {
@@ -125,7 +125,7 @@ class CondVar {
     return wait_until(lock, stop, deadline_in(at_most), std::move(holds));
   }
   template <class Guard, class Predicate>
-  bool wait_until(Guard& lock, const std::stop_token& stop, Instant deadline, Predicate holds) {
+  bool wait_until(Guard& lock, const std::stop_token& stop, Instant deadline, Predicate holds) NOT_ANALYSED {
     while (!holds()) {
       if (stop.stop_requested() || (deadline != kNever && now() >= deadline)) return false;
       sleep(lock, stop, deadline);
