@@ -104,16 +104,16 @@ class Restore {
   }
 
   // Its pages serve any target that lies at or past its own. The control file names that target too, since
-  // the notes of a run before it would not know how far the pages have gone.
+  // the resume point of a run before it would not know how far the pages have gone.
   SliceProgress left_by_earlier_run() const {
-    std::optional<ResumePoint> notes = ResumePoint::read(data_dir_);
+    std::optional<ResumePoint> resumed = ResumePoint::read(data_dir_);
     const ControlState state = control_->state();
-    const bool fits = notes && state.unusable_because == kUnfinished &&
-                      notes->target.position == state.consistency_point &&
-                      notes->target.position <= plan_.target && notes->target.lies_on(plan_.history) &&
-                      notes->standing.slice_pages == pages_.slice_pages() &&
-                      PageFiles::open(*control_, notes->page_count).has_value();
-    return fits ? std::move(notes->standing) : SliceProgress();
+    const bool fits = resumed && state.unusable_because == kUnfinished &&
+                      resumed->target.position == state.consistency_point &&
+                      resumed->target.position <= plan_.target && resumed->target.lies_on(plan_.history) &&
+                      resumed->progress.slice_pages == pages_.slice_pages() &&
+                      PageFiles::open(*control_, resumed->page_count).has_value();
+    return fits ? std::move(resumed->progress) : SliceProgress();
   }
 
   Result<SliceProgress> survey() const {
@@ -153,7 +153,7 @@ class Restore {
     });
   }
 
-  // In this order, so that wherever it stops, the folder is as it was or has no notes that mislead.
+  // In this order, so that wherever it stops, the folder is as it was or has no resume point that misleads.
   Result<> claim_folder(SliceProgress& kept) {
     const auto slices = std::ranges::count_if(kept.slices, &std::optional<Lsn>::has_value);
     if (slices == 0) kept = {};
@@ -162,13 +162,13 @@ class Restore {
     TRY(mark_unfinished());
     if (slices == 0) TRY(remove_contents(data_dir_ / data_folder::kPages));
     files_ = TRY(PageFiles::open(*control_, 0));
-    if (slices != 0) TRY(note(kept));
+    if (slices != 0) TRY(store_progress(kept));
     TRY(remove_contents(data_dir_ / data_folder::kLog));
     for (const char* name : data_folder::kRemovedByRestore) TRY(remove_tree(data_dir_ / name));
     return sync_directory(data_dir_);
   }
 
-  Result<> note(const SliceProgress& standing) const {
+  Result<> store_progress(const SliceProgress& standing) const {
     const std::uint64_t page_count = TRY(files_->sync());
     TRY(fault_point("restore.before_note"));
     return ResumePoint{Mark::on(plan_.history, plan_.target), page_count, standing}.write(data_dir_);
@@ -184,7 +184,7 @@ class Restore {
         .to = plan_.target,
         .files = *files_,
         .kept = kept,
-        .store_progress = std::bind_front(&Restore::note, this),
+        .store_progress = std::bind_front(&Restore::store_progress, this),
         .noting_bytes = options_.noting_bytes,
         .scratch = data_dir_ / data_folder::kRestoreScratch,
         .memory_bytes = memory_bytes_ - std::min(memory_bytes_ / 2, kProgramBytes + threads_ * kLoadingBytes),

@@ -51,7 +51,7 @@ enum class Planning : bool { kThorough, kQuick };
 struct RestoreOptions {
   std::uint64_t cache_bytes = kGiB;
   std::size_t threads = 0;                // 0 suits the machine.
-  std::uint64_t noting_bytes = 2 * kGiB;  // Of pages, between notes of how far it has come.
+  std::uint64_t noting_bytes = 2 * kGiB;  // Of pages, between resume points.
   Urgency urgency = Urgency::kBulk;       // Leaves room for the commits of a node on the same disk.
   bool reuse = false;                     // Take over a folder that holds another state of the shard.
   bool accept_data_loss = false;          // Even if the archive lacks some of that.

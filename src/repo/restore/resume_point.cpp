@@ -20,17 +20,17 @@ std::optional<Lsn> get_position(Decoder& in) {
 std::optional<ResumePoint> ResumePoint::read(const Path& data_dir) {
   const Bytes sealed = read_file(path_in(data_dir)).value_or(Bytes());
   Decoder in(kFormat.open(sealed).value_or(ByteView()));
-  ResumePoint notes{in.get<Mark>(), in.get<std::uint64_t>(), {.slice_pages = in.get<std::uint64_t>()}};
-  notes.standing.beyond = get_position(in);
-  while (in.ok() && !in.finished()) notes.standing.slices.push_back(get_position(in));
-  return in.ok() ? std::optional(std::move(notes)) : std::nullopt;
+  ResumePoint resumed{in.get<Mark>(), in.get<std::uint64_t>(), {.slice_pages = in.get<std::uint64_t>()}};
+  resumed.progress.beyond = get_position(in);
+  while (in.ok() && !in.finished()) resumed.progress.slices.push_back(get_position(in));
+  return in.ok() ? std::optional(std::move(resumed)) : std::nullopt;
 }
 
 Result<> ResumePoint::write(const Path& data_dir) const {
   Bytes bytes;
   Encoder out(bytes);
-  out.put(target).put(page_count).put(standing.slice_pages).put(standing.beyond.value_or(Lsn::max()));
-  for (const std::optional<Lsn>& slice : standing.slices) out.put(slice.value_or(Lsn::max()));
+  out.put(target).put(page_count).put(progress.slice_pages).put(progress.beyond.value_or(Lsn::max()));
+  for (const std::optional<Lsn>& slice : progress.slices) out.put(slice.value_or(Lsn::max()));
   return replace_file(path_in(data_dir), kFormat.seal(bytes));
 }
 

@@ -10,7 +10,7 @@ namespace tideline::repo {
 struct ResumePoint {
   Mark target;                   // No page is past it.
   std::uint64_t page_count = 0;  // The files were synced at this length.
-  SliceProgress standing;
+  SliceProgress progress;
 
   // Nothing, if they are absent or damaged.
   static std::optional<ResumePoint> read(const Path& data_dir);
