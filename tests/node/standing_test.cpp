@@ -83,14 +83,7 @@ TEST(Messages, AReportSurvivesEncodingAndNoPrefixOfItDecodes) {
                           .record_generation = 8};
   const Bytes bytes = encode(report);
   EXPECT_EQ(must(decode_report(bytes)), report);
-  int readable_prefixes = 0;  // One is a report too: what a node of 0.3.0 tells a tool.
-  for (std::size_t size = 0; size < bytes.size(); ++size) {
-    const auto decoded = decode_report(bytes.substr(0, size));
-    if (!decoded) continue;
-    ++readable_prefixes;
-    EXPECT_EQ(*decoded, report);
-  }
-  EXPECT_EQ(readable_prefixes, 1);
+  for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(decode_report(bytes.substr(0, size)));
 }
 
 TEST(Messages, WhateverDecodesSurvivesAnotherTrip) {
