@@ -16,6 +16,7 @@ Each remedy in the README's table of waits, and in `status` for a shard without 
 | A region is lost with its etcd | `failover --accept-data-loss` | `status` and the refusal name `recover-etcd` |
 | Only a barred node is left | The same; "no standby can take over" | It is chosen last |
 | The only standby that may save is lost, and the rest are barred | `node remove` | `node unbar` comes first |
+| A single node is unusable | `resync`, which waited for ever | `restore` and `rollback`; `resync` refuses |
 | Of three nodes one is lost, one returns, and the repository is away | `node remove`, which needed the same third witness | A member that is declared lost is excused. A later reader never hears it, so one more silent member already makes two |
 
 **Tests.** `tests/cluster/test_lost_sites.py`, `Election.ADiskThatIsDeclaredLostCountsAsEmpty`.

@@ -5,6 +5,7 @@
 #include "node/admin/routes.h"
 #include "node/config/units.h"
 #include "runtime/task.h"
+#include "shard/losses.h"
 
 namespace tideline::cli {
 namespace {
@@ -67,6 +68,11 @@ Result<> resync_node(const Flags& flags) {
   const Survey survey = link.survey();
   if (const auto& local = link.local(); local && !local->process(flags.node).pid()) {
     return fail(local->process(flags.node).obituary());
+  }
+  if (survey.record && survey.nodes.size() == 1 && survey.primary() == nullptr) {
+    TRY(survey.require_member(flags.node));
+    return fail(ErrorCode::kInvalid, "{} has no other node to copy from. If it is damaged, {}", flags.node,
+                way_to_repair(flags.node, 1));
   }
   const Json rejoin =
       TRY(link.call_with_progress(TRY(survey.require_answering(flags.node))->member, "resync"));

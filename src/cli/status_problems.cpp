@@ -80,8 +80,10 @@ void add_node_problems(std::vector<std::string>& problems, const Survey& survey,
     problems.push_back(fmt::format("{}.{} Start it, or release it with: {}", node.describe(),
                                    pinned_log(survey, name), commands_to_release(survey, name)));
   } else if (node.state() == "unusable") {
-    problems.push_back(fmt::format("{}.{} Repair it with: tideline resync {}", node.describe(),
-                                   pinned_log(survey, name), name));
+    const std::string way = way_to_repair(name, survey.nodes.size());
+    problems.push_back(fmt::format("{}{}.{}", node.describe(),
+                                   node.describe().contains(way) ? "" : "; " + way,
+                                   pinned_log(survey, name)));
   } else if (!node.serves()) {
     problems.push_back(cause(node.describe()) + ".");
   } else if (node.state() == "primary" && &node != primary) {

@@ -24,6 +24,14 @@ std::string way_past(const Names& unheard) {
   return "start one of them, or remove what is lost for good with `tideline node remove`";
 }
 
+std::string way_to_repair(const std::string& node, std::size_t members) {
+  if (members > 1) return fmt::format("repair it with `tideline resync {}`", node);
+  return fmt::format(
+      "stop it, move its folder away, `tideline restore` in its place, and run `tideline rollback {} "
+      "--accept-data-loss`",
+      node);
+}
+
 Result<> account_for_members(Names unheard, const Losses& losses) {
   std::erase_if(unheard,
                 [&](const std::string& name) { return std::ranges::count(losses.members, name) > 0; });

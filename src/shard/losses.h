@@ -18,6 +18,9 @@ struct Losses {
 // How an operator ends a wait for `unheard` that are lost for good.
 [[nodiscard]] std::string way_past(const Names& unheard);
 
+// How an operator repairs an unusable node, in a shard of so many `members`.
+[[nodiscard]] std::string way_to_repair(const std::string& node, std::size_t members);
+
 // kUnavailable, naming them, unless all of `unheard` are declared lost.
 [[nodiscard]] Result<> account_for_members(Names unheard, const Losses& losses);
 

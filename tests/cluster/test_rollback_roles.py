@@ -1,6 +1,7 @@
 """Who leads after a rollback, or after one that was refused."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import Payments, eventually
@@ -155,3 +156,42 @@ def test_a_rollback_gives_no_number_again_and_lists_what_it_gave_up(steady_shard
     shard.run("status", "--wait", "90s")
     shard.run("switchover", "--to", "n2")
     assert shard.sql("SELECT nextval('transfers_id_seq')", node=shard.primary()) == [(8,)]
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda chunk: chunk.write_bytes(b"x" * chunk.stat().st_size)])
+def test_a_rollback_reads_on_past_lost_log_once_that_is_accepted(lone_node, harm):
+    shard = lone_node
+    shard.sql("CREATE TABLE transfers (id bigserial PRIMARY KEY)")
+    shard.run("restore-point", "good")
+    given, chunks = set(), []
+    for _ in range(3):
+        given |= draw(shard)
+        shard.await_archive()
+        chunks.append(max(shard.dir.glob("repo/log/*/*/*-*-*-*-*")))
+    for_each(shard, "stop", "n1")
+    restore(shard, "n1")
+    harm(chunks[1])
+    assert "cannot all be read" in shard.refusal("rollback", "n1", "--yes")
+    assert "lost log again" in shard.run("rollback", "n1", "--yes", "--accept-data-loss").stdout
+    for_each(shard, "start", "n1")
+    shard.primary()
+    assert not given & draw(shard)
+    assert shard.json("discarded", "n1")["unlisted_log_bytes"] > 0
+
+
+def test_a_single_node_that_is_unusable_is_told_to_restore(lone_node):
+    shard = lone_node
+    pay_after_a_restore_point(shard)
+    for_each(shard, "stop", "n1")
+    for control in shard.dir.glob("n1/control*"):
+        control.write_bytes(b"x" * control.stat().st_size)
+    for_each(shard, "start", "n1")
+    eventually("the advice", lambda: "`tideline rollback n1" in " ".join(shard.status()["problems"]))
+    assert "resync" not in " ".join(shard.status()["problems"])
+    assert "`tideline rollback n1" in shard.refusal("resync", "n1")
+    for_each(shard, "stop", "n1")
+    (shard.dir / "n1").rename(shard.dir / "damaged")
+    shard.run("restore", "--into", shard.dir / "n1")
+    shard.run("rollback", "n1", "--yes", "--accept-data-loss")
+    for_each(shard, "start", "n1")
+    assert shard.sql(PAID, node=shard.primary()) == [(1, 5)]

@@ -6,7 +6,31 @@
 
 namespace tideline::simulation {
 
-void Disasters::play_one() { dice().one_in(3) ? stop_for_a_rollback() : lose_the_last_two(); }
+void Disasters::play_one() {
+  if (dice().one_in(4)) return lose_one_in_a_power_cut();
+  dice().one_in(3) ? stop_for_a_rollback() : lose_the_last_two();
+}
+
+// No loss is accepted, so the ledger gives nothing up.
+void Disasters::lose_one_in_a_power_cut() {
+  std::vector<Host*> survivors = shard_.members();
+  Host* const lost = dice().one_in(2) ? &shard_.primary() : dice().pick(survivors);
+  std::erase(survivors, lost);
+  const ShardRecord before = shard_.record();
+  const auto may_save = [&](const Host* host) { return !before.is_barred(host->config.name); };
+  if (std::ranges::count_if(survivors, may_save) < 2) return stop_for_a_rollback();
+  pass(dice().between(0s, 1s));
+  tell("POWER CUT, and {} stays off", lost->machine.name);
+  lost->cut_power(1000h);
+  for (Host* host : survivors) host->cut_power(dice().between(1s, 3s));
+  load_.stop_writing();
+
+  const Names names{lost->config.name};
+  insist(
+      "failover --without", [&] { return dice().pick(survivors); },
+      [names](Node& node) { return node.failover(std::nullopt, names); });
+  check_survivors(survivors, {});
+}
 
 void Disasters::lose_the_last_two() {
   Host& last = predicaments_.leave_one_standby();

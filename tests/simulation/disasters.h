@@ -16,6 +16,7 @@ class Disasters {
 
  private:
   void lose_the_last_two();
+  void lose_one_in_a_power_cut();
   void stop_for_a_rollback();
 
   // For a while, and in one of the ways that could pass for an empty archive.

@@ -149,6 +149,10 @@ class Driver {
   std::set<std::string> explained_;
 };
 
+std::string way_to_repair(const Links& links) {
+  return tideline::way_to_repair(links.config.name, links.records.known()->members.size());
+}
+
 // Opens the log in every state, since even an unusable node reports and hands out what it has.
 Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& service, Repairs& repairs,
                    Mending& mending, const std::stop_token& stop) {
@@ -159,8 +163,8 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
     if (service.instance() != nullptr) service.close_instance(NodeState::kCatchingUp, state.unusable_because);
     const Mending::Outcome outcome = mending.try_to_begin(stop);
     if (outcome == Mending::Outcome::kNotInSight) {
-      service.close_instance(NodeState::kUnusable, fmt::format("{}; repair it with `tideline resync {}`",
-                                                               state.unusable_because, links.config.name));
+      service.close_instance(NodeState::kUnusable,
+                             fmt::format("{}; {}", state.unusable_because, way_to_repair(links)));
     }
     if (outcome != Mending::Outcome::kBegun)
       return fail(ErrorCode::kCorrupt, "{} is unusable: {}", links.config.name, state.unusable_because);
@@ -192,13 +196,13 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
 }
 
 // Nothing is stored, so the node goes on by itself once they are there.
-Result<> check_volumes(Storage& storage, Standing& standing, const Config& config, const Repairs& repairs) {
+Result<> check_volumes(Storage& storage, Standing& standing, const Links& links, const Repairs& repairs) {
   if (repairs.resync_wanted != ResyncCause::kNone) return {};
   Result<> found = require_volumes(storage.control());
   const bool missing = !found && found.error().code == ErrorCode::kNotFound;
   if (missing) {
-    standing.set_state(NodeState::kUnusable, fmt::format("{}. Otherwise repair it with `tideline resync {}`",
-                                                         found.error().message, config.name));
+    standing.set_state(NodeState::kUnusable,
+                       fmt::format("{}. Otherwise {}", found.error().message, way_to_repair(links)));
   } else if (standing.view().state == NodeState::kUnusable) {
     standing.set_state(NodeState::kCatchingUp, "its files are there");
   }
@@ -262,7 +266,7 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
   Mending mending(storage, links, repairs);
   bool has_volumes = false;
   while (const std::optional<Turn> turn = standing.begin_turn()) {
-    Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links.config, repairs);
+    Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links, repairs);
     has_volumes = ready.has_value();
     if (ready) ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);
     if (ready) {
