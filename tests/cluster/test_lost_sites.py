@@ -76,7 +76,7 @@ def test_a_lost_standby_is_removed_once_a_barred_one_may_take_its_place(shard):
     shard.sql(Payments.TABLE)
 
 
-@pytest.mark.parametrize("lost", ["primary"])
+@pytest.mark.parametrize("lost", ["primary", "standby"])
 def test_a_lost_member_is_removed_while_the_repository_is_away(machines, folder, lost):
     machines.sql(Payments.TABLE)
     machines.await_archive()
