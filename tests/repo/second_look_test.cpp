@@ -58,9 +58,9 @@ TEST_F(FreshCopy, IsStaleBeforeThatLogMayGo) {
 }
 
 TEST_F(FreshCopy, IsOutdatedByAStoreThatIsTooSlowForTheFirstLooks) {
-  const ArmedFault slow("repo.store", []() -> Result<> { return sleep_for(5ms), Result<>(); });
+  const ArmedFault slow("repo.store", []() -> Result<> { return sleep_for(30ms), Result<>(); });
   look = std::make_unique<SecondLook>(
-      shard.repository, shard.first.log->history(), copied, [this] { return end; }, 3min, 20ms);
+      shard.repository, shard.first.log->history(), copied, [this] { return end; }, 3min, 100ms);
   EXPECT_TRUE(eventually([&] { return kept_from() == end; }));
   look.reset();
 }
