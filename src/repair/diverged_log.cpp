@@ -16,12 +16,28 @@ namespace {
 constexpr Format kDiscardedFormat{"TLDISCRD", 1};
 constexpr Format kPartialFormat{"TLDISPRT", 1};  // The same, after the number of bytes that are not listed.
 constexpr std::string_view kSuffix = ".commits";
+constexpr std::size_t kMostLists = 100;  // Commands show only the newest.
 
 Path discarded_folder(const Path& data_dir) { return data_dir / data_folder::kDiscarded; }
 
 Path file_of(const Path& data_dir, const Discarded& discarded) {
   return discarded_folder(data_dir) /
          fmt::format("{:010}-{:016X}{}", discarded.timeline.number, discarded.fork.offset(), kSuffix);
+}
+
+// Oldest first.
+Result<std::vector<std::string>> names_of_lists(const Path& data_dir) {
+  const Path folder = discarded_folder(data_dir);
+  auto names = path_exists(folder) ? TRY(list_directory(folder)) : std::vector<std::string>();
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(kSuffix); });
+  return names;
+}
+
+Result<> remove_old_lists(const Path& data_dir) {
+  const std::vector<std::string> names = TRY(names_of_lists(data_dir));
+  for (std::size_t i = 0; i + kMostLists < names.size(); ++i)
+    TRY(remove_file(discarded_folder(data_dir) / names[i]));
+  return {};
 }
 
 bool is_kept(const Control& control, const Discarded& discarded) {
@@ -109,7 +125,10 @@ Result<> write_discarded(const Path& data_dir, const Discarded& discarded) {
     (void)File::open(file_of(data_dir, discarded), {.create = true, .exclusive = true});
     return {};
   }
-  return written;
+  TRY(written);
+  if (const Result<> removed = remove_old_lists(data_dir); !removed)
+    report_warning("rewind.old_lists_kept", "{}", removed.error().message);
+  return {};
 }
 
 Result<> keep_discarded(DataFolder& folder, Discarded discarded) {
@@ -145,12 +164,10 @@ Result<> note_discarded_log(DataFolder& folder, Lsn fork, Lsn list_from) {
 }
 
 Result<Discarded> read_discarded(const Path& data_dir) {
-  const Path folder = discarded_folder(data_dir);
-  auto names = path_exists(folder) ? TRY(list_directory(folder)) : std::vector<std::string>();
-  std::erase_if(names, [](const std::string& name) { return !name.ends_with(kSuffix); });
+  const std::vector<std::string> names = TRY(names_of_lists(data_dir));
   if (names.empty()) return fail(ErrorCode::kNotFound, "this node has discarded nothing");
 
-  const Path path = folder / names.back();
+  const Path path = discarded_folder(data_dir) / names.back();
   const Bytes sealed = TRY(read_file(path));
   if (sealed.empty()) {
     return fail(ErrorCode::kDiskFull,
