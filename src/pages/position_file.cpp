@@ -88,11 +88,12 @@ Result<std::unique_ptr<PositionFile>> PositionFile::open(const Path& data_dir, C
   TRY(sync_directory(data_dir));
   // A process that crashed may have left them unsynced, and what is read is not stored again.
   for (const File* file : {&positions, &seals, &twins}) TRY(sync_and_forget(*file));
+  const std::uint64_t page_limit = journal.page_limit();
   auto opened = std::make_unique<PositionFile>(std::move(positions), std::move(seals), std::move(twins),
                                                std::move(journal), control);
   opened->page_count_ = TRY(opened->positions_.size()) / sizeof(Lsn);
-  const std::uint64_t extent = std::max(
-      {opened->page_count_.load(), TRY(opened->twins_.size()) / sizeof(Lsn), opened->journal_.page_limit()});
+  const std::uint64_t extent =
+      std::max({opened->page_count_.load(), TRY(opened->twins_.size()) / sizeof(Lsn), page_limit});
   opened->chunks_at_open_ = (extent + kChunkVersions - 1) / kChunkVersions;
   for (const Change& change : changes) {
     const std::uint64_t index = number_of(change.page) / kChunkVersions;

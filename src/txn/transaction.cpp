@@ -207,7 +207,9 @@ void TransactionState::end(Lsn commit_or_aborted) {
 }
 
 Transaction::Transaction(Database& database, std::uint64_t session)
-    : state_(std::make_unique<TransactionState>(database.parts())) {
+    : state_(std::make_unique<TransactionState>(database.parts())),
+      check_interrupt_(std::make_shared<const std::function<Result<>()>>(
+          [&state = *state_] { return state.database.waits.check_interrupt(state.waiter); })) {
   state_->waiter.session = session;
   state_->database.waits.add(state_->waiter);
 }
@@ -360,6 +362,9 @@ Result<std::optional<SequenceState>> Transaction::read_sequence(TreeId sequence)
 void Transaction::set_limits(const WaitLimits& limits) {
   state_->waiter.limits = limits;
   state_->waiter.cancelled.store(false, std::memory_order_relaxed);
+  auto& heeded = Reading::of_this_task().check_interrupt;
+  if (heeded.owner_before(check_interrupt_) || check_interrupt_.owner_before(heeded))
+    heeded = check_interrupt_;
 }
 
 void Transaction::on_delay(std::function<void()> action) { state_->waiter.on_delay = std::move(action); }

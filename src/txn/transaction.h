@@ -309,6 +309,7 @@ class Transaction {
 
  private:
   std::unique_ptr<TransactionState> state_;
+  std::shared_ptr<const std::function<Result<>()>> check_interrupt_;  // For waits in the page cache.
 };
 
 }  // namespace tideline::txn

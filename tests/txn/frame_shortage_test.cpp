@@ -42,5 +42,25 @@ TEST(ATinyShareOfFrames, AdmitsFewerWriters) {
   EXPECT_LT(writers.size(), next.storage.cache->capacity_pages() / 9);
 }
 
+TEST(AWaitForAFrame, EndsWhenItsStatementIsCancelled) {
+  TestNode node({.background_clean_up = false}, 2 * kMiB);
+  node.lead();
+  Client client(node);
+  const TreeId table = client.create();
+  client.commit();
+  PageCache& cache = *node.storage.cache;
+  std::vector<PagePin> pins;
+  while (pins.size() < cache.usable_pages()) pins.push_back(must(cache.pin(PageId{5000 + pins.size()})));
+
+  Transaction& txn = client.open();
+  txn.set_limits({});
+  txn.cancel();
+  EXPECT_TRUE(fails_with(cache.pin(PageId{4999}), ErrorCode::kCancelled));
+  txn.set_limits({.deadline = now()});
+  EXPECT_TRUE(fails_with(cache.pin(PageId{4999}), ErrorCode::kTimeout));
+  txn.set_limits({});
+  EXPECT_TRUE(fails_with(client.insert(table, "key", "value"), ErrorCode::kTooLarge));
+}
+
 }  // namespace
 }  // namespace tideline::txn
