@@ -168,6 +168,7 @@ Result<> Checkpointer::record(Lsn redo, Lsn goal, Patches patches, const std::st
   if (!page_count) return fail(page_count.error());
   if (auto damage = loader_.damage()) return fail(*damage);
   TRY(fault_point("checkpoint.before_record"));
+  TRY(files_.positions().confirm());
   auto recorded = control_.update([&](ControlState& state) {
     state.redo = std::max(state.redo, redo);
     state.page_count = std::max(state.page_count, *page_count);

@@ -469,8 +469,13 @@ Result<> PositionFile::store_recent() {
     left = left.subspan(count);
     TRY(journal_batch());
   }
-  TRY(digests_.record());
   return is_one_sector ? store_all() : Result<>();
+}
+
+Result<> PositionFile::confirm() {
+  const MutexLock lock(sync_mutex_);
+  // A writer may have begun another sync since, and found no room. What it announced must stay.
+  return batch_.empty() && uneven_.empty() ? digests_.record() : Result<>();
 }
 
 Result<> PositionFile::sync() {

@@ -63,6 +63,8 @@ class PositionFile {
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
   // After kDiskFull, which btrfs can give even for an overwrite, it may be repeated.
   [[nodiscard]] Result<> sync();
+  // After that, and before the control file relies on it: from then on, to lack its last batch is a loss.
+  [[nodiscard]] Result<> confirm();
   // Set once versions turn out to be lost in all their copies.
   [[nodiscard]] std::optional<Error> loss() const;
   [[nodiscard]] std::size_t memory() const { return memory_.load(std::memory_order_relaxed); }

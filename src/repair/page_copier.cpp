@@ -108,6 +108,7 @@ Result<PageCopier::Outcome> PageCopier::finish() {
   const auto page_count = files_.sync();
   if (!page_count && page_count.error().code != ErrorCode::kDiskFull) panic(page_count.error().message);
   if (!page_count) return fail(page_count.error());
+  TRY(files_.positions().confirm());
   return Outcome{newest_, TRY(from_source(sources_.witness.begin(newest_))).history, *page_count};
 }
 

@@ -19,7 +19,10 @@ class LostVersions : public testing::Test {
     versions_.reset();
     versions_ = must(PositionFile::open(dir_.path(), control_.get()));
   }
-  void sync() { must(versions_->sync()); }
+  void sync() {
+    must(versions_->sync());
+    must(versions_->confirm());
+  }
   void record_and_sync(std::initializer_list<std::uint64_t> pages, std::uint64_t position) {
     for (const std::uint64_t page : pages) must(versions_->record(PageId{page}, Lsn(position)));
     sync();

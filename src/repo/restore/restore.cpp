@@ -197,6 +197,7 @@ class Restore {
   Result<> finish() {
     TRY(fault_point("restore.after_pages"));
     const std::uint64_t page_count = TRY(files_->sync());
+    TRY(files_->positions().confirm());
     TRY(fault_point("restore.after_replay"));
     TRY(Log::restart_closed(*control_, plan_.target, plan_.history));
     TRY(fault_point("restore.before_finish"));
