@@ -67,6 +67,10 @@ The paper design above had failed "wherever the journal is bypassed". So the byp
 **A wrong guess.** We expected the old rule for two differing copies to do: the sealed one, or else the later version. But a bound forgives a surplus and an equality does not. When `positions.1` went back to before a cut,
 its cut versions were the later ones, and a sound node failed (`AreNotSuspectedOfOneCopyThatHasCutOnesBack`). Now a family that does not match is tried again with each copy alone.
 
+**Two more.** The first build dropped the older digest inside the sync, and cut a small database's changes into batches of 512. Either made `test_notes_that_only_the_kernels_cache_holds_are_not_taken_for_stored` fail,
+which takes back everything that one checkpoint stored. The checkpoint now confirms just before its own record, and a batch may always take 2,048 changes.
+A disk that takes back two synced batches in all copies still makes the node `unusable`, where a floor forgave it. A sync that reports its failure cannot cause that, as the process ends at the first.
+
 **Cost.** A checkpoint that wrote pages updates the control file once more. Reading a chunk hashes its 8,192 versions. The control file is version 5, at the same size. Recording a version no longer takes a lock that all pages share.
 If both control files go back while the versions do not, the node is now `unusable`; before, it served.
 

@@ -457,8 +457,10 @@ Result<> PositionFile::store_recent() {
   const auto sector_of = [](const Change& change) { return number_of(change.page) / kSectorVersions; };
   const bool is_one_sector = !changes.empty() && journal_.page_limit() == 0 &&
                              sector_of(changes.front()) == sector_of(changes.back());
+  // Each batch costs four syncs, so a small database too may fill the space that its journal has anyway.
+  const std::uint64_t batch_bytes = std::max(journal_room(), PositionJournal::kLeastFileBytes);
   for (std::span<const Change> left = changes; !left.empty();) {
-    const std::size_t wanted = std::min<std::size_t>(left.size(), journal_room() / sizeof(Change));
+    const std::size_t wanted = std::min<std::size_t>(left.size(), batch_bytes / sizeof(Change));
     std::size_t count = TRY(journal_.take_space(wanted));
     if (count == 0) {
       TRY(continue_pass(true));

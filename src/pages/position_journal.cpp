@@ -12,7 +12,6 @@ using Change = PositionJournal::Change;
 
 constexpr Format kFormat{"TIDENOTE", 1};
 constexpr std::uint64_t kSectorBytes = 512;
-constexpr std::uint64_t kLeastFileBytes = 32 * kKiB;
 
 std::uint64_t round_up_to_sector(std::uint64_t bytes) {
   return (bytes + kSectorBytes - 1) / kSectorBytes * kSectorBytes;

@@ -25,6 +25,8 @@ namespace tideline {
 // For one task at a time.
 class PositionJournal {
  public:
+  static constexpr std::uint64_t kLeastFileBytes = 32 * kKiB;
+
   struct Change {
     PageId page;
     Lsn version;

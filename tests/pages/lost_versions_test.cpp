@@ -114,7 +114,7 @@ TEST_F(LostVersions, AreNotMadeUpForByThoseOfASyncThatACrashEnds) {
   record_and_sync({3}, 100);
   const Files older = files();
   record_and_sync({3}, 200);
-  for (std::uint64_t page = 100; page < 1200; ++page) must(versions_->record(PageId{page}, Lsn(1000)));
+  for (std::uint64_t page = 100; page < 2400; ++page) must(versions_->record(PageId{page}, Lsn(1000)));
   for_each_crash_in_a_sync([&](Files left) {
     for (const char* name : {"positions.1", "position-twins.1"})
       left[name].replace(0, 512, older.at(name).substr(0, 512));
@@ -127,7 +127,7 @@ TEST_F(LostVersions, AreNotMadeUpForByThoseOfASyncThatACrashEnds) {
 TEST_F(LostVersions, AreNotSuspectedOfOneFileWhereverACrashEndsASync) {
   record_and_sync({3, 10'000}, 100);
   const Files older = files();
-  for (std::uint64_t page = 0; page < kPages; page += 10) must(versions_->record(PageId{page}, Lsn(1000)));
+  for (std::uint64_t page = 0; page < kPages; page += 8) must(versions_->record(PageId{page}, Lsn(1000)));
   for_each_crash_in_a_sync([&](const Files& left) {
     for (const auto& [name, bytes] : older) {
       Files damaged = left;
