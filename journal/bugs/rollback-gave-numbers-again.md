@@ -15,6 +15,9 @@
 by id and by name, in their own steps. That is logged in the same way, so a second rollback sees it. If the first one's node never led, the second reads the first abandoned history too.
 The same pass lists the commits for `discarded`. None of this knows how the pages were taken back.
 
+**The first fix trusted the restored rules.** It stopped at the old `MAXVALUE`, and at the last old step. But a rollback is often followed by the same migration, done right, and 3,000 of 3,000 numbers came again.
+So a sequence now goes to its next step, or past its bounds. There it gives nothing, and its dump does not load, until it is widened again. A renamed sequence that cycles went on from the latest number under its old name.
+
 **Cost.** One read of the abandoned log while the shard is down. A `setval` to a huge value that is rolled back stays; the command prints it.
 
 | Sibling | State |

@@ -39,7 +39,7 @@ TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
       "CREATE SEQUENCE up START 3 INCREMENT 10; CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE idle;"
       "CREATE SEQUENCE ring MAXVALUE 9000 CYCLE; SELECT setval('ring', 8990)",
       "ALTER SEQUENCE up INCREMENT 1; SELECT nextval('up'), nextval('down'), nextval('ring')");
-  expect({{"SELECT nextval('up'), nextval('down'), nextval('idle'), nextval('ring')", "1033|-1025|1|1015"}});
+  expect({{"SELECT nextval('up'), nextval('down'), nextval('idle'), nextval('ring')", "1043|-1025|1|1015"}});
 }
 
 TEST_F(GivenNumbersTest, WhatWasDoneToASequenceLaterHidesNoNumber) {
@@ -57,11 +57,30 @@ TEST_F(GivenNumbersTest, WhatWasDoneToASequenceLaterHidesNoNumber) {
           {"INSERT INTO t DEFAULT VALUES RETURNING id", "2049"}});
 }
 
-TEST_F(GivenNumbersTest, NoSequenceGoesBackOrLeavesItsBounds) {
+TEST_F(GivenNumbersTest, NoSequenceGoesBackOrGivesANumberPastItsBounds) {
   roll_back("CREATE SEQUENCE ahead START 9000; CREATE SEQUENCE narrow MAXVALUE 5",
             "ALTER SEQUENCE ahead RESTART 1; ALTER SEQUENCE narrow NO MAXVALUE;"
             "SELECT nextval('ahead'), nextval('narrow')");
   expect({{"SELECT nextval('ahead')", "9000"}, {"SELECT nextval('narrow')", "2200H"}});
+}
+
+TEST_F(GivenNumbersTest, AChangeThatIsMadeAgainBringsNoNumberBack) {
+  const std::string change =
+      "ALTER SEQUENCE narrow AS bigint; ALTER SEQUENCE up INCREMENT 1; ALTER SEQUENCE down INCREMENT -1;";
+  const std::string draw = "SELECT nextval('narrow'), nextval('up'), nextval('down')";
+  roll_back(
+      "CREATE SEQUENCE narrow AS smallint START 32767;"
+      "CREATE SEQUENCE up INCREMENT 5000; CREATE SEQUENCE down INCREMENT -5000",
+      change + draw);
+  given(change);
+  expect({{draw, "33791|5002|-5002"}});
+}
+
+TEST_F(GivenNumbersTest, ARenamedCycleGoesOnFromItsLatestNumber) {
+  roll_back("CREATE SEQUENCE ring CYCLE",
+            "SELECT nextval('ring'); ALTER SEQUENCE ring RENAME TO circle;"
+            "SELECT nextval('circle') FROM generate_series(1, 1500)");
+  expect({{"SELECT nextval('ring')", "2049"}});
 }
 
 }  // namespace

@@ -17,14 +17,17 @@ void put_span(Bytes& out, std::string_view name, Oid oid, const Span& span) {
   Encoder(out).put(kRangePayload).put_sized(name).put(oid).put(span);
 }
 
-// The last of the sequence's own steps that is not past the span, if that is ahead of `state`.
+// The first of the sequence's own steps that covers the span, if that is ahead of `state`. Its bounds and its
+// increment may be changed again, so neither may cut the span short.
 std::optional<std::int64_t> step_to_pass(const Span& span, txn::SequenceState state,
                                          const txn::SequenceRules& rules) {
   if (rules.cycle) return std::clamp(span.latest, rules.min, rules.max);
   const bool rising = rules.increment > 0;
-  const std::int64_t goal = rising ? std::min(span.highest, rules.max) : std::max(span.lowest, rules.min);
+  const std::int64_t goal = rising ? span.highest : span.lowest;
   if (rising ? goal < state.last : goal > state.last) return std::nullopt;
-  return goal - static_cast<std::int64_t>((__int128_t{goal} - state.last) % rules.increment);
+  const __int128_t beyond = (__int128_t{goal} - state.last) % rules.increment;
+  const __int128_t step = beyond == 0 ? goal : goal - beyond + rules.increment;
+  return step >= rules.min && step <= rules.max ? static_cast<std::int64_t>(step) : goal;
 }
 
 void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequence& sequence,
@@ -55,8 +58,15 @@ Result<> GivenNumbers::add(ByteView payload) {
     if (!is_range || !in.ok()) return fail(ErrorCode::kCorrupt, "the payload of a sequence is malformed");
     Span& known = spans_.try_emplace({name, oid}, span).first->second;
     known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
+    latest_[oid] = span.latest;
   }
   return {};
+}
+
+GivenNumbers::Spans GivenNumbers::spans() const {
+  Spans spans = spans_;
+  for (auto& [key, span] : spans) span.latest = latest_.at(key.second);
+  return spans;
 }
 
 Result<> GivenNumbers::pass(txn::Database& database) const try {
@@ -67,7 +77,7 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
   std::map<std::string, const Sequence*> by_name;
   for (const auto& [oid, sequence] : catalog.sequences)
     by_name[qualified_name(catalog, sequence->schema, sequence->name)] = sequence.get();
-  for (const auto& [key, span] : spans_) {
+  for (const auto& [key, span] : spans()) {
     const auto& [name, oid] = key;
     if (const Sequence* same = catalog.find_sequence(oid)) pass_span(transaction, catalog, *same, span);
     if (const auto namesake = by_name.find(name); namesake != by_name.end() && namesake->second->oid != oid)
@@ -81,7 +91,7 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
 
 Bytes GivenNumbers::encode() const {
   Bytes bytes;
-  for (const auto& [key, span] : spans_) put_span(bytes, key.first, key.second, span);
+  for (const auto& [key, span] : spans()) put_span(bytes, key.first, key.second, span);
   return bytes;
 }
 

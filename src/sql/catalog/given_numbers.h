@@ -23,7 +23,7 @@ class GivenNumbers {
 
   // Takes the payloads of RecordKind::kPages, in log order.
   [[nodiscard]] Result<> add(ByteView payload);
-  [[nodiscard]] const Spans& spans() const { return spans_; }
+  [[nodiscard]] Spans spans() const;
 
   // Moves each sequence past the numbers that were given under its id or its name. One that cycles goes on
   // from the latest. Repeating this changes nothing. On a primary; it waits for no flush.
@@ -34,6 +34,7 @@ class GivenNumbers {
 
  private:
   Spans spans_;
+  std::map<Oid, std::int64_t> latest_;  // Under whichever name.
 };
 
 }  // namespace tideline::sql
