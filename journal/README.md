@@ -27,6 +27,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
+| [Copies of a primary](copies-of-a-primary.md) | What can show that a primary is a copy, or has lost its last log |
 | [Mending](mending.md) | To look for bad pages in the background, and fetch just those |
 
 ## Pages and disks
@@ -61,6 +62,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Bulk writes](sql-bulk-writes.md) | To write many rows in batches |
 | [Foreign keys](foreign-keys.md) | Shared row locks in memory, which log nothing |
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
+| [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
+| [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
 | [Applications](applications.md) | To build what real frameworks send |
 
 ## Processor time
@@ -80,6 +83,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 |---|---|
 | [The repository](repository.md) | The archive's layout, and how to tell its end from a loss |
 | [At full size](repository-at-full-size.md) | How the archive keeps pace on a slow S3, and listings stay short |
+| [A grace before expiry](grace-before-expiry.md) | Why a copy of whole disks cannot be detected, and what limits the harm |
 | [A backup's pace](backup-pace.md) | To back up on a standby, and give way on a primary |
 | [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
@@ -104,6 +108,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The simulation](simulation.md) | How whole real nodes run from a seed |
 | [Removed defences](removed-defences.md) | Which test fails when each defence is taken out |
 | [Tests side by side](tests-side-by-side.md) | Why `make test` has a worker for every three cores |
+| [The time of CI](ci-time.md) | What the linter, the builds and the tests cost, and what was cut |
 | [The baseline](baseline.md) | `cb67008` against later versions |
 | [Separate machines](separate-machines.md) | What limited the first runs with a machine for each node |
 | [Performance](performance-0.2.1.md) and [scale](scale-0.2.1.md) of 0.2.1 | That version's figures and targets |

@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../README.md#known-issues) are those still open.
+Each entry says who found it, how it showed, its cause, the fix, its test and its cost. The [known issues](../../docs/known-issues.md) are those still open.
 
 - [The clock of a backup's node decided a restore to a time](a-backups-clock-decided-a-restore.md)
 - [`pause` or `node bar` made an old record look current](a-command-made-an-old-record-current.md)
@@ -70,6 +70,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Definitions that gave a dump that does not load](dumps-that-did-not-load.md)
 - [A condition had its effect on rows that a cheaper one leaves out](effect-before-a-cheaper-condition.md)
 - [Sequences were drawn from in another order than in PostgreSQL](effects-in-another-order.md)
+- [Calls with effects ran too often in joins and subqueries](effects-ran-for-each-joined-row.md)
 - [Elections looped beside a resyncing partner, slow syncs or a slow archive](elections-looped-beside-slow-work.md)
 - [Three elections never ended, though all that was saved was at hand](elections-that-had-all-they-needed.md)
 - [Two empty members of etcd waited for each other](empty-etcd-waited-for-its-newcomer.md)
@@ -86,6 +87,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Expiry deleted a backup after one bad answer](expiry-on-one-bad-answer.md)
 - [Expiry deleted whatever lay under `backups/`](expiry-took-others-files.md)
 - [Expiry took a missing pulse for no replica](expiry-without-a-pulse.md)
+- [Expiry's mark hid whole backups in a copy of the repository](expirys-mark-hid-backups-in-a-copy.md)
 - [Failed backups kept a repository full](failed-backups-filled-the-repository.md)
 - [Making folders turned an I/O error into "no such file"](failed-stat-in-making-folders.md)
 - [A failover or a restart waited for a whole copy](failover-waited-for-a-copy.md)
@@ -141,6 +143,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A stale page passed for current](lost-notes-and-stale-pages.md)
 - [Two lost synchronous standbys could not be removed](lost-standbys-could-not-be-removed.md)
 - [Losses and stops that 0.2.1 shipped with](members.md)
+- [Memory stayed after a change of role](memory-stayed-after-a-change-of-role.md)
 - [A damaged page was not mended with one other node](mending-needed-three-nodes.md)
 - [One bad sector left a standby unusable, if the merger met it](merged-neighbours-counted-as-damaged.md)
 - [Three differences from PostgreSQL in migrations](migrations-differed.md)
@@ -164,12 +167,15 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An old snapshot wrote to a table that a swap of schemas had retired](old-snapshot-wrote-to-a-retired-table.md)
 - [`discarded` showed an older rewind's list](older-discarded-list-stood-in.md)
 - [An older disk passed over writes that the archive had missed, and a power cut waited for a dead machine](older-disk-left-no-witness.md)
+- [One backup in cold storage stopped every command](one-cold-backup-stopped-all.md)
 - [One expression that did not bind shut a node down](one-expression-failed-the-catalog.md)
+- [One member's error stopped failover, though the rest of etcd served](one-members-error-stopped-failover.md)
 - [One missed pulse let a copy claim the repository](one-missed-pulse.md)
 - [One slow probe began a scan of the whole table](one-slow-probe-began-a-scan.md)
 - [An S3 credentials file could be open to all](open-credentials-file.md)
 - [Three limits of storage that stay open](open-limits-of-storage.md)
 - [Bugs found through the commands](operations.md)
+- [An outvoted member of etcd answered with a record of its own](outvoted-member-of-etcd.md)
 - [An overtaken read of a sequence gave 42704](overtaken-sequence-read.md)
 - [At REPEATABLE READ, DDL on a domain led to XX000](own-ddl-mixed-catalogs.md)
 - [A page that was lost with all its notes was built on](page-lost-with-all-its-notes.md)
@@ -181,8 +187,10 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A portal took its snapshot at its first Execute](portal-snapshot-came-late.md)
 - [A prepared statement gave new columns under their old names](prepared-columns-mislabelled.md)
 - [A primary that could save nothing kept its clients, or its role](primary-without-etcd-stayed.md)
+- [A promoted primary ran out of frames, for good](promoted-primary-ran-out-of-frames.md)
 - [A statement from an old snapshot followed later migrations too](provisional-types-followed-later-migrations.md)
 - [Wrong answers and runaway statements in 0.2.1](queries.md)
+- [A simple Query committed a pipeline that awaited its Sync](query-committed-a-pipeline.md)
 - [Five tests raced with their own set-up](races-in-set-up.md)
 - [Inside BEGIN, a row count left before its proof](receipts-left-before-their-proof.md)
 - [`recover-etcd --without` left out the only node that had something](recover-etcd-left-out-a-sole-holder.md)
@@ -190,6 +198,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A change that a full etcd refused stayed in doubt](refused-swap-stayed-in-doubt.md)
 - [Two regular expressions differed from PostgreSQL's](regular-expressions-differed.md)
 - [A reload before a node had joined left it the old S3 key](reload-before-joining.md)
+- [Remedies were refused in the very state for which they were given](remedies-that-were-refused.md)
 - [At REPEATABLE READ, a key that was removed since the snapshot gives 40001](removed-key-at-repeatable-read.md)
 - [A removed node that recovered etcd wrote itself into the record](removed-node-recovered-etcd.md)
 - [A renamed label in stored expressions and plans (does not happen)](renamed-label.md)
@@ -208,6 +217,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A restored shard whose first primary was lost early never archived](restored-shard-never-archived.md)
 - [A resumed FETCH read whichever cursor had its name](resumed-fetch-read-another-cursor.md)
 - [A node that resynced "had never discarded anything"](resync-listed-nothing.md)
+- [A region that returned went on saving beside the one that had taken over](returned-region-went-on-saving.md)
 - [`restore --reuse` kept the stale pages of a wrong restore by 0.3.0](reuse-kept-a-wrong-restore.md)
 - [`restore --reuse` did not notice damaged log past its target](reuse-missed-damaged-log.md)
 - [A reused folder kept the old shard's notice](reused-folder-kept-a-notice.md)
@@ -215,6 +225,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A rewind's write that was lost some time later went unnoticed](rewind-lost-long-after.md)
 - [A rewind's write that was lost with all its notes went unnoticed](rewind-lost-with-its-notes.md)
 - [A rewrite at REPEATABLE READ lost its snapshot, and then an update](rewrite-lost-the-snapshot.md)
+- [After a rollback, sequences gave acknowledged numbers again](rollback-gave-numbers-again.md)
 - [After `rollback --accept-data-loss` nobody led](rollback-kept-the-old-stop.md)
 - [Two ways through a rollback left no primary](rollback-left-no-primary.md)
 - [A rollback made a copied shard pass for the original](rollback-settled-a-copy.md)
@@ -222,6 +233,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Room that was not measured, or not kept](room-on-other-disks.md)
 - [A `rollback` that root ran left a shard that could not start](root-ran-a-rollback.md)
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
+- [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
 - [Changed tests, read by someone who had not changed them](second-reading-of-changed-tests.md)
@@ -250,10 +262,12 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A standby on an older disk showed fewer commits than before](standby-went-back-with-its-etcd.md)
 - [Standbys elected on a snapshot of etcd that their primary knew to be old](standbys-vouched-for-an-old-record.md)
 - [A starved standby still grew every node's pages](starved-standby-grew-all-pages.md)
+- [`status` called a range restorable that nobody had looked at](status-vouched-for-unseen-log.md)
 - [A write that was read in steps committed in part](stepped-write-committed-in-part.md)
 - [Leads on storage that cost no data](storage-leads.md)
 - [Clients that never log in, or vanish](strangers.md)
 - [A subquery drew from a sequence after the sort](subquery-drew-after-the-sort.md)
+- [Statements reported success and did nothing](success-without-effect.md)
 - [`node replace` overwrote the old node's own secret with the shard's](successor-lost-its-own-secret.md)
 - [With few descriptors, superusers found no connection](superusers-found-no-connection.md)
 - [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
@@ -266,10 +280,11 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [The wrong repository, and the wrong node's settings](the-wrong-repository.md)
 - [Over TLS, psycopg waited for ever for the end of some answers](tls-answer-hung-drivers.md)
 - [Bugs found by the torture run](torture.md)
-- [Two clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
+- [Clocks that were over a week behind gave a wrong restore](two-clocks-a-week-behind.md)
 - [After the upgrade from 0.2.1, two constraints shared a name](two-constraints-one-name.md)
 - [Bugs in trees and transactions](txn.md)
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
+- [A UNION without a select list always gave a row](union-without-columns.md)
 - [A node that stopped before it had noted its archive did not mend it](unnoted-archive-was-not-mended.md)
 - [A sector that gave EIO was never mended](unreadable-sectors.md)
 - [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)

@@ -1,4 +1,4 @@
-"""Marks the test of a bug that is still open. The README's known issues describe each."""
+"""Marks the test of a bug that is still open. docs/known-issues.md describes each."""
 
 import contextlib
 
