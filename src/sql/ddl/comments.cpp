@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/ddl/schema_change.h"
+#include "sql/expr/function.h"
 
 namespace tideline::sql {
 namespace {
@@ -29,7 +30,7 @@ Table table_of_index(SchemaChange& change, const QualifiedName& name) {
 
 void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement) {
   const std::string type = enum_name(pg_query__object_type__descriptor, statement.objtype);
-  if (type == "EXTENSION" && std::string_view(statement.object->string->sval) == "pgcrypto") return;
+  if (type == "EXTENSION" && is_built_in_extension(statement.object->string->sval)) return;
   const bool of_member = type == "COLUMN" || type == "TABCONSTRAINT";
   if (!of_member && type != "TABLE" && type != "INDEX" && type != "SEQUENCE")
     throw unsupported("COMMENT ON " + type);

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "sql/ddl/views.h"
+#include "sql/expr/function.h"
 #include "sql/plan/planner.h"
 #include "sql/types/text.h"
 
@@ -12,8 +13,7 @@ constexpr int kAccessShare = 1;
 constexpr int kRowExclusive = 3;
 
 void create_extension(SchemaChange& change, const PgQuery__CreateExtensionStmt& statement) {
-  // Dumps ask for it, to get gen_random_bytes(), which is built in.
-  if (std::string_view(statement.extname) != "pgcrypto")
+  if (!is_built_in_extension(statement.extname))
     throw unsupported(fmt::format("extension {}", statement.extname));
   for (const Node* option : NODES(statement, options)) {
     if (std::string_view(option->def_elem->defname) == "new_version")

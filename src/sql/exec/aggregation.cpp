@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t kRowsAhead = 16;
 
 // Such a group grows with its rows, so only one is kept at a time.
-bool collects(const Expr& call) { return function_name(call).ends_with("_agg"); }
+bool collects(const Expr& call) { return function_name(call).contains("_agg"); }
 
 class Aggregation final : public Operator {
  public:
@@ -176,9 +176,9 @@ class Aggregation final : public Operator {
 
   void add(const Aggregate& aggregate, Accumulator& accumulator, std::span<const Value> arguments) {
     if (!aggregate.collects && (arguments.empty() || !arguments[0].is_large()))
-      return accumulator.add(arguments);
+      return accumulator.add(arguments, runtime());
     const std::size_t before = accumulator.outside_bytes();
-    accumulator.add(arguments);
+    accumulator.add(arguments, runtime());
     outside_bytes_ += std::max(accumulator.outside_bytes(), before) - before;
     execution().charge_buffer(charged_, outside_bytes_);
   }

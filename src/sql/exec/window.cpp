@@ -39,7 +39,7 @@ class RunningAggregate : public Operator {
     arguments_.clear();
     for (const ExprPtr& argument : window_.aggregate->args)
       arguments_.push_back(slots().evaluate(*argument, arena_));
-    accumulator_->add(arguments_);
+    accumulator_->add(arguments_, runtime());
     execution().charge_buffer(charged_, accumulator_->outside_bytes());
   }
 

@@ -12,20 +12,9 @@ namespace {
 
 using enum TypeId;
 
-template <class Self>
-class Placeable : public Accumulator {
- public:
-  [[nodiscard]] std::size_t size() const final { return sizeof(Self); }
-  void copy_to(void* place) const final { new (place) Self(static_cast<const Self&>(*this)); }
-
- private:
-  friend Self;
-  Placeable() = default;
-};
-
 class Count final : public Placeable<Count> {
  public:
-  void add(std::span<const Value> args) override {
+  void add(std::span<const Value> args, const FormatContext& /*context*/) override {
     count_ += static_cast<int>(args.empty() || !args[0].is_null());
   }
   [[nodiscard]] Value result(Arena& /*arena*/) const override { return Value::integer(count_); }
@@ -40,7 +29,7 @@ template <class State>
 class Folding final : public Placeable<Folding<State>> {
  public:
   explicit Folding(const Expr& call) : type_(call.type.id) {}
-  void add(std::span<const Value> args) override {
+  void add(std::span<const Value> args, const FormatContext& /*context*/) override {
     if (!args[0].is_null()) state_.add(args, count_++, type_);
   }
   [[nodiscard]] Value result(Arena& arena) const override {
@@ -165,7 +154,7 @@ struct Joined {
 
 class Collect final : public Placeable<Collect> {
  public:
-  void add(Args args) override {
+  void add(Args args, const FormatContext& /*context*/) override {
     pack_value(args[0], packed_);
     check_value_size(packed_.size());
   }

@@ -13,7 +13,7 @@ class Accumulator {
  public:
   virtual ~Accumulator() = default;
   // Skips NULLs where SQL does, and copies what it keeps.
-  virtual void add(std::span<const Value> args) = 0;
+  virtual void add(std::span<const Value> args, const FormatContext& context) = 0;
   // May point into `arena` or this accumulator.
   [[nodiscard]] virtual Value result(Arena& arena) const = 0;
   virtual void reset() = 0;
@@ -23,6 +23,17 @@ class Accumulator {
   // For keeping many side by side: constructs a copy in size() bytes of the largest alignment.
   [[nodiscard]] virtual std::size_t size() const = 0;
   virtual void copy_to(void* place) const = 0;
+};
+
+template <class Self>
+class Placeable : public Accumulator {
+ public:
+  [[nodiscard]] std::size_t size() const final { return sizeof(Self); }
+  void copy_to(void* place) const final { new (place) Self(static_cast<const Self&>(*this)); }
+
+ private:
+  friend Self;
+  Placeable() = default;
 };
 
 [[nodiscard]] std::unique_ptr<Accumulator> make_accumulator(const Expr& aggregate);

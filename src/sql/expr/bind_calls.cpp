@@ -12,6 +12,23 @@ namespace {
 using enum TypeId;
 
 constexpr std::size_t kMaxArguments = 100;
+constexpr std::array kInternalFunctions = {kClockBound, kRowAsJson, kRowsAsJson, kArraySlice};
+
+// Puts an argument that is given by name in its place.
+void place_by_name(std::span<const Function> overloads, const PgQuery__NamedArgExpr& named, ExprPtr value,
+                   std::vector<ExprPtr>& args) {
+  if (overloads.size() != 1 || overloads[0].parameter_names.empty())
+    throw unsupported("naming the arguments of this function", named.location);
+  const auto& names = overloads[0].parameter_names;
+  const std::size_t at = std::ranges::find(names, named.name, &Function::ParameterName::name) - names.begin();
+  args.resize(std::max(args.size(), at + 1));
+  if (at == names.size() || args[at]) {
+    throw SqlError(sqlstate::kUndefinedFunction, "function {} has no place for the argument {}",
+                   overloads[0].name, named.name)
+        .at(named.location);
+  }
+  args[at] = std::move(value);
+}
 
 // What the user wrote, without the casts that fitted it to a function's parameter.
 const Expr& as_written(const Expr& arg) {
@@ -46,23 +63,58 @@ ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
   return rounded ? explicit_cast(value, {value->type.id, std::min(node.typmod, 6)}, node.location) : value;
 }
 
+std::vector<ExprPtr> NodeBinder::arguments(const PgQuery__FuncCall& node, std::string_view name) {
+  const std::span<const Function> overloads = FunctionTable::built_in().overloads(name);
+  std::vector<ExprPtr> args;
+  std::set<std::string_view> names;
+  for (const Node* written : NODES(node, args)) {
+    if (NODE_IS(*written, NAMED_ARG_EXPR)) {
+      const PgQuery__NamedArgExpr& named = *written->named_arg_expr;
+      if (!names.insert(named.name).second)
+        throw SqlError(sqlstate::kSyntaxError, "argument name \"{}\" used more than once", named.name);
+      place_by_name(overloads, named, binder_.bind(*named.arg), args);
+      continue;
+    }
+    if (!names.empty())
+      throw SqlError(sqlstate::kSyntaxError, "positional argument cannot follow named argument");
+    const ExprPtr row = !overloads.empty() && overloads[0].takes_rows ? row_as_json(*written) : nullptr;
+    args.push_back(row ? row : binder_.bind(*written));
+  }
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    if (args[i]) continue;
+    const auto& [parameter, default_text] = overloads[0].parameter_names[i];
+    if (default_text == nullptr)
+      throw SqlError(sqlstate::kUndefinedFunction, "function {} needs the argument {}", name, parameter);
+    Arena arena;
+    const TypeId type = overloads[0].parameters[i];
+    args[i] = make_constant(type, parse_text(type, default_text, binder_.environment_, arena));
+  }
+  return args;
+}
+
 ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.over != nullptr) return binder_.scope_.window_call(node);
   if (node.func_variadic != 0) throw unsupported("VARIADIC", node.location);
   if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
   if (node.n_args > kMaxArguments)
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
-  std::vector<ExprPtr> args = bind_all({node.args, node.n_args});
-  const std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
-  // Release 0.3.0 could not load a catalog that has it.
-  if (name == kClockBound) throw SqlError(sqlstate::kUndefinedFunction, "function {} does not exist", name);
+  std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
+  std::vector<ExprPtr> args = arguments(node, name);
+  const bool of_row = !args.empty() && function_name(*args[0]) == kRowAsJson;
+  if (std::ranges::count(kInternalFunctions, name) > 0 || (name == "row_to_json" && !of_row))
+    throw SqlError(sqlstate::kUndefinedFunction, "function {} does not exist for these arguments", name)
+        .at(node.location);
+  if (node.agg_distinct != 0 &&
+      std::ranges::any_of(args, [](const ExprPtr& arg) { return function_name(*arg) == kRowAsJson; }))
+    throw unsupported("DISTINCT over whole rows", node.location);
+  if (name == "json_agg" && of_row) name = kRowsAsJson;
   const std::string_view schema = node.n_funcname > 1 ? node.funcname[node.n_funcname - 2]->string->sval : "";
   if (args.size() == 1 && FunctionTable::built_in().overloads(name).empty() &&
       binder_.environment_.find_user_type(schema, name))
     throw unsupported("the name of an enum or a domain as a function", node.location);
-  // gen_random_bytes is pgcrypto's in PostgreSQL, so dumps put it in the public schema.
+  // Dumps put an extension's functions in a schema, and pgcrypto has a gen_random_uuid too.
   if (!built_in_name({node.funcname, node.n_funcname}, binder_.environment_, node.location) &&
-      !name.starts_with("gen_random_")) {
+      extension_of(name).empty() && name != "gen_random_uuid") {
     if (name.starts_with("_pg_")) throw unsupported(fmt::format("function {}", name), node.location);
     throw SqlError(sqlstate::kUndefinedFunction, "function {}.{} does not exist",
                    node.funcname[0]->string->sval, name)
@@ -80,6 +132,8 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0) {
     throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
   }
+  if (result->function != nullptr && !result->function->packed_fields.empty())
+    binder_.scope_.allow_record_call(node);
   if (result->kind == ExprKind::kSetCall) binder_.scope_.allow_set_call(node.location);
   return result;
 }

@@ -82,6 +82,9 @@ void Scope::allow_aggregate(int location) {
   throw SqlError(sqlstate::kGroupingError, "aggregate functions are not allowed here").at(location);
 }
 void Scope::allow_set_call(int location) { throw unsupported("a set-returning function here", location); }
+void Scope::allow_record_call(const PgQuery__FuncCall& call) {
+  throw unsupported("a function that gives a record, outside FROM,", call.location);
+}
 ExprPtr Scope::window_call(const PgQuery__FuncCall& call) {
   throw unsupported("a window function", call.location);
 }
@@ -285,12 +288,46 @@ ExprPtr NodeBinder::array(const PgQuery__AArrayExpr& node, std::optional<Type> e
                  .args = std::move(elements)});
 }
 
+ExprPtr NodeBinder::slice(const ExprPtr& array, const PgQuery__AIndices& bounds) {
+  std::vector<ExprPtr> args = {array};
+  for (const PgQuery__Node* bound : {bounds.lidx, bounds.uidx}) {
+    args.push_back(bound != nullptr ? binder_.require_type(binder_.bind(*bound), kInt4, "a subscript")
+                                    : make_constant(kInt4, Value::integer(0)));
+  }
+  for (const PgQuery__Node* bound : {bounds.lidx, bounds.uidx})
+    args.push_back(make_constant(kBool, Value::boolean(bound != nullptr)));
+  Expr part = *binder_.bind_function(kArraySlice, std::move(args), array->location);
+  part.type.modifier = array->type.modifier;
+  return finish(std::move(part));
+}
+
+// j['a'][0] is j #> '{a,0}'.
+ExprPtr NodeBinder::jsonb_part(const ExprPtr& whole, ParsedNodes steps) {
+  std::vector<ExprPtr> path;
+  for (const PgQuery__Node* step : steps) {
+    if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES)
+      throw unsupported("selecting a field", whole->location);
+    ExprPtr key = step->a_indices->is_slice != 0
+                      ? nullptr
+                      : binder_.resolve_unknown(binder_.bind(*step->a_indices->uidx));
+    if (!key || can_cast(key->type.id, kInt4, Coercion::kImplicit) ==
+                    can_cast(key->type.id, kText, Coercion::kImplicit))
+      throw SqlError(sqlstate::kDatatypeMismatch, "a jsonb subscript must be an integer or a text")
+          .at(whole->location);
+    path.push_back(key->type.id == kText ? key : explicit_cast(key, kText, key->location));
+  }
+  return binder_.bind_operator(
+      "#>", whole, finish({.kind = ExprKind::kArray, .type = array_of(kText), .args = std::move(path)}),
+      whole->location);
+}
+
 ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
   const ExprPtr whole = binder_.bind(*node.arg);
   const PgQuery__Node& step = *node.indirection[0];
+  if (whole->type.id == kJsonb) return jsonb_part(whole, {node.indirection, node.n_indirection});
   if (node.n_indirection != 1 || step.node_case != PG_QUERY__NODE__NODE_A_INDICES ||
-      step.a_indices->is_slice != 0 || whole->type.id == kJsonb) {
-    throw unsupported("selecting a field, slice or nested element", whole->location);
+      (step.a_indices->is_slice != 0 && (whole->type.id == kName || whole->type.id == kInt2Vector))) {
+    throw unsupported("selecting a field, this slice or a nested element", whole->location);
   }
   if (whole->type.id == kName)
     return binder_.bind_function("pg_name_byte", {whole, binder_.bind(*step.a_indices->uidx)});
@@ -300,6 +337,7 @@ ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
                    type_name(whole->type.id))
         .at(whole->location);
   }
+  if (step.a_indices->is_slice != 0) return slice(whole, *step.a_indices);
   return finish(
       {.kind = ExprKind::kSubscript,
        .type = {info_of(whole->type.id).element, whole->type.modifier},

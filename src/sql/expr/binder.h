@@ -16,6 +16,7 @@
 struct PgQuery__Node;
 struct PgQuery__TypeName;
 struct PgQuery__FuncCall;
+struct PgQuery__ColumnRef;
 // NOLINTEND(bugprone-reserved-identifier)
 
 namespace tideline::sql {
@@ -55,18 +56,27 @@ struct BoundSubquery {
   std::vector<Type> columns;
 };
 
+// A whole row, or ROW(...).
+struct RowFields {
+  std::vector<std::pair<std::string, ExprPtr>> fields;
+  ExprPtr exists;  // False where an outer join found no row. Null if there always is one.
+};
+
 // What names mean at one place in a statement. The defaults refuse.
 class Scope {
  public:
   virtual ~Scope() = default;
   // `names` is {column}, {table, column} or {schema, table, column}. See make_column().
   virtual ExprPtr column(std::span<const std::string_view> names, int location);
+  // Nothing if the name stands for something else.
+  virtual std::optional<RowFields> whole_row(const PgQuery__ColumnRef& /*name*/) { return std::nullopt; }
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
   // Once it has been read as its type.
   virtual void record_literal(const Expr& /*constant*/, std::string_view /*written*/) {}
   // Told of each kAggregate and kSetCall. Returns if they are allowed here, else throws.
   virtual void allow_aggregate(int location);
   virtual void allow_set_call(int location);
+  virtual void allow_record_call(const PgQuery__FuncCall& call);  // Likewise, of one with `packed_fields`.
   virtual ExprPtr window_call(const PgQuery__FuncCall& call);
 };
 

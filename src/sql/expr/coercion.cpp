@@ -30,6 +30,11 @@ TypeId polymorphic_element(const Function& function, std::span<const TypeId> arg
 
 TypeId concrete_type(TypeId declared, const Function& function, std::span<const TypeId> arguments,
                      int location) {
+  if (declared == kCompatible || declared == kCompatibleArray) {
+    const TypeId common = compatible_type(function, arguments).value_or(kText);
+    if (is_array(common)) throw unsupported("an array of more than one dimension", location);
+    return declared == kCompatible ? common : array_of(common);
+  }
   if (declared == kAnyArray) return array_of(polymorphic_element(function, arguments, location));
   return declared == kAnyElement || declared == kAnyEnum ? polymorphic_element(function, arguments, location)
                                                          : declared;
@@ -79,10 +84,7 @@ std::optional<TypeId> common_type(std::span<const ExprPtr> exprs, std::string_vi
                      type_name(common, names), type_name(next, names))
           .at(expr->location);
     }
-    if (common == kUnknown || (!info_of(common).preferred && can_cast(common, next, Coercion::kImplicit) &&
-                               !can_cast(next, common, Coercion::kImplicit))) {
-      common = next;
-    }
+    if (common == kUnknown || outranks(next, common)) common = next;
   }
   return common == kUnknown ? kText : common;
 }

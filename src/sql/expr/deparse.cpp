@@ -116,8 +116,15 @@ class Deparser {
       return fmt::format("({})::{}", text(*node.args[0]),
                          to_text(TypeId::kRegtype, node.args[1]->constant.get(), *names_));
     }
-    if (name == "gen_random_bytes" && names_ != nullptr)  // Where PostgreSQL has it, from pgcrypto.
+    if (!node.function->extension.empty() && names_ != nullptr)
       return fmt::format("public.{}({})", name, list(node));
+    if (name == kArraySlice) {
+      const auto bound = [&](std::size_t i) {
+        return node.args[i + 2]->constant.get().is_true() ? text(*node.args[i]) : "";
+      };
+      return fmt::format("({})[{}:{}]", text(*node.args[0]), bound(1), bound(2));
+    }
+    if (name == kRowAsJson && !leaf_name) throw unsupported("a row in a stored expression");
     if (name != lowercase(name)) return std::string(name);
     if (node.kind == kAggregate && node.args.empty()) return fmt::format("{}(*)", name);
     return fmt::format("{}({}{})", quote_identifier(name), node.distinct ? "DISTINCT " : "", list(node));

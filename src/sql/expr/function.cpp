@@ -18,12 +18,17 @@ bool is_preferred(TypeId type) { return !is_polymorphic(type) && info_of(type).p
 
 bool accepts(const Function& function, Arguments arguments) {
   const std::size_t count = function.parameters.size();
-  if (function.variadic ? arguments.size() < count : arguments.size() != count) return false;
+  const std::size_t optional = std::ranges::count_if(
+      function.parameter_names, [](const auto& parameter) { return parameter.default_text != nullptr; });
+  if (arguments.size() + optional < count || (arguments.size() > count && !function.variadic)) return false;
+  if (!compatible_type(function, arguments)) return false;
   std::optional<TypeId> same;
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     const TypeId given = arguments[i];
     const TypeId wanted = function.parameter(i);
-    if (given == TypeId::kUnknown || wanted == kAnyType || wanted == kAnyElement) continue;
+    if (given == TypeId::kUnknown || wanted == kAnyType || wanted == kAnyElement || wanted == kCompatible ||
+        wanted == kCompatibleArray)
+      continue;
     if (wanted == kAnyArray || wanted == kAnyEnum) {
       if (!(wanted == kAnyEnum ? is_enum : is_array)(given) || same.value_or(given) != given) return false;
       same = given;
@@ -139,9 +144,6 @@ const Function& choose(std::string_view name, std::span<const Function> overload
   }
   if (candidates.size() > 1) settle_unknowns(candidates, arguments);
   if (candidates.size() > 1) assume_known_type(candidates, arguments);
-  if (candidates.size() == 2 &&
-      candidates[0]->parameter(0) == kAnyArray)  // The rest of such an operator is refused.
-    std::erase_if(candidates, [](const Function* function) { return function->result == TypeId::kUnknown; });
   if (candidates.size() != 1) throw no_single_match(name, arguments, !candidates.empty(), names).at(location);
   return *candidates[0];
 }
@@ -153,11 +155,18 @@ bool Function::is_operator() const { return is_operator_name(name); }
 const FunctionTable& FunctionTable::built_in() {
   static const FunctionTable table = [] {
     FunctionTable all;
-    for (const auto add_group :
-         {add_comparisons, add_arithmetic, add_string_functions, add_byte_functions, add_pattern_operators,
-          add_time_operators, add_time_functions, add_random_functions, add_session_functions,
-          add_array_functions, add_json_functions, add_set_functions, add_aggregates, add_hash_functions,
-          add_catalog_functions, add_user_type_functions, add_advisory_locks, add_activity_functions}) {
+    for (const auto add_group : {add_comparisons,        add_arithmetic,
+                                 add_string_functions,   add_byte_functions,
+                                 add_pattern_operators,  add_time_operators,
+                                 add_time_functions,     add_random_functions,
+                                 add_session_functions,  add_array_functions,
+                                 add_json_functions,     add_set_functions,
+                                 add_aggregates,         add_hash_functions,
+                                 add_catalog_functions,  add_user_type_functions,
+                                 add_advisory_locks,     add_activity_functions,
+                                 add_json_builders,      add_json_editors,
+                                 add_json_sets,          add_digests,
+                                 add_privilege_functions}) {
       add_group(all);
     }
     return all;
@@ -178,6 +187,32 @@ void FunctionTable::add_record(std::string_view name, const std::vector<TypeId>&
   record.taking_nulls().changing();  // So that folding leaves it alone.
   for (Function& field : fields) field.volatility = volatility;
   record.fields = std::move(fields);
+}
+
+Function& FunctionTable::add_packed(std::string_view name, std::vector<TypeId> parameters,
+                                    std::vector<Function> fields) {
+  Function& record = add(name, std::move(parameters), TypeId::kBytea);
+  record.packed_fields = std::move(fields);
+  return record;
+}
+
+std::optional<TypeId> compatible_type(const Function& function, Arguments arguments) {
+  std::optional<TypeId> common;
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    const TypeId wanted = function.parameter(i);
+    if (arguments[i] == TypeId::kUnknown || (wanted != kCompatible && wanted != kCompatibleArray)) continue;
+    const TypeId next = wanted == kCompatible ? arguments[i] : info_of(arguments[i]).element;
+    if (next == TypeId::kUnknown || (common && category_of(*common) != category_of(next)))
+      return std::nullopt;
+    if (!common || outranks(next, *common)) common = next;
+    if (!can_cast(next, *common, Coercion::kImplicit)) return std::nullopt;
+  }
+  return common.value_or(TypeId::kText);
+}
+
+std::string_view extension_of(std::string_view name) {
+  const std::span<const Function> overloads = FunctionTable::built_in().overloads(name);
+  return overloads.empty() ? "" : overloads[0].extension;
 }
 
 std::vector<ExprPtr> fields_of(const Expr& call) {
@@ -219,6 +254,11 @@ const Function& resolve_function(std::string_view name, std::span<const TypeId> 
 std::string_view symbol_of(CompareOp op) {
   constexpr std::array<std::string_view, 6> kSymbols = {"=", "<>", "<", "<=", ">", ">="};
   return kSymbols[static_cast<std::size_t>(op)];
+}
+
+bool outranks(TypeId next, TypeId common) {
+  return !info_of(common).preferred && can_cast(common, next, Coercion::kImplicit) &&
+         !can_cast(next, common, Coercion::kImplicit);
 }
 
 void add_comparisons(FunctionTable& table) {

@@ -22,9 +22,13 @@ inline constexpr TypeId kAnyEnum{3500};
 inline constexpr TypeId kAnyAsText{
     2776};  // Anything but an array: it is cast to text, and the call resolved again.
 
+// Like kAnyElement and kAnyArray, but their arguments are first cast to a common type.
+inline constexpr TypeId kCompatible{5077};
+inline constexpr TypeId kCompatibleArray{5078};
+
 [[nodiscard]] constexpr bool is_polymorphic(TypeId type) {
   return type == kAnyType || type == kAnyArray || type == kAnyElement || type == kAnyEnum ||
-         type == kAnyAsText;
+         type == kAnyAsText || type == kCompatible || type == kCompatibleArray;
 }
 
 // What a cast to a domain calls, with the value and the domain's oid.
@@ -33,6 +37,19 @@ inline constexpr std::string_view kDomainCheck = "pg_domain_check";
 // could not be bound, and has its text and the reason.
 inline constexpr std::string_view kClockBound = "pg_clock_bound";
 inline constexpr std::string_view kUnboundExpression = "pg_unbound_expression";
+// Nor these. A row as JSON: whether it is there, and then each field's quoted name and value. And json_agg()
+// of such rows, which gives each a line.
+inline constexpr std::string_view kRowAsJson = "ROW";
+inline constexpr std::string_view kRowsAsJson = "ROW_agg";
+// An array, its first and its last subscript, and whether each of those was written.
+inline constexpr std::string_view kArraySlice = "SLICE";
+
+// PostgreSQL's extensions whose functions are built in here.
+inline constexpr std::string_view kPgcrypto = "pgcrypto";
+inline constexpr std::string_view kUuidOssp = "uuid-ossp";
+[[nodiscard]] constexpr bool is_built_in_extension(std::string_view name) {
+  return name == kPgcrypto || name == kUuidOssp;
+}
 
 // The evaluated arguments of one call, and its surroundings.
 struct Call {
@@ -66,6 +83,13 @@ using FunctionBody = Value (*)(const Call&);
 // With kUnknown as its result, an entry stands for an overload that PostgreSQL has and we refuse. It
 // keeps a call from resolving to some other overload.
 struct Function {
+  struct ParameterName {
+    std::string_view name;
+    const char* default_text = nullptr;  // What the body assumes if the call ends before it.
+  };
+
+  Function& named(std::vector<ParameterName> all) { return parameter_names = std::move(all), *this; }
+  Function& taking_rows() { return takes_rows = true, *this; }
   Function& stable() { return volatility = Volatility::kStable, *this; }
   Function& changing() { return volatility = Volatility::kVolatile, *this; }
   Function& with_effect() { return has_effect = true, changing(); }
@@ -94,8 +118,15 @@ struct Function {
   // setting.
   bool has_effect = false;
   bool reads_case = false;  // Or classes of characters. Its calls have a `casing`.
+  bool takes_rows = false;  // As JSON. The first overload says so for all.
+  std::vector<ParameterName> parameter_names;
+  std::string_view column_name;  // In FROM, if that is not the call's.
+  std::string_view extension;    // PostgreSQL has it from there, so dumps name it in the schema "public".
   std::vector<Function>
       fields;  // Of one that gives a record: each column, as a function of the same arguments.
+  // Or each as a function of the bytes that this one gives. One without a name stands for each column that
+  // the query lists, and also gets the name of that.
+  std::vector<Function> packed_fields;
 };
 
 class FunctionTable {
@@ -111,6 +142,7 @@ class FunctionTable {
   // One that can stand only in FROM. The fields need only a name, a result, and a body or `open`.
   void add_record(std::string_view name, const std::vector<TypeId>& parameters, Volatility volatility,
                   std::vector<Function> fields);
+  Function& add_packed(std::string_view name, std::vector<TypeId> parameters, std::vector<Function> fields);
   [[nodiscard]] std::span<const Function> overloads(std::string_view name) const;
   [[nodiscard]] std::vector<const Function*> all() const;  // By name.
 
@@ -122,6 +154,14 @@ class FunctionTable {
 [[nodiscard]] const Function& resolve_function(std::string_view name, std::span<const TypeId> arguments,
                                                int location, const FormatContext* names = nullptr);
 
+// Whether `next` takes the place of `common` as the common type of values of one category.
+[[nodiscard]] bool outranks(TypeId next, TypeId common);
+// The type that its kCompatible parameters stand for. Nothing if the arguments have none in common.
+[[nodiscard]] std::optional<TypeId> compatible_type(const Function& function,
+                                                    std::span<const TypeId> arguments);
+// The extension that PostgreSQL has a function of this name from, or else an empty text.
+[[nodiscard]] std::string_view extension_of(std::string_view name);
+
 // For a call that gives a record, a call for each of its fields; else nothing.
 [[nodiscard]] std::vector<ExprPtr> fields_of(const Expr& call);
 
@@ -129,6 +169,7 @@ class FunctionTable {
 [[nodiscard]] std::unique_ptr<ValueSet> set_of_elements(Value array);  // Copies it.
 // A text argument in lower case, by the call's casing.
 [[nodiscard]] std::string_view in_lower_case(const Call& call, std::size_t argument);
+[[nodiscard]] Value hex_of(const Call& call, ByteView bytes);
 [[nodiscard]] std::string_view symbol_of(CompareOp op);
 
 void add_comparisons(FunctionTable& table);
@@ -142,11 +183,16 @@ void add_random_functions(FunctionTable& table);
 void add_session_functions(FunctionTable& table);
 void add_array_functions(FunctionTable& table);
 void add_json_functions(FunctionTable& table);
+void add_json_builders(FunctionTable& table);
+void add_json_editors(FunctionTable& table);
+void add_json_sets(FunctionTable& table);
+void add_digests(FunctionTable& table);
 void add_set_functions(FunctionTable& table);
 void add_aggregates(FunctionTable& table);
 void add_hash_functions(FunctionTable& table);
 // In sql/system.
 void add_catalog_functions(FunctionTable& table);
+void add_privilege_functions(FunctionTable& table);
 void add_user_type_functions(FunctionTable& table);
 void add_activity_functions(FunctionTable& table);
 void add_advisory_locks(FunctionTable& table);

@@ -36,12 +36,19 @@ class NodeBinder {
   ExprPtr variadic(ExprKind kind, ParsedNodes nodes, std::string_view construct, int location);
   ExprPtr array(const PgQuery__AArrayExpr& node, std::optional<Type> element);
   ExprPtr subscript(const PgQuery__AIndirection& node);
+  ExprPtr slice(const ExprPtr& array, const PgQuery__AIndices& bounds);
+  ExprPtr jsonb_part(const ExprPtr& whole, ParsedNodes steps);
   ExprPtr collate(const PgQuery__CollateClause& node);
 
   // bind_calls.cpp
   ExprPtr keyword_value(const PgQuery__SQLValueFunction& node);
   ExprPtr call(const PgQuery__FuncCall& node);
   ExprPtr aggregate(const PgQuery__FuncCall& node, Expr call);
+  std::vector<ExprPtr> arguments(const PgQuery__FuncCall& node, std::string_view name);
+
+  // bind_rows.cpp. Both give nothing if it is no row.
+  std::optional<RowFields> row_fields(const PgQuery__Node& node);
+  ExprPtr row_as_json(const PgQuery__Node& node);
 
   // bind_operators.cpp
   ExprPtr operation(const PgQuery__AExpr& node);

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/expr/function.h"
+#include "sql/plan/function_scan.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/plan/with.h"
@@ -100,8 +100,11 @@ class FromBinder {
   Relation& bind_relation(const Node& item, const Names& preceding) {
     if (NODE_IS(item, RANGE_VAR)) return bind_named(*item.range_var);
     if (NODE_IS(item, RANGE_SUBSELECT)) return bind_subquery(*item.range_subselect, preceding);
-    if (NODE_IS(item, RANGE_FUNCTION)) return bind_function(*item.range_function, preceding);
-    throw unsupported(node_name(item));
+    if (!NODE_IS(item, RANGE_FUNCTION)) throw unsupported(node_name(item));
+    scope_.names = preceding;
+    Relation& relation = add_function_scan(scope_, *item.range_function);
+    apply_alias(relation, item.range_function->alias);
+    return relation;
   }
 
   Relation& bind_named(const PgQuery__RangeVar& name) {
@@ -119,6 +122,7 @@ class FromBinder {
     const Oid oid = resolve(name);
     Relation& relation = add_stored(oid);
     apply_alias(relation, name.alias);
+    relation.renames_stored_columns = name.alias != nullptr && name.alias->n_colnames > 0;
     if (ViewRecorder* recorder = scope_.planning.view_recorder)
       recorder->record_relation(name, oid, relation);
     return relation;
@@ -184,67 +188,6 @@ class FromBinder {
     if (!derived->has_effects()) relation.formula = derived->bound().formula();
     relation.derived = std::move(derived);
     relation.is_subquery = true;
-    apply_alias(relation, item.alias);
-    return relation;
-  }
-
-  // In FROM, unnest(a, b) stands for unnest(a) and unnest(b) side by side.
-  std::vector<ExprPtr> bind_calls(const Node& written) {
-    if (!NODE_IS(written, FUNC_CALL) || written.func_call->n_args < 2 || column_heading(written) != "unnest")
-      return {bind_call(written)};
-    std::vector<ExprPtr> calls;
-    PgQuery__FuncCall of_one = *written.func_call;
-    of_one.n_args = 1;
-    Node node = written;
-    node.func_call = &of_one;
-    for (; calls.size() < written.func_call->n_args; ++of_one.args) calls.push_back(bind_call(node));
-    return calls;
-  }
-
-  ExprPtr bind_call(const Node& written) {
-    ExprPtr call = scope_.fold(
-        scope_.binder.resolve_unknown(scope_.bind(written, {.name = "functions in FROM", .sets = true})));
-    if (std::ranges::any_of(call->args,
-                            [](const ExprPtr& arg) { return contains(*arg, ExprKind::kSetCall); })) {
-      throw SqlError(sqlstate::kFeatureNotSupported,
-                     "set-returning functions must appear at top level of FROM");
-    }
-    return call;
-  }
-
-  Relation& bind_function(const PgQuery__RangeFunction& item, const Names& preceding) {
-    refuse_other_fields(item.base, {"lateral", "ordinality", "functions", "alias"});
-    scope_.names = preceding;
-    const Node& written = *item.functions[0]->list->items[0];
-    std::vector<ExprPtr> calls = bind_calls(written);
-    if (std::vector<ExprPtr> fields = fields_of(*calls[0]); !fields.empty()) calls = std::move(fields);
-    const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
-    std::vector<OutputColumn> columns;
-    for (const ExprPtr& call : calls) {
-      columns.push_back({.name = calls.size() == 1 ? name : std::string(function_name(*call)),
-                         .type = call->type,
-                         .domain = scope_.domain_of(*call)});
-    }
-    if (item.ordinality != 0) columns.push_back({"ordinality", TypeId::kInt8});
-    Relation& relation = scope_.add_relation(name, std::move(columns));
-    std::vector<Assignment> sets;
-    Slot slot = relation.first;
-    for (const ExprPtr& call : calls) {
-      relation.needs |= scope_.references(*call);
-      scope_.collect_slots(*call, relation.lateral_inputs);
-      sets.push_back({slot++, call});
-    }
-    Slots& slots = scope_.slots();
-    relation.source = calls[0]->kind == ExprKind::kSetCall
-                          ? make_set_projection(slots, make_single_row(slots), std::move(sets))
-                          : make_values(slots, relation.first, {calls});
-    relation.kind = "Function Scan";
-    if (calls[0]->kind == ExprKind::kSetCall) {
-      relation.set_call = calls[0];
-    } else {
-      relation.rows = 1;
-    }
-    if (item.ordinality != 0) relation.source = make_row_numbers(slots, std::move(relation.source), {}, slot);
     apply_alias(relation, item.alias);
     return relation;
   }

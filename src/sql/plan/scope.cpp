@@ -346,14 +346,62 @@ ExprPtr QueryScope::column(std::span<const std::string_view> parts, int location
   if (!qualifier.empty()) throw missing_relation(qualifier.back(), location);
   if (name == "tableoid" && names.relations.size() == 1 && names.relations[0]->is_system_view)
     return reference({names.relations[0], names.relations[0]->columns.size() - 1, {}}, location);
-  for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_) {
-    if (scope->find_relation(parts) != nullptr) throw unsupported("a reference to a whole row", location);
+  levels_up = 0;
+  for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
+    if (Relation* relation = scope->find_relation(parts)) {
+      if (!relation->is_scalar) throw unsupported("a reference to a whole row", location);
+      return reference({relation, 0, {}}, levels_up, location);
+    }
     if (!scope->relations.empty()) refuse_system_column(name, location);
   }
   if (!relations.empty() && std::ranges::all_of(relations, &Relation::is_system_view)) {
     throw unsupported(fmt::format("the catalog column {}", name), location);
   }
   throw SqlError(sqlstate::kUndefinedColumn, "column \"{}\" does not exist", name).at(location);
+}
+
+// An outer join fills the columns of a missing row with NULLs, so only one that has none of its own can tell.
+ExprPtr QueryScope::row_exists(Relation& relation, std::uint16_t levels_up, int location) {
+  if (!relation.nullable) return nullptr;
+  for (std::size_t i = 0; relation.table != nullptr && i < relation.columns.size(); ++i) {
+    if (!relation.table->columns[i].not_null) continue;
+    return finish({.kind = ExprKind::kIsNotNull,
+                   .type = TypeId::kBool,
+                   .args = {reference({&relation, i, {}}, levels_up, location)}});
+  }
+  throw unsupported(
+      "the whole row of an outer join's optional side, unless it is a table with a NOT NULL column,",
+      location);
+}
+
+std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
+  const bool starred = NODE_IS(*NODES(name, fields).back(), A_STAR);
+  const std::vector<std::string> written =
+      strings_of(NODES(name, fields).first(name.n_fields - (starred ? 1 : 0)));
+  if (written.empty() || (!starred && written.size() > 1)) return std::nullopt;
+  for (const QueryScope* scope = this; scope != nullptr && !starred; scope = scope->parent_) {
+    if (scope->find_column(written[0], name.location) != nullptr) return std::nullopt;
+  }
+  const std::vector<std::string_view> parts(written.begin(), written.end());
+  std::uint16_t levels_up = 0;
+  for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_, ++levels_up) {
+    Relation* relation = scope->find_relation(parts);
+    if (relation == nullptr) continue;
+    if (relation->is_scalar) return std::nullopt;
+    if (relation->is_system_view) throw unsupported("the whole row of a catalog", name.location);
+    if (relation->renames_stored_columns)
+      throw unsupported("the whole row of a table whose columns have aliases", name.location);
+    // A view keeps the names that columns had when it was made, and a row would have to show the new ones.
+    if (planning.view_recorder != nullptr && relation->location >= 0)
+      throw unsupported("in a view, the whole row of a table or a view", name.location);
+    RowFields row{.exists = row_exists(*relation, levels_up, name.location)};
+    for (std::size_t i = 0; i < relation->columns.size(); ++i)
+      row.fields.emplace_back(relation->columns[i].name,
+                              reference({relation, i, {}}, levels_up, name.location));
+    return row;
+  }
+  if (starred) throw missing_relation(written.back(), name.location);
+  return std::nullopt;
 }
 
 BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {
@@ -399,6 +447,10 @@ void QueryScope::allow_set_call(int location) {
   throw SqlError(sqlstate::kFeatureNotSupported, "set-returning functions are not allowed in {}",
                  clause_.name)
       .at(location);
+}
+
+void QueryScope::allow_record_call(const PgQuery__FuncCall& call) {
+  if (&call != clause_.record) Scope::allow_record_call(call);
 }
 
 ExprPtr QueryScope::window_call(const PgQuery__FuncCall& call) {

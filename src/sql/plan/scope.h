@@ -50,6 +50,8 @@ struct Relation {
   std::optional<Formula> formula;           // If it is no more than that.
   std::string_view kind = "Subquery Scan";  // For EXPLAIN.
   bool is_subquery = false;
+  bool renames_stored_columns = false;
+  bool is_scalar = false;  // A function that gives no record, so that its name stands for its one column.
   bool is_working_table = false;
   int location = -1;            // Of its name, in the text of a new view.
   bool is_system_view = false;  // It has only some of the columns that PostgreSQL's has.
@@ -79,6 +81,7 @@ struct Clause {
   bool aggregates = false;
   bool sets = false;
   bool windows = false;
+  const PgQuery__FuncCall* record = nullptr;  // The call that may give one.
 };
 
 class QueryScope final : public Scope {
@@ -129,10 +132,12 @@ class QueryScope final : public Scope {
   void record_enum_operands(const Expr& root) const;
 
   ExprPtr column(std::span<const std::string_view> parts, int location) override;
+  std::optional<RowFields> whole_row(const PgQuery__ColumnRef& name) override;
   BoundSubquery subquery(const Node& select, int location) override;
   void record_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
   void allow_set_call(int location) override;
+  void allow_record_call(const PgQuery__FuncCall& call) override;
   ExprPtr window_call(const PgQuery__FuncCall& call) override;
 
   Planning planning;
@@ -150,6 +155,7 @@ class QueryScope final : public Scope {
   [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);
+  ExprPtr row_exists(Relation& relation, std::uint16_t levels_up, int location);
   [[nodiscard]] std::string heading_of(const Node& written, const Expr& bound) const;
   // The columns, and how many levels out they are.
   std::pair<std::vector<VisibleColumn>, std::uint16_t> expand_star(const PgQuery__ColumnRef& star);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/expr/function.h"
 #include "sql/parser/tokens.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/array.h"
@@ -239,6 +240,14 @@ void ViewRecorder::cast_column(int location, TypeId type) {
                                         Mention{.kind = Mention::Kind::kType, .oid = static_cast<Oid>(type)}};
 }
 
+// A dump is loaded without a search path, and PostgreSQL has an extension's functions in "public".
+void ViewRecorder::fix_function(const Node& node) {
+  if (!NODE_IS(node, FUNC_CALL)) return;
+  const std::vector<std::string> names = strings_of(NODES(*node.func_call, funcname));
+  if (!extension_of(names.back()).empty())
+    replace(node.func_call->location, dotted_tokens(names.size())).text = "public." + names.back();
+}
+
 void ViewRecorder::fix_type(const Node& node) {
   if (!NODE_IS(node, TYPE_CAST)) return;
   const PgQuery__TypeName& written = *node.type_cast->type_name;
@@ -287,7 +296,10 @@ void ViewRecorder::fill(View& view, const Node& query) {
   for (const auto& [location, star] : stars_) spell_out(location, star);
   for (const auto& [location, literal] : literals_) fix_value(location, literal);
   for (const auto& [location, type] : enum_operands_) cast_column(location, type);
-  for_each_node(query.base, [this](const Node& node) { fix_type(node); });
+  for_each_node(query.base, [this](const Node& node) {
+    fix_type(node);
+    fix_function(node);
+  });
   for_each_node(query.base, [this](const Node& node) { fix_name(node); });
 
   view.text.clear();

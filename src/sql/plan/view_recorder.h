@@ -71,6 +71,7 @@ class ViewRecorder {
   void spell_out(int location, const Star& star);
   void fix_value(int location, const Literal& literal);
   void cast_column(int location, TypeId type);
+  void fix_function(const Node& node);
   void fix_type(const Node& node);
   void fix_name(const Node& node);
   [[nodiscard]] int end_of_target(int location) const;

@@ -178,4 +178,13 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
   return list.finish(arena);
 }
 
+std::vector<const StoredExpr*> expressions_of_domains(const Catalog& catalog) {
+  std::vector<const StoredExpr*> all;
+  for (const auto& [oid, type] : catalog.types) {
+    if (type->default_value) all.push_back(&type->default_value);
+    for (const Check& check : type->checks) all.push_back(&check.condition);
+  }
+  return all;
+}
+
 }  // namespace tideline::sql

@@ -25,5 +25,6 @@ struct Spelling {
 
 // As pg_get_viewdef() gives it. Nothing if it is no view of a user's.
 [[nodiscard]] std::optional<std::string> definition_of_view(Oid oid, Environment& environment);
+[[nodiscard]] std::vector<const StoredExpr*> expressions_of_domains(const Catalog& catalog);
 
 }  // namespace tideline::sql

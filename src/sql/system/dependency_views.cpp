@@ -1,6 +1,8 @@
 // What depends on what. pg_dump orders its output by this.
 #include <algorithm>
 
+#include "sql/expr/function.h"
+#include "sql/parser/tokens.h"
 #include "sql/system/view_builder.h"
 
 namespace tideline::sql {
@@ -109,28 +111,46 @@ SystemView pg_depend() {
       .build();
 }
 
-// pgcrypto, once a definition uses gen_random_bytes(): PostgreSQL could not load a dump of it otherwise.
+struct Extension {
+  Oid oid;  // pg_dump passes over the oids of what is built in.
+  std::string_view name;
+  std::string_view version;
+};
+
+// Those whose functions a definition uses: PostgreSQL could not load a dump of it otherwise.
+std::vector<Extension> extensions_in_use(const Catalog& catalog, Environment& /*environment*/) {
+  std::vector<const StoredExpr*> stored = expressions_of_domains(catalog);
+  for (const auto& [oid, table] : catalog.tables)
+    std::ranges::copy(expressions_of(*table), std::back_inserter(stored));
+  std::set<std::string_view> used;
+  for (const StoredExpr* expr : stored) {
+    if (!*expr) continue;
+    (void)any_node(*expr->bound, [&](const Expr& node) {
+      if (node.function != nullptr) used.insert(node.function->extension);
+      return false;
+    });
+  }
+  for (const auto& [oid, view] : catalog.views) {
+    Tokens tokens(view->text);  // Such a call has its schema there.
+    for (std::string_view token = tokens.next(), before; !token.empty();
+         before = std::exchange(token, tokens.next())) {
+      if (before == ".") used.insert(extension_of(token));
+    }
+  }
+  std::vector<Extension> all = {{UINT32_MAX, kPgcrypto, "1.4"}, {UINT32_MAX - 1, kUuidOssp, "1.1"}};
+  std::erase_if(all, [&](const Extension& extension) { return !used.contains(extension.name); });
+  return all;
+}
+
 SystemView pg_extension() {
-  const auto extensions = [](const Catalog& catalog, Environment&) {
-    std::vector<const StoredExpr*> stored;
-    for (const auto& [oid, table] : catalog.tables)
-      std::ranges::copy(expressions_of(*table), std::back_inserter(stored));
-    for (const auto& [oid, type] : catalog.types) stored.push_back(&type->default_value);
-    const auto draws_bytes = [](const StoredExpr* expr) {
-      return *expr && any_node(*expr->bound,
-                               [](const Expr& node) { return function_name(node) == "gen_random_bytes"; });
-    };
-    // pg_dump passes over the oids of what is built in.
-    return std::vector<Oid>(std::ranges::any_of(stored, draws_bytes) ? 1 : 0, UINT32_MAX);
-  };
-  return ViewBuilder<Oid>(kPgExtensionOid, "pg_extension", extensions)
-      .column("oid", kOid, std::identity())
-      .column("extname", kName, "pgcrypto")
+  return ViewBuilder<Extension>(kPgExtensionOid, "pg_extension", extensions_in_use)
+      .column("oid", kOid, &Extension::oid)
+      .column("extname", kName, &Extension::name)
       .column("extowner", kOid,
-              [](Oid, const Reader& reader) { return listing_of(reader.catalog).system_owner; })
+              [](const Extension&, const Reader& reader) { return listing_of(reader.catalog).system_owner; })
       .column("extnamespace", kOid, kPublicSchemaOid)
       .column("extrelocatable", kBool, true)
-      .column("extversion", kText, "1.4")
+      .column("extversion", kText, &Extension::version)
       .column("extconfig", array_of(kOid), Value())
       .column("extcondition", array_of(kText), Value())
       .build();

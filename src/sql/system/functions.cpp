@@ -3,6 +3,7 @@
 
 #include "sql/exec/runtime.h"
 #include "sql/expr/function.h"
+#include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
@@ -27,15 +28,6 @@ Value format_type(const Call& call) {
   const auto modifier = static_cast<std::int32_t>(call[1].is_null() ? -1 : call.integer(1));
   if (*type == kBpchar && modifier < 0 && !call[1].is_null()) return Value::bytes("bpchar");
   return call.keep(type_name({*type, modifier}));
-}
-
-std::vector<const StoredExpr*> expressions_of_domains(const Catalog& catalog) {
-  std::vector<const StoredExpr*> all;
-  for (const auto& [oid, type] : catalog.types) {
-    if (type->default_value) all.push_back(&type->default_value);
-    for (const Check& check : type->checks) all.push_back(&check.condition);
-  }
-  return all;
 }
 
 // The views give the text of a stored expression, or a list of them, which finds each again within its table.
@@ -158,6 +150,34 @@ std::unique_ptr<ValueSet> option_parts(const Call& call) {
   return set_of_elements(parts.finish(call.arena()));
 }
 
+// What is built in is in pg_catalog, and so always visible.
+Value built_in_is_visible(const Call& call, std::string_view catalog) {
+  const SystemView& view = *find_system_view(kCatalogSchemaOid, catalog);
+  Value found;
+  view.produce(catalog_of(call), call.environment(),
+               {std::vector<bool>(view.fields.size()), {{0, comparator_for(kOid), OwnedValue(call[0])}}},
+               [&](std::span<const Value> /*row*/) { found = Value::boolean(true); });
+  return found;
+}
+
+std::unique_ptr<ValueSet> keyword_column(const Call& call) {
+  constexpr std::array<std::string_view, 4> kKinds = {"unreserved",
+                                                      "unreserved (cannot be function or type name)",
+                                                      "reserved (can be function or type name)", "reserved"};
+  const std::string_view column = function_name(call.expr);
+  const auto value_of = [&](const Keyword& keyword) {
+    const std::size_t kind = std::to_underlying(keyword.kind);
+    if (column == "word") return Value::bytes(keyword.word);
+    if (column == "catcode") return Value::integer(std::string_view("UCTR")[kind]);
+    if (column == "barelabel") return Value::boolean(!keyword.needs_as);
+    if (column == "catdesc") return Value::bytes(kKinds.at(kind));
+    return Value::bytes(keyword.needs_as ? "requires AS" : "can be bare label");
+  };
+  ArrayBuilder values;
+  for (const Keyword& keyword : all_keywords()) values.add(value_of(keyword));
+  return set_of_elements(values.finish(call.arena()));
+}
+
 }  // namespace
 
 void add_catalog_functions(FunctionTable& table) {
@@ -179,6 +199,24 @@ void add_catalog_functions(FunctionTable& table) {
       .stable();
   table.add("pg_table_is_visible", {kOid}, kBool, table_is_visible).stable();
   table.add("pg_type_is_visible", {kOid}, kBool, type_is_visible).stable();
+  table
+      .add("pg_collation_is_visible", {kOid}, kBool,
+           [](const Call& c) { return built_in_is_visible(c, "pg_collation"); })
+      .stable();
+  table
+      .add("pg_opclass_is_visible", {kOid}, kBool,
+           [](const Call& c) { return built_in_is_visible(c, "pg_opclass"); })
+      .stable();
+  table
+      .add("pg_function_is_visible", {kOid}, kBool,
+           [](const Call& c) { return built_in_is_visible(c, "pg_proc"); })
+      .stable();
+  table.add_record("pg_get_keywords", {}, Volatility::kStable,
+                   {{.name = "word", .result = kText, .open = keyword_column},
+                    {.name = "catcode", .result = kChar, .open = keyword_column},
+                    {.name = "barelabel", .result = kBool, .open = keyword_column},
+                    {.name = "catdesc", .result = kText, .open = keyword_column},
+                    {.name = "baredesc", .result = kText, .open = keyword_column}});
   table.add("obj_description", {kOid}, kText, object_description).stable();
   table.add("obj_description", {kOid, kName}, kText, object_description).stable();
   table

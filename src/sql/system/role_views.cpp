@@ -19,6 +19,13 @@ std::vector<StoredRole> all_roles(const Catalog& catalog, Environment& /*environ
   return all;
 }
 
+ViewValue settings_of(const StoredRole& role) {
+  ArrayBuilder items;
+  for (const auto& [name, value] : role.settings) items.add(Value::bytes(fmt::format("{}={}", name, value)));
+  Arena arena;
+  return only_if(items.size() > 0, items.finish(arena));
+}
+
 ViewBuilder<StoredRole> role_view(Oid oid, std::string_view name, ViewBuilder<StoredRole>::Source source) {
   return ViewBuilder<StoredRole>(oid, name, source)
       .column("rolname", kName, &StoredRole::name)
@@ -34,6 +41,24 @@ ViewBuilder<StoredRole> role_view(Oid oid, std::string_view name, ViewBuilder<St
 
 SystemView pg_roles() {
   return role_view(12000, "pg_roles", all_roles).column("rolpassword", kText, "********").build();
+}
+
+SystemView pg_user() {
+  const auto users = [](const Catalog& catalog, Environment& environment) {
+    std::vector<StoredRole> all = all_roles(catalog, environment);
+    std::erase_if(all, [](const StoredRole& role) { return !role.can_login; });
+    return all;
+  };
+  return ViewBuilder<StoredRole>(12014, "pg_user", users)
+      .column("usename", kName, &StoredRole::name)
+      .column("usesysid", kOid, &StoredRole::oid)
+      .column("usecreatedb", kBool, false)
+      .column("usesuper", kBool, &StoredRole::superuser)
+      .columns({"userepl", "usebypassrls"}, kBool, false)
+      .column("passwd", kText, "********")
+      .column("valuntil", kTimestampTz, Value())
+      .column("useconfig", array_of(kText), settings_of)
+      .build();
 }
 
 SystemView pg_authid() {
@@ -77,21 +102,15 @@ SystemView pg_db_role_setting() {
   return ViewBuilder<StoredRole>(2964, "pg_db_role_setting", with_settings)
       .column("setdatabase", kOid, 0)
       .column("setrole", kOid, &StoredRole::oid)
-      .column("setconfig", array_of(kText),
-              [](const StoredRole& role) {
-                ArrayBuilder items;
-                for (const auto& [name, value] : role.settings)
-                  items.add(Value::bytes(fmt::format("{}={}", name, value)));
-                Arena arena;
-                return ViewValue(items.finish(arena));
-              })
+      .column("setconfig", array_of(kText), settings_of)
       .build();
 }
 
 }  // namespace
 
 void add_role_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_roles, pg_authid, pg_auth_members, pg_db_role_setting}) views.push_back(view());
+  for (const auto view : {pg_roles, pg_user, pg_authid, pg_auth_members, pg_db_role_setting})
+    views.push_back(view());
 }
 
 }  // namespace tideline::sql

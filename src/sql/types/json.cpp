@@ -1,5 +1,6 @@
 #include "sql/types/json.h"
 
+#include <algorithm>
 #include <map>
 
 #include "sql/types/numeric.h"
@@ -11,18 +12,10 @@ namespace {
 constexpr std::string_view kEscapeLetters = "\"\\bfnrt/";
 constexpr std::string_view kEscapedCharacters = "\"\\\b\f\n\r\t/";
 
-void write_string(std::string_view text, std::string& out) {
-  out += '"';
-  for (const char c : text) {
-    if (static_cast<std::uint8_t>(c) >= ' ' && c != '"' && c != '\\') {
-      out += c;
-    } else if (const std::size_t at = kEscapedCharacters.find(c); at != std::string_view::npos) {
-      out.append({'\\', kEscapeLetters[at]});
-    } else {
-      out += fmt::format("\\u{:04x}", static_cast<int>(c));
-    }
-  }
-  out += '"';
+// How many of its first bytes need no escape.
+std::size_t plain_length(std::string_view text) {
+  const auto is_special = [](char c) { return static_cast<std::uint8_t>(c) < ' ' || c == '"' || c == '\\'; };
+  return std::ranges::find_if(text, is_special) - text.begin();
 }
 
 struct ShorterFirst {
@@ -77,7 +70,7 @@ class JsonParser {
     if (take_here("[")) return array(depth, out);
     if (take_here("\"")) {
       const std::string text = string(out != nullptr);
-      if (out != nullptr) write_string(text, *out);
+      if (out != nullptr) append_quoted_json(text, *out);
       return;
     }
     for (const std::string_view word : {"true", "false", "null"}) {
@@ -112,7 +105,7 @@ class JsonParser {
     std::string_view separator;
     for (const auto& [key, member] : members) {
       *out += std::exchange(separator, ", ");
-      write_string(key, *out);
+      append_quoted_json(key, *out);
       out->append(": ").append(member);
     }
     *out += '}';
@@ -193,9 +186,23 @@ class JsonParser {
 
 }  // namespace
 
+void append_quoted_json(std::string_view text, std::string& out) {
+  out += '"';
+  for (std::size_t plain = plain_length(text); plain < text.size(); plain = plain_length(text)) {
+    out += text.substr(0, plain);
+    if (const std::size_t at = kEscapedCharacters.find(text[plain]); at != std::string_view::npos) {
+      out.append({'\\', kEscapeLetters[at]});
+    } else {
+      out += fmt::format("\\u{:04x}", static_cast<int>(text[plain]));
+    }
+    text.remove_prefix(plain + 1);
+  }
+  out.append(text) += '"';
+}
+
 std::string quote_json(std::string_view text) {
   std::string quoted;
-  write_string(text, quoted);
+  append_quoted_json(text, quoted);
   return quoted;
 }
 

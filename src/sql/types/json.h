@@ -14,6 +14,7 @@ void check_json(std::string_view text);
 [[nodiscard]] std::string normalize_jsonb(std::string_view text);
 
 // Between text and a JSON string.
+void append_quoted_json(std::string_view text, std::string& out);
 [[nodiscard]] std::string quote_json(std::string_view text);
 [[nodiscard]] std::string unquote_json(std::string_view quoted);
 

@@ -22,20 +22,8 @@ std::size_t end_of_string(std::string_view text, std::size_t opening_quote) {
   return at + 1;
 }
 
-std::size_t length_of_value(std::string_view text) {
-  if (text[0] == '"') return end_of_string(text, 0);
-  if (is_json_scalar(text)) return std::min(text.size(), text.find_first_of(" \t\n\r,]}"));
-  std::size_t at = 1;
-  for (int depth = 1; depth > 0;) {
-    const char c = text[at];
-    depth += static_cast<int>(c == '[' || c == '{') - static_cast<int>(c == ']' || c == '}');
-    at = c == '"' ? end_of_string(text, at) : at + 1;
-  }
-  return at;
-}
-
 std::string_view take_value(std::string_view& rest) {
-  const std::string_view value = rest.substr(0, length_of_value(rest));
+  const std::string_view value = rest.substr(0, json_value_length(rest));
   rest.remove_prefix(value.size());
   return value;
 }
@@ -80,6 +68,18 @@ JsonKind json_kind(std::string_view value) {
     default:
       return JsonKind::kNumber;
   }
+}
+
+std::size_t json_value_length(std::string_view text) {
+  if (text[0] == '"') return end_of_string(text, 0);
+  if (is_json_scalar(text)) return std::min(text.size(), text.find_first_of(" \t\n\r,]}"));
+  std::size_t at = 1;
+  for (int depth = 1; depth > 0;) {
+    const char c = text[at];
+    depth += static_cast<int>(c == '[' || c == '{') - static_cast<int>(c == ']' || c == '}');
+    at = c == '"' ? end_of_string(text, at) : at + 1;
+  }
+  return at;
 }
 
 JsonItems::JsonItems(std::string_view value)

@@ -17,6 +17,9 @@ enum class JsonKind : std::uint8_t { kNull, kString, kNumber, kBoolean, kArray, 
   return json_kind(value) < JsonKind::kArray;
 }
 
+// Of the value that `text` starts with.
+[[nodiscard]] std::size_t json_value_length(std::string_view text);
+
 // Walks the elements of an array or the members of an object, as views of their text. A scalar is its own
 // only element.
 class JsonItems {

@@ -98,7 +98,8 @@ Value random_between(const Call& call) {
 }  // namespace
 
 void add_random_functions(FunctionTable& table) {
-  table.add("gen_random_bytes", {kInt4}, kBytea, random_bytes).changing();
+  table.add("gen_random_bytes", {kInt4}, kBytea, random_bytes).changing().extension = kPgcrypto;
+  table.add("uuid_generate_v4", {}, kUuid, random_uuid).changing().extension = kUuidOssp;
   table.add("gen_random_uuid", {}, kUuid, random_uuid).changing();
   table.add("uuidv4", {}, kUuid, random_uuid).changing();
   table.add("uuidv7", {}, kUuid, time_ordered_uuid).changing();
