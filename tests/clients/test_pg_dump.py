@@ -89,6 +89,15 @@ def test_a_default_of_random_bytes_brings_its_extension(folder, lone_node, postg
     assert sql(postgres, "INSERT INTO receipts DEFAULT VALUES RETURNING length(salt)") == [(16,)]
 
 
+def test_a_view_and_a_default_bring_their_extensions(folder, lone_node, postgres):
+    lone_node.sql("CREATE TABLE receipts (id uuid DEFAULT uuid_generate_v4())")
+    lone_node.sql("CREATE VIEW sealed AS SELECT length(digest(id::text, 'sha256')) FROM receipts")
+    (folder / "dump.sql").write_text(dump(lone_node.conninfo(), "--no-owner"))
+    psql(postgres_program("psql").parent, postgres, file=folder / "dump.sql")
+    sql(postgres, "INSERT INTO receipts DEFAULT VALUES")
+    assert sql(postgres, "SELECT * FROM sealed") == [(32,)]
+
+
 def test_roles_move_out_with_their_passwords_and_settings(folder, lone_node, postgres):
     lone_node.sql("CREATE USER auditor PASSWORD 'secret' IN ROLE pg_read_all_data")
     lone_node.sql("ALTER ROLE auditor SET search_path = books, public")
