@@ -82,8 +82,6 @@ Result<PositionJournal> PositionJournal::open(const Path& data_dir, std::vector<
   std::array<Copy, 2> found;
   for (std::size_t parity = 0; parity < 2; ++parity) {
     for (std::size_t twin = 0; twin < 2; ++twin) {
-      const auto name =
-          fmt::format("position-changes.{}{}", parity == 0 ? "even" : "odd", twin == 0 ? "" : ".twin");
       journal.files_[parity][twin] =
           TRY(File::open(data_dir / data_folder::kPageVersionJournals[parity][twin], {.create = true}));
     }
