@@ -39,7 +39,7 @@ report a conflict, and expiry stops.
 
 ## Room comes first
 
-A full repository stops the archive, and then writes. So an expiry that cannot store a note gives no grace, and a scheduled backup that fails for lack of room runs an expiry without one and tries again. Without the second
+A full repository stops the archive, and then writes. So an expiry that cannot store 16 MiB gives no grace (an empty object was tried first, but the room that a failed upload leaves is enough for that), and a scheduled backup that fails for lack of room runs an expiry without one and tries again. Without the second
 rule a repository with room for just the old retention would never have completed a backup again: the failed one removes its pieces, so the repository is not full when expiry looks.
 
 ## What is left

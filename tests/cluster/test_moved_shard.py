@@ -179,6 +179,19 @@ def test_a_copy_of_whole_disks_cannot_expire_the_originals_backups(lone_node, fo
     assert not list(backup.glob("pages/*"))
 
 
+def test_a_repository_with_room_for_only_small_objects_gives_no_grace(mount, folder, new_shard):
+    disk = mount(folder / "disk", "-t", "tmpfs", "-o", "size=64m", "tmpfs")
+    node = new_shard().up("--repo", disk / "repo", standbys=0)
+    old = node.json("backup", "create")["id"]
+    node.down()
+    node.run("cluster", "up")
+    node.run("backup", "create")
+    assert node.json("backup", "expire", "--keep", 1)["removed"] == []
+
+    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 4 * 2**20))
+    assert [each["id"] for each in node.json("backup", "expire", "--keep", 1)["removed"]] == [old]
+
+
 def test_a_single_node_that_cannot_read_its_home_is_doubted(lone_node):
     lone_node.run("backup", "create")
     lone_node.down()

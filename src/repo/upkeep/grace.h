@@ -1,5 +1,5 @@
 // A copy of a shard's whole disks passes for the original after a restart, so its expiry cannot be refused.
-// It is put off instead, while the original may return. Expiry notes when it first found something outdated:
+// It is put off instead, while the original may return. Expiry marks when it first found something outdated:
 //
 //   outdated/<time>-<backup's id>
 //   outdated/<time>-_log   The log from position 0, which restores without a backup.
@@ -22,12 +22,12 @@ class Grace {
 
   // Until when `subject` must stay, or nothing if it may go now. A repository that is full gives no grace.
   [[nodiscard]] Result<std::optional<WallTime>> end_for(const std::string& subject);
-  // Removes the notes of all that this run did not ask about: that is gone, or is wanted again.
+  // Removes the marks of all that this run did not ask about: that is gone, or is wanted again.
   [[nodiscard]] Result<> tidy();
 
  private:
-  Result<> read_notes();
-  Result<> note(const std::string& subject);
+  Result<> read_marks();
+  Result<> store_mark(const std::string& subject, ByteView contents);
 
   Repository& repository_;
   const Duration length_;
@@ -36,7 +36,7 @@ class Grace {
   const WallTime now_ = wall_now();
   bool has_read_ = false;
   std::optional<bool> has_room_;
-  std::multimap<std::string, WallTime> notes_;  // By subject, oldest first.
+  std::multimap<std::string, WallTime> marks_;  // By subject, oldest first.
   std::set<std::string> outdated_;
 };
 
