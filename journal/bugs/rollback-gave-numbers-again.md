@@ -28,3 +28,6 @@ So a sequence now goes to its next step, or past its bounds. There it gives noth
 | Log of 0.4.0 | It names no ranges. One range that is logged after the upgrade covers all before it |
 
 **Tests.** `GivenNumbersTest.*`, `test_a_rollback_gives_no_number_again_and_lists_what_it_gave_up`.
+
+**A table swapped for a copy** drew its keys from another sequence, so 4,880 of 5,000 came again. A range now names the column that owns its sequence too.
+A range that was reserved before the swap still has only the copy's first name.

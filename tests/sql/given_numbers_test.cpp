@@ -76,6 +76,13 @@ TEST_F(GivenNumbersTest, AChangeThatIsMadeAgainBringsNoNumberBack) {
   expect({{draw, "33791|5002|-5002"}});
 }
 
+TEST_F(GivenNumbersTest, ATableThatWasSwappedForACopyGivesNoKeyAgain) {
+  roll_back("CREATE TABLE t (id serial PRIMARY KEY)",
+            "CREATE TABLE fresh (id bigserial PRIMARY KEY); SELECT setval('fresh_id_seq', 5000);"
+            "DROP TABLE t; ALTER TABLE fresh RENAME TO t; INSERT INTO t DEFAULT VALUES");
+  expect({{"INSERT INTO t DEFAULT VALUES RETURNING id > 5001", "t"}});
+}
+
 TEST_F(GivenNumbersTest, ARenamedCycleGoesOnFromItsLatestNumber) {
   roll_back("CREATE SEQUENCE ring CYCLE",
             "SELECT nextval('ring'); ALTER SEQUENCE ring RENAME TO circle;"

@@ -9,12 +9,25 @@
 namespace tideline::sql {
 namespace {
 
-constexpr std::uint8_t kRangePayload = 1;
+// A range is named once by its sequence, and once by the column that owns that, if there is one.
+enum class NamedBy : std::uint8_t { kSequence = 1, kColumn = 2 };
 
 using Span = GivenNumbers::Span;
 
-void put_span(Bytes& out, std::string_view name, Oid oid, const Span& span) {
-  Encoder(out).put(kRangePayload).put_sized(name).put(oid).put(span);
+void put_span(Bytes& out, NamedBy kind, std::string_view name, Oid oid, const Span& span) {
+  Encoder(out).put(kind).put_sized(name).put(oid).put(span);
+}
+
+// Empty if no column owns it.
+std::string owner_of(const Catalog& catalog, const Sequence& sequence) {
+  const Table* table = catalog.find_table(sequence.owning_table);
+  if (table == nullptr || sequence.owning_column >= table->columns.size()) return {};
+  return qualified_name(catalog, table->schema, table->name) + '\0' +
+         table->columns[sequence.owning_column].name;
+}
+
+void widen(Span& known, const Span& span) {
+  known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
 }
 
 // The first of the sequence's own steps that covers the span, if that is ahead of `state`. Its bounds and its
@@ -43,28 +56,31 @@ void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequ
 txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence) {
   return [&catalog, &sequence](std::int64_t first, std::int64_t last) {
     Bytes payload;
-    put_span(payload, qualified_name(catalog, sequence.schema, sequence.name), sequence.oid,
-             {std::min(first, last), std::max(first, last), last});
+    const Span span{std::min(first, last), std::max(first, last), last};
+    put_span(payload, NamedBy::kSequence, qualified_name(catalog, sequence.schema, sequence.name),
+             sequence.oid, span);
+    if (const std::string owner = owner_of(catalog, sequence); !owner.empty())
+      put_span(payload, NamedBy::kColumn, owner, sequence.oid, span);
     return payload;
   };
 }
 
 Result<> GivenNumbers::add(ByteView payload) {
   for (Decoder in(payload); !in.finished();) {
-    const bool is_range = in.get<std::uint8_t>() == kRangePayload;
+    const auto kind = in.get<NamedBy>();
     const std::string name(in.get_sized());
     const auto oid = in.get<Oid>();
     const auto span = in.get<Span>();
-    if (!is_range || !in.ok()) return fail(ErrorCode::kCorrupt, "the payload of a sequence is malformed");
-    Span& known = spans_.try_emplace({name, oid}, span).first->second;
-    known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
+    if ((kind != NamedBy::kSequence && kind != NamedBy::kColumn) || !in.ok())
+      return fail(ErrorCode::kCorrupt, "the payload of a sequence is malformed");
+    Spans& spans = kind == NamedBy::kSequence ? spans_ : by_owner_;
+    widen(spans.try_emplace({name, oid}, span).first->second, span);
     latest_[oid] = span.latest;
   }
   return {};
 }
 
-GivenNumbers::Spans GivenNumbers::spans() const {
-  Spans spans = spans_;
+GivenNumbers::Spans GivenNumbers::with_latest(Spans spans) const {
   for (auto& [key, span] : spans) span.latest = latest_.at(key.second);
   return spans;
 }
@@ -75,9 +91,13 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
   const CatalogPtr newest = CatalogCache().get(transaction, must(transaction.snapshot()));
   const Catalog& catalog = *newest;
   std::map<std::string, const Sequence*> by_name;
-  for (const auto& [oid, sequence] : catalog.sequences)
+  for (const auto& [oid, sequence] : catalog.sequences) {
     by_name[qualified_name(catalog, sequence->schema, sequence->name)] = sequence.get();
-  for (const auto& [key, span] : spans()) {
+    by_name[owner_of(catalog, *sequence)] = sequence.get();
+  }
+  Spans all = spans();
+  all.merge(with_latest(by_owner_));
+  for (const auto& [key, span] : all) {
     const auto& [name, oid] = key;
     if (const Sequence* same = catalog.find_sequence(oid)) pass_span(transaction, catalog, *same, span);
     if (const auto namesake = by_name.find(name); namesake != by_name.end() && namesake->second->oid != oid)
@@ -91,7 +111,9 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
 
 Bytes GivenNumbers::encode() const {
   Bytes bytes;
-  for (const auto& [key, span] : spans()) put_span(bytes, key.first, key.second, span);
+  for (const auto& [key, span] : spans()) put_span(bytes, NamedBy::kSequence, key.first, key.second, span);
+  for (const auto& [key, span] : with_latest(by_owner_))
+    put_span(bytes, NamedBy::kColumn, key.first, key.second, span);
   return bytes;
 }
 

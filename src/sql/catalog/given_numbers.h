@@ -23,17 +23,21 @@ class GivenNumbers {
 
   // Takes the payloads of RecordKind::kPages, in log order.
   [[nodiscard]] Result<> add(ByteView payload);
-  [[nodiscard]] Spans spans() const;
+  [[nodiscard]] Spans spans() const { return with_latest(spans_); }
 
-  // Moves each sequence past the numbers that were given under its id or its name. One that cycles goes on
-  // from the latest. Repeating this changes nothing. On a primary; it waits for no flush.
+  // Moves each sequence past the numbers that were given under its id, its name or its column's name. One
+  // that cycles goes on from the latest. Repeating this changes nothing. On a primary; it waits for no flush.
   [[nodiscard]] Result<> pass(txn::Database& database) const;
 
   [[nodiscard]] Bytes encode() const;
   [[nodiscard]] static Result<GivenNumbers> decode(ByteView bytes);
 
  private:
+  [[nodiscard]] Spans with_latest(Spans spans) const;
+
   Spans spans_;
+  Spans by_owner_;  // By the name of the column that owns the sequence, for a table that was swapped for a
+                    // copy.
   std::map<Oid, std::int64_t> latest_;  // Under whichever name.
 };
 
