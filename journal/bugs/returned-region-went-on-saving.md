@@ -16,6 +16,9 @@ Thirty seconds after the link returned it still acknowledged writes, and `status
 It then reports that generation as its own. Otherwise the next election, which does not wait for a far node, would begin it all again.
 `status` names the side to stop, and no longer claims that a replaced primary can save nothing: after an accepted loss it can.
 
+**The first fix forgot.** It kept that generation in one process. If the link failed again and that process restarted, home acknowledged writes within a second.
+The primary now stores it as a notice, and so do its standbys. A notice that has leapt past a node's own record counts as a generation that the node has seen.
+
 **What remains.** Until the two meet, both save. Home has a majority of its etcd and every saver of its record, so nothing there differs from a plain power cut.
 
 **Tests.** `test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over`, `Losses.APrimaryIsSuperseded...`.

@@ -182,7 +182,7 @@ void add_primary_problems(std::vector<std::string>& problems, const NodeView& pr
 std::optional<std::string> problem_of_those_left_out(const Survey& survey) {
   for (const NodeView& node : survey.nodes) {
     const std::optional<ShardRecord> later = node.remembered_record();
-    if (!survey.record || !later || !has_leapt_past(later->generation, *survey.record) ||
+    if (!survey.record || !later || !has_leapt_past(later->generation, survey.record->generation) ||
         !text_at(node, "etcd_error").empty())
       continue;
     Names left_out;

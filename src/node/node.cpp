@@ -41,6 +41,9 @@ class RunningNode final : public Node {
                     report.monitor_broken = monitor.broken(now());
                     report.awaits_monitor = !monitor.has_begun();
                     report.notice = links_.notice.newest();
+                    // See Leader::watch_for_successor().
+                    if (has_leapt_past(report.notice, report.record_generation))
+                      report.led_generation = std::max(report.led_generation, report.notice);
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
                       report.replayed = open->cache().applied();

@@ -70,13 +70,13 @@ Result<> require_no_sole_holder(const ShardRecord& known, Reports reports, const
   return {};
 }
 
-bool has_leapt_past(std::uint64_t generation, const ShardRecord& record) {
-  return generation > record.generation + kRecoveryLeap / 2;
+bool has_leapt_past(std::uint64_t generation, std::uint64_t earlier) {
+  return generation > earlier + kRecoveryLeap / 2;
 }
 
 bool supersedes(const NodeReport& report, const ShardRecord& record) {
   const std::uint64_t generation = report.newest_generation();
-  return has_leapt_past(generation, record) ||
+  return has_leapt_past(generation, record.generation) ||
          (generation > record.generation && report.history.newest().number > record.claimed.number);
 }
 

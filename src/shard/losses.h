@@ -35,7 +35,7 @@ struct Losses {
 // A record that is rebuilt without some members leaps so many generations. Those may return with the old
 // record, in an etcd of their own, and no number of elections there must make that pass for the newer one.
 inline constexpr std::uint64_t kRecoveryLeap = 1'000'000 * kGenerationsAnEpoch;
-[[nodiscard]] bool has_leapt_past(std::uint64_t generation, const ShardRecord& record);
+[[nodiscard]] bool has_leapt_past(std::uint64_t generation, std::uint64_t earlier);
 
 // Whether the node shows that the shard has gone on without the primary of `record`. Unlike outdates(), it is
 // not true of a change that this primary has merely yet to read.

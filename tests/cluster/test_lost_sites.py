@@ -145,3 +145,15 @@ def test_a_region_that_returns_stands_down_once_it_meets_the_one_that_took_over(
     assert far.sql(PAID, node=far.primary()) == [(1,)]
     assert machines.status()["primary"] not in ("n1", "n2")
     assert "newer shard record" in machines.refusal("failover", "--to", "n1", "--accept-data-loss")
+
+    # Home remembers that through a restart, with the far node out of reach again.
+    machines.power_off("n1", "n2", "n3")
+    for node in ("n1", "n2"):
+        machines.start(node, "serve-etcd", "serve")
+
+    def refuses():
+        nodes = [machines.node(name) for name in ("n1", "n2")]
+        assert all(node["state"] != "primary" for node in nodes)
+        return all("newer shard record" in node.get("reason", "") for node in nodes)
+
+    eventually("home refuses to elect", refuses)

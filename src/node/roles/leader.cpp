@@ -227,15 +227,22 @@ void Leader::watch_for_successor(const std::stop_token& stop) {
   while (sleep_for(kSuccessorGap, stop)) {
     const ShardRecord record = *links_.records.known();
     std::vector<Member> apart = record.members;
+    std::vector<Member> following;
     for (const StandbyProgress& standby : standbys()) {
-      if (standby.present)
-        std::erase_if(apart, [&](const Member& each) { return each.name == standby.name; });
+      const Member* member = record.member(standby.name);
+      if (!standby.present || member == nullptr) continue;
+      following.push_back(*member);
+      std::erase(apart, *member);
     }
     for (const NodeReport& report : links_.peers->canvass(apart, {.patience = kSuccessorGap}, stop).reports) {
       if (!supersedes(report, record)) continue;
-      standing_.led_under(report.newest_generation());  // So that no election goes by this record again.
+      const std::uint64_t newer = report.newest_generation();
+      standing_.led_under(newer);  // So that no election goes by this record again.
       standing_.resign(turn_.timeline);
-      return report_warning("role.superseded", "it stands down, since {} has a newer history", report.name);
+      report_warning("role.superseded", "it stands down, since {} has a newer history", report.name);
+      // Another etcd holds that record, so only the nodes' own disks keep the news through a restart.
+      if (has_leapt_past(newer, record.generation)) spread_notice(links_, following, newer, kSuccessorGap);
+      return;
     }
   }
 }

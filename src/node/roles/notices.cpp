@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/logging.h"
 #include "node/common/time_limit.h"
 #include "node/config/settings.h"
 #include "repo/store/notices.h"
@@ -86,6 +87,15 @@ Result<> give_notice(Links& links, const ShardRecord& record, const ShardRecord&
   if (next.epoch_start() > record.epoch_start()) retracted.begin_epoch();
   (void)links.records.swap(retracted, TimeLimit(kLongestRetraction, {}).token());
   return given;
+}
+
+void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t generation,
+                   Duration patience) {
+  if (const Result<> stored = links.notice.store(generation); !stored)
+    report_warning("notice.unstored", "{}", stored.error().message);
+  const Question question{
+      .request = Request::kNotice, .payload = Bytes(bytes_of(generation)), .patience = patience};
+  (void)links.peers->canvass(others, question, {});
 }
 
 }  // namespace tideline

@@ -13,4 +13,8 @@ using LostMembers = std::function<Names()>;
     Links& links, const ShardRecord& record, const ShardRecord& next, const std::stop_token& stop,
     const LostMembers& lost = [] { return Names(); });
 
+// Has this node store a notice, and those of `others` that answer within `patience`.
+void spread_notice(Links& links, const std::vector<Member>& others, std::uint64_t generation,
+                   Duration patience);
+
 }  // namespace tideline
