@@ -17,6 +17,9 @@ Each remedy in the README's table of waits, and in `status` for a shard without 
 | Only a barred node is left | The same; "no standby can take over" | It is chosen last |
 | The only standby that may save is lost, and the rest are barred | `node remove` | `node unbar` comes first |
 | A single node is unusable | `resync`, which waited for ever | `restore` and `rollback`; `resync` refuses |
-| Of three nodes one is lost, one returns, and the repository is away | `node remove`, which needed the same third witness | A member that is declared lost is excused. A later reader never hears it, so one more silent member already makes two |
+| Of three nodes one is lost, one returns, and the repository is away | `node remove`, which needed the same third witness | `failover --without` excuses a member whose disk is lost. A later reader never hears it, so one more silent member already makes two |
+
+**A wrong turn.** At first `node remove` excused its member too. But that machine may only be off, and is even asked to keep its etcd. It started again beside one older disk, the two
+formed the old etcd and found no notice, and 10 of 10 saved payments were lost. So a removal waits for the third witness.
 
 **Tests.** `tests/cluster/test_lost_sites.py`, `Election.ADiskThatIsDeclaredLostCountsAsEmpty`.

@@ -96,6 +96,7 @@ Result<Failover> plan_failover(const ShardLink& link, const Survey& survey, cons
   }
   Json arguments = json_of(losses, wish.accept_data_loss);
   arguments["lost_disks"] = wish.losses.members;
+  arguments["may_return"] = wish.losses.may_return;
   return Failover{successor, may_lose, std::move(arguments)};
 }
 

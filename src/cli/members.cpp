@@ -37,8 +37,10 @@ class Membership {
     const Survey survey = link_.survey();
     const NodeView* leaving = TRY(survey.require_member(flags_.old_name));
     if (survey.nodes.size() == 2 && leaving != survey.primary()) TRY(confirm_one_copy());
-    if (holds_election_up(survey, *leaving))
-      TRY(TRY(plan_failover(link_, survey, {.losses = {{flags_.old_name}}})).run(link_));
+    if (holds_election_up(survey, *leaving)) {
+      const Losses gone{.members = {flags_.old_name}, .may_return = true};
+      TRY(TRY(plan_failover(link_, survey, {.losses = gone})).run(link_));
+    }
     return retire();
   }
 

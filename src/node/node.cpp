@@ -156,7 +156,7 @@ class RunningNode final : public Node {
   Result<FailoverPlan> plan_failover(const Names& lost) override {
     return plan_forced_failover(standing_, links_, lost);
   }
-  Result<> failover(const std::optional<Losses>& accepted, const Names& lost) override {
+  Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) override {
     return force_failover(standing_, links_, accepted, lost);
   }
 

@@ -62,7 +62,7 @@ class Node {
   // On the node that is to lead. The plan changes nothing. An operator declares the disks of `lost` gone.
   [[nodiscard]] virtual Result<FailoverPlan> plan_failover(const Names& lost) = 0;
   // Without `accepted`, it gives up no saved write.
-  [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Names& lost) = 0;
+  [[nodiscard]] virtual Result<> failover(const std::optional<Losses>& accepted, const Losses& lost) = 0;
 
   // On any node. Removing a member of the sync set needs the primary.
   [[nodiscard]] virtual Result<> set_paused(bool paused) = 0;

@@ -11,6 +11,7 @@ namespace tideline {
 struct Losses {
   Names members;
   bool repository = false;
+  bool may_return = false;  // The members are only removed, so their machines may start again as they were.
 };
 
 [[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);

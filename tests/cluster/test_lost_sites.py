@@ -76,8 +76,13 @@ def test_a_lost_standby_is_removed_once_a_barred_one_may_take_its_place(shard):
     shard.sql(Payments.TABLE)
 
 
+def waits_for_a_witness(folder):
+    return "to witness" in (folder / "removal.log").read_text().partition("can take over")[2]
+
+
 @pytest.mark.parametrize("lost", ["primary", "standby"])
-def test_a_lost_member_is_removed_while_the_repository_is_away(machines, folder, lost):
+def test_only_a_lost_disk_is_excused_as_a_witness(machines, folder, spawn, lost):
+    """A node that is merely removed may start again, and would then vouch for the old record."""
     machines.sql(Payments.TABLE)
     machines.await_archive()
     primary = machines.primary()
@@ -90,8 +95,13 @@ def test_a_lost_member_is_removed_while_the_repository_is_away(machines, folder,
     machines.processes[gone, "serve"].kill()
     machines.start(spare, "serve")
     await_advice(machines, "to witness that another node may save writes")
-    machines.run("node", "remove", gone)
+    removal = spawn("removal", harness.PROGRAM, "node", "remove", gone, *machines.flags)
+    eventually("it ends or waits", lambda: removal.poll() is not None or waits_for_a_witness(folder))
+    await_advice(machines, f"`tideline failover --without {gone}`")
+    machines.run("failover", "--without", gone)
+    assert removal.wait(harness.PATIENCE_S) != 0
     machines.sql(PAY, [2], node=machines.primary())
+    machines.run("node", "remove", gone)
     assert machines.sql(PAID) == [(1,), (2,)]
 
 

@@ -28,7 +28,7 @@ void Disasters::lose_one_in_a_power_cut() {
   const Names names{lost->config.name};
   insist(
       "failover --without", [&] { return dice().pick(survivors); },
-      [names](Node& node) { return node.failover(std::nullopt, names); });
+      [names](Node& node) { return node.failover(std::nullopt, {.members = names}); });
   check_survivors(survivors, {});
 }
 

@@ -50,10 +50,10 @@ Losses losses_in(const Json& given) {
 }
 
 Result<Json> failover(Node& node, const Json& given, Stop /*stop*/) {
-  const Names lost = names_in(given, "lost_disks");
+  const Losses lost{.members = names_in(given, "lost_disks"), .may_return = given.value("may_return", false)};
   if (!given.value("accept_data_loss", false)) return nothing(node.failover(std::nullopt, lost));
   Losses losses = losses_in(given);
-  if (!given.contains("without")) losses.members = TRY(node.plan_failover(lost)).unheard;
+  if (!given.contains("without")) losses.members = TRY(node.plan_failover(lost.members)).unheard;
   return nothing(node.failover(losses, lost));
 }
 

@@ -245,7 +245,7 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
       TRY(fence_members(standing, links, claim, victory.turn, mandate, losses, abandons));
   TRY(fault_point("election.fenced"));
   victory.predecessor = record.primary;
-  victory.lost = losses.members;
+  if (!losses.may_return) victory.lost = losses.members;
   victory.predates_rollback = predates_rollback(record, standing.report());
   victory.alone = starts_alone(claim, links.config.name, reports, mandate);
   Fetcher fetcher(storage, standing, links, service);

@@ -206,11 +206,11 @@ Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, cons
 }
 
 Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted,
-                        const Names& lost) {
-  const FailoverPlan plan = TRY(plan_forced_failover(standing, links, lost));
+                        const Losses& lost) {
+  const FailoverPlan plan = TRY(plan_forced_failover(standing, links, lost.members));
   if (!plan.may_lose) {
     // Such a node still cannot lead if it is the last one left, which accepting the loss allows.
-    const Result<> taken = take_over(standing, links, Mandate::kTakeOver, {.members = lost});
+    const Result<> taken = take_over(standing, links, Mandate::kTakeOver, lost);
     if (taken || !accepted || taken.error().code != ErrorCode::kUnavailable) return taken;
   } else if (!accepted) {
     return fail(ErrorCode::kInvalid,

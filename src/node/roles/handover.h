@@ -25,7 +25,7 @@ void record_stop(Storage& storage, Standing& standing, Links& links, std::option
 [[nodiscard]] Result<FailoverPlan> plan_forced_failover(Standing& standing, Links& links, const Names& lost);
 // Accepts a loss only where the plan shows that one is possible.
 [[nodiscard]] Result<> force_failover(Standing& standing, Links& links, const std::optional<Losses>& accepted,
-                                      const Names& lost);
+                                      const Losses& lost);
 
 // On a standby. Removing the members that an election doubts must not be a way around that doubt.
 [[nodiscard]] Result<> check_before_removal(Standing& standing, Links& links);

@@ -8,6 +8,7 @@
 #include "node/common/time_limit.h"
 #include "node/config/settings.h"
 #include "repo/store/notices.h"
+#include "shard/losses.h"
 #include "shard/notice.h"
 
 namespace tideline {
@@ -42,11 +43,8 @@ class Notice {
     for (const Member& member : record_.members) {
       if (!witnesses_.contains(member.name)) silent.push_back(member.name);
     }
-    return fail(
-        ErrorCode::kUnavailable,
-        "waiting for {}{}, to witness that another node may save writes; remove what is lost for good "
-        "with `tideline node remove`",
-        fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository");
+    return fail(ErrorCode::kUnavailable, "waiting for {}{}, to witness that another node may save writes; {}",
+                fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository", way_past(silent));
   }
 
  private:

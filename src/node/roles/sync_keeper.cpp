@@ -112,9 +112,7 @@ void SyncKeeper::hold_off(const Error& why) {
 bool SyncKeeper::swap(ShardRecord record, const std::stop_token& stop) {
   const ShardRecord before = record;
   if (!record_leadership(record, timeline_, standing_.self(), set_.wanted())) return false;
-  if (const Result<> given = set_.in_doubt()
-                                 ? Result<>()
-                                 : give_notice(links_, before, record, stop, [this] { return leaving(); });
+  if (const Result<> given = set_.in_doubt() ? Result<>() : give_notice(links_, before, record, stop);
       !given) {
     set_.aim_for(set_.recorded());
     count();
