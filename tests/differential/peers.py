@@ -77,7 +77,9 @@ class Peer:
             elif result.status == Status.FATAL_ERROR:
                 state = result.error_field(Field.SQLSTATE)
                 assert state, f"{result.error_message.decode()} at: {statement}"
-                answer = Answer(state.decode(), message=result.error_field(Field.MESSAGE_PRIMARY).decode())
+                # PostgreSQL may quote half a character.
+                message = result.error_field(Field.MESSAGE_PRIMARY).decode(errors="replace")
+                answer = Answer(state.decode(), message=message)
             else:
                 width = range(result.nfields)
                 answer.tag = result.command_status

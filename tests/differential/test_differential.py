@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from bulk import Bulk
 from expressions import expression_statement, sample_table
+from grammars import GRAMMARS
 from key_schedules import KeySchedules, further_lock_step, key_step, table_lock_step
 from literals import ZONES
 from migrations import Migrations
@@ -74,6 +75,22 @@ def test_expressions(servers):
             pair.check(expression_statement(rng))
     # The generator strays a little outside what is supported, such as into the fields of an infinite time.
     conclude(pair.tally, most_refused=0.005)
+
+
+def test_patterns_and_paths(servers):
+    pair = Pair(*servers)
+
+    def written_by(statement):
+        rows = pair.theirs.run(statement).rows
+        return (rows[0][0] or b"").decode() if rows else "1"
+
+    for seed in SEEDS:
+        rng = random.Random(seed)
+        for grammar in GRAMMARS * 300:
+            for statement in grammar(rng, written_by):
+                pair.check(statement)
+    # Such as the ISO week of an interval.
+    conclude(pair.tally, most_refused=0.02)
 
 
 @pytest.mark.parametrize(

@@ -59,9 +59,9 @@ TEST_F(ExpressionTest, FunctionsCountCharactersAndPassNullOn) {
 
 TEST_F(ExpressionTest, WhatPostgresHasAndWeLackIsRefusedByName) {
   for (const std::string_view text :
-       {"sqrt(2)", "2.5 ^ 2", "'{}'::jsonb @? '$.a'", "date_part('year', now())", "'1:00'::time", "B'1'",
-        "ARRAY[[1]]", "substring('a', 'b')", "code COLLATE \"en_US\"", "code ~ '\\yab'",
-        "to_char(day, 'YYYY')", "code SIMILAR TO 'a'", "current_time"}) {
+       {"sqrt(2)", "2.5 ^ 2", "'{}'::jsonb @? '$.a'", "timeofday()", "'1:00'::time", "B'1'", "ARRAY[[1]]",
+        "substring('a', 'b')", "code COLLATE \"en_US\"", "code ~ '\\yab'", "to_number('I', 'RN')",
+        "code SIMILAR TO 'a'", "current_time"}) {
     EXPECT_EQ(sql(text), "0A000") << text;
   }
   expect({{"no_such(1)", "42883"}, {"length(1)", "42883"}, {"1::no_such", "42704"}});

@@ -84,6 +84,7 @@ class ValueSet {
   virtual std::optional<Value> next(Arena& arena) = 0;
 
   MemoryCharge arguments;
+  MemoryCharge rows;  // If it has computed them all.
 };
 // Evaluates the args of a kSetCall and keeps its own copy of them.
 [[nodiscard]] std::unique_ptr<ValueSet> open_set(const Expr& call, EvalContext& context);

@@ -321,7 +321,7 @@ std::unique_ptr<ValueSet> empty_set() {
 
 std::unique_ptr<ValueSet> open_set(const Expr& call, EvalContext& context) {
   const std::vector<Value> args = all_arguments(call, context);
-  if (std::ranges::any_of(args, &Value::is_null)) return empty_set();
+  if (call.function->strict && std::ranges::any_of(args, &Value::is_null)) return empty_set();
   MemoryCharge copies(context.environment->memory);
   for (const Value arg : args) {
     if (arg.is_large()) copies.add(arg.as_bytes().size());

@@ -155,18 +155,21 @@ bool Function::is_operator() const { return is_operator_name(name); }
 const FunctionTable& FunctionTable::built_in() {
   static const FunctionTable table = [] {
     FunctionTable all;
-    for (const auto add_group : {add_comparisons,        add_arithmetic,
-                                 add_string_functions,   add_byte_functions,
-                                 add_pattern_operators,  add_time_operators,
-                                 add_time_functions,     add_random_functions,
-                                 add_session_functions,  add_array_functions,
-                                 add_json_functions,     add_set_functions,
-                                 add_aggregates,         add_hash_functions,
-                                 add_catalog_functions,  add_user_type_functions,
-                                 add_advisory_locks,     add_activity_functions,
-                                 add_json_builders,      add_json_editors,
-                                 add_json_sets,          add_digests,
-                                 add_privilege_functions}) {
+    for (const auto add_group : {add_comparisons,         add_arithmetic,
+                                 add_string_functions,    add_byte_functions,
+                                 add_pattern_operators,   add_time_operators,
+                                 add_time_functions,      add_random_functions,
+                                 add_session_functions,   add_array_functions,
+                                 add_json_functions,      add_set_functions,
+                                 add_aggregates,          add_hash_functions,
+                                 add_catalog_functions,   add_user_type_functions,
+                                 add_advisory_locks,      add_activity_functions,
+                                 add_json_builders,       add_json_editors,
+                                 add_json_sets,           add_digests,
+                                 add_time_to_text,        add_text_to_time,
+                                 add_number_formatting,   add_time_fields,
+                                 add_time_arithmetic,     add_text_formatting,
+                                 add_character_functions, add_privilege_functions}) {
       add_group(all);
     }
     return all;

@@ -167,6 +167,10 @@ class FunctionTable {
 
 [[nodiscard]] std::unique_ptr<ValueSet> empty_set();
 [[nodiscard]] std::unique_ptr<ValueSet> set_of_elements(Value array);  // Copies it.
+// The same for one that the call has computed, which may be NULL.
+[[nodiscard]] std::unique_ptr<ValueSet> set_of_copied_elements(const Call& call, Value array);
+// In time linear in the text, which std::string_view::find is not.
+[[nodiscard]] std::size_t find_in(std::string_view text, std::string_view part);
 // A text argument in lower case, by the call's casing.
 [[nodiscard]] std::string_view in_lower_case(const Call& call, std::size_t argument);
 [[nodiscard]] Value hex_of(const Call& call, ByteView bytes);
@@ -190,6 +194,13 @@ void add_digests(FunctionTable& table);
 void add_set_functions(FunctionTable& table);
 void add_aggregates(FunctionTable& table);
 void add_hash_functions(FunctionTable& table);
+void add_time_to_text(FunctionTable& table);
+void add_text_to_time(FunctionTable& table);
+void add_number_formatting(FunctionTable& table);
+void add_time_fields(FunctionTable& table);
+void add_time_arithmetic(FunctionTable& table);
+void add_text_formatting(FunctionTable& table);
+void add_character_functions(FunctionTable& table);
 // In sql/system.
 void add_catalog_functions(FunctionTable& table);
 void add_privilege_functions(FunctionTable& table);

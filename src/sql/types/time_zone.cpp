@@ -177,6 +177,13 @@ std::optional<std::int32_t> TimeZone::own_offset(std::string_view abbreviation, 
   return std::nullopt;
 }
 
+std::string TimeZone::abbreviation_at(std::int64_t utc_seconds) const {
+  if (rules_ && rules_->zone) return rules_->zone->lookup(unix_time(utc_seconds)).abbr;
+  const std::string_view whole = name();  // "<+03>-03" or "UTC+3"
+  if (whole.starts_with('<')) return std::string(whole.substr(1, whole.find('>') - 1));
+  return std::string(whole.substr(0, whole.find_first_of("+-0123456789")));
+}
+
 std::set<std::string> TimeZone::abbreviations() const {
   std::set<std::string> used;
   if (!rules_ || !rules_->zone) return used;

@@ -36,6 +36,7 @@ class TimeZone {
   // The offset that "CET" or "pdt" stands for near a time: by this zone's own use, else by custom.
   [[nodiscard]] std::optional<std::int32_t> abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                                 Reading reading) const;
+  [[nodiscard]] std::string abbreviation_at(std::int64_t utc_seconds) const;  // Such as "CEST".
   [[nodiscard]] std::set<std::string> abbreviations() const;  // All that it has used, in lower case.
 
  private:

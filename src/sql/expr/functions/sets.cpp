@@ -114,6 +114,14 @@ std::unique_ptr<ValueSet> subscripts(const Call& call) {
 
 std::unique_ptr<ValueSet> set_of_elements(Value array) { return std::make_unique<Elements>(array); }
 
+std::unique_ptr<ValueSet> set_of_copied_elements(const Call& call, Value array) {
+  if (array.is_null()) return empty_set();
+  MemoryCharge charge(call.environment().memory, array.is_large() ? array.as_bytes().size() : 0);
+  std::unique_ptr<ValueSet> set = set_of_elements(array);
+  set->rows = std::move(charge);
+  return set;
+}
+
 void add_set_functions(FunctionTable& table) {
   for (const TypeId type : {kInt4, kInt8, kNumeric}) {
     const auto series = type == kNumeric ? open<NumericSeries> : open<IntegerSeries>;

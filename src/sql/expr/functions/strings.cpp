@@ -5,6 +5,7 @@
 
 #include "runtime/task.h"
 #include "sql/expr/function.h"
+#include "sql/types/numbers.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -71,15 +72,18 @@ Value substring(const Call& call) {
       prefix_of(call, rest, call.integer(2) + std::min<std::int64_t>(call.integer(1) - 1, 0)));
 }
 
-// In time linear in the text, which std::string_view::find is not.
-std::size_t find(std::string_view text, std::string_view part) {
-  if (part.empty()) return 0;
-  const void* found = text.empty() ? nullptr : memmem(text.data(), text.size(), part.data(), part.size());
-  return found == nullptr ? kAbsent : static_cast<std::size_t>(static_cast<const char*>(found) - text.data());
+Value overlay(const Call& call) {
+  if (call.integer(2) <= 0)
+    throw SqlError(sqlstate::kSubstringError, "negative substring length not allowed");
+  const std::int64_t replaced = call.args.size() == 4 ? call.integer(3) : length_of(call, call.text(1));
+  const std::int64_t resumed = checked_integer(kInt4, call.integer(2) + replaced);
+  return call.keep(std::string(prefix_of(call, call.text(0), call.integer(2) - 1))
+                       .append(call.text(1))
+                       .append(after(call, call.text(0), resumed - 1)));
 }
 
 Value position(const Call& call) {
-  const std::size_t at = find(call.text(0), call.text(1));
+  const std::size_t at = find_in(call.text(0), call.text(1));
   return Value::integer(at == kAbsent ? 0 : length_of(call, call.text(0).substr(0, at)) + 1);
 }
 
@@ -160,7 +164,7 @@ Value replace(const Call& call) {
   if (call.text(1).empty()) return call[0];
   std::string result;
   std::string_view rest = call.text(0);
-  for (std::size_t at = find(rest, call.text(1)); at != kAbsent; at = find(rest, call.text(1))) {
+  for (std::size_t at = find_in(rest, call.text(1)); at != kAbsent; at = find_in(rest, call.text(1))) {
     check_value_size(result.append(rest.substr(0, at)).append(call.text(2)).size());
     rest.remove_prefix(at + call.text(1).size());
   }
@@ -172,7 +176,7 @@ Value split_part(const Call& call) {
     throw SqlError(sqlstate::kInvalidParameterValue, "field position must not be zero");
   const std::string_view separator = call.text(1);
   const auto next_separator = [separator](std::string_view rest) {
-    return separator.empty() ? kAbsent : find(rest, separator);
+    return separator.empty() ? kAbsent : find_in(rest, separator);
   };
   const auto skip_fields = [&](std::string_view& rest, std::int64_t most) {
     std::int64_t skipped = 0;
@@ -211,6 +215,8 @@ void add_trim(FunctionTable& table, std::string_view name) {
 void add_shared(FunctionTable& table, TypeId type) {
   table.add("||", {type, type}, type).evaluator = concatenate;
   table.add("length", {type}, kInt4, length);
+  table.add("overlay", {type, type, kInt4}, type, overlay);
+  table.add("overlay", {type, type, kInt4, kInt4}, type, overlay);
   table.add("position", {type, type}, kInt4, position);
   for (const std::string_view name : {"substr", "substring"}) {
     table.add(name, {type, kInt4}, type, substring);
@@ -219,6 +225,12 @@ void add_shared(FunctionTable& table, TypeId type) {
 }
 
 }  // namespace
+
+std::size_t find_in(std::string_view text, std::string_view part) {
+  if (part.empty()) return 0;
+  const void* found = text.empty() ? nullptr : memmem(text.data(), text.size(), part.data(), part.size());
+  return found == nullptr ? kAbsent : static_cast<std::size_t>(static_cast<const char*>(found) - text.data());
+}
 
 std::string_view in_lower_case(const Call& call, std::size_t argument) {
   return in_case<to_lower, lower_of>(call, call.text(argument));
@@ -275,14 +287,6 @@ void add_string_functions(FunctionTable& table) {
     const auto at = static_cast<std::size_t>(c.integer(1));
     return Value::integer(at < c.text(0).size() ? static_cast<std::uint8_t>(c.text(0)[at]) : 0);
   });
-  table.add("quote_literal", {kText}, kText, [](const Call& c) {
-    const bool escapes = c.text(0).contains('\\');
-    std::string text;
-    for (const char byte : c.text(0)) text.append(byte == '\\' ? 2 : 1, byte);
-    return c.keep((escapes ? "E" : "") + quote_literal(text));
-  });
-  table.refuse("quote_literal", {kAnyType});
-  table.add("quote_ident", {kText}, kText, [](const Call& c) { return c.keep(quote_identifier(c.text(0))); });
 }
 
 }  // namespace tideline::sql

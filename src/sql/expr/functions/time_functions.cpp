@@ -1,11 +1,11 @@
-// The clock, time zones, and the parts of a time.
+// The clock, time zones, and cutting a time short.
+#include "sql/expr/functions/time_functions.h"
+
 #include <cmath>
 
 #include <algorithm>
 
-#include "sql/expr/function.h"
-#include "sql/types/interval.h"
-#include "sql/types/numeric.h"
+#include "sql/expr/functions/calendar.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -13,8 +13,6 @@ namespace {
 
 using enum TypeId;
 using enum TimeUnit;
-
-constexpr std::int64_t kEpochMicros = kEpochSeconds * kMicrosPerSecond;
 
 Value transaction_time(const Call& call) {
   const Environment& session = call.environment();
@@ -63,19 +61,6 @@ Value from_unix_time(const Call& call) {
                                                                            : kEndOfTimestamps));
 }
 
-[[noreturn]] void refuse_unit(const Call& call) {
-  constexpr std::string_view kOtherUnits =
-      " epoch dow doy isodow isoyear julian j timezone timezone_hour timezone_minute ";
-  const std::string unit = lowercase(call.text(0));
-  if (find_time_unit(unit) || kOtherUnits.contains(" " + unit + " ")) {
-    throw unsupported(fmt::format("unit \"{}\" for this value of type {}", unit, type_name(call.type_of(1))));
-  }
-  throw SqlError(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", unit,
-                 type_name(call.type_of(1)));
-}
-
-std::int64_t days_since_monday(std::int64_t date) { return floor_modulo(date + 5, 7); }
-
 std::int64_t truncate_date(std::int64_t date, TimeUnit unit) {
   if (unit == kDay) return date;
   if (unit == kWeek) return date - days_since_monday(date);
@@ -84,6 +69,13 @@ std::int64_t truncate_date(std::int64_t date, TimeUnit unit) {
   std::int64_t months = 12 * civil.year + civil.month - 1;
   months -= floor_modulo(months - origin, months_in(unit));
   return CivilDate{floor_divide(months, 12), static_cast<int>(floor_modulo(months, 12)) + 1, 1}.to_date();
+}
+
+Value truncate_interval(const Call& call) {
+  const std::optional<TimeUnit> unit = find_time_unit(lowercase(call.text(0)));
+  if (!unit || unit == kWeek) refuse_unit(call);
+  const Interval interval = Interval::of(call[1]);
+  return interval.infinite_sign() != 0 ? call[1] : interval.truncated(*unit).to_value(call.arena());
 }
 
 Value date_trunc(const Call& call) {
@@ -100,66 +92,18 @@ Value date_trunc(const Call& call) {
       to_instant(Int128{truncate_date(floor_divide(local, kMicrosPerDay), *unit)} * kMicrosPerDay, zone)));
 }
 
-// A unit of a time of day, or of an interval's time.
-Value clock_part(std::int64_t micros, TimeUnit unit) {
-  if (unit == kHour) return Value::decimal(micros / kMicrosPerHour, 0);
-  if (unit == kMinute) return Value::decimal(micros / kMicrosPerMinute % 60, 0);
-  return Value::decimal(micros % kMicrosPerMinute, 3 * static_cast<std::uint32_t>(unit));
-}
-
-std::optional<std::int64_t> date_part(std::int64_t date, std::string_view word,
-                                      std::optional<TimeUnit> unit) {
-  const CivilDate civil = CivilDate::of(date);
-  const auto day_of_year = [](std::int64_t day) {
-    return day - CivilDate{CivilDate::of(day).year, 1, 1}.to_date() + 1;
-  };
-  if (unit == kDay) return civil.day;
-  if (unit == kWeek) return (day_of_year(date - days_since_monday(date) + 3) + 6) / 7;  // By its Thursday.
-  if (unit == kMonth) return civil.month;
-  if (unit == kQuarter) return (civil.month + 2) / 3;
-  if (unit == kYear) return civil.year > 0 ? civil.year : civil.year - 1;
-  if (word == "dow") return (days_since_monday(date) + 1) % 7;
-  if (word == "isodow") return days_since_monday(date) + 1;
-  if (word == "doy") return day_of_year(date);
-  return std::nullopt;
-}
-
-Value extract_from_time(const Call& call) {
-  const std::string word = lowercase(call.text(0));
-  const std::optional<TimeUnit> unit = find_time_unit(word);
-  const std::int64_t value = call.integer(1);
-  const bool is_date = call.type_of(1) == kDate;
-  if (is_date ? !is_finite_date(value) : !is_finite_timestamp(value)) refuse_unit(call);
-  if (word == "epoch") {
-    return is_date ? Value::decimal(value * kSecondsPerDay + kEpochSeconds, 0)
-                   : numeric_from_integer(Int128{value} + kEpochMicros, 6, call.arena());
-  }
-  const std::int64_t local =
-      call.type_of(1) == kTimestampTz ? to_local(value, call.environment().time_zone) : value;
-  if (!is_date && unit && *unit < kDay) return clock_part(floor_modulo(local, kMicrosPerDay), *unit);
-  if (const auto part = date_part(is_date ? value : floor_divide(local, kMicrosPerDay), word, unit))
-    return Value::decimal(*part, 0);
-  refuse_unit(call);
-}
-
-Value extract_from_interval(const Call& call) {
-  const std::string word = lowercase(call.text(0));
-  const std::optional<TimeUnit> unit = find_time_unit(word);
-  const Interval interval = Interval::of(call[1]);
-  if (interval.infinite_sign() != 0) refuse_unit(call);
-  if (word == "epoch") {  // Here a year has 365.25 days, not 360.
-    return numeric_from_integer(interval.span() + Int128{interval.months / 12} * (21 * kMicrosPerDay / 4), 6,
-                                call.arena());
-  }
-  if (unit && *unit < kDay) return clock_part(interval.micros, *unit);
-  if (unit == kDay) return Value::decimal(interval.days, 0);
-  if (unit == kWeek) return Value::decimal(interval.days / 7, 0);
-  if (unit == kMonth) return Value::decimal(interval.months % 12, 0);
-  if (unit == kYear) return Value::decimal(interval.months / 12, 0);
-  refuse_unit(call);
-}
-
 }  // namespace
+
+void refuse_unit(const Call& call) {
+  constexpr std::string_view kOtherUnits =
+      " epoch dow doy isodow isoyear julian j timezone timezone_hour timezone_minute ";
+  const std::string unit = lowercase(call.text(0));
+  if (find_time_unit(unit) || kOtherUnits.contains(" " + unit + " ")) {
+    throw unsupported(fmt::format("unit \"{}\" for this value of type {}", unit, type_name(call.type_of(1))));
+  }
+  throw SqlError(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", unit,
+                 type_name(call.type_of(1)));
+}
 
 void add_time_functions(FunctionTable& table) {
   for (const std::string_view name : {"now", "transaction_timestamp", "CURRENT_TIMESTAMP"}) {
@@ -177,7 +121,6 @@ void add_time_functions(FunctionTable& table) {
       .changing();
 
   table.add("to_timestamp", {kFloat8}, kTimestampTz, from_unix_time);
-  table.refuse("to_timestamp", {kText, kText});
   table.add("timezone", {kText, kTimestampTz}, kTimestamp, at_time_zone);
   table.add("timezone", {kText, kTimestamp}, kTimestampTz, at_time_zone);
   table.refuse("timezone", {kInterval, kTimestampTz});
@@ -186,11 +129,7 @@ void add_time_functions(FunctionTable& table) {
   table.add("date_trunc", {kText, kTimestamp}, kTimestamp, date_trunc);
   table.add("date_trunc", {kText, kTimestampTz}, kTimestampTz, date_trunc).stable();
   table.add("date_trunc", {kText, kTimestampTz, kText}, kTimestampTz, date_trunc);
-  table.refuse("date_trunc", {kText, kInterval});
-  table.add("extract", {kText, kDate}, kNumeric, extract_from_time);
-  table.add("extract", {kText, kTimestamp}, kNumeric, extract_from_time);
-  table.add("extract", {kText, kTimestampTz}, kNumeric, extract_from_time).stable();
-  table.add("extract", {kText, kInterval}, kNumeric, extract_from_interval);
+  table.add("date_trunc", {kText, kInterval}, kInterval, truncate_interval);
 }
 
 }  // namespace tideline::sql
