@@ -156,7 +156,12 @@ void Lookup::open() {
     building_time_ += now() - start;
   }
   uses_store_ = complete_ && (!plan_.probe || !store_.spilled() || sorted_probes_);
-  if (!uses_store_) return plan_.probe->open();
+  if (!uses_store_) {
+    const Instant start = now();  // A probe that groups or sorts does all its work here.
+    plan_.probe->open();
+    probing_time_ += now() - start;
+    return;
+  }
   key_.clear();
   null_key_ = !append_keys(slots(), plan_.outer_keys, key_);
   if (!null_key_) store_.find(key_);
