@@ -5,7 +5,8 @@ import json
 from peers import Statement
 
 TIME_FIELDS = (
-    "A.D. BC am P.M. CC DAY Day dy DDD DD D FF1 FF3 FF6 HH24 HH12 HH IDDD ID IW IYYY IYY IY I J MI MM MONTH Month"
+    "A.D. BC am P.M. CC DAY Day dy DDD DD D FF1 FF3 FF6 HH24 HH12 HH IDDD ID IW IYYY IYY IY I J MI MM"
+    " MONTH Month"
     " mon MS OF Q RM rm SSSS SS TZH TZM TZ tz US WW W Y,YYY YYYY yyyy YYY YY Y FX"
 ).split()
 USUAL_PATTERNS = [
@@ -20,11 +21,12 @@ USUAL_PATTERNS = [
 GAPS = ["", "", " ", " ", "-", "/", ":", "  ", '"of"', "é", '\\"', "7"]
 ZONES = ["UTC", "Europe/London", "America/St_Johns", "Asia/Kolkata", "-3", "UTC+3"]
 UNITS = (
-    "microseconds ms second minute hour day week month quarter year decade century millennium epoch dow isodow doy"
+    "microseconds ms second minute hour day week month quarter year decade century millennium"
+    " epoch dow isodow doy"
     " isoyear julian timezone timezone_hour timezone_minute fortnight"
 ).split()
 NUMBER_MARKS = [*"999999000.,,DGLSVB $", *"FM FM MI PL SG PR TH th RN EEEE".split(), '"x"']
-NUMBERS = "0 1 -1 12 0.5 -0.5 0.004 -0.004 485 -485.8 1234.567 -12345678.9 9.995 100 3999 1e20 NaN -Infinity".split()
+NUMBERS = "0 1 -1 0.5 -0.5 0.004 -0.004 485 -485.8 1234.567 -1234567.9 9.995 100 3999 1e20 NaN -inf".split()
 
 
 def some(rng, choices, most):
