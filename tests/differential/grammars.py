@@ -25,6 +25,11 @@ UNITS = (
     " epoch dow isodow doy"
     " isoyear julian timezone timezone_hour timezone_minute fortnight"
 ).split()
+WINDOW_CALLS = (
+    "rank() dense_rank() percent_rank() cume_dist() ntile(4) ntile(v) lag(t) lag(v,2,1.5) lead(t,v)"
+    " lead(n,-1,0) first_value(t) last_value(v) nth_value(t,2) nth_value(t,v) sum(v) count(*)"
+    " max(t) json_agg(v)"
+).split()
 NUMBER_MARKS = [*"999999000.,,DGLSVB $", *"FM FM MI PL SG PR TH th RN EEEE".split(), '"x"']
 NUMBERS = "0 1 -1 0.5 -0.5 0.004 -0.004 485 -485.8 1234.567 -1234567.9 9.995 100 3999 1e20 NaN -inf".split()
 
@@ -139,4 +144,47 @@ def time_fields(rng, _written_by):
     yield Statement(between, parameters=[timestamp(rng), timestamp(rng)])
 
 
-GRAMMARS = [times, numbers, json_edits, formats, time_fields]
+def regexes(rng, _written_by):
+    quantifiers = rng.choice([["", "", "*", "+", "?", "{1,2}", "{2}"]] * 3 + [["", "*?", "+?", "??"]])
+    pieces = [
+        rng.choice(["a", "b", "é", ".", "[ab]", r"\w", r"\)", "[^]a]"]) + rng.choice(quantifiers)
+        for _ in range(5)
+    ]
+    shape = rng.choice(["{}", "{}{}{}", "({}){}", "^({}{})({}){}", "{}(({}){})({})$"])
+    parameters = [some(rng, ["a", "a", "b", "é", "B", ")", ""], 7), shape.format(*pieces)]
+    for call in (
+        r"regexp_replace($1, $2, '<\2\1\&\\\x>', 'gi')",
+        "regexp_match($1, $2), substring($1 FROM $2)",
+        "regexp_matches($1, $2, 'g')",
+    ):
+        yield Statement(f"SELECT {call}", parameters=parameters)
+    if "??" not in quantifiers:
+        parameters[1] = rng.choice(["{}|{}{}", "({}|{}){}", "({}{})*{}", "{}"]).format(*pieces)
+    spans = "regexp_split_to_array($1, $2), regexp_replace($1, $2, '-'), regexp_count($1, $2)"
+    yield Statement(f"SELECT {spans}", parameters=parameters)
+
+
+def windows(rng, _written_by):
+    call = rng.choice(WINDOW_CALLS)
+    bounds = [
+        "UNBOUNDED PRECEDING",
+        "3 PRECEDING",
+        "1 PRECEDING",
+        "CURRENT ROW",
+        "0 FOLLOWING",
+        "2 FOLLOWING",
+        "UNBOUNDED FOLLOWING",
+    ]
+    frame = f"ORDER BY n ROWS BETWEEN {rng.choice(bounds[:-1])} AND {rng.choice(bounds[1:])}"
+    if call.startswith(("rank", "dense", "percent", "cume", "sum", "count")) and rng.random() < 0.5:
+        frame = "ORDER BY n / 3 DESC " + rng.choice(
+            ["", "RANGE CURRENT ROW", "RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING"]
+        )
+    over = rng.choice(["", "PARTITION BY n % 3 "]) + frame
+    rows = (
+        f"SELECT n, nullif(n * 7 % 5, 2) AS v, 'x' || n AS t FROM generate_series(1, {rng.randrange(14)}) n"
+    )
+    yield Statement(f"SELECT t, {call} OVER ({over}), lag(n) OVER (ORDER BY t) FROM ({rows}) r ORDER BY n")
+
+
+GRAMMARS = [times, numbers, json_edits, formats, time_fields, regexes, windows]

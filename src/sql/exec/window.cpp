@@ -127,6 +127,8 @@ ExprPtr row_count() {
 }
 
 OperatorPtr make_window(Slots& slots, OperatorPtr input, Window window, SlotList kept) {
+  if (window.end == Window::FrameEnd::kOther)
+    return make_partition_window(slots, std::move(input), std::move(window), std::move(kept));
   if (window.end == Window::FrameEnd::kThisRow)
     return std::make_unique<RunningAggregate>(slots, std::move(input), std::move(window));
   return std::make_unique<BufferedAggregate>(slots, std::move(input), std::move(window), std::move(kept));

@@ -7,18 +7,28 @@ namespace tideline::sql {
 
 // f() OVER (PARTITION BY ... ORDER BY ...)
 struct Window {
-  // Every frame starts with its partition.
-  enum class FrameEnd : std::uint8_t { kThisRow, kLastPeer, kLastRow };
+  // Of an aggregate whose frame starts with its partition. kOther is for all else: see `start` and `finish`.
+  enum class FrameEnd : std::uint8_t { kThisRow, kLastPeer, kLastRow, kOther };
+  struct Bound {
+    enum class Kind : std::uint8_t { kUnbounded, kPeers, kPreceding, kFollowing };
+
+    Kind kind = Kind::kUnbounded;
+    ExprPtr offset;  // In rows; null for the current one.
+  };
 
   Slot slot = 0;
   std::vector<SortKey> keys;
   std::size_t partition_keys = 0;  // The first of `keys`.
   ExprPtr aggregate;
   FrameEnd end = FrameEnd::kThisRow;
+  Bound start;
+  Bound finish;
 };
 
 // Only the slots in `kept` are sure to survive it.
 [[nodiscard]] OperatorPtr make_window(Slots& slots, OperatorPtr input, Window window, SlotList kept);
+[[nodiscard]] OperatorPtr make_partition_window(Slots& slots, OperatorPtr input, Window window,
+                                                SlotList kept);  // For kOther.
 // Numbers the rows from 1, and starts again wherever `partition` changes.
 [[nodiscard]] OperatorPtr make_row_numbers(Slots& slots, OperatorPtr input, std::vector<SortKey> partition,
                                            Slot number);

@@ -186,6 +186,23 @@ std::unique_ptr<Accumulator> make_accumulator(const Expr& aggregate) {
   return aggregate.function->accumulate(aggregate);
 }
 
+void add_window_functions(FunctionTable& table) {
+  using enum WindowFunction;
+  table.add("rank", {}, kInt8).window = kRank;
+  table.add("dense_rank", {}, kInt8).window = kDenseRank;
+  table.add("percent_rank", {}, kFloat8).window = kPercentRank;
+  table.add("cume_dist", {}, kFloat8).window = kCumeDist;
+  table.add("ntile", {kInt4}, kInt4).window = kNtile;
+  for (const auto& [name, function] : {std::pair("lag", kLag), {"lead", kLead}}) {
+    table.add(name, {kAnyElement}, kAnyElement).window = function;
+    table.add(name, {kAnyElement, kInt4}, kAnyElement).window = function;
+    table.add(name, {kCompatible, kInt4, kCompatible}, kCompatible).window = function;
+  }
+  table.add("first_value", {kAnyElement}, kAnyElement).window = kFirstValue;
+  table.add("last_value", {kAnyElement}, kAnyElement).window = kLastValue;
+  table.add("nth_value", {kAnyElement, kInt4}, kAnyElement).window = kNthValue;
+}
+
 void add_aggregates(FunctionTable& table) {
   table.add("count", {}, kInt8).accumulate = plain<Count>;
   table.add("count", {kAnyType}, kInt8).accumulate = plain<Count>;

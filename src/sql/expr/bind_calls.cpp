@@ -128,6 +128,9 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
     if (ExprPtr cast = type ? binder_.try_coerce(args[0], *type, Coercion::kExplicit) : nullptr) return cast;
   }
   ExprPtr result = binder_.bind_function(name, std::move(args), node.location);
+  if (result->kind == ExprKind::kAggregate && result->function->window != WindowFunction::kNone)
+    throw SqlError(sqlstate::kWrongObjectType, "window function {} requires an OVER clause", name)
+        .at(node.location);
   if (result->kind == ExprKind::kAggregate) return aggregate(node, *result);
   if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0) {
     throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);

@@ -245,7 +245,8 @@ ExprPtr ExprBinder::apply(const Function& function, std::vector<ExprPtr> args, i
     if (function.reads_case && implicit(common_collation(args)) == Collation::kDefault)
       node.casing = environment_.casing();
     if (function.open != nullptr) node.kind = ExprKind::kSetCall;
-    if (function.accumulate != nullptr) node.kind = ExprKind::kAggregate;
+    if (function.accumulate != nullptr || function.window != WindowFunction::kNone)
+      node.kind = ExprKind::kAggregate;
   }
   node.args = std::move(args);
   return finish(std::move(node));

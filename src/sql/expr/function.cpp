@@ -169,7 +169,8 @@ const FunctionTable& FunctionTable::built_in() {
                                  add_time_to_text,        add_text_to_time,
                                  add_number_formatting,   add_time_fields,
                                  add_time_arithmetic,     add_text_formatting,
-                                 add_character_functions, add_privilege_functions}) {
+                                 add_character_functions, add_regex_functions,
+                                 add_window_functions,    add_privilege_functions}) {
       add_group(all);
     }
     return all;

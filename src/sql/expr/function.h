@@ -80,6 +80,21 @@ struct Call {
 
 using FunctionBody = Value (*)(const Call&);
 
+// Those that need OVER, but for row_number().
+enum class WindowFunction : std::uint8_t {
+  kNone,
+  kRank,
+  kDenseRank,
+  kPercentRank,
+  kCumeDist,
+  kNtile,
+  kLag,
+  kLead,
+  kFirstValue,
+  kLastValue,
+  kNthValue
+};
+
 // With kUnknown as its result, an entry stands for an overload that PostgreSQL has and we refuse. It
 // keeps a call from resolving to some other overload.
 struct Function {
@@ -109,6 +124,7 @@ struct Function {
   Evaluator evaluator = nullptr;  // For one that evaluates its own arguments.
   std::unique_ptr<ValueSet> (*open)(const Call&) = nullptr;
   std::unique_ptr<Accumulator> (*accumulate)(const Expr&) = nullptr;
+  WindowFunction window = WindowFunction::kNone;  // Its calls are kAggregate nodes.
   std::optional<CompareOp> comparison;
   Volatility volatility = Volatility::kImmutable;
   bool strict = true;  // Any NULL argument gives NULL, without a call.
@@ -201,6 +217,8 @@ void add_time_fields(FunctionTable& table);
 void add_time_arithmetic(FunctionTable& table);
 void add_text_formatting(FunctionTable& table);
 void add_character_functions(FunctionTable& table);
+void add_regex_functions(FunctionTable& table);
+void add_window_functions(FunctionTable& table);
 // In sql/system.
 void add_catalog_functions(FunctionTable& table);
 void add_privilege_functions(FunctionTable& table);

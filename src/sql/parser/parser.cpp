@@ -109,6 +109,7 @@ SqlState state_of(std::string_view message) {
   if (message.starts_with("memory exhausted")) return sqlstate::kStatementTooComplex;
   if (message.starts_with("invalid byte sequence")) return sqlstate::kCharacterNotInRepertoire;
   if (message.starts_with("precision for type float")) return sqlstate::kInvalidParameterValue;
+  if (message.starts_with("frame ")) return "42P20";
   if (message.contains("not supported") || message.contains("not yet implemented")) {
     return message.starts_with("LIMIT") ? sqlstate::kSyntaxError : sqlstate::kFeatureNotSupported;
   }

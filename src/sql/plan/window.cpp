@@ -7,31 +7,43 @@
 namespace tideline::sql {
 namespace {
 
-Window::FrameEnd frame_end(const PgQuery__WindowDef& over) {
-  // The parser's FRAMEOPTION bits. The lowest and 0x10 tell only how the frame was spelt.
-  constexpr int kSpelling = 0x11;
-  constexpr int kRange = 0x2;
-  constexpr int kRows = 0x4;
-  constexpr int kFromStart = 0x20;
-  constexpr int kToEnd = 0x100;
-  constexpr int kToCurrent = 0x400;
-  switch (over.frame_options & ~kSpelling) {
-    case kRows | kFromStart | kToCurrent:
-      return Window::FrameEnd::kThisRow;
-    case kRange | kFromStart | kToCurrent:
-      return Window::FrameEnd::kLastPeer;
-    case kRows | kFromStart | kToEnd:
-    case kRange | kFromStart | kToEnd:
-      return Window::FrameEnd::kLastRow;
-    default:
-      throw unsupported("this window frame", over.location);
-  }
+// The parser's FRAMEOPTION bits. Those for a frame's end are each the next above that for its start.
+constexpr int kRange = 0x2;
+constexpr int kGroupsOrExclude = 0x8 | 0x8000 | 0x10000 | 0x20000;
+constexpr int kCurrentRow = 0x200;
+constexpr int kOffsetPreceding = 0x800;
+constexpr int kOffsetFollowing = 0x2000;
+
+using BoundKind = Window::Bound::Kind;
+
+Window::Bound bind_bound(QueryScope& scope, const PgQuery__WindowDef& over, bool is_end) {
+  const int options = over.frame_options >> (is_end ? 1 : 0);
+  const bool by_range = (over.frame_options & kRange) != 0;
+  const Node* written = is_end ? over.end_offset : over.start_offset;
+  if ((over.frame_options & kGroupsOrExclude) != 0 || (by_range && written != nullptr))
+    throw unsupported("this window frame", over.location);
+  if ((options & kCurrentRow) != 0) return {by_range ? BoundKind::kPeers : BoundKind::kFollowing};
+  if ((options & (kOffsetPreceding | kOffsetFollowing)) == 0) return {};
+  const ExprPtr offset =
+      scope.binder.require_type(scope.bind(*written, {"window ROWS"}), TypeId::kInt8, "ROWS");
+  if (contains(*offset, ExprKind::kColumn) || contains(*offset, ExprKind::kSubquery))
+    throw unsupported("a frame's offset with a column or a subquery", offset->location);
+  return {(options & kOffsetPreceding) != 0 ? BoundKind::kPreceding : BoundKind::kFollowing, offset};
+}
+
+Window::FrameEnd frame_end(const Window& window) {
+  if (window.aggregate->function->window != WindowFunction::kNone ||
+      window.start.kind != BoundKind::kUnbounded || window.finish.offset)
+    return Window::FrameEnd::kOther;
+  if (window.finish.kind == BoundKind::kUnbounded) return Window::FrameEnd::kLastRow;
+  return window.finish.kind == BoundKind::kPeers ? Window::FrameEnd::kLastPeer : Window::FrameEnd::kThisRow;
 }
 
 ExprPtr bind_aggregate(QueryScope& scope, const PgQuery__FuncCall& call, const std::string& name) {
   refuse_other_fields(call.base, {"funcname", "over", "args", "agg_star"});
   const auto overloads = FunctionTable::built_in().overloads(name);
-  if (overloads.empty() || overloads[0].accumulate == nullptr || (call.n_args == 0 && call.agg_star == 0))
+  if (overloads.empty() || (overloads[0].window == WindowFunction::kNone &&
+                            (overloads[0].accumulate == nullptr || (call.n_args == 0 && call.agg_star == 0))))
     throw unsupported(fmt::format("window function {}", name), call.location);
   std::vector<ExprPtr> arguments;
   for (const Node* node : NODES(call, args))
@@ -42,14 +54,18 @@ ExprPtr bind_aggregate(QueryScope& scope, const PgQuery__FuncCall& call, const s
 }  // namespace
 
 Window bind_window(QueryScope& scope, const PgQuery__FuncCall& call) {
-  refuse_other_fields(call.over->base, {"partition_clause", "order_clause", "frame_options"});
+  refuse_other_fields(call.over->base,
+                      {"partition_clause", "order_clause", "frame_options", "start_offset", "end_offset"});
   Window window{.partition_keys = call.over->n_partition_clause};
   if (const std::string name = strings_of(NODES(call, funcname)).back(); name == "row_number") {
     refuse_other_fields(call.base, {"funcname", "over"});
+    refuse_other_fields(call.over->base, {"partition_clause", "order_clause", "frame_options"});
     window.aggregate = row_count();  // Whatever the frame.
   } else {
     window.aggregate = bind_aggregate(scope, call, name);
-    window.end = frame_end(*call.over);
+    window.start = bind_bound(scope, *call.over, false);
+    window.finish = bind_bound(scope, *call.over, true);
+    window.end = frame_end(window);
   }
   const auto add_key = [&](const Node& node, KeyOrder order) {
     window.keys.push_back(
@@ -57,7 +73,8 @@ Window bind_window(QueryScope& scope, const PgQuery__FuncCall& call) {
     require_comparable(window.keys.back().expr->type.id, "ordering");
     // It would be evaluated once for the sort, and again to find where frames end.
     if (window.keys.back().expr->volatility == Volatility::kVolatile &&
-        (window.keys.size() <= window.partition_keys || window.end == Window::FrameEnd::kLastPeer)) {
+        (window.keys.size() <= window.partition_keys || window.end == Window::FrameEnd::kLastPeer ||
+         window.end == Window::FrameEnd::kOther)) {
       throw unsupported("a volatile function in a window definition", call.location);
     }
   };

@@ -133,7 +133,11 @@ SystemView pg_proc() {
       .column("proowner", kOid,
               [](const Row&, const Reader& reader) { return listing_of(reader.catalog).system_owner; })
       .column("prolang", kOid, 12)  // "internal"
-      .column("prokind", kChar, [](const Row& r) { return r.second->accumulate != nullptr ? 'a' : 'f'; })
+      .column("prokind", kChar,
+              [](const Row& r) {
+                if (r.second->window != WindowFunction::kNone) return 'w';
+                return r.second->accumulate != nullptr ? 'a' : 'f';
+              })
       .column("proretset", kBool, [](const Row& r) { return r.second->open != nullptr; })
       .column("pronargs", kInt2, [](const Row& r) { return r.second->parameters.size(); })
       .column("prorettype", kOid, [](const Row& r) { return static_cast<Oid>(r.second->result); })

@@ -7,8 +7,7 @@
 
 #include "runtime/task.h"
 #include "runtime/task_local.h"
-#include "sql/expr/function.h"
-#include "sql/expr/functions/regex_dialect.h"
+#include "sql/expr/functions/regex.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -87,7 +86,7 @@ struct LastRegex {
   RegexRules rules;
   bool needs_alphabet = false;
   std::vector<char32_t> alphabet;  // See translate_regex().
-  std::optional<RE2> compiled;
+  std::shared_ptr<const RE2> compiled;
 };
 [[gnu::noinline]] LastRegex& last_regex() {
   thread_local LastRegex last;
@@ -144,9 +143,11 @@ const RE2& compile_regex(const Call& call, RegexRules rules) {
     next.rules = rules;
     next.needs_alphabet = translated.needs_alphabet;
     next.alphabet = std::move(alphabet);
-    next.compiled.emplace(translated.pattern, regex_options());
+    RE2::Options options = regex_options();
+    options.set_longest_match(rules.longest);
+    next.compiled = std::make_shared<RE2>(translated.pattern, options);
   }
-  const RE2& compiled = *last_regex().compiled;  // NOLINT(bugprone-unchecked-optional-access)
+  const RE2& compiled = *last_regex().compiled;
   if (!compiled.ok())
     throw SqlError(sqlstate::kInvalidRegularExpression, "invalid regular expression: {}", compiled.error());
   return compiled;
@@ -199,6 +200,11 @@ Value test(const Call& call) {
 }
 
 }  // namespace
+
+std::shared_ptr<const RE2> shared_regex(const Call& call, RegexRules rules) {
+  (void)compile_regex(call, rules);
+  return last_regex().compiled;
+}
 
 void add_pattern_operators(FunctionTable& table) {
   for (const TypeId type : {kText, kBpchar, kName}) {

@@ -12,6 +12,7 @@ namespace tideline::sql {
 struct RegexRules {
   bool fold_case = false;
   Casing casing = Casing::kAscii;
+  bool longest = false;  // Of the matches that start first.
 
   bool operator==(const RegexRules&) const = default;
 };

@@ -241,7 +241,6 @@ void add_string_functions(FunctionTable& table) {
   add_shared(table, kBytea);
   table.add("||", {kText, kAnyAsText}, kText);
   table.add("||", {kAnyAsText, kText}, kText);
-  table.refuse("substring", {kText, kText});
   table.refuse("substring", {kText, kText, kText});
   table.refuse("length", {kBytea, kName});
 

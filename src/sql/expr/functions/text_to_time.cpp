@@ -320,7 +320,8 @@ void require_in_use(const TimeZone& zone, std::string_view name, std::int64_t se
     return lowercase(zone.abbreviation_at(at)) == lowercase(name);
   };
   constexpr std::int64_t kSeason = 122 * kSecondsPerDay;
-  if (is_used(0) && !is_used(seconds) && !is_used(seconds - kSeason) && !is_used(seconds + kSeason))
+  if (name.empty() || is_used(seconds) || is_used(seconds - kSeason) || is_used(seconds + kSeason)) return;
+  if (lowercase(name) != "utc" && zone.abbreviations().contains(lowercase(name)))
     throw unsupported("the session's zone by an abbreviation that it did not have at that time");
 }
 

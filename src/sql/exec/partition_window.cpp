@@ -1,0 +1,278 @@
+// Window functions that look at other rows than those up to the current one. Each partition is kept, on disk
+// if need be, and read by a few cursors that mostly move forward.
+#include <algorithm>
+#include <deque>
+
+#include "sql/exec/window.h"
+#include "sql/expr/function.h"
+#include "sql/spill/row_store.h"
+#include "sql/types/numbers.h"
+
+namespace tideline::sql {
+namespace {
+
+using enum WindowFunction;
+
+// A record is whether its row is the first of its peers, the function's arguments, and the slots that are
+// kept.
+class Cursor {
+ public:
+  Cursor(const RowStore& rows, Execution& execution) : rows_(rows), execution_(execution) {}
+
+  void rewind() {
+    reader_.reset();
+    position_ = -1;
+  }
+  // The row must exist. Good until the next call.
+  ByteView at(std::int64_t position) {
+    if (position < position_) rewind();
+    if (!reader_) reader_.emplace(rows_);
+    for (; position_ < position; ++position_, execution_.tick()) record_ = reader_->next().value_or("");
+    return record_;
+  }
+
+ private:
+  const RowStore& rows_;
+  Execution& execution_;
+  std::optional<RowStore::Reader> reader_;
+  std::int64_t position_ = -1;
+  ByteView record_;
+};
+
+class PartitionWindow final : public Operator {
+ public:
+  PartitionWindow(Slots& slots, OperatorPtr input, Window window, SlotList kept)
+      : Operator(slots, std::move(input)),
+        window_(std::move(window)),
+        function_(window_.aggregate->function->window),
+        kept_(std::move(kept)),
+        accumulator_(function_ == kNone ? make_accumulator(*window_.aggregate) : nullptr),
+        rows_(workspace(), overseer()) {}
+
+  void open() override {
+    start_offset_ = offset_of(window_.start);
+    end_offset_ = offset_of(window_.finish);
+    input().open();
+    read_ahead();
+    size_ = row_ = 0;
+  }
+
+  bool next() override {
+    tick();
+    if (++row_ >= size_) {
+      if (!has_row_ahead_) return false;
+      gather_partition();
+    }
+    if (row_ == peers_end_) find_peers();
+    arena_.reset();
+    const ByteView kept = unpack(current_.at(row_), arguments_);
+    const Value value = compute();
+    slots().restore(kept_, kept);
+    slots()[window_.slot] = value;
+    return true;
+  }
+
+  void close() noexcept override {
+    forget_partition();
+    Operator::close();
+  }
+
+ private:
+  std::int64_t offset_of(const Window::Bound& bound) {
+    if (!bound.offset) return 0;
+    const Value offset = slots().evaluate(*bound.offset);
+    if (offset.is_null()) throw SqlError(sqlstate::kNullValueNotAllowed, "frame offset must not be null");
+    if (offset.as_integer() < 0) throw SqlError("22013", "frame offset must not be negative");
+    return offset.as_integer();
+  }
+
+  // Gives whether the part of the keys has changed.
+  bool take_keys(std::span<const SortKey> keys, Bytes& last) {
+    key_.clear();
+    append_keys(slots(), keys, key_);
+    key_.swap(last);
+    return key_ != last;
+  }
+
+  void read_ahead() {
+    has_row_ahead_ = input().next();
+    if (!has_row_ahead_) return;
+    const std::span<const SortKey> keys = window_.keys;
+    starts_partition_ = take_keys(keys.first(window_.partition_keys), partition_key_);
+    ahead_.assign(1, static_cast<char>(take_keys(keys.subspan(window_.partition_keys), order_key_)));
+    for (const ExprPtr& argument : window_.aggregate->args)
+      execution().pack(slots().evaluate(*argument), ahead_);
+    slots().save(kept_, ahead_);
+  }
+
+  void forget_partition() noexcept {
+    for (Cursor* cursor : {&current_, &peers_, &other_}) cursor->rewind();
+    rows_.reset();
+    frame_.clear();
+    frame_memory_.release();
+  }
+
+  void gather_partition() {
+    forget_partition();
+    for (size_ = 0; has_row_ahead_ && (size_ == 0 || !starts_partition_); ++size_, read_ahead())
+      rows_.add(ahead_);
+    row_ = peers_end_ = groups_ = summed_start_ = summed_end_ = 0;
+    buckets_.reset();
+    if (accumulator_) accumulator_->reset();
+  }
+
+  void find_peers() {
+    peers_start_ = row_;
+    ++groups_;
+    for (++peers_end_; peers_end_ < size_ && peers_.at(peers_end_)[0] == 0;) ++peers_end_;
+  }
+
+  // Gives the rest of the record.
+  ByteView unpack(ByteView record, std::vector<Value>& arguments) const {
+    Decoder in(record.substr(1));
+    arguments.resize(window_.aggregate->args.size());
+    for (Value& argument : arguments) argument = unpack_value(in);
+    return in.rest();
+  }
+
+  // The frame's first row, or with `past` the one after its last.
+  [[nodiscard]] std::int64_t edge(const Window::Bound& bound, std::int64_t offset, bool past) const {
+    using enum Window::Bound::Kind;
+    if (bound.kind == kUnbounded) return past ? size_ : 0;
+    if (bound.kind == kPeers) return past ? peers_end_ : peers_start_;
+    const Int128 place = Int128{row_} + (bound.kind == kPreceding ? -offset : offset) + (past ? 1 : 0);
+    return static_cast<std::int64_t>(std::clamp<Int128>(place, 0, size_));
+  }
+
+  Value value_at(std::int64_t position, std::int64_t start, std::int64_t end, Value otherwise = {}) {
+    if (position < start || position >= end) return otherwise;
+    unpack(other_.at(position), other_arguments_);
+    return other_arguments_[0];
+  }
+
+  Value neighbour() {
+    const Value distance = arguments_.size() > 1 ? arguments_[1] : Value::integer(1);
+    if (distance.is_null()) return {};
+    return value_at(row_ + (function_ == kLag ? -1 : 1) * distance.as_integer(), 0, size_,
+                    arguments_.size() > 2 ? arguments_[2] : Value());
+  }
+
+  // The first buckets take a row more. As in PostgreSQL, they start with the first row that gives their
+  // number.
+  Value bucket() {
+    if (!buckets_ && arguments_[0].is_null()) return {};
+    if (!buckets_) buckets_ = {arguments_[0].as_integer(), row_};
+    const auto [count, first_row] = *buckets_;
+    if (count <= 0) throw SqlError("22014", "argument of ntile must be greater than zero");
+    const std::int64_t least = size_ / count;
+    const std::int64_t larger = size_ % count;
+    const std::int64_t place = row_ - first_row;
+    return Value::integer(1 +
+                          (place < larger * (least + 1) ? place / (least + 1) : (place - larger) / least));
+  }
+
+  void accumulate(ByteView record) {
+    tick();
+    unpack(record, other_arguments_);
+    accumulator_->add(other_arguments_, runtime());
+  }
+
+  // Whenever rows have left the frame, those that remain are added up anew.
+  Value aggregate(std::int64_t start, std::int64_t end) {
+    const bool slides = window_.start.kind != Window::Bound::Kind::kUnbounded;
+    if (start > summed_start_) {
+      for (; summed_start_ < start && !frame_.empty(); ++summed_start_, frame_.pop_front())
+        frame_memory_.force(frame_memory_.bytes() - sizeof(Bytes) - frame_.front().size());
+      summed_start_ = start;
+      summed_end_ = std::max(summed_end_, start);
+      accumulator_->reset();
+      for (const Bytes& record : frame_) accumulate(record);
+    }
+    for (; summed_end_ < end; ++summed_end_) {
+      const ByteView record = other_.at(summed_end_);
+      accumulate(record);
+      if (!slides) continue;
+      const ByteView needed = record.substr(0, record.size() - unpack(record, other_arguments_).size());
+      frame_memory_.add(sizeof(Bytes) + needed.size());
+      frame_.emplace_back(needed);
+    }
+    execution().charge_buffer(charged_, accumulator_->outside_bytes());
+    return accumulator_->result(arena_);
+  }
+
+  Value compute() {
+    const std::int64_t start = edge(window_.start, start_offset_, false);
+    const std::int64_t end = edge(window_.finish, end_offset_, true);
+    switch (function_) {
+      case kRank:
+        return Value::integer(peers_start_ + 1);
+      case kDenseRank:
+        return Value::integer(groups_);
+      case kPercentRank:
+        return Value::real(size_ == 1 ? 0
+                                      : static_cast<double>(peers_start_) / static_cast<double>(size_ - 1));
+      case kCumeDist:
+        return Value::real(static_cast<double>(peers_end_) / static_cast<double>(size_));
+      case kNtile:
+        return bucket();
+      case kLag:
+      case kLead:
+        return neighbour();
+      case kFirstValue:
+        return value_at(start, start, end);
+      case kLastValue:
+        return value_at(end - 1, start, end);
+      case kNthValue:
+        if (arguments_[1].is_null()) return {};
+        if (arguments_[1].as_integer() <= 0)
+          throw SqlError("22016", "argument of nth_value must be greater than zero");
+        return value_at(start + arguments_[1].as_integer() - 1, start, end);
+      case kNone:
+        break;
+    }
+    return aggregate(start, end);
+  }
+
+  Window window_;
+  WindowFunction function_;
+  SlotList kept_;
+  std::unique_ptr<Accumulator> accumulator_;
+  std::int64_t start_offset_ = 0;
+  std::int64_t end_offset_ = 0;
+
+  bool has_row_ahead_ = false;
+  bool starts_partition_ = false;
+  Bytes ahead_;
+  Bytes key_;
+  Bytes partition_key_;
+  Bytes order_key_;
+
+  RowStore rows_;
+  Cursor current_{rows_, execution()};
+  Cursor peers_{rows_, execution()};
+  Cursor other_{rows_, execution()};
+  std::int64_t size_ = 0;
+  std::int64_t row_ = 0;
+  std::int64_t peers_start_ = 0;
+  std::int64_t peers_end_ = 0;
+  std::int64_t groups_ = 0;
+  std::optional<std::pair<std::int64_t, std::int64_t>> buckets_;
+  std::vector<Value> arguments_;
+  std::vector<Value> other_arguments_;
+
+  // The rows that are in the accumulator, and their arguments if the frame's start moves.
+  std::int64_t summed_start_ = 0;
+  std::int64_t summed_end_ = 0;
+  std::deque<Bytes> frame_;
+  MemoryCharge frame_memory_{memory()};
+  std::size_t charged_ = 0;
+  Arena arena_{memory()};
+};
+
+}  // namespace
+
+OperatorPtr make_partition_window(Slots& slots, OperatorPtr input, Window window, SlotList kept) {
+  return std::make_unique<PartitionWindow>(slots, std::move(input), std::move(window), std::move(kept));
+}
+
+}  // namespace tideline::sql
