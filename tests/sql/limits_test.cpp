@@ -40,6 +40,11 @@ TEST_F(MemoryTest, RefusesEachKindOfLargeStatement) {
            "SELECT " + listed("length(max(m) FILTER (WHERE id > -@))", 60) + " FROM big",
            "SELECT " + listed("length(string_agg(m, '@'))", 60) + " FROM t",
            "SELECT " + listed("length(max(m) OVER (ROWS UNBOUNDED PRECEDING))", 60) + " FROM big",
+           "SELECT " + listed("length(json_agg(m || '@')::text)", 60) + " FROM t",
+           "SELECT " + listed("length(string_to_table(m, ',@'))", 60) + " FROM big",
+           std::string("SELECT cardinality(array_sort(array_fill(NULL::int, ARRAY[8000000])))"),
+           std::string("SELECT to_char(now(), m) FROM big"),
+           std::string("SELECT count(m) OVER (ROWS 59 PRECEDING) FROM big, generate_series(1, 60)"),
            "SELECT " + listed("length(unnest(l))", 60) + " FROM (SELECT ARRAY[m] AS l FROM big) s",
            "SELECT count(*) FROM big WHERE " + listed("EXISTS (SELECT FROM big WHERE m > '')", 60, " AND "),
            "COPY (SELECT " + listed("m", 60) + " FROM big) TO STDOUT",
@@ -125,6 +130,10 @@ TEST_F(EngineTest, EveryLongLoopHeedsTheTimeout) {
            "SELECT count(*) FROM t GROUP BY " + listed("id + @", 60'000),
            "SELECT id FROM t ORDER BY " + listed("id + @", 60'000),
            "SELECT greatest(" + listed("sum(id + @)", 60'000) + ") FROM t",
+           std::string(
+               "SELECT max(id) OVER (ORDER BY id ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING) FROM t"),
+           std::string("SELECT regexp_count(left(m, 1000000), 'x*y|x') FROM big"),
+           std::string("SELECT jsonb_agg(id) ?| array_agg(id::text) FROM t"),
            "SELECT " + listed("md5(m) = ''", 10'000, " OR ") + " FROM big",
            "SELECT " + listed("md5(repeat('x', 16000000)) = ''", 10'000, " OR "),
        }) {

@@ -71,6 +71,15 @@ TEST_F(PlannerTest, AFewSlowProbesStartNoScan) {
   EXPECT_LT(cost("SELECT FROM few JOIN t ON id = few.txn WHERE pg_sleep(0.005 * org) IS NOT NULL"), 3000);
 }
 
+TEST_F(PlannerTest, ProbesThatGroupGiveWayToAHash) {
+  fill();
+  // Each probe hashes over 100 kB, so the 200 take many milliseconds on any machine.
+  EXPECT_THAT(sql(R"(EXPLAIN ANALYZE SELECT count(hash) FROM generate_series(1, 200) n LEFT JOIN (
+                       SELECT src, max(md5(repeat(ref, 20000))) AS hash FROM t WHERE id + 0 < 600 GROUP BY 1) s
+                     ON src = n)"),
+              testing::AllOf(HasSubstr("Probe or Hash"), Not(HasSubstr("never executed"))));
+}
+
 TEST_F(PlannerTest, APreparedStatementFollowsItsValuesAndTheData) {
   ASSERT_TRUE(sql.session->parse("p", "EXPLAIN SELECT ref FROM t WHERE org = $1 AND txn > $2", {}));
   ASSERT_TRUE(sql.session->parse(

@@ -95,10 +95,11 @@ Value date_trunc(const Call& call) {
 }  // namespace
 
 void refuse_unit(const Call& call) {
-  constexpr std::string_view kOtherUnits =
-      " epoch dow doy isodow isoyear julian j timezone timezone_hour timezone_minute ";
+  const std::string other_units =
+      fmt::format(" timezone timezone_hour timezone_minute {}",
+                  function_name(call.expr) == "date_trunc" ? "" : "epoch dow doy isodow isoyear julian j ");
   const std::string unit = lowercase(call.text(0));
-  if (find_time_unit(unit) || kOtherUnits.contains(" " + unit + " ")) {
+  if (find_time_unit(unit) || other_units.contains(" " + unit + " ")) {
     throw unsupported(fmt::format("unit \"{}\" for this value of type {}", unit, type_name(call.type_of(1))));
   }
   throw SqlError(sqlstate::kInvalidParameterValue, "unit \"{}\" not recognized for type {}", unit,
