@@ -30,4 +30,4 @@ So a sequence now goes to its next step, or past its bounds. There it gives noth
 **Tests.** `GivenNumbersTest.*`, `test_a_rollback_gives_no_number_again_and_lists_what_it_gave_up`.
 
 **A table swapped for a copy** drew its keys from another sequence, so 4,880 of 5,000 came again. A range now names the column that owns its sequence too.
-A range that was reserved before the swap still has only the copy's first name.
+That still left 977 of 1,000 keys, from a range that was reserved before the swap. So each change of the catalog now ends the ranges, which skips no number.

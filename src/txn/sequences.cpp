@@ -53,7 +53,8 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
     entry->state = TRY(read_logged(cache, sequence, entry->logged_at)).value_or(SequenceState{rules.start});
   }
   const std::optional<std::int64_t> value = value_after(*entry->state, rules);
-  if (value && (entry->logged_values == 0 || entry->rules != rules)) {
+  if (value &&
+      (entry->logged_values == 0 || entry->rules != rules || entry->payload_version < payload.version)) {
     SequenceState end{*value, true};
     std::uint64_t count = 1;
     for (; count < kValuesPerRange; ++count) {
@@ -61,9 +62,11 @@ Result<std::optional<std::int64_t>> Sequences::next(PageCache& cache, TreeId seq
       if (!further) break;
       end.last = *further;
     }
-    entry->logged_at = TRY(write_state(cache, sequence, end, payload ? payload(*value, end.last) : Bytes()));
+    entry->logged_at =
+        TRY(write_state(cache, sequence, end, payload.encode ? payload.encode(*value, end.last) : Bytes()));
     entry->logged_values = count;
     entry->rules = rules;
+    entry->payload_version = payload.version;
   }
   dependency = std::max(dependency, entry->logged_at);
   if (value) {
@@ -77,8 +80,9 @@ Result<> Sequences::set(PageCache& cache, TreeId sequence, SequenceState state, 
                         Lsn& dependency) {
   const auto entry = entry_of(sequence);
   const std::lock_guard lock(entry->mutex);
-  entry->logged_at = TRY(write_state(cache, sequence, state,
-                                     payload && state.called ? payload(state.last, state.last) : Bytes()));
+  entry->logged_at =
+      TRY(write_state(cache, sequence, state,
+                      payload.encode && state.called ? payload.encode(state.last, state.last) : Bytes()));
   entry->logged_values = 0;
   entry->state = state;
   dependency = std::max(dependency, entry->logged_at);

@@ -32,6 +32,7 @@ class Sequences {
     Mutex mutex;
     std::optional<SequenceState> state;  // Empty until this primary has used it.
     SequenceRules rules;                 // Those that the range was logged under.
+    std::uint64_t payload_version = 0;   // Likewise.
     std::uint64_t logged_values = 0;     // Left in the range.
     Lsn logged_at;
   };

@@ -83,7 +83,10 @@ struct SequenceRules {
 };
 
 // Gives the payload for a log record that lets a sequence give these numbers.
-using RangePayload = std::function<Bytes(std::int64_t first, std::int64_t last)>;
+struct RangePayload {
+  std::function<Bytes(std::int64_t first, std::int64_t last)> encode;
+  std::uint64_t version = 0;  // Of the names in it. A higher one begins a new range.
+};
 
 struct SequenceState {
   std::int64_t last = 0;

@@ -83,6 +83,13 @@ TEST_F(GivenNumbersTest, ATableThatWasSwappedForACopyGivesNoKeyAgain) {
   expect({{"INSERT INTO t DEFAULT VALUES RETURNING id > 5001", "t"}});
 }
 
+TEST_F(GivenNumbersTest, NumbersOfARangeThatWasBegunBeforeASwapAreNotGivenAgain) {
+  roll_back("CREATE TABLE t (id serial PRIMARY KEY)",
+            "CREATE TABLE fresh (id serial PRIMARY KEY); INSERT INTO fresh DEFAULT VALUES;"
+            "DROP TABLE t; ALTER TABLE fresh RENAME TO t; COMMIT; INSERT INTO t DEFAULT VALUES");
+  expect({{"INSERT INTO t DEFAULT VALUES RETURNING id > 2", "t"}});
+}
+
 TEST_F(GivenNumbersTest, ARenamedCycleGoesOnFromItsLatestNumber) {
   roll_back("CREATE SEQUENCE ring CYCLE",
             "SELECT nextval('ring'); ALTER SEQUENCE ring RENAME TO circle;"

@@ -54,7 +54,7 @@ void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequ
 }  // namespace
 
 txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence) {
-  return [&catalog, &sequence](std::int64_t first, std::int64_t last) {
+  const auto encode = [&catalog, &sequence](std::int64_t first, std::int64_t last) {
     Bytes payload;
     const Span span{std::min(first, last), std::max(first, last), last};
     put_span(payload, NamedBy::kSequence, qualified_name(catalog, sequence.schema, sequence.name),
@@ -63,6 +63,7 @@ txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence
       put_span(payload, NamedBy::kColumn, owner, sequence.oid, span);
     return payload;
   };
+  return {encode, catalog.version};
 }
 
 Result<> GivenNumbers::add(ByteView payload) {
