@@ -236,7 +236,11 @@ Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
   if (segments_.extent().end >= until)
     return segments_.drop_spare(flushed + most_ahead(space) * 5 / 4 + size);
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
-  TRY(segments_.extend(until, size, size <= kLargestZeroedBytes));
+  const bool zeroed = size <= kLargestZeroedBytes;
+  // Where taking space means clearing it, one thread is slower than a standby that catches up.
+  const bool hurried =
+      !zeroed && demanded_bytes_ >= 4 * size && slack_bytes(space) >= Segments::kMostAtOnce * size;
+  TRY(segments_.extend(until, size, zeroed, hurried ? Segments::kMostAtOnce : 1));
   return true;
 }
 

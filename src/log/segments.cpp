@@ -11,6 +11,7 @@
 #include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
+#include "runtime/task.h"
 
 namespace tideline {
 namespace {
@@ -18,7 +19,8 @@ namespace {
 constexpr Format kFormat{"TIDELSEG", 1};
 constexpr std::size_t kHeaderBytes = kDirectAlignment;
 constexpr std::size_t kZeroPieceBytes = 256 * kKiB;  // Small, so that flushes do not queue behind it.
-constexpr const char* kUnfinishedName = "next.new";
+constexpr std::array<std::string_view, Segments::kMostAtOnce> kUnfinishedNames{"next.new", "next-2.new",
+                                                                               "next-3.new", "next-4.new"};
 
 struct alignas(kDirectAlignment) HeaderBlock {
   std::array<char, kHeaderBytes> bytes{};
@@ -67,7 +69,8 @@ Result<> Segments::remove_strays() {
   for (const std::string& name : names | std::views::reverse) {
     const std::optional<Lsn> start = start_in(name);
     const std::optional<Extent> segment = start ? find(*start) : std::nullopt;
-    const bool stray = start ? !segment || segment->start != *start : name == kUnfinishedName;
+    const bool stray =
+        start ? !segment || segment->start != *start : std::ranges::count(kUnfinishedNames, name) > 0;
     if (stray || Bin::holds(name)) TRY(bin_.discard(folder_ / name));
     // Newest first and one by one, so that a crash leaves nothing that passes for foreign.
     if (stray && start && *start > extent().end) TRY(sync_directory(folder_));
@@ -213,7 +216,17 @@ Result<> Segments::join_chain(const File& file, std::uint64_t size) {
   return {};
 }
 
-Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros) {
+Result<File> Segments::make_file(const Path& path, std::uint64_t size, bool write_zeros) const {
+  TRY(fault_point("log.segment.create"));
+  File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
+  TRY(file.allocate(0, kHeaderBytes + size));
+  const AlignedBuffer zeros(kZeroPieceBytes);
+  for (std::uint64_t done = 0; write_zeros && done < size && waiting_to_extend_ == 0; done += zeros.size())
+    TRY(file.write_at(kHeaderBytes + done, view_of(zeros.span()).substr(0, size - done)));
+  return file;
+}
+
+Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros, std::size_t at_once) {
   ++waiting_to_extend_;
   const std::lock_guard growing(growth_mutex_);
   --waiting_to_extend_;
@@ -227,19 +240,15 @@ Result<> Segments::extend(Lsn until, std::uint64_t size, bool write_zeros) {
     }
     TRY(bin_.discard(*spare));
   }
-  const Path path = folder_ / kUnfinishedName;
-  auto added = [&]() -> Result<> {
-    TRY(fault_point("log.segment.create"));
-    const File file = TRY(File::open(path, {.create = true, .exclusive = true, .direct = true}));
-    TRY(file.allocate(0, kHeaderBytes + size));
-    const AlignedBuffer zeros(kZeroPieceBytes);
-    for (std::uint64_t done = 0; write_zeros && done < size && waiting_to_extend_ == 0;
-         done += zeros.size()) {
-      TRY(file.write_at(kHeaderBytes + done, view_of(zeros.span()).substr(0, size - done)));
-    }
-    return join_chain(file, size);
-  }();
-  if (!added) (void)remove_file(path);
+  std::vector<File> files(at_once);
+  Result<> added = parallel_for("log-keeper", at_once, at_once, [&](std::size_t index) -> Result<> {
+    files[index] = TRY(make_file(folder_ / kUnfinishedNames.at(index), size, write_zeros));
+    return {};
+  });
+  for (std::size_t index = 0; index < at_once; ++index) {
+    if (added) added = join_chain(files[index], size);
+    if (!added) (void)remove_file(folder_ / kUnfinishedNames.at(index));
+  }
   return added;
 }
 

@@ -55,7 +55,9 @@ class Segments {
 
   // Adds a segment of about `size`, from the bin if it has one, unless the chain reaches `until` by now.
   // Writing a new one's zeros first spares later syncs the file system's bookkeeping.
-  [[nodiscard]] Result<> extend(Lsn until, std::uint64_t size, bool write_zeros);
+  // New ones are made `at_once` side by side.
+  static constexpr std::size_t kMostAtOnce = 4;
+  [[nodiscard]] Result<> extend(Lsn until, std::uint64_t size, bool write_zeros, std::size_t at_once = 1);
   // Deletes the oldest segment, or moves it to the chain's end. Its log must be given up durably.
   [[nodiscard]] Result<> retire_oldest(bool recycle);
   // Deletes the newest segment if it begins at or past `unused_from` and was never written to.
@@ -69,6 +71,7 @@ class Segments {
   [[nodiscard]] Path path_of(Lsn start) const;
   [[nodiscard]] std::optional<Extent> find(Lsn position) const;
   [[nodiscard]] Result<File> open_checked(Extent segment, bool write) const;
+  [[nodiscard]] Result<File> make_file(const Path& path, std::uint64_t size, bool write_zeros) const;
   [[nodiscard]] Result<> join_chain(const File& file, std::uint64_t size);
 
   struct Facts {

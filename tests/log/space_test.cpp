@@ -89,6 +89,33 @@ TEST(Space, SegmentsGrowWhenMakingThemHoldsAStandbyUp) {
   EXPECT_LT(made, 40);
 }
 
+TEST(Space, SegmentsThatAreMadeAtOnceJoinTheChainOrLeaveNothing) {
+  const ScratchDir dir;
+  constexpr std::uint64_t kSize = 64 * kKiB;
+  const auto segments = must(Segments::open(dir.path(), Lsn()));
+  const auto extend = [&] { return segments->extend(Lsn::max(), kSize, false, Segments::kMostAtOnce); };
+  const auto expect_chain_of = [&](std::size_t count) {
+    EXPECT_EQ(segments->extent().end, Lsn(count * kSize));
+    EXPECT_EQ(must(list_directory(dir.path() / "log")).size(), count);
+  };
+  const auto fail_third = [&](const char* step) {
+    std::atomic<int> calls = 0;
+    const ArmedFault fault(step, [&] { return ++calls == 3 ? disk_full() : Result<>(); });
+    EXPECT_TRUE(fails_with(extend(), ErrorCode::kDiskFull));
+  };
+  must(extend());
+  expect_chain_of(4);
+  fail_third("log.segment.create");
+  expect_chain_of(4);
+  fail_third("log.segment.before_rename");
+  expect_chain_of(6);
+
+  must(replace_file(dir.path() / "log/next-4.new", "as a crash left it"));
+  must(segments->remove_strays());
+  must(extend());
+  EXPECT_EQ(must(Segments::open(dir.path(), Lsn()))->extent().end, Lsn(10 * kSize));
+}
+
 TEST(Space, RecycledSegmentsNeverReadAsLog) {
   LogNode node;
   std::mt19937_64 random(2);
