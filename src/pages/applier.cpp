@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "pages/parts.h"
+#include "pages/vacant.h"
 
 namespace tideline {
 namespace {
@@ -21,6 +22,7 @@ void warm_runs(char* page, const Edit& edit) {
 
 // An edit mostly waits for memory, so those of a group do that together.
 Result<> Applier::apply(std::span<const LoggedEdit> edits) {
+  take_room(edits);
   while (!edits.empty()) {
     const std::span<const LoggedEdit> group = edits.first(std::min(edits.size(), kGroupEdits));
     edits = edits.subspan(group.size());
@@ -46,6 +48,14 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
   cold_.clear();
   busy_.clear();
   return {};
+}
+
+// New pages take their disk space at once, as on the primary, or the log would take it and no checkpoint
+// could then free that log. Replay goes on without: the pages' writer tries again.
+void Applier::take_room(std::span<const LoggedEdit> edits) {
+  for (const LoggedEdit& logged : edits) {
+    if (logged.edit.clears && !vacates(logged.edit) && !parts_.take_room(logged.edit.page)) return;
+  }
 }
 
 Result<PagePin> Applier::frame_for(const LoggedEdit& logged) {

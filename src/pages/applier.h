@@ -25,6 +25,7 @@ class Applier {
   [[nodiscard]] Result<> apply(std::span<const LoggedEdit> edits);
 
  private:
+  void take_room(std::span<const LoggedEdit> edits);
   // Empty if the edit was left pending.
   Result<PagePin> frame_for(const LoggedEdit& logged);
   void apply_to_frame(const PagePin& pin, const LoggedEdit& logged);

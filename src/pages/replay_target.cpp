@@ -12,7 +12,6 @@ Lsn ReplayTarget::admit(Lsn position, const std::stop_token& stop) const {
   return parts_.checkpointer.admit_replay(position, stop);
 }
 
-Result<> ReplayTarget::take_room(PageId page) const { return parts_.take_room(page); }
 void ReplayTarget::note_dispatched(Lsn end) const { parts_.position.dispatched = end; }
 void ReplayTarget::note_caught_up() const { parts_.note_caught_up(EditBudget::Role::kStandby); }
 

@@ -17,8 +17,6 @@ class ReplayTarget {
 
   // Waits until checkpoints let replay go on from `position`, and gives how far it may go.
   [[nodiscard]] Lsn admit(Lsn position, const std::stop_token& stop) const;
-  // Takes disk space for a page that is about to be cleared.
-  [[nodiscard]] Result<> take_room(PageId page) const;
   // Before any edit up to `end` is applied.
   void note_dispatched(Lsn end) const;
   void note_caught_up() const;

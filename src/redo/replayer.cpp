@@ -7,7 +7,6 @@
 #include "pages/applier.h"
 #include "pages/group_edits.h"
 #include "pages/replay_target.h"
-#include "pages/vacant.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "runtime/task.h"
@@ -90,10 +89,7 @@ class ParallelReplayer final : public Replayer {
     return &*std::ranges::find(batches_, std::size_t{0}, &Batch::unfinished_shares);
   }
 
-  // New pages take their disk space at once, as on the primary, or the log would take it and no checkpoint
-  // could then free that log. Replay goes on without: the pages' writer tries again.
-  Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
-    bool has_room = true;
+  static Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
     for (auto& share : batch.shares) share.clear();
     std::size_t edits = 0;
     RecordCursor cursor(records, start);
@@ -102,7 +98,6 @@ class ParallelReplayer final : public Replayer {
         const std::uint64_t mixed = group_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
         batch.shares[mixed * batch.shares.size() >> 32].push_back({edit, record->start, record->end});
         ++edits;
-        if (edit.clears && has_room && !vacates(edit)) has_room = target_.take_room(edit.page).has_value();
       }));
     }
     batch.end = cursor.position();
