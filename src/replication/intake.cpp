@@ -20,11 +20,13 @@ constexpr Duration kGoodConduct = 1min;  // After which a source's earlier failu
 }  // namespace
 
 Intake::Intake(Assembler& assembler, Origin origin, const ReceiverOptions& options,
-               const std::stop_token& stop, std::function<void(const Error&)> on_failure)
+               const std::stop_token& stop, std::function<void(const Error&)> on_failure,
+               std::function<Lsn()> horizon)
     : assembler_(assembler),
       origin_(std::move(origin)),
       options_(options),
       on_failure_(std::move(on_failure)),
+      horizon_(std::move(horizon)),
       primary_(source_named({})),
       written_(origin_.written),
       forward_stop_(stop, [this] { closing_.request_stop(); }) {}
@@ -262,6 +264,16 @@ LogRange Intake::offer_of(const Source& source) const {
   return route_->awaited ? LogRange{saved_, written_} : LogRange{};
 }
 
+// The horizon only saves this node work. So it gives way as soon as the shard may need the log here: when
+// fewer than a sync set of other standbys keep up, or when this one has stopped gaining.
+Lsn Intake::fetch_limit() const {
+  const auto keeps_up = [&](const std::string& name) { return !sources_.at(name).resting(); };
+  const bool unhurried =
+      horizon_ && subscribed_from_ == Lsn::max() && !route_->awaited && !route_->starved() &&
+      std::cmp_greater_equal(std::ranges::count_if(route_->helpers, keeps_up), kDirectCopies);
+  return std::min(assembler_.window_end(), unhurried ? horizon_() : Lsn::max());
+}
+
 LogRange Intake::next_claim(const Source& source) const {
   const auto claims =
       static_cast<std::uint64_t>(std::ranges::count_if(conduits_, [&](const Conduit& conduit) {
@@ -273,7 +285,7 @@ LogRange Intake::next_claim(const Source& source) const {
   const auto allowance = static_cast<std::uint64_t>(source.allowance);
   if (claims * kSmallestClaimBytes >= allowance + (route_->awaited ? kSmallestClaimBytes : 0)) return {};
   const LogRange offer = offer_of(source);
-  const LogRange gap = first_unpromised({offer.from, std::min(offer.until, assembler_.window_end())});
+  const LogRange gap = first_unpromised({offer.from, std::min(offer.until, fetch_limit())});
   return {gap.from,
           std::min(gap.until, gap.from + std::max(allowance / most_fetchers(), kSmallestClaimBytes))};
 }

@@ -34,8 +34,9 @@ class Intake {
   };
 
   // `on_failure` hears why the stream cannot go on. No log is appended after destruction.
+  // `horizon` is that of ReceiverHooks.
   Intake(Assembler& assembler, Origin origin, const ReceiverOptions& options, const std::stop_token& stop,
-         std::function<void(const Error&)> on_failure);
+         std::function<void(const Error&)> on_failure, std::function<Lsn()> horizon);
   ~Intake();
 
   // Nothing is asked for before the first. The log before `verified_until` is to come from the primary, which
@@ -116,6 +117,7 @@ class Intake {
   [[nodiscard]] Lsn first_missing(const stream::Share& share) const;
   [[nodiscard]] std::size_t most_fetchers() const;
   [[nodiscard]] LogRange offer_of(const Source& source) const;
+  [[nodiscard]] Lsn fetch_limit() const;
   [[nodiscard]] LogRange first_unpromised(LogRange within) const;
   [[nodiscard]] LogRange next_claim(const Source& source) const;
 
@@ -123,6 +125,7 @@ class Intake {
   const Origin origin_;
   const ReceiverOptions& options_;
   const std::function<void(const Error&)> on_failure_;
+  const std::function<Lsn()> horizon_;
   std::stop_source closing_;
 
   Mutex mutex_;  // Guards all below.

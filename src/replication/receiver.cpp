@@ -61,7 +61,7 @@ class Receiver final : public LogReceiver, LogObserver {
     report();
     intake_.emplace(*assembler_,
                     Intake::Origin{self_, address_, greeting_.history.newest(), greeting_.log_end}, options_,
-                    closing_.get_token(), std::bind_front(&Receiver::give_up, this));
+                    closing_.get_token(), std::bind_front(&Receiver::give_up, this), hooks_.horizon);
     threads_.push_back(
         start_task("stream-control", [this](const std::stop_token&) { give_up(listen().error()); }));
     // The stream does without it.

@@ -40,7 +40,8 @@ struct Standby : LogNode {
     receiver.reset();
     receiver = must(LogReceiver::connect(self, primary, receiver_options, generously()));
     must(log->adopt(receiver->greeting().history));
-    must(receiver->start(*log, {.report = [] { return StandbyReport{Lsn(7), Lsn(5), true}; }}));
+    must(receiver->start(*log,
+                         {.report = [] { return StandbyReport{Lsn(7), Lsn(5), true}; }, .horizon = horizon}));
   }
   [[nodiscard]] ErrorCode await_failure() const {
     CHECK(eventually([&] { return receiver->failure().has_value(); }));
@@ -48,6 +49,7 @@ struct Standby : LogNode {
   }
 
   PeerIdentity self;
+  std::function<Lsn()> horizon;
   std::unique_ptr<LogReceiver> receiver;
 };
 

@@ -176,6 +176,46 @@ TEST_F(Relay, MissedLogComesFromSeveralStandbys) {
   EXPECT_GT(taps.at("b").sent, 16 * kMiB);
 }
 
+// c is far behind, and has stopped at its horizon.
+struct Horizon : Relay {
+  void SetUp() override {
+    end = primary.write_random(80 * kMiB, random, 200'000);
+    ASSERT_TRUE(a.log->flushed().wait(end, generously()) && b.log->flushed().wait(end, generously()));
+    await_fitness();
+    c.horizon = [this] { return ++looks, horizon.load(); };
+    start_c();
+    expect_c_stops();
+  }
+  void TearDown() override { c.receiver.reset(); }
+
+  void expect_c_stops() {
+    ASSERT_TRUE(c.log->flushed().wait(Lsn(horizon.load().offset() - kMaxRecordBytes), generously()));
+    ASSERT_TRUE(eventually([&, before = looks.load()] { return looks > before + 50; }));
+    EXPECT_LE(c.log->end(), horizon.load());
+  }
+
+  Lsn end;
+  std::atomic<Lsn> horizon = Lsn(4 * kMiB);
+  std::atomic<int> looks = 0;
+};
+
+TEST_F(Horizon, HoldsMissedLogBackUntilItMoves) {
+  horizon = Lsn(8 * kMiB);
+  expect_c_stops();
+  horizon = end;
+  expect_c_gets(kMiB);
+}
+
+TEST_F(Horizon, GivesWayWhenCommitsWaitForThisStandby) {
+  primary.sender->count({"c"});
+  EXPECT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
+}
+
+TEST_F(Horizon, GivesWayWhenOnlyOneOtherStandbyIsLeft) {
+  b.receiver.reset();
+  EXPECT_TRUE(c.log->flushed().wait(end, generously()));
+}
+
 TEST_F(Relay, MissedLogComesThoughNoneOfItIsSaved) {
   primary.sender->count({"a node that is gone"});
   const Lsn end = primary.write_random(2 * kMiB, random);

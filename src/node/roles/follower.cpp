@@ -18,6 +18,7 @@ constexpr Duration kCurrentWithin = 750ms;  // A node serves once it is no furth
 constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
+constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
 constexpr int kRoundTripsToStream = 6;
 constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
 
@@ -315,15 +316,18 @@ class Follower {
     // The link is scarcest, so the log comes first.
     const EitherStop ended(turn_.stop);
     const OnStop fence(turn_.stop, [&] { receiver_->fence(); });
-    Result<> outcome = start_stream(ended, [this, redo = at_start.state.redo] {
-      const auto instance = service_.replaying.borrow();
-      if (!instance) return StandbyReport{.replayed = redo, .oldest_snapshot = redo};
-      const bool serving = serving_;
-      return StandbyReport{.replayed = instance->replayer().replayed().get(),
-                           .oldest_snapshot = oldest_snapshot(instance->database()),
-                           .serving = serving,
-                           .unread = serving && instance->database().unread()};
-    });
+    Result<> outcome = start_stream(
+        ended,
+        [this, redo = at_start.state.redo] {
+          const auto instance = service_.replaying.borrow();
+          if (!instance) return StandbyReport{.replayed = redo, .oldest_snapshot = redo};
+          const bool serving = serving_;
+          return StandbyReport{.replayed = instance->replayer().replayed().get(),
+                               .oldest_snapshot = oldest_snapshot(instance->database()),
+                               .serving = serving,
+                               .unread = serving && instance->database().unread()};
+        },
+        [this, own_end = storage_.log().end()] { return horizon(own_end); });
     if (outcome) outcome = or_give_up(service_.open_instance());
     parting_.streamed = outcome.has_value();
     if (outcome && std::exchange(cache_is_cold_, false) && worth_surveying(at_start))
@@ -345,6 +349,15 @@ class Follower {
     return outcome;
   }
 
+  // Log that arrives further ahead of replay than this leaves the log's buffer, and must be read back from
+  // the disk.
+  Lsn horizon(Lsn own_end) const {
+    const auto instance = service_.replaying.borrow();
+    if (serving_) return Lsn::max();
+    const Lsn replayed = instance ? instance->replayer().replayed().get() : Lsn();
+    return std::max(replayed, own_end) + std::max(config_.log_buffer / 2, kLeastLeadBytes);
+  }
+
   // On the receiver's threads.
   Lsn oldest_snapshot(txn::Database& database) {
     if (!serving_) return database.oldest_snapshot();
@@ -354,7 +367,8 @@ class Follower {
                                  kept_for_lag(saved_trail_, time, kLagWithoutReaders));
   }
 
-  Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report) {
+  Result<> start_stream(const EitherStop& ended, std::function<StandbyReport()> report,
+                        std::function<Lsn()> horizon = {}) {
     storage_.enter_timeline();
     standing_.hears_primary_until(now() + config_.failover_timeout);
     standing_.set_following(storage_.log().flushed(), primary_.log_end,
@@ -371,7 +385,8 @@ class Follower {
                                storage_.set_archived(primary.archived,
                                                      links_.repo.tally_keeper().seen_in(turn_.timeline));
                              },
-                         .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); }});
+                         .on_lost = [ended = ended.source()](const Error&) { ended.request_stop(); },
+                         .horizon = std::move(horizon)});
   }
 
   void end_stream() {
