@@ -29,7 +29,7 @@ SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'cased'::re
 SELECT attname, attcollation FROM pg_attribute WHERE attrelid = 'cased'::regclass AND attnum > 0 ORDER BY attnum
 SELECT lower(code), lower(code COLLATE "default"), lower(name || code), lower((name COLLATE "default") || code), lower((ARRAY[code])[1]), lower(code::varchar(3)), lower(length(code)::text || name) FROM cased ORDER BY id
 SELECT name ILIKE code, name ~* code, code ~ '\w', code ~ '\W', initcap(code || 'a'), 'é' ILIKE 'É' COLLATE "C", 'é'::char(1) ILIKE 'É' COLLATE "C" FROM cased ORDER BY id
-SELECT lower(coalesce(name, code)), lower(CASE code WHEN 'É' THEN name END), lower(CASE WHEN id > 0 THEN name ELSE code END), lower(nullif(code, '')), lower(concat(name, code)) FROM cased ORDER BY id
+SELECT lower(coalesce(name, code)), lower(CASE code WHEN 'É' THEN name END), lower(CASE WHEN id > 0 THEN name ELSE code END), lower(nullif(code, '')), lower(nullif(name, code || 'x')), lower(concat(name, code)) FROM cased ORDER BY id
 SELECT lower(min(code)), lower(string_agg(name, '' ORDER BY code)), lower((SELECT min(code) FROM cased)), lower((ARRAY(SELECT min(code) FROM cased))[1]) FROM cased
 SELECT lower(c), lower(n), lower(w), lower(u) FROM (SELECT code, name COLLATE "C", min(code) OVER (), ARRAY[code] FROM cased) s (c, n, w, a), unnest(a) u ORDER BY c
 WITH w AS MATERIALIZED (SELECT name FROM cased UNION SELECT code FROM cased) SELECT lower(name) FROM w ORDER BY name
