@@ -1,6 +1,8 @@
 // No client may take more than the node's budget of memory, or run on after its statement is cancelled.
 #include <gmock/gmock.h>
 
+#include <ctime>
+
 #include "sql/engine_fixture.h"
 
 namespace tideline::sql_test {
@@ -117,6 +119,21 @@ TEST_F(MemoryTest, PreparedStatementsDoNotKeepLargeBuffers) {
     given(fmt::format("PREPARE p{} AS SELECT length(m) FROM (SELECT m FROM big ORDER BY m) s", i));
     ASSERT_EQ(sql(fmt::format("EXECUTE p{}", i)), "1000000");
   }
+}
+
+// RE2's memory for a search grows with the square of their number.
+TEST_F(EngineTest, ARegularExpressionCapturesOnlySoManyParts) {
+  EXPECT_EQ(sql("SELECT cardinality(regexp_match('aaa', repeat('(a?)', 100)))"), "100");
+  EXPECT_EQ(sql("SELECT regexp_match('aaa', repeat('(a?)', 101))"), "54000");
+  EXPECT_EQ(sql("SELECT regexp_count('aaa', repeat('(a?)', 101))"), "2");
+}
+
+// Each search is quick, but all of them take the processor for over half a minute.
+TEST_F(EngineTest, ManySearchesInOneTextHeedTheTimeout) {
+  given("SET statement_timeout = 50");
+  const std::clock_t before = std::clock();
+  EXPECT_EQ(sql("SELECT regexp_count(repeat('x', 200000), 'x*y|x')"), "57014");
+  EXPECT_LT(std::clock() - before, 10 * CLOCKS_PER_SEC);
 }
 
 // Each of these takes minutes unless it is stopped.

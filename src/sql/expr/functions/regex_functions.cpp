@@ -55,8 +55,9 @@ class Matches {
  public:
   Matches(const Call& call, std::size_t flags_at, bool may_be_global, bool needs_groups)
       : environment_(call.environment()), text_(call.text(0).empty() ? "" : call.text(0)) {
-    constexpr std::size_t kQuickSteps = 1 << 21;
     constexpr std::size_t kMostSteps = 1 << 29;  // Nothing can stop one search, and a step may take 10 ns.
+    constexpr std::size_t kMostGroups = 100;     // A search keeps a copy of all for each way to match.
+    constexpr std::size_t kGroupsCopiedInAStep = 16;
     const Shape shape(call.text(1));
     RegexRules rules{.casing = call.expr.casing, .longest = !shape.lazy};
     for (const char flag : flags_at < call.args.size() ? call.text(flags_at) : "") {
@@ -73,17 +74,25 @@ class Matches {
       throw unsupported("a non-greedy quantifier beside a greedy one, an alternative or a repeated group");
     if (shape.branches && parts_.size() > 1)
       throw unsupported("capturing parts of a regular expression that has alternatives or repeated groups");
-    const std::size_t steps = text_.size() * regex_->ProgramSize();
-    if (steps > kMostSteps)
+    if (groups() > kMostGroups)
+      throw SqlError(sqlstate::kLimitExceeded, "a regular expression may capture {} parts at most",
+                     kMostGroups);
+    steps_per_byte_ = regex_->ProgramSize() * (1 + groups() / kGroupsCopiedInAStep);
+    if (text_.size() * steps_per_byte_ > kMostSteps)
       throw SqlError(sqlstate::kLimitExceeded, "the text is too long for this regular expression");
-    is_long_ = steps > kQuickSteps;
-    if (is_long_) step_aside();
   }
 
   bool next() {
-    if (is_long_) environment_.check_interrupts();
-    if (from_ > text_.size() || !regex_->Match(text_, from_, text_.size(), RE2::UNANCHORED, parts_.data(),
-                                               static_cast<int>(parts_.size())))
+    constexpr std::size_t kQuickSteps = 1 << 21;
+    if (from_ > text_.size()) return false;
+    // Each search may read all the rest, however short its match is.
+    steps_ += (text_.size() - from_) * steps_per_byte_;
+    if (steps_ > kQuickSteps) {
+      step_aside();
+      environment_.check_interrupts();
+    }
+    if (!regex_->Match(text_, from_, text_.size(), RE2::UNANCHORED, parts_.data(),
+                       static_cast<int>(parts_.size())))
       return false;
     from_ = end();
     if (start() == end()) from_ += std::max<std::size_t>(1, first_characters(text_.substr(from_), 1).size());
@@ -112,7 +121,8 @@ class Matches {
   std::shared_ptr<const RE2> regex_;
   std::vector<re2::StringPiece> parts_;
   std::size_t from_ = 0;
-  bool is_long_ = false;
+  std::size_t steps_per_byte_ = 0;
+  std::size_t steps_ = 0;  // That all searches so far may have taken.
 };
 
 void append_replacement(std::string_view rest, const Matches& match, std::string& out) {
