@@ -34,10 +34,11 @@ Result<> Waits::wait_for_row(Waiter& waiter, TreeId tree, ByteView key, RowHolde
     waiter.queue = queue;
   }
   RowQueue& queue = **waiter.queue;
-  const bool first = queue.waiters.front() == &waiter;
-  if (first) queue.holder = holder;
   auto woken = sleep_until(lock, waiter, [&](bool) {
-    if (!first) return queue.waiters.front() == &waiter;
+    if (queue.waiters.front() != &waiter) return false;
+    // Whoever becomes first behind the same holder goes on waiting, and so keeps its place and its timers.
+    if (!holder.may_still_hold()) return true;
+    queue.holder = holder;
     holder.lane->has_waiters.store(true);
     return !holder.may_still_hold();
   });

@@ -1,3 +1,5 @@
+#include <deque>
+
 #include "txn/fixture.h"
 
 namespace tideline::txn {
@@ -314,6 +316,29 @@ TEST_F(LocksTest, WaitersGetARowInTheOrderTheyCame) {
   holder.commit();
   waiters.clear();
   EXPECT_EQ(holder.get(table, "b"), "21234");
+}
+
+// A wait that began anew would also begin its lock timeout, and its time to the search for deadlocks, anew.
+TEST_F(LocksTest, WaitsForASharedRowGoOnWhenTheFirstGivesUp) {
+  Client sharer(node);
+  Row row;
+  const Snapshot snapshot = sharer.statement();
+  ASSERT_TRUE(must(sharer.txn.get(snapshot, table, "a", row)));
+  ASSERT_EQ(must(sharer.txn.lock(snapshot, table, row, RowLock::kShare)), Outcome::kDone);
+  std::deque<Client> clients;
+  std::vector<std::future<Result<bool>>> outcomes;
+  for (int i = 0; i < 6; ++i)
+    outcomes.push_back(
+        blocked([&, &client = clients.emplace_back(node)] { return client.set(table, "a", ""); }));
+  const Waits& waits = node.database->parts().waits;
+  const std::uint64_t begun = waits.wait_count();
+
+  for (std::size_t place = 0; place < clients.size(); ++place) {
+    clients[place].txn.cancel();
+    EXPECT_TRUE(fails_with(outcomes[place].get(), ErrorCode::kCancelled));
+    sleep_for(5ms);
+  }
+  EXPECT_EQ(waits.wait_count(), begun);
 }
 
 TEST_F(LocksTest, RollingBackToASavepointReleasesLaterLocks) {
