@@ -1,5 +1,6 @@
 #include "pages/evictor.h"
 
+#include "runtime/device.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -71,6 +72,7 @@ void Evictor::run(const std::stop_token& stop) {
       freed = table_.make_room(looked_in_vain >= frames);
     } else {
       const auto unsaved = stuck_at == saved ? PageWriter::Unsaved::kWrite : PageWriter::Unsaved::kSkip;
+      set_writes_pressing(table_.writes_are_behind());
       write_with_neighbours(*leaving, unsaved, staging.span(), stop);
       freed = table_.finish_leaving(*leaving);
     }

@@ -79,6 +79,8 @@ class FrameTable {
   [[nodiscard]] std::optional<std::vector<Frame*>> await_leaving(const std::stop_token& stop);
   // Frees those of them that are clean and still unused, and gives their number.
   std::size_t finish_leaving(std::span<Frame* const> frames);
+  // Whether more frames wait for a write than the reserve holds, so that sessions will soon wait too.
+  [[nodiscard]] bool writes_are_behind();
   [[nodiscard]] bool starving() const { return lines_[0].waiting > 0 || lines_[1].waiting > 0; }
 
   // For the evictor, when it has looked for a victim in vain.

@@ -240,6 +240,11 @@ bool FrameTable::evictor_has_work() const {
   return starving() && !has_frame_for(Need::kAhead) && (!leaving_.empty() || leaving_count_ < most_leaving());
 }
 
+bool FrameTable::writes_are_behind() {
+  const std::lock_guard lock(free_mutex_);
+  return leaving_count_ > reserve();
+}
+
 std::optional<std::vector<Frame*>> FrameTable::await_leaving(const std::stop_token& stop) {
   std::unique_lock lock(free_mutex_);
   const auto has_work = [&] {

@@ -9,6 +9,8 @@
 #include <map>
 #include <utility>
 
+#include "runtime/task_local.h"
+
 namespace tideline {
 namespace {
 
@@ -17,6 +19,10 @@ constexpr std::uint64_t kEpochsPerProbe = 20;
 constexpr std::size_t kCatchingUpShares = 2;
 constexpr std::size_t kLeastQueue = 32;
 constexpr double kToleratedSlowdown = 1.5;
+
+struct Writes {
+  bool pressing = false;
+};
 
 bool is_held_back(Urgency urgency) { return urgency == Urgency::kCatchingUp || urgency == Urgency::kBulk; }
 
@@ -46,10 +52,18 @@ Device& Device::of_file(int descriptor) {
 }
 
 Device::Turn::Turn(Device& device, Urgency urgency, std::size_t bytes, std::size_t transfers, bool writing)
-    : device_(device), urgency_(urgency), bytes_(bytes), transfers_(transfers) {
+    : device_(device),
+      urgency_(urgency),
+      bytes_(bytes),
+      transfers_(transfers),
+      pressing_(writing && task_local<Writes>().pressing) {
+  if (pressing_) ++device.pressing_writes_;
   if (is_held_back(urgency)) device.admit(urgency, bytes);
-  if (urgency == Urgency::kMiss && transfers > 1)
-    places_.emplace(writing ? device.write_places_ : device.read_places_, transfers);
+  if (urgency == Urgency::kMiss && transfers > 1) {
+    const bool gives_way = !writing && device.pressing_writes_.load(std::memory_order_relaxed) > 0;
+    places_.emplace(writing ? device.write_places_ : device.read_places_,
+                    gives_way ? 2 * transfers : transfers);
+  }
   began_ = now();
   Tally& tally = device.tallies_[std::to_underlying(urgency)];
   // In this order, so that load() never pairs new work with an old time.
@@ -59,6 +73,7 @@ Device::Turn::Turn(Device& device, Urgency urgency, std::size_t bytes, std::size
 
 Device::Turn::~Turn() {
   const Instant ended = now();
+  if (pressing_) --device_.pressing_writes_;
   Tally& tally = device_.tallies_[std::to_underlying(urgency_)];
   tally.moved_at.store(ended, std::memory_order_relaxed);
   --tally.under_way;
@@ -148,6 +163,8 @@ DeviceLoad Device::load() const {
   }
   return load;
 }
+
+void set_writes_pressing(bool pressing) { task_local<Writes>().pressing = pressing; }
 
 DeviceLoad device_load(const Path& folder) {
   static Mutex mutex;

@@ -53,6 +53,7 @@ class Device {
     const Urgency urgency_;
     const std::size_t bytes_;
     const std::size_t transfers_;
+    const bool pressing_;
     Instant began_;
     std::optional<Allowance::Loan> places_;
   };
@@ -94,8 +95,9 @@ class Device {
   // Whoever finds the kernel's queue full sleeps in it, a worker with all its sessions. So batches of misses
   // wait here, and leave room for flushes and for single reads, whose session may hold a lock.
   Allowance read_places_;
-  Allowance write_places_;        // Apart, as reads need the frames that these free.
-  std::array<Tally, 5> tallies_;  // By urgency.
+  Allowance write_places_;                          // Apart, as reads need the frames that these free.
+  std::atomic<std::uint32_t> pressing_writes_ = 0;  // Turns that are under way, or wait for places.
+  std::array<Tally, 5> tallies_;                    // By urgency.
   std::atomic<std::size_t> window_ = kLeastWindowBytes;
 
   Mutex mutex_;  // Guards the rest.
@@ -107,6 +109,10 @@ class Device {
   std::uint64_t epoch_ = 0;
   bool window_was_full_ = false;
 };
+
+// While this task's writes are *pressing*, batches of misses get half of their places on that device. More
+// places for the writes would free frames as well, but delay commits. See journal/saturated-disk.md.
+void set_writes_pressing(bool pressing);
 
 // Of the device that holds `folder`. Only the first call for a folder touches the disk.
 [[nodiscard]] DeviceLoad device_load(const Path& folder);

@@ -54,6 +54,32 @@ TEST(Device, CatchingUpDoesNotStarveBulkWork) {
   EXPECT_TRUE(soon([&] { return caught_up > 100 && bulk > 100; }));
 }
 
+TEST(Device, BatchesOfMissesGiveWayToPressingWrites) {
+  constexpr std::size_t kHalfOfReadPlaces = Device::kUsualQueue / 8 * 5 / 2;
+  Device device;
+  std::atomic<bool> admitted = false;
+  Task reader;
+  {
+    set_writes_pressing(true);
+    const Device::Turn write(device, Urgency::kMiss, 0, 2, true);
+    set_writes_pressing(false);
+    const Device::Turn half(device, Urgency::kMiss, 0, kHalfOfReadPlaces);
+    reader = start_task("reader", [&](const std::stop_token&) {
+      const Device::Turn more(device, Urgency::kMiss, 0, 2);
+      admitted = true;
+    });
+    const Device::Turn single(device, Urgency::kMiss, 0);
+    const Device::Turn commit(device, Urgency::kCommit, 0, 2, true);
+    sleep_for(50ms);
+    EXPECT_FALSE(admitted);
+  }
+  reader.join();
+
+  const Device::Turn ordinary_write(device, Urgency::kMiss, 0, 2, true);
+  const Device::Turn half(device, Urgency::kMiss, 0, kHalfOfReadPlaces);
+  const Device::Turn other_half(device, Urgency::kMiss, 0, kHalfOfReadPlaces);
+}
+
 TEST(Device, TellsOfWorkThatHangs) {
   Device device;
   {
