@@ -133,6 +133,7 @@ TEST_F(EngineTest, ManySearchesInOneTextHeedTheTimeout) {
   given("SET statement_timeout = 50");
   const std::clock_t before = std::clock();
   EXPECT_EQ(sql("SELECT regexp_count(repeat('x', 200000), 'x*y|x')"), "57014");
+  EXPECT_EQ(sql("SELECT btrim(repeat('x', 4000000), repeat('a', 1000000) || 'x')"), "57014");
   EXPECT_LT(std::clock() - before, 10 * CLOCKS_PER_SEC);
 }
 

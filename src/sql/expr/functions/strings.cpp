@@ -135,11 +135,16 @@ template <bool Left, bool Right>
 Value trim(const Call& call) {
   std::string_view text = call.text(0);
   const std::string_view unwanted = call.args.size() == 2 ? call.text(1) : " ";
-  while (Left && !text.empty() && unwanted.contains(first_characters(text, 1)))
+  const auto is_unwanted = [&](std::string_view character) {
+    constexpr std::size_t kQuickSetBytes = 256;
+    if (unwanted.size() > kQuickSetBytes) call.environment().check_interrupts();
+    return unwanted.contains(character);
+  };
+  while (Left && !text.empty() && is_unwanted(first_characters(text, 1)))
     text.remove_prefix(first_characters(text, 1).size());
   while (Right && !text.empty()) {
     const std::string_view shorter = clip_to_bytes(text, text.size() - 1);
-    if (!unwanted.contains(text.substr(shorter.size()))) break;
+    if (!is_unwanted(text.substr(shorter.size()))) break;
     text = shorter;
   }
   return Value::bytes(text);
