@@ -27,6 +27,8 @@ arrival. Batches that waited over 50 ms for their frames fell from 4 to 149 in a
 At 20,000 a second nobody waited for a frame, with or without any option.
 
 The trial took its signal from the frame table at each read. The code takes it when an evictor begins a batch, and was not timed again on that machine.
+On a crowded one with a shared disk, and a fifth of the data, it waited 106 to 352 µs for frames in seven trials, against 580 to 848 in six without it. p99 was 43 to 83 ms
+against 57 to 99, the flush 1,220 to 1,990 µs against 1,070 to 1,380, and the rate 14,600 to 21,500 against 18,300 to 21,800. Only four of the seven alternated with the old code; their rates were 17,100 to 21,500.
 
 **More writes at once** had the best p99, but doubled every commit's flush, and can fill the kernel's queue, where [a worker sleeps with all its sessions](eviction.md).
 On a slower disk both would grow. **Order of arrival** helps too, but adds a line in which a session holds pins and hears no cancel. It was not tried together with the chosen option.
