@@ -177,17 +177,24 @@ class PartitionWindow final : public Operator {
     accumulator_->add(other_arguments_, runtime());
   }
 
-  // Whenever rows have left the frame, those that remain are added up anew.
+  // If the accumulator cannot take them back, those that remain are added up anew.
+  void drop_rows_before(std::int64_t start) {
+    bool exact = true;
+    for (; summed_start_ < start && !frame_.empty(); ++summed_start_, frame_.pop_front()) {
+      unpack(frame_.front(), other_arguments_);
+      exact = exact && accumulator_->remove(other_arguments_);
+      frame_memory_.force(frame_memory_.bytes() - sizeof(Bytes) - frame_.front().size());
+    }
+    summed_start_ = start;
+    summed_end_ = std::max(summed_end_, start);
+    if (exact) return;
+    accumulator_->reset();
+    for (const Bytes& record : frame_) accumulate(record);
+  }
+
   Value aggregate(std::int64_t start, std::int64_t end) {
     const bool slides = window_.start.kind != Window::Bound::Kind::kUnbounded;
-    if (start > summed_start_) {
-      for (; summed_start_ < start && !frame_.empty(); ++summed_start_, frame_.pop_front())
-        frame_memory_.force(frame_memory_.bytes() - sizeof(Bytes) - frame_.front().size());
-      summed_start_ = start;
-      summed_end_ = std::max(summed_end_, start);
-      accumulator_->reset();
-      for (const Bytes& record : frame_) accumulate(record);
-    }
+    if (start > summed_start_) drop_rows_before(start);
     for (; summed_end_ < end; ++summed_end_) {
       const ByteView record = other_.at(summed_end_);
       accumulate(record);

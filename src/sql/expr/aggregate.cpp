@@ -17,6 +17,10 @@ class Count final : public Placeable<Count> {
   void add(std::span<const Value> args, const FormatContext& /*context*/) override {
     count_ += static_cast<int>(args.empty() || !args[0].is_null());
   }
+  bool remove(std::span<const Value> args) override {
+    count_ -= static_cast<int>(args.empty() || !args[0].is_null());
+    return true;
+  }
   [[nodiscard]] Value result(Arena& /*arena*/) const override { return Value::integer(count_); }
   void reset() override { count_ = 0; }
 
@@ -31,6 +35,12 @@ class Folding final : public Placeable<Folding<State>> {
   explicit Folding(const Expr& call) : type_(call.type.id) {}
   void add(std::span<const Value> args, const FormatContext& /*context*/) override {
     if (!args[0].is_null()) state_.add(args, count_++, type_);
+  }
+  bool remove(std::span<const Value> args) override {
+    if (args[0].is_null()) return true;
+    --count_;
+    if constexpr (requires { state_.remove(args[0]); }) return state_.remove(args[0]);
+    return false;
   }
   [[nodiscard]] Value result(Arena& arena) const override {
     return count_ == 0 ? Value() : state_.result(count_, type_, arena);
@@ -54,6 +64,10 @@ using Args = std::span<const Value>;
 
 struct IntegerSum {
   void add(Args args, std::int64_t /*before*/, TypeId /*type*/) { sum += args[0].as_integer(); }
+  bool remove(Value value) {
+    sum -= value.as_integer();
+    return true;
+  }
   [[nodiscard]] Value result(std::int64_t /*count*/, TypeId type, Arena& arena) const {
     return type == kNumeric ? numeric_from_integer(sum, 0, arena)
                             : Value::integer(checked_integer(type, sum));
@@ -72,6 +86,12 @@ struct NumericSum {
     }
     Arena arena;
     others.set(numeric_add(others.get(), value, arena).copy_to(arena));
+    has_others = true;
+  }
+  // The sum's scale is the largest of those that remain, which is known only if all have the same.
+  bool remove(Value value) {
+    if (!has_others) words -= value.as_integer();
+    return !has_others;
   }
   [[nodiscard]] Value result(std::int64_t /*count*/, TypeId /*type*/, Arena& arena) const {
     return numeric_add(numeric_from_integer(words, scale, arena), others.get(), arena);
@@ -79,6 +99,7 @@ struct NumericSum {
   [[nodiscard]] std::size_t outside_bytes() const { return others.capacity(); }
   Int128 words = 0;
   std::uint32_t scale = 0;
+  bool has_others = false;
   OwnedValue others{Value::decimal(0, 0)};
 };
 

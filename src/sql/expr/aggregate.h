@@ -14,6 +14,8 @@ class Accumulator {
   virtual ~Accumulator() = default;
   // Skips NULLs where SQL does, and copies what it keeps.
   virtual void add(std::span<const Value> args, const FormatContext& context) = 0;
+  // Takes back what was added first, if it can do so exactly. After false it must be reset.
+  virtual bool remove(std::span<const Value> /*args*/) { return false; }
   // May point into `arena` or this accumulator.
   [[nodiscard]] virtual Value result(Arena& arena) const = 0;
   virtual void reset() = 0;

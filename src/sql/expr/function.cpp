@@ -170,7 +170,8 @@ const FunctionTable& FunctionTable::built_in() {
                                  add_number_formatting,   add_time_fields,
                                  add_time_arithmetic,     add_text_formatting,
                                  add_character_functions, add_regex_functions,
-                                 add_window_functions,    add_privilege_functions}) {
+                                 add_window_functions,    add_math_functions,
+                                 add_privilege_functions}) {
       add_group(all);
     }
     return all;

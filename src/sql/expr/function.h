@@ -219,6 +219,7 @@ void add_text_formatting(FunctionTable& table);
 void add_character_functions(FunctionTable& table);
 void add_regex_functions(FunctionTable& table);
 void add_window_functions(FunctionTable& table);
+void add_math_functions(FunctionTable& table);
 // In sql/system.
 void add_catalog_functions(FunctionTable& table);
 void add_privilege_functions(FunctionTable& table);

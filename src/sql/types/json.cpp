@@ -1,7 +1,7 @@
 #include "sql/types/json.h"
 
 #include <algorithm>
-#include <map>
+#include <vector>
 
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
@@ -18,11 +18,28 @@ std::size_t plain_length(std::string_view text) {
   return std::ranges::find_if(text, is_special) - text.begin();
 }
 
-struct ShorterFirst {
-  bool operator()(const std::string& left, const std::string& right) const {
-    return left.size() != right.size() ? left.size() < right.size() : left < right;
-  }
+// One of an object, in the text that is being written.
+struct Member {
+  [[nodiscard]] auto order() const { return std::pair<std::size_t, std::string_view>(key.size(), key); }
+
+  std::string key;
+  std::size_t start;
+  std::size_t end;
 };
+
+// Rewrites the members, with which `out` ends, in the order of their keys. Of equal ones the last stays.
+void put_in_order(std::vector<Member>& members, std::string& out) {
+  if (std::ranges::adjacent_find(members, std::greater_equal(), &Member::order) == members.end()) return;
+  const std::size_t first = members[0].start;
+  const std::string written = out.substr(first);
+  out.resize(first);
+  std::ranges::stable_sort(members, {}, &Member::order);
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (i + 1 < members.size() && members[i + 1].key == members[i].key) continue;
+    if (out.size() > first) out += ", ";
+    out.append(written, members[i].start - first, members[i].end - members[i].start);
+  }
+}
 
 // Each step writes the normal form to `out`, or only checks the syntax when `out` is null.
 class JsonParser {
@@ -50,7 +67,10 @@ class JsonParser {
     invalid(fmt::format("Expected {}, but found \"{}\".", what, first_characters(rest_, 20)));
   }
 
-  void skip_spaces() { rest_.remove_prefix(std::min(rest_.size(), rest_.find_first_not_of(" \t\n\r"))); }
+  void skip_spaces() {
+    while (!rest_.empty() && (rest_[0] == ' ' || rest_[0] == '\n' || rest_[0] == '\t' || rest_[0] == '\r'))
+      rest_.remove_prefix(1);
+  }
   bool take_here(std::string_view token) {
     if (!rest_.starts_with(token)) return false;
     rest_.remove_prefix(token.size());
@@ -69,6 +89,10 @@ class JsonParser {
     if (take("{")) return object(depth, out);
     if (take_here("[")) return array(depth, out);
     if (take_here("\"")) {
+      if (const std::size_t plain = plain_length(rest_); rest_.substr(plain).starts_with('"')) {
+        if (out != nullptr) out->append(rest_.data() - 1, plain + 2);
+        return rest_.remove_prefix(plain + 1);
+      }
       const std::string text = string(out != nullptr);
       if (out != nullptr) append_quoted_json(text, *out);
       return;
@@ -92,22 +116,29 @@ class JsonParser {
   }
 
   void object(int depth, std::string* out) {
-    std::map<std::string, std::string, ShorterFirst> members;
+    constexpr std::size_t kUsualMembers = 8;
+    std::vector<Member> members;
+    if (out != nullptr) {
+      members.reserve(kUsualMembers);
+      *out += '{';
+    }
     for (bool first = true; !take("}"); first = false) {
       if (!first && !take(",")) expected(R"("," or "}")");
       if (!take("\"")) expected("string");
       std::string key = string(out != nullptr);
       if (!take(":")) expected(R"(":")");
-      value(depth + 1, out == nullptr ? nullptr : &(members[std::move(key)] = ""));
+      if (out == nullptr) {
+        value(depth + 1, nullptr);
+        continue;
+      }
+      if (!first) *out += ", ";
+      const std::size_t start = out->size();
+      append_quoted_json(key, *out);
+      value(depth + 1, &out->append(": "));
+      members.push_back({std::move(key), start, out->size()});
     }
     if (out == nullptr) return;
-    *out += '{';
-    std::string_view separator;
-    for (const auto& [key, member] : members) {
-      *out += std::exchange(separator, ", ");
-      append_quoted_json(key, *out);
-      out->append(": ").append(member);
-    }
+    put_in_order(members, *out);
     *out += '}';
   }
 

@@ -6,20 +6,23 @@
 #include "sql/types/json.h"
 #include "sql/types/key_codec.h"
 #include "sql/types/numeric.h"
+#include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
 
 // Skips white space and separators. False at the end of the text or of the array or object.
 bool reach_item(std::string_view& rest) {
-  rest.remove_prefix(std::min(rest.size(), rest.find_first_not_of(" \t\n\r,:")));
+  while (!rest.empty() && (is_space(rest[0]) || rest[0] == ',' || rest[0] == ':')) rest.remove_prefix(1);
   return !rest.empty() && rest[0] != ']' && rest[0] != '}';
 }
 
 std::size_t end_of_string(std::string_view text, std::size_t opening_quote) {
-  std::size_t at = opening_quote + 1;
-  while (text[at] != '"') at += text[at] == '\\' ? 2 : 1;
-  return at + 1;
+  for (std::size_t at = opening_quote;;) {
+    at = text.find('"', at + 1);
+    const std::size_t backslashes = at - 1 - text.find_last_not_of('\\', at - 1);
+    if (backslashes % 2 == 0) return at + 1;
+  }
 }
 
 std::string_view take_value(std::string_view& rest) {

@@ -49,7 +49,6 @@ void add_integer_functions(FunctionTable& table, TypeId type) {
   table.add("-", {type}, type, [](const Call& c) { return integer_result(c, -Int128{c.integer(0)}); });
   table.add("abs", {type}, type,
             [](const Call& c) { return c.integer(0) < 0 ? integer_result(c, -Int128{c.integer(0)}) : c[0]; });
-  table.refuse("~", {type});
 }
 
 // Reals are computed as doubles and rounded once more, which is exact for these four operations.

@@ -14,7 +14,7 @@ using enum TypeId;
 std::optional<Json> step_into(const Call& call, Json json, Value step) {
   call.environment().check_interrupts();
   if (step.is_null()) return std::nullopt;
-  if (json_kind(json) != JsonKind::kArray) return json_member(json, step.as_bytes());
+  if (json_kind(json) != JsonKind::kArray) return json_member(call.type_of(0), json, step.as_bytes());
   const std::optional<std::int32_t> index = json_index(step.as_bytes());
   return index ? json_element(json, *index) : std::nullopt;
 }
@@ -24,7 +24,9 @@ Value as_result(const Call& call, std::optional<Json> part) {
   return call.result_type() == kText ? json_as_text(*part, call.arena()) : Value::bytes(*part);
 }
 
-Value by_key(const Call& call) { return as_result(call, json_member(document_of(call), call.text(1))); }
+Value by_key(const Call& call) {
+  return as_result(call, json_member(call.type_of(0), document_of(call), call.text(1)));
+}
 
 Value by_index(const Call& call) {
   const Json whole = document_of(call);

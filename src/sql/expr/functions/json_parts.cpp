@@ -37,11 +37,12 @@ bool is_json_string(Json json, std::string_view text) {
   return json_kind(json) == JsonKind::kString && json_string_text(json, room) == text;
 }
 
-std::optional<Json> json_member(Json object, std::string_view key) {
+std::optional<Json> json_member(TypeId type, Json object, std::string_view key) {
   std::optional<Json> found;
   if (json_kind(object) != JsonKind::kObject) return found;
   for (JsonItems members(object); members.next();) {
     if (is_json_string(members.key(), key)) found = members.value();
+    if (found && type == kJsonb) break;
   }
   return found;
 }

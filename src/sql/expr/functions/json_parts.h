@@ -17,8 +17,8 @@ using Json = std::string_view;
 [[nodiscard]] bool is_json_string(Json json, std::string_view text);
 // The text of a string. It may point into `quoted` or into `room`.
 [[nodiscard]] std::string_view json_string_text(Json quoted, std::string& room);
-// Of equal keys, which only json can have, the last counts.
-[[nodiscard]] std::optional<Json> json_member(Json object, std::string_view key);
+// `type` is the object's. Of equal keys, which only json can have, the last counts.
+[[nodiscard]] std::optional<Json> json_member(TypeId type, Json object, std::string_view key);
 // A negative index counts from the end.
 [[nodiscard]] std::optional<Json> json_element(Json array, std::int64_t index);
 [[nodiscard]] std::optional<std::int32_t> json_index(std::string_view step);  // Of a path.

@@ -75,8 +75,9 @@ Value convert(const Call& call, Json json, Type type) {
   return array.finish(call.arena());
 }
 
+template <TypeId Source>
 Value listed_column(const Call& call) {
-  const std::optional<Json> member = json_member(call.text(0), call.text(1));
+  const std::optional<Json> member = json_member(Source, call.text(0), call.text(1));
   return member ? convert(call, *member, call.expr.type) : Value();
 }
 
@@ -87,10 +88,12 @@ Value whole_object(const Call& call) {
 }  // namespace
 
 void add_json_sets(FunctionTable& table) {
-  const Function listed{
-      .name = "", .result = kAnyType, .body = listed_column, .volatility = Volatility::kStable};
   for (const TypeId type : {kJson, kJsonb}) {
     const bool plain = type == kJson;
+    const Function listed{.name = "",
+                          .result = kAnyType,
+                          .body = plain ? listed_column<kJson> : listed_column<kJsonb>,
+                          .volatility = Volatility::kStable};
     const auto add_elements = [&](std::string_view name, TypeId result, auto open) {
       Function& function = table.add(name, {type}, result);
       function.open = open;
