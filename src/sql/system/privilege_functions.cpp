@@ -73,7 +73,8 @@ class Question {
   Value answer(auto test) const {
     if (role_ && std::ranges::count(std::views::values(catalog.roles), *role_, &StoredRole::oid) == 0)
       throw unsupported("asking for the privileges of a role that is not a user's");
-    const ActingRole acting(runtime, role_.value_or(0));
+    std::optional<ActingRole> acting;
+    if (role_) acting.emplace(runtime, *role_);
     return Value::boolean(runtime.role(catalog).superuser || test());
   }
 
@@ -179,7 +180,8 @@ void add_privilege_functions(FunctionTable& table) {
     for (const TypeId role : {kName, kOid}) {
       std::vector<TypeId> with_role = parameters;
       with_role.insert(with_role.begin(), role);
-      table.add(name, std::move(with_role), kBool, body).stable();
+      // It changes the session's role for a moment, so its statement must have no helper threads.
+      table.add(name, std::move(with_role), kBool, body).changing();
     }
   };
   for (const TypeId object : {kText, kOid}) {
