@@ -29,6 +29,8 @@ hash while it kills the primary or all nodes, six times. Two of those were rewin
 A rejoin moves 1.7 bytes for a byte of log, not 4.1.**
 It does not touch the two leaves that a payment reads, which are then over half of the bytes and nearly three quarters of the transfers.
 
+**It was not run on a quiet machine, or on a disk of its own.** So its top rate is not known, nor what the second sync adds to a commit.
+
 ### On a crowded machine
 
 Three nodes and 64 clients shared four cores with other work, so rates say nothing, and times little. The primary had a loop device of its own, so bytes
