@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,17 @@ struct PatchFile {
 };
 static_assert(sizeof(PatchFile) == 40);
 
+// How far an unfinished resync has come; see repair/README.md.
+struct ResyncMark {
+  std::uint64_t pages = 0;  // The first so many are synced copies of the source's.
+  Timeline timeline;        // The source's newest.
+  Lsn replay_start;         // Each of those pages holds all changes up to here,
+  Lsn newest;               // and none past here.
+
+  bool operator==(const ResyncMark&) const = default;
+};
+static_assert(sizeof(ResyncMark) == 40);
+
 __extension__ using PositionSum = unsigned __int128;
 
 // All that a node must remember outside its pages and log.
@@ -45,6 +57,7 @@ struct ControlState {
   std::uint64_t page_count = 0;              // The page files were synced at this length.
   std::vector<PatchFile> patches;            // Oldest first.
   std::vector<PositionSum> version_digests;  // See pages/version_digests.h.
+  std::optional<ResyncMark> resync_mark;
 
   bool operator==(const ControlState&) const = default;
 };
@@ -69,5 +82,10 @@ class Control {
   // Atomic, durable on return, and possible on a full disk.
   [[nodiscard]] virtual Result<> update(const std::function<void(ControlState&)>& change) = 0;
 };
+
+[[nodiscard]] inline Result<> drop_resync_mark(Control& control) {
+  if (!control.state().resync_mark) return {};
+  return control.update([](ControlState& state) { state.resync_mark.reset(); });
+}
 
 }  // namespace tideline

@@ -63,6 +63,12 @@ PageFiles::PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgen
       positions_(std::move(positions)),
       segments_(kMaxPageCount / kSegmentPages) {}
 
+Result<std::unique_ptr<PageFiles>> PageFiles::open(Control& control, std::uint64_t synced_page_count,
+                                                   Urgency urgency) {
+  TRY(drop_resync_mark(control));
+  return open(control.data_dir(), synced_page_count, urgency, &control);
+}
+
 Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::uint64_t synced_page_count,
                                                    Urgency urgency, Control* control) {
   TRY(make_directories(data_dir / data_folder::kPages));

@@ -17,10 +17,13 @@ namespace tideline {
 // Thread-safe. Restore and rewind use it directly, while no cache is open.
 class PageFiles {
  public:
-  // kCorrupt if the files are shorter than `synced_page_count`.
+  // kCorrupt if the files are shorter than `synced_page_count`. Drops the mark of an unfinished resync, which
+  // holds only while nothing else writes pages.
   static Result<std::unique_ptr<PageFiles>> open(Control& control, std::uint64_t synced_page_count,
-                                                 Urgency urgency = Urgency::kBulk) {
-    return open(control.data_dir(), synced_page_count, urgency, &control);
+                                                 Urgency urgency = Urgency::kBulk);
+  // Keeps that mark.
+  static Result<std::unique_ptr<PageFiles>> open_to_resume(Control& control, const ResyncMark& mark) {
+    return open(control.data_dir(), mark.pages, Urgency::kCatchingUp, &control);
   }
   // Without its control file, the versions have no digests. So that is not for changing a node's folder.
   static Result<std::unique_ptr<PageFiles>> open(const Path& data_dir, std::uint64_t synced_page_count,

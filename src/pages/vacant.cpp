@@ -52,4 +52,12 @@ void make_vacant(PageId id, char* page, Lsn position) {
   seal_page(id, page);
 }
 
+bool is_empty_page(PageId id, const char* page) {
+  return page_position(page) == Lsn() ? page_is_intact(id, page) : is_vacant(id, page);
+}
+
+void make_empty_page(PageId id, char* page, Lsn position) {
+  position == Lsn() ? clear_page(page) : make_vacant(id, page, position);
+}
+
 }  // namespace tideline

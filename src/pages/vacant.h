@@ -19,4 +19,8 @@ class PageCache;
 // Builds and seals the page that a hole stands for.
 void make_vacant(PageId id, char* page, Lsn position);
 
+// An empty page is vacant, or was never written and so is at position zero. Its position says all about it.
+[[nodiscard]] bool is_empty_page(PageId id, const char* page);
+void make_empty_page(PageId id, char* page, Lsn position);
+
 }  // namespace tideline

@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "base/memory.h"
-#include "repair/page_copier.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -38,10 +37,29 @@ Result<RewindPlan> missing_is_damage(Result<RewindPlan> outcome) {
   return fail(ErrorCode::kCorrupt, "{}", outcome.error().message);
 }
 
+std::unexpected<Error> source_changed_history() {
+  return fail(ErrorCode::kUnavailable, "the source changed its history during the copy");
+}
+
+// Leaves a mark in the control file only if the resync can carry on from it.
+Result<std::unique_ptr<PageFiles>> open_for_resync(Control& control) {
+  const ControlState state = control.state();
+  if (state.resync_mark && state.resync_mark->replay_start >= std::max(state.redo, state.log_start)) {
+    auto files = PageFiles::open_to_resume(control, *state.resync_mark);
+    if (files || files.error().code != ErrorCode::kCorrupt) return files;
+  }
+  TRY(control.update([](ControlState& next) {
+    next.resync_mark.reset();
+    next.version_digests.clear();  // It records every page's version anew.
+  }));
+  return PageFiles::open(control, 0, Urgency::kCatchingUp);
+}
+
 }  // namespace
 
 Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, const std::stop_token& stop) {
   Control& control = folder_.control();
+  if (!plan_.resumes) TRY(drop_resync_mark(control));
   if (plan_.pages == PagesToCopy::kDiverged) {
     if (!plan_.log_first) {
       // An interrupted rewind must know whose pages it has copied.
@@ -106,7 +124,8 @@ Result<> Repair::set_log_aside(std::optional<Stretch> kept) {
 }
 
 Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
-  if (plan_.log_first) return copy_beside_log(sources, stop);
+  if (plan_.pages == PagesToCopy::kDiffering) return resync(sources, stop);
+  if (plan_.log_first) return take_back_beside_log(sources, stop);
   if (plan_.pages == PagesToCopy::kChanged) {
     return folder_.reshaping([&]() -> Result<> {
       if (!TRY(catch_up_by_pages(folder_, sources, plan_, progress_, stop))) return {};
@@ -125,34 +144,61 @@ Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
   return reopen_log_saved_past(folder_, done.fork);
 }
 
-Result<> Repair::copy_beside_log(Sources sources, const std::stop_token& stop) {
-  Control& control = folder_.control();
-  const ControlState before = control.state();
+Result<CopyStart> Repair::begin_copy(Sources sources, Lsn at_least) {
+  const ControlState state = folder_.control().state();
   folder_.discarded_rows.await_pages();
-  const bool resyncs = plan_.pages == PagesToCopy::kDiffering;
-  const CopyStart start =
-      TRY(from_source(sources.pages.begin(std::max({primary_.saved, before.redo, before.log_start}))));
-  // It records every page's version anew.
-  if (resyncs) TRY(control.update([](ControlState& state) { state.version_digests.clear(); }));
-  const auto files = TRY(PageFiles::open(control, resyncs ? 0 : before.page_count, Urgency::kCatchingUp));
+  CopyStart start = TRY(
+      from_source(sources.pages.begin(std::max({primary_.saved, state.redo, state.log_start, at_least}))));
+  if (start.history != primary_.history) return source_changed_history();
+  return start;
+}
+
+// `at_least` is for the consistency point.
+Result<> Repair::sync_copy(PageCopier& copier, Lsn replay_start, Lsn at_least) {
+  const PageCopier::Outcome synced = TRY(copier.finish());
+  if (synced.history != primary_.history) return source_changed_history();
+  copied_ = {replay_start, std::max(at_least, synced.consistency_point), synced.page_count};
+  return {};
+}
+
+Result<> Repair::take_back_beside_log(Sources sources, const std::stop_token& stop) {
+  Control& control = folder_.control();
+  const CopyStart start = TRY(begin_copy(sources, Lsn()));
+  const auto files = TRY(PageFiles::open(control, control.state().page_count, Urgency::kCatchingUp));
+  PageCopier copier(*files, sources, progress_, stop);
+  TRY(copier.take_back(diverged_));
+  return sync_copy(copier, start.replay_start, start.replay_start);
+}
+
+Result<> Repair::resync(Sources sources, const std::stop_token& stop) {
+  Control& control = folder_.control();
+  const CopyStart start = TRY(begin_copy(sources, control.state().resync_mark.value_or(ResyncMark()).newest));
+  const auto files = TRY(open_for_resync(control));
+  const ControlState before = control.state();
   const bool sound = before.condition == Condition::kSound && files->page_count() >= before.page_count;
-  if (resyncs) {
-    TRY(control.update([&](ControlState& state) {
-      if (!sound) state.condition = Condition::kResyncing;
-      state.page_count = sound ? std::min(state.page_count, start.page_count) : 0;
-    }));
-    TRY(fault_point("resync.marked"));
-    TRY(files->shrink(start.page_count));
-  }
+  ResyncMark mark = before.resync_mark.value_or(ResyncMark{.replay_start = start.replay_start});
+  mark.pages = std::min(mark.pages, start.page_count);
+  mark.timeline = start.history.newest();
+  if (before.resync_mark)
+    report_info("resync.resumed", "the first {} of {} pages are in place", mark.pages, start.page_count);
+  TRY(control.update([&](ControlState& state) {
+    if (!sound) state.condition = Condition::kResyncing;
+    state.page_count = sound ? std::min(state.page_count, start.page_count) : 0;
+    if (state.resync_mark) state.resync_mark->pages = mark.pages;
+  }));
+  TRY(fault_point("resync.marked"));
+  TRY(files->shrink(start.page_count));
   PageCopier copier(*files, sources, progress_, stop,
                     sound ? raising_consistency_point(control, sources.witness) : PageCopier::BeforeWrite());
-  if (resyncs) TRY(files->grow(start.page_count));
-  TRY(resyncs ? copier.copy_differing(start.page_count) : copier.take_back(diverged_));
-  const PageCopier::Outcome copied = TRY(copier.finish());
-  if (start.history != primary_.history || copied.history != primary_.history)
-    return fail(ErrorCode::kUnavailable, "the source changed its history during the copy");
-  copied_ = {start.replay_start, std::max(start.replay_start, copied.consistency_point), copied.page_count};
-  return {};
+  TRY(files->grow(start.page_count));
+  while (true) {
+    mark.pages = TRY(copier.copy_differing(mark.pages, start.page_count, now() + mark_interval_));
+    TRY(sync_copy(copier, mark.replay_start, start.replay_start));
+    if (mark.pages == start.page_count) return {};
+    mark.newest = copied_.consistency_point;
+    TRY(control.update([&](ControlState& state) { state.resync_mark = mark; }));
+    TRY(fault_point("resync.progress_marked"));
+  }
 }
 
 Result<> Repair::finish() {
@@ -166,6 +212,7 @@ Result<> Repair::finish() {
       state.redo = state.ceiling = replay_start;
       state.patches.clear();
       state.consistency_point = {};
+      state.resync_mark.reset();
     }
     state.condition = Condition::kSound;
     state.consistency_point = std::max(state.consistency_point, copied_.consistency_point);

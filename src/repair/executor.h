@@ -3,6 +3,7 @@
 #pragma once
 
 #include "repair/data_folder.h"
+#include "repair/page_copier.h"
 #include "repair/plan.h"
 #include "repair/rewind.h"
 
@@ -12,8 +13,14 @@ namespace tideline {
 // receive during the second. kCorrupt means that this node is damaged.
 class Repair {
  public:
-  Repair(DataFolder& folder, PrimaryFacts primary, const RepairPlan& plan, CopyProgress& progress)
-      : folder_(folder), primary_(std::move(primary)), plan_(plan), progress_(progress) {}
+  // A resync marks its progress once in each `mark_interval`, which is what an interruption costs it.
+  Repair(DataFolder& folder, PrimaryFacts primary, const RepairPlan& plan, CopyProgress& progress,
+         Duration mark_interval = 2s)
+      : folder_(folder),
+        primary_(std::move(primary)),
+        plan_(plan),
+        progress_(progress),
+        mark_interval_(mark_interval) {}
 
   // `before_dropping_log` runs if log that the node shares with the primary cannot be kept.
   [[nodiscard]] Result<> prepare_log(const std::function<void()>& before_dropping_log,
@@ -38,12 +45,16 @@ class Repair {
 
   [[nodiscard]] Result<std::optional<Stretch>> log_to_keep(const std::stop_token& stop) const;
   [[nodiscard]] Result<> set_log_aside(std::optional<Stretch> kept);
-  [[nodiscard]] Result<> copy_beside_log(Sources sources, const std::stop_token& stop);
+  [[nodiscard]] Result<> take_back_beside_log(Sources sources, const std::stop_token& stop);
+  [[nodiscard]] Result<> resync(Sources sources, const std::stop_token& stop);
+  [[nodiscard]] Result<CopyStart> begin_copy(Sources sources, Lsn at_least);
+  [[nodiscard]] Result<> sync_copy(PageCopier& copier, Lsn replay_start, Lsn at_least);
 
   DataFolder& folder_;
   const PrimaryFacts primary_;
   const RepairPlan plan_;
   CopyProgress& progress_;
+  const Duration mark_interval_;
   std::vector<PageId> diverged_;
   Copied copied_;
 };

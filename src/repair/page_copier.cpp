@@ -1,6 +1,7 @@
 #include "repair/page_copier.h"
 
 #include "base/memory.h"
+#include "pages/vacant.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -18,31 +19,40 @@ PageCopier::PageCopier(PageFiles& files, Sources sources, CopyProgress& progress
       before_write_(std::move(before_write)),
       own_page_count_(files.page_count()) {}
 
-Result<> PageCopier::in_batches(std::uint64_t count, const BatchJob& job) {
-  progress_.bytes_total = count * kPageBytes;
-  progress_.bytes_done = 0;
-  std::atomic<std::uint64_t> next = 0;
-  const std::size_t threads = std::min<std::size_t>(kThreads, (count + kBatchPages - 1) / kBatchPages);
-  return parallel_for("page-copier", threads, threads, [&](std::size_t) -> Result<> {
+Result<std::uint64_t> PageCopier::in_batches(std::uint64_t from, std::uint64_t end, Instant until,
+                                             const BatchJob& job) {
+  progress_.bytes_total = end * kPageBytes;
+  progress_.bytes_done = from * kPageBytes;
+  std::atomic<std::uint64_t> next = from;
+  // Every batch that is taken is finished, so those that are done leave no gap.
+  const auto take = [&]() -> std::optional<PageRange> {
+    for (std::uint64_t first = next; first < end && (first == from || now() < until);) {
+      const std::uint64_t count = std::min<std::uint64_t>(kBatchPages, end - first);
+      if (next.compare_exchange_weak(first, first + count)) return PageRange{PageId{first}, count};
+    }
+    return std::nullopt;
+  };
+  const std::size_t threads = std::min<std::size_t>(kThreads, (end - from + kBatchPages - 1) / kBatchPages);
+  TRY(parallel_for("page-copier", threads, threads, [&](std::size_t) -> Result<> {
     const AlignedBuffer buffer(kBatchPages * kPageBytes);
-    for (std::uint64_t first = next.fetch_add(kBatchPages); first < count;
-         first = next.fetch_add(kBatchPages)) {
+    while (const std::optional<PageRange> slice = take()) {
       if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "copying pages was stopped");
-      const PageRange slice{PageId{first}, std::min<std::uint64_t>(kBatchPages, count - first)};
-      if (auto done = job(slice, buffer.span()); !done) {
-        next = count;
+      if (auto done = job(*slice, buffer.span()); !done) {
+        next = end;
         return done;
       }
-      progress_.bytes_done += slice.count * kPageBytes;
+      progress_.bytes_done += slice->count * kPageBytes;
     }
     return {};
-  });
+  }));
+  return next.load();
 }
 
 Result<> PageCopier::copy(std::span<const PageId> pages) {
-  return in_batches(pages.size(), [&](PageRange slice, ByteSpan buffer) {
-    return copy_batch(pages.subspan(number_of(slice.first), slice.count), buffer);
-  });
+  TRY(in_batches(0, pages.size(), kNever, [&](PageRange slice, ByteSpan buffer) {
+    return copy_batch(pages.subspan(number_of(slice.first), slice.count), own_page_count_, buffer);
+  }));
+  return {};
 }
 
 Result<> PageCopier::take_back(std::span<const PageId> pages) {
@@ -53,32 +63,33 @@ Result<> PageCopier::take_back(std::span<const PageId> pages) {
   return {};
 }
 
-Result<> PageCopier::copy_differing(std::uint64_t page_count) {
-  return in_batches(page_count, [&](PageRange range, ByteSpan buffer) -> Result<> {
-    return copy_batch(TRY(differing_pages(range, buffer)), buffer);
-  });
+Result<std::uint64_t> PageCopier::copy_differing(std::uint64_t first, std::uint64_t end, Instant until) {
+  return in_batches(first, end, until,
+                    [&](PageRange range, ByteSpan buffer) { return copy_differing_batch(range, buffer); });
 }
 
-Result<> PageCopier::copy_batch(std::span<const PageId> pages, ByteSpan buffer) {
+Result<> PageCopier::copy_batch(std::span<const PageId> pages, std::uint64_t blank_from, ByteSpan buffer) {
   if (pages.empty()) return {};
   const Lsn newest = TRY(from_source(sources_.pages.read(pages, buffer.first(pages.size() * kPageBytes))));
   raise_to(newest_, newest);
   if (before_write_) TRY(before_write_(newest));
   std::vector<PageBuffer> writes;
+  std::uint64_t filled = 0;
   for (std::size_t i = 0; i < pages.size(); ++i) {
     char* const page = &buffer[i * kPageBytes];
-    if (!page_is_intact(pages[i], page)) {
+    const bool empty = is_empty_page(pages[i], page);
+    if (!empty && !page_is_intact(pages[i], page)) {
       return fail(ErrorCode::kUnavailable, "the source sent a damaged copy of page {}", number_of(pages[i]));
     }
-    if (page_position(page) != Lsn() || number_of(pages[i]) < own_page_count_)
-      writes.push_back({pages[i], page});
+    filled += empty ? 0 : 1;
+    if (page_position(page) != Lsn() || number_of(pages[i]) < blank_from) writes.push_back({pages[i], page});
   }
   TRY(files_.write(writes));
-  progress_.bytes_copied += writes.size() * kPageBytes;
+  progress_.bytes_copied += filled * kPageBytes;
   return fault_point("rewind.batch_copied");
 }
 
-Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpan buffer) {
+Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
   std::vector<PageId> pages;
   std::vector<PageBuffer> own;
   for (std::uint64_t i = 0; i < range.count; ++i) {
@@ -86,7 +97,16 @@ Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpa
     own.push_back({range.first + i, &buffer[i * kPageBytes]});
   }
   // What cannot be read is copied; writing it may even heal the disk.
-  if (number_of(range.first) >= own_page_count_ || !files_.read_as_stored(own)) return pages;
+  if (number_of(range.first) >= own_page_count_ || !files_.read_as_stored(own))
+    return copy_batch(pages, own_page_count_, buffer);
+  // Such as those that an interrupted clone did not reach. To compare them, the source would read twice.
+  const auto is_blank = [](const PageBuffer& each) {
+    return page_position(each.page) == Lsn() && page_is_intact(each.id, each.page);
+  };
+  if (std::ranges::all_of(own, is_blank)) {
+    for (const PageId page : pages) TRY(files_.positions().record(page, Lsn()));
+    return copy_batch(pages, number_of(range.first), buffer);
+  }
   const auto theirs = TRY(from_source(sources_.pages.digest(range)));
   if (theirs.size() != own.size()) return fail(ErrorCode::kUnavailable, "the source sent too few checksums");
   pages.clear();
@@ -100,7 +120,7 @@ Result<std::vector<PageId>> PageCopier::differing_pages(PageRange range, ByteSpa
       pages.push_back(own[i].id);
     }
   }
-  return pages;
+  return copy_batch(pages, own_page_count_, buffer);
 }
 
 Result<PageCopier::Outcome> PageCopier::finish() {

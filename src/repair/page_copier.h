@@ -4,6 +4,7 @@
 
 #include "pages/files.h"
 #include "repair/rewind.h"
+#include "runtime/clock.h"
 
 namespace tideline {
 
@@ -29,22 +30,24 @@ class PageCopier {
   [[nodiscard]] Result<> copy(std::span<const PageId> pages);
   // The same, for pages that may hold an abandoned version.
   [[nodiscard]] Result<> take_back(std::span<const PageId> pages);
-  // Compares the first `page_count` pages with the source's, and copies those that differ.
-  [[nodiscard]] Result<> copy_differing(std::uint64_t page_count);
+  // Compares the pages from `first` to `end` with the source's, and copies those that differ. It begins no
+  // batch but the first after `until`, and gives the page that it came to.
+  [[nodiscard]] Result<std::uint64_t> copy_differing(std::uint64_t first, std::uint64_t end, Instant until);
 
   struct Outcome {
     Lsn consistency_point;
     History history;  // It reaches the consistency point, even if the source changed timeline meanwhile.
     std::uint64_t page_count;
   };
-  // Syncs the files.
+  // Syncs the files. Copying may go on afterwards.
   [[nodiscard]] Result<Outcome> finish();
 
  private:
   using BatchJob = std::function<Result<>(PageRange slice, ByteSpan buffer)>;
-  Result<> in_batches(std::uint64_t count, const BatchJob& job);
-  Result<> copy_batch(std::span<const PageId> pages, ByteSpan buffer);
-  Result<std::vector<PageId>> differing_pages(PageRange range, ByteSpan buffer);
+  Result<std::uint64_t> in_batches(std::uint64_t from, std::uint64_t end, Instant until, const BatchJob& job);
+  // The pages from `blank_from` on are known to be zeros here.
+  Result<> copy_batch(std::span<const PageId> pages, std::uint64_t blank_from, ByteSpan buffer);
+  Result<> copy_differing_batch(PageRange range, ByteSpan buffer);
 
   PageFiles& files_;
   const Sources sources_;

@@ -61,6 +61,15 @@ Lsn new_log_start(const RepairFacts& facts, bool from_nothing) {
   return std::min(primary.saved, std::max(needed, primary.log_start));
 }
 
+// Copied pages were saved, so only a rollback, an accepted loss or damage takes their worth away.
+bool mark_holds(const RepairFacts& facts) {
+  const std::optional<ResyncMark>& mark = facts.state.resync_mark;
+  const Condition condition = facts.state.condition;
+  return mark && (condition == Condition::kResyncing || condition == Condition::kSound) &&
+         mark->timeline.number >= facts.restored_timeline &&
+         facts.primary.history.timeline_until(mark->newest) == mark->timeline;
+}
+
 RepairPlan plan_at_once(const RepairFacts& facts) {
   const PrimaryFacts& primary = facts.primary;
   const Lsn end = facts.log_end.value_or(Lsn());
@@ -77,6 +86,12 @@ RepairPlan plan_at_once(const RepairFacts& facts) {
     plan.waits_for_record =
         !primary.recorded() && end > Lsn() && !can_adopt && facts.state.condition != Condition::kResyncing;
     plan.log_from = new_log_start(facts, end == Lsn() || facts.resync == ResyncCause::kLogGone);
+    plan.resumes = !plan.predates_restore && mark_holds(facts);
+    if (plan.resumes && facts.resync != ResyncCause::kLogGone) {
+      // Those pages need the log from their replay start on, though nobody else may.
+      const Lsn wanted_from = std::max(fork, facts.state.resync_mark->replay_start);
+      if (wanted_from >= primary.log_start) plan.log_from = std::min(plan.log_from, wanted_from);
+    }
   } else if (needs_rewind(facts.state, primary.history)) {
     plan.pages = PagesToCopy::kDiverged;
     plan.log_first = primary.starved;

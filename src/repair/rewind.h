@@ -17,7 +17,7 @@ class DataFolder;
 struct CopyProgress {
   std::atomic<std::uint64_t> bytes_total = 0;
   std::atomic<std::uint64_t> bytes_done = 0;
-  std::atomic<std::uint64_t> bytes_copied = 0;  // A resync copies only what differs.
+  std::atomic<std::uint64_t> bytes_copied = 0;  // Neither equal pages nor empty ones count.
 };
 
 // Where a repair gets pages, and who confirms that positions are saved, and under which history. Standbys are

@@ -7,13 +7,14 @@
 
 #include "base/memory.h"
 #include "pages/page.h"
+#include "pages/vacant.h"
 #include "runtime/sync.h"
 
 namespace tideline {
 namespace {
 
-// 2 is retired.
-enum Request : MessageType { kBegin = 1, kRead = 3, kDigest = 4, kChangedInBrief = 5 };
+// 2 is retired. kReadInBrief needs Feature::kFreePagesInBrief.
+enum Request : MessageType { kBegin = 1, kRead = 3, kDigest = 4, kChangedInBrief = 5, kReadInBrief = 6 };
 
 constexpr std::size_t kPagesPerRead = 1024;
 constexpr std::uint64_t kPagesPerDigest = 16'384;
@@ -71,6 +72,45 @@ Bytes encode_ranges(std::vector<PageRange> ranges) {
   }
 }
 
+// A page that is vacant or was never written follows from its position, so only that is sent.
+struct LeftOut {
+  std::uint64_t index;  // Among those that were asked for.
+  Lsn position;
+};
+
+// Moves the other pages to the front, and gives those.
+ByteSpan leave_out_free(std::span<const PageId> pages, ByteSpan all, Encoder& out) {
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    const char* const page = &all[i * kPageBytes];
+    if (is_empty_page(pages[i], page)) {
+      out.put(LeftOut{i, page_position(page)});
+    } else if (kept++ != i) {
+      std::memcpy(&all[(kept - 1) * kPageBytes], page, kPageBytes);
+    }
+  }
+  return all.first(kept * kPageBytes);
+}
+
+// Undoes that, for the `sent_bytes` at the front of `room`, and checks the pages that were sent.
+Result<> put_back_free(std::span<const PageId> pages, std::span<const LeftOut> left_out, ByteSpan room,
+                       std::size_t sent_bytes) {
+  if (sent_bytes + left_out.size() * kPageBytes != room.size()) return malformed();
+  for (std::size_t i = pages.size(); i-- > 0;) {
+    char* const page = &room[i * kPageBytes];
+    if (!left_out.empty() && left_out.back().index == i) {
+      make_empty_page(pages[i], page, left_out.back().position);
+      left_out = left_out.first(left_out.size() - 1);
+      continue;
+    }
+    if (left_out.size() > i) return malformed();
+    if (!left_out.empty()) std::memcpy(page, page - left_out.size() * kPageBytes, kPageBytes);
+    if (!page_is_intact(pages[i], page))
+      return fail(ErrorCode::kUnavailable, "page {} arrived damaged", number_of(pages[i]));
+  }
+  return {};
+}
+
 Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t service_id,
                 const Message& request, ByteSpan buffer) {
   Decoder in(request.payload);
@@ -88,10 +128,13 @@ Result<> answer(PeerConnection& connection, PageSource& source, std::uint64_t se
         .put_raw(start.history.encode());
   } else if (request.type == kChangedInBrief && in.rest().size() == sizeof(Lsn)) {
     reply = encode_ranges(TRY(source.changed_since(in.get<Lsn>())));
-  } else if (request.type == kRead && in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
+  } else if ((request.type == kRead || request.type == kReadInBrief) &&
+             in.rest().size() <= kPagesPerRead * sizeof(PageId)) {
     const auto pages = TRY(decode_all<PageId>(in.rest()));
     bulk = buffer.first(pages.size() * kPageBytes);
-    Encoder(reply).put(TRY(source.read(pages, bulk)));
+    Encoder out(reply);
+    out.put(TRY(source.read(pages, bulk)));
+    if (request.type == kReadInBrief) bulk = leave_out_free(pages, bulk, out);
   } else if (request.type == kDigest && in.rest().size() == sizeof(PageRange)) {
     const auto range = in.get<PageRange>();
     if (range.count > kPagesPerDigest) return malformed();
@@ -133,14 +176,13 @@ class PooledPages final : public RemotePages {
     for (std::size_t done = 0; done < pages.size(); done += kPagesPerRead) {
       const auto batch = pages.subspan(done, std::min(kPagesPerRead, pages.size() - done));
       const ByteSpan room = into.subspan(done * kPageBytes, batch.size() * kPageBytes);
-      const Bytes reply = TRY(call(kRead, bytes_of_all(batch), room));
-      if (reply.size() != sizeof(Lsn)) return malformed();
+      ByteSpan sent = room;
+      const Bytes reply = TRY(call(kReadInBrief, bytes_of_all(batch), &sent));
+      if (reply.size() < sizeof(Lsn)) return malformed();
       newest = std::max(newest, load<Lsn>(reply.data()));
-      for (std::size_t i = 0; i < batch.size(); ++i) {
-        if (page_is_intact(batch[i], &room[i * kPageBytes])) continue;
-        return fail(ErrorCode::kUnavailable, "page {} arrived damaged from {}", number_of(batch[i]),
-                    node_.to_string());
-      }
+      const auto left_out = TRY(decode_all<LeftOut>(ByteView(reply).substr(sizeof(Lsn))));
+      if (const Result<> whole = put_back_free(batch, left_out, room, sent.size()); !whole)
+        return fail(whole.error().context("reading pages from " + node_.to_string()));
     }
     return newest;
   }
@@ -159,8 +201,10 @@ class PooledPages final : public RemotePages {
   void interrupt() override { interrupted_.request_stop(); }
 
  private:
-  Result<Bytes> call(Request type, ByteView arguments, ByteSpan bulk = {}) {
-    auto reply = exchange(type, arguments, bulk);
+  // `bulk` is the room for pages, and is narrowed to what came.
+  Result<Bytes> call(Request type, ByteView arguments, ByteSpan* bulk = nullptr) {
+    ByteSpan no_bulk;
+    auto reply = exchange(type, arguments, bulk != nullptr ? *bulk : no_bulk);
     if (reply) return reply;
     forget_idle();
     if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "reading pages was interrupted");
@@ -172,20 +216,20 @@ class PooledPages final : public RemotePages {
                 node_.to_string(), reply.error().message);
   }
 
-  Result<Bytes> exchange(Request type, ByteView arguments, ByteSpan bulk) {
+  Result<Bytes> exchange(Request type, ByteView arguments, ByteSpan& bulk) {
     if (interrupted_.stop_requested()) return fail(ErrorCode::kStopped, "interrupted");
     auto connection = TRY(borrow());
+    if (type == kReadInBrief && !connection->both_have(Feature::kFreePagesInBrief)) type = kRead;
     Bytes request;
     Encoder(request).put<std::uint64_t>(type == kBegin ? 0 : service_id_.load()).put_raw(arguments);
-    ByteSpan filled = bulk;
     Message reply;
     {
       const OnStop on_interrupt(interrupted_.get_token(), [&] { connection->shutdown(); });
       const Instant deadline = now() + options_.request_timeout;
       TRY(connection->send(type, request, deadline));
-      reply = TRY(connection->receive_with_bulk(filled, deadline));
+      reply = TRY(connection->receive_with_bulk(bulk, deadline));
     }
-    if (reply.type != type || filled.size() != bulk.size()) return malformed();
+    if (reply.type != type) return malformed();
     const std::lock_guard lock(mutex_);
     idle_.push_back(std::move(connection));
     return std::move(reply.payload);

@@ -55,6 +55,32 @@ TEST_F(Planning, ARestoredNodeResyncsIfItsRollbackWasUndone) {
   EXPECT_EQ(with_log_to(220).pages, kDiffering) << "it has led since";
 }
 
+TEST_F(Planning, AResyncResumesOnlyWhileItsPagesAreValid) {
+  state_.condition = Condition::kResyncing;
+  state_.resync_mark = {.pages = 5, .timeline = kFirst, .replay_start = Lsn(50), .newest = Lsn(100)};
+  EXPECT_TRUE(with_log_to(90).resumes);
+  state_.resync_mark->newest = Lsn(101);
+  EXPECT_FALSE(with_log_to(90).resumes) << "a loss was accepted";
+  state_.resync_mark->newest = Lsn(100);
+  state_.condition = Condition::kUnusable;
+  EXPECT_FALSE(with_log_to(90).resumes);
+  state_.condition = Condition::kResyncing;
+  state_.history = primary_.history;
+  facts_.restored_timeline = kSecond.number;
+  EXPECT_FALSE(with_log_to(90).resumes) << "the shard was rolled back";
+}
+
+TEST_F(Planning, AResumedResyncKeepsItsLogWhileThePrimaryCanContinueIt) {
+  state_.condition = Condition::kResyncing;
+  state_.resync_mark = {.pages = 5, .timeline = kFirst, .replay_start = Lsn(50), .newest = Lsn(100)};
+  primary_.needed_by_others = Lsn(300);
+  primary_.log_start = Lsn(40);
+  EXPECT_EQ(with_log_to(90).log_from, Lsn(90));
+  EXPECT_EQ(with_log_to(20).log_from, Lsn(50));
+  primary_.log_start = Lsn(91);
+  EXPECT_EQ(with_log_to(90).log_from, Lsn(300));
+}
+
 TEST_F(Planning, AnEmptyFolderClonesOnceTheFirstLogIsGone) {
   state_ = {};
   EXPECT_EQ(with_log_to(0).pages, kNone);

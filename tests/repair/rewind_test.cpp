@@ -50,6 +50,7 @@ Result<bool> catch_up_by_pages(TestStorage& node, PageSource& source, Lsn log_fr
 struct Circumstances {
   ResyncCause resync = ResyncCause::kNone;
   bool starved = false;
+  Duration mark_interval = 2s;
 };
 
 Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
@@ -65,7 +66,7 @@ Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
                           .primary = given,
                           .resync = circumstances.resync};
   const RepairPlan plan = plan_repair(facts);
-  Repair steps(folder, given, plan, progress);
+  Repair steps(folder, given, plan, progress, circumstances.mark_interval);
   TRY(steps.prepare_log([] {}, {}));
   TRY(steps.copy_pages(primary.cache->source(), {}));
   TRY(steps.finish());
@@ -570,6 +571,92 @@ TEST_F(Rewind, AnInterruptedResyncIsNeverTakenForARewind) {
   old_.log.reset();
   must(resync(progress_));
   expect_it_rejoins(next_);
+}
+
+// A node's resync has marked its first batch, and then lost power.
+class ResumedResync : public testing::Test {
+ protected:
+  static constexpr PageRange kAll{PageId{0}, 3 * PageCopier::kBatchPages};
+
+  ResumedResync() {
+    primary_.lead();
+    node_.follow(primary_);
+    change_pages(*primary_.cache, random_, kAll, 3000);
+    node_.catch_up_with(primary_);
+    must(node_.cache->checkpoint());
+    node_.close();
+    node_.open_log();
+    change_everything();
+    const ArmedFault stop("resync.progress_marked", []() -> Result<> { return fail(ErrorCode::kIo, "cut"); });
+    EXPECT_FALSE(resync());
+    node_.close();
+    node_.open_log();
+  }
+
+  void change_everything() {
+    for (std::uint64_t page = 0; page < kAll.count; ++page)
+      touch_pages(*primary_.cache, random_, {PageId{page}, 1}, 1);
+    CHECK(primary_.log->saved().wait(primary_.log->end()));
+  }
+
+  // Gives how many pages it copied.
+  Result<std::uint64_t> resync() {
+    CopyProgress progress;
+    TRY(repair(node_, primary_, progress, {.resync = ResyncCause::kAsked, .mark_interval = {}}));
+    return progress.bytes_copied / kPageBytes;
+  }
+
+  void expect_it_rejoins() {
+    EXPECT_FALSE(node_.control->state().resync_mark);
+    node_.crash();
+    node_.follow(primary_);
+    node_.catch_up_with(primary_);
+    EXPECT_TRUE(node_.replayer->consistent());
+    EXPECT_EQ(contents_of(*node_.cache, kAll.count), contents_of(*primary_.cache, kAll.count));
+    node_.stop_following();
+  }
+
+  std::mt19937_64 random_{3};
+  TestStorage primary_;
+  TestStorage node_;
+};
+
+TEST_F(ResumedResync, CarriesOnUnderALaterPrimaryAndReplaysWhatChangedMeanwhile) {
+  primary_.crash();
+  primary_.lead();
+  change_everything();
+  // The log that arrived beside the copy.
+  Log& log = *node_.log;
+  must(log.adopt(primary_.log->history()));
+  const AlignedBuffer buffer(kMiB);
+  for (const Lsn end = primary_.log->end(); log.end() < end;) {
+    must(log.receive(log.end(), {buffer.data(), must(primary_.log->read(log.end(), end, buffer.span()))}));
+    ASSERT_TRUE(log.flushed().wait(log.end()));
+  }
+  EXPECT_EQ(must(resync()), kAll.count - PageCopier::kBatchPages);
+  expect_it_rejoins();
+}
+
+TEST_F(ResumedResync, BeginsAgainOnceTheCacheWasOpen) {
+  node_.crash();
+  node_.close();
+  node_.open_log();
+  damage_page_on_disk(node_, PageId{7});
+  must(resync());
+  expect_it_rejoins();
+}
+
+TEST_F(ResumedResync, BeginsAgainWithoutTheLogThatItsPagesNeed) {
+  change_everything();
+  must(node_.log->restart_at(primary_.log->end(), primary_.log->history()));
+  EXPECT_EQ(must(resync()), kAll.count);
+  expect_it_rejoins();
+}
+
+TEST_F(ResumedResync, BeginsAgainIfItsPagesAreGone) {
+  must(remove_file(first_page_file(node_)));
+  EXPECT_EQ(must(resync()), kAll.count);
+  expect_it_rejoins();
 }
 
 TEST(Discarded, AListThatFoundNoRoomIsNotStoodInForByAnOlderOne) {

@@ -2,14 +2,17 @@
 
 #include "base/memory.h"
 #include "pages/page.h"
+#include "pages/vacant.h"
 #include "replication/fixture.h"
 #include "runtime/task.h"
 
 namespace tideline {
 namespace {
 
-// Page N is at position N + 1 and is otherwise empty.
+// Page N is at position N + 1 and is otherwise zeros. From kMixed on, a third are vacant and a third
+// unwritten.
 struct NumberedPages final : PageSource {
+  static constexpr PageId kMixed{900'000};
   static constexpr PageId kGarbled{666'666};
   static constexpr PageId kDamaged{777'777};
 
@@ -28,6 +31,9 @@ struct NumberedPages final : PageSource {
       std::memset(page, 0, kPageBytes);
       store(page, Lsn(number_of(pages[i]) + 1));
       seal_page(pages[i], page);
+      if (pages[i] >= kMixed && number_of(pages[i]) % 3 == 1)
+        make_vacant(pages[i], page, page_position(page));
+      if (pages[i] >= kMixed && number_of(pages[i]) % 3 == 2) clear_page(page);
       if (pages[i] == kGarbled) page[100] = 1;
       newest = std::max(newest, page_position(page));
     }
@@ -70,6 +76,34 @@ TEST_F(PageService, AnswersAsItsSourceDoes) {
     }
     return {};
   }));
+}
+
+TEST_F(PageService, EmptyPagesComeOutTheSameWithAndWithoutTheirBriefForm) {
+  std::vector<PageId> pages(1100);
+  for (std::size_t i = 0; i < pages.size(); ++i) pages[i] = NumberedPages::kMixed + (i * i / 7);
+  const AlignedBuffer expected(pages.size() * kPageBytes);
+  const Lsn newest = must(source.read(pages, expected.span()));
+  for (const std::uint64_t features : {kAllFeatures, std::to_underlying(Feature::kBase)}) {
+    PeerIdentity self = member("n2");
+    self.features = features;
+    const AlignedBuffer buffer(expected.size());
+    std::ranges::fill(buffer.span(), 'x');
+    EXPECT_EQ(must(RemotePages::at(self, server->address())->read(pages, buffer.span())), newest);
+    EXPECT_TRUE(view_of(buffer.span()) == view_of(expected.span()));
+  }
+}
+
+TEST_F(PageService, EmptyPagesAreNotSent) {
+  constexpr MessageType kReadInBrief = 6;
+  const PageId first = NumberedPages::kMixed;
+  const std::array request{PageId{0}, first, first + 1, first + 2};  // It begins with the service's id.
+  const auto peer =
+      must(PeerConnection::connect(member("n2"), server->address(), Purpose::kPages, generously()));
+  must(peer->send(kReadInBrief, bytes_of(request)));
+  const AlignedBuffer buffer(3 * kPageBytes);
+  ByteSpan sent = buffer.span();
+  must(peer->receive_with_bulk(sent, generously()));
+  EXPECT_EQ(sent.size(), kPageBytes);
 }
 
 TEST_F(PageService, TheSourcesDamageIsNotTheCallers) {

@@ -49,6 +49,7 @@ void Watch::hear(const Host& host, std::string_view event, std::string_view mess
   if (event == "rewind.done") count("rewinds that copied");
   if (event == "rewind.rows_listed") count("listings of discarded rows");
   if (event == "resync.given_up") count("resyncs given up");
+  if (event == "resync.resumed") count("resyncs resumed");
   if (event == "flow.limited") count("limits on the flow");
   if (event == "follow.log_gone" && host.has_served && host.folders == 0 &&
       std::ranges::count(shard_.members(), &host) > 0)
