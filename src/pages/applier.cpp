@@ -96,7 +96,9 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged) {
   const bool whole = apply_edit(frame.page, takes_any, logged.edit, logged.record_end);
   if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
-  if (logged.edit.clears) parts_.table.note_started(frame, logged.edit.runs.size());
+  // Like a large value, a vacant page leaves the cache first.
+  if (logged.edit.clears)
+    parts_.table.note_started(frame, vacates(logged.edit) ? kPageBytes : logged.edit.runs.size());
 }
 
 Result<> Applier::make_room() {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/memory.h"
 #include "pages/parts.h"
 
 namespace tideline {
@@ -21,6 +22,23 @@ const std::array<char, kPageBytes>& model() {
   return built;
 }
 
+Result<> store_batch(PageCache::Parts& parts, std::span<const PageId> pages, ByteSpan staging) {
+  std::vector<PagePin> pins;
+  std::vector<Frame*> frames;
+  for (const PageId id : pages) {
+    PagePin pin = parts.table.find(id);
+    if (!pin || !pin.frame().dirty()) continue;
+    frames.push_back(&pin.frame());
+    pins.push_back(std::move(pin));
+  }
+  TRY(parts.writer.write(pins, PageWriter::Unsaved::kSkip, staging, parts.interruption.get_token()));
+  pins.clear();
+  for (Frame* frame : frames) {
+    if (!frame->referenced) parts.table.evict(*frame);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> vacate_page(PageCache& cache, PageId id) {
@@ -36,6 +54,16 @@ Result<bool> vacate_page(PageCache& cache, PageId id) {
   change.commit();
   pin.frame().referenced = false;
   return true;
+}
+
+Result<> store_vacated(PageCache& cache, std::span<const PageId> pages) {
+  PageCache::Parts& parts = cache.parts();
+  const std::size_t batch_pages = std::min(PageWriter::kMaxBatchPages, parts.table.usable() / 32);
+  const AlignedBuffer staging(batch_pages * kPageBytes);
+  for (std::size_t first = 0; first < pages.size(); first += batch_pages)
+    TRY(store_batch(parts, pages.subspan(first, std::min(batch_pages, pages.size() - first)),
+                    staging.span()));
+  return {};
 }
 
 bool vacates(const Edit& edit) { return edit.clears && edit.body_crc == stated_body_crc(model().data()); }

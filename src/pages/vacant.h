@@ -2,6 +2,8 @@
 // one particular body, which the files store as a hole. So it is logged, copied and compared like any other.
 #pragma once
 
+#include <span>
+
 #include "base/result.h"
 #include "pages/edit.h"
 
@@ -11,6 +13,9 @@ class PageCache;
 
 // Logs that this free page is vacant, unless it is stored as a hole already. Gives whether it did.
 [[nodiscard]] Result<bool> vacate_page(PageCache& cache, PageId id);
+// Stores those of these sorted pages that are saved, and frees their frames. Left to the evictor, they would
+// first push other pages out of the cache.
+[[nodiscard]] Result<> store_vacated(PageCache& cache, std::span<const PageId> pages);
 
 // Judges by the checksum alone.
 [[nodiscard]] bool vacates(const Edit& edit);

@@ -231,30 +231,32 @@ std::size_t Space::spare_extents() {
 }
 
 // The caller has taken the pages out of what may be handed out.
-Result<std::size_t> Space::vacate(Extent extent, PageMask pages) {
+Result<std::vector<PageId>> Space::vacate(Extent extent, PageMask pages) {
   {
     // Whoever released them holds this latch until that is logged.
     const PagePin map = TRY(cache_.pin_written(map_of(first_page(extent))));
     CHECK((entry_of(ReadLatch(map).body(), extent).used & pages) == 0);
   }
-  std::size_t vacated = 0;
-  for (; pages != 0; pages &= pages - 1)
-    vacated += TRY(vacate_page(cache_, page_id(first_page(extent) + std::countr_zero(pages)))) ? 1 : 0;
+  std::vector<PageId> vacated;
+  for (; pages != 0; pages &= pages - 1) {
+    const PageId page = page_id(first_page(extent) + std::countr_zero(pages));
+    if (TRY(vacate_page(cache_, page))) vacated.push_back(page);
+  }
   return vacated;
 }
 
-Result<std::size_t> Space::vacate_spare_extent() {
+Result<std::vector<PageId>> Space::vacate_spare_extent() {
   std::unique_lock lock(memory_);
-  if (free_extents_.empty()) return 0;
+  if (free_extents_.empty()) return {};
   const Extent extent = free_extents_.extract(std::prev(free_extents_.end())).value();
   lock.unlock();
-  Result<std::size_t> vacated = vacate(extent, kWholeExtent);
+  auto vacated = vacate(extent, kWholeExtent);
   lock.lock();
   (vacated ? vacant_extents_ : free_extents_).insert(extent);
   return vacated;
 }
 
-Result<std::optional<std::size_t>> Space::vacate_gaps() {
+Result<std::optional<std::vector<PageId>>> Space::vacate_gaps() {
   std::unique_lock lock(memory_);
   if (gaps_to_vacate_.empty() && std::exchange(has_new_gaps_, false)) {
     for (const auto& [owner, holding] : holdings_) {
@@ -265,14 +267,14 @@ Result<std::optional<std::size_t>> Space::vacate_gaps() {
   const auto [owner, extent] = gaps_to_vacate_.back();
   gaps_to_vacate_.pop_back();
   const auto holding = holdings_.find(owner);
-  if (holding == holdings_.end() || !holding->second.free.contains(extent)) return 0;
+  if (holding == holdings_.end() || !holding->second.free.contains(extent)) return std::vector<PageId>();
   const PageMask pages = holding->second.free.extract(extent).mapped();
   holding->second.free_pages -= std::popcount(pages);
   lock.unlock();
-  const Result<std::size_t> vacated = vacate(extent, pages);
+  auto vacated = vacate(extent, pages);
   lock.lock();
   offer(owner, extent, pages);
-  return TRY(vacated);
+  return TRY(std::move(vacated));
 }
 
 Result<bool> Space::survey() {

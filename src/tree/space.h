@@ -79,11 +79,11 @@ class Space {
   // Free extents that may still take disk space.
   [[nodiscard]] std::size_t spare_extents();
   [[nodiscard]] std::size_t extents() const { return extents_.load(); }
-  // Gives the disk space of the highest of them back, on every node. Says how many pages still had any.
-  [[nodiscard]] Result<std::size_t> vacate_spare_extent();
+  // Gives the disk space of the highest of them back, on every node. Says which pages still had any.
+  [[nodiscard]] Result<std::vector<PageId>> vacate_spare_extent();
   // The same for the free pages in one extent that is in use, each in turn. Empty once it has been through
   // all, until another page is released. Not together with release_all().
-  [[nodiscard]] Result<std::optional<std::size_t>> vacate_gaps();
+  [[nodiscard]] Result<std::optional<std::vector<PageId>>> vacate_gaps();
 
   // Learns what is free in one more of the maps that existed at open(). False when none was left.
   [[nodiscard]] Result<bool> survey();
@@ -106,7 +106,7 @@ class Space {
   Result<PageNumber> choose(Owner owner, Placement placement);
   std::optional<PageNumber> take_known(Owner owner, Placement placement);
   Result<> grow();
-  Result<std::size_t> vacate(Extent extent, PageMask pages);
+  Result<std::vector<PageId>> vacate(Extent extent, PageMask pages);
   void offer(Owner owner, Extent extent, PageMask free);
   void give_back(Owner owner, PageNumber page);
   [[nodiscard]] bool surveyed(Extent extent) const;

@@ -56,10 +56,14 @@ void Cleaner::run_in_background(const std::stop_token& stop) {
 // A round that fails for lack of room must not keep room from being made.
 Result<bool> Cleaner::run_round_and_return_space() {
   Result<bool> progressed = run_round();
+  const bool stored = TRY(space_return_.store_saved());
   const std::lock_guard lock(mutex_);
   TRY(database_.cache.log().await_buffer_room());
-  TRY(space_return_.step(now()));
-  return progressed;
+  using enum SpaceReturn::Standbys;
+  const bool logged = TRY(space_return_.step(now(), primary_.turnstile.limits() ? kLag : kKeepUp));
+  if (!progressed || (!stored && !logged)) return progressed;
+  has_backlog_ = true;
+  return true;
 }
 
 Result<bool> Cleaner::run_round() {

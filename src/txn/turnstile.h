@@ -17,6 +17,7 @@ class Turnstile {
 
   // Zero lifts the limit. Call it often, from one task, also then.
   void limit(double bytes_per_second, Lsn log_end);
+  [[nodiscard]] bool limits() const { return seconds_per_write_ > 0; }
   // For the session's writes since its last turn. Thread-safe.
   void wait_for_turn(std::uint64_t writes);
 

@@ -58,6 +58,38 @@ TEST_F(SpaceReturnTest, FreeExtentsGoBackWhenIdleButNotAtOnceUnderLoad) {
   EXPECT_EQ(space->extents(), extents);
 }
 
+TEST_F(SpaceReturnTest, OnlyAnIdleShardWhoseStandbysKeepUpGoesOnWithoutAPause) {
+  SpaceReturn space_return(*space, Instant());
+  const Instant time = Instant() + 1s;
+  EXPECT_FALSE(must(space_return.step(time)));
+  must(space->release_all(kOwner));
+  EXPECT_FALSE(must(space_return.step(time, SpaceReturn::Standbys::kLag)));
+  EXPECT_TRUE(must(space_return.step(time)));
+
+  take(kPages);
+  must(space->release_all(kOwner));
+  EXPECT_FALSE(must(space_return.step(time))) << "somebody has written";
+}
+
+TEST_F(SpaceReturnTest, SavedSlicesBecomeHolesWithoutACheckpoint) {
+  must(space->release_all(kOwner));
+  const std::uint64_t before = disk_bytes();
+  SpaceReturn space_return(*space, Instant());
+  ASSERT_TRUE(must(space_return.step(Instant() + 1s)));
+  ASSERT_TRUE(storage.log->saved().wait(storage.log->end()));
+  EXPECT_TRUE(must(space_return.store_saved()));
+  EXPECT_LT(storage.cache->statistics().disk_bytes, before - kBytes / 2);
+}
+
+TEST_F(SpaceReturnTest, NoHoleIsMadeBeforeItsLogIsSaved) {
+  must(space->release_all(kOwner));
+  disk_bytes();
+  storage.stop_saving();
+  SpaceReturn space_return(*space, Instant());
+  ASSERT_TRUE(must(space_return.step(Instant() + 1s)));
+  EXPECT_FALSE(must(space_return.store_saved()));
+}
+
 TEST_F(SpaceReturnTest, TheyGoBackUnderLoadWhenTheRoomIsNeeded) {
   must(space->release_all(kOwner));
   run_out_of_room();
