@@ -44,6 +44,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Cold pages](cold-pages.md) | Fewer transfers for a payment that misses |
 | [Eviction](eviction.md) | That whoever needs a frame turns the clock |
 | [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
+| [Frames on a saturated disk](saturated-disk.md) | That reading ahead gives way while eviction is behind |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -64,6 +65,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
 | [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
+| [The common functions](common-functions.md) | Rows as JSON without a row type, which captures are refused, and speed beside PostgreSQL |
 | [Applications](applications.md) | To build what real frameworks send |
 
 ## Processor time
@@ -75,6 +77,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Protocol and SQL](statement-processor-time.md) | Shared plans, shapes of simple queries, and looking ahead |
 | [Below SQL](engine-processor-time.md) | Descents side by side, and fewer wake-ups; how to measure small gains |
 | [A guided build](profile-guided-build.md) | A profile for the package; no huge pages, and no link-time optimization |
+| [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
+| [Workers and cores](workers-and-cores.md) | Against pinning; fewer workers gain only on a shared machine |
 | [Other schemas](other-ledgers.md) | Which costs the drill's workloads hid |
 
 ## Backup and restore

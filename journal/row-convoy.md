@@ -8,7 +8,7 @@ A release wakes only the first in a queue, and the second wakes only when the fi
 Waking all costs the square of a queue's length, so we tried bounded forms: a waiter that leaves, or a release, *calls* a few more for one look each.
 
 The memory rig's shard on a quiet 32-core EPYC, flat out. Each option was switched on alone for 3 s, in random order, in each of three runs
-(`bench/x_variants.py` of fd29183). In the first run the host withheld much processor time.
+(`bench/x_variants.py` in [the patch](prototypes/rows-frames-workers.patch)). In the first run the host withheld much processor time.
 
 | Clients | Option | Thousands a second | µs a payment waits for rows |
 |---|---|--:|--:|
@@ -24,7 +24,7 @@ The memory rig's shard on a quiet 32-core EPYC, flat out. Each option was switch
 
 In the trial that made 17,400, a payment waited 36 ms for frames instead. We did not find out why.
 
-With 512 clients on a crowded machine, where only the waits say much (52547c8 has the last two):
+With 512 clients on a crowded machine, where only the waits say much:
 
 | Option | Thousands a second | ms a payment waits for rows |
 |---|--:|--:|

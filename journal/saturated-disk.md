@@ -9,7 +9,7 @@ writes only move the wait to the line for frames. That line is unfair: a running
 ## The options
 
 The disk rig's shard on a quiet 32-core EPYC, flat out. Each option was switched on alone for 4.5 s, in random order, in each of three runs
-(`bench/x_variants.py` of fd29183). Waits are µs for a payment.
+(`bench/x_variants.py` in [the patch](prototypes/rows-frames-workers.patch)). Waits are µs for a payment.
 
 | Option | Thousands a second | p99, ms | Wait for a frame | For the flush |
 |---|--:|--:|--:|--:|

@@ -6,7 +6,7 @@ run queues for 170 to 230 µs a payment. Giving each node its own cores had gain
 ## The options
 
 The memory rig's shard on a quiet 32-core EPYC. Each option was switched on alone for 3 s, in random order, in each of three runs
-(`bench/x_variants.py` of fd29183). In the first run the host withheld 165 s of processor time, against 5 and 7 in the others, so its figures say little.
+(`bench/x_variants.py` in [the patch](prototypes/rows-frames-workers.patch)). In the first run the host withheld 165 s of processor time, against 5 and 7 in the others, so its figures say little.
 
 | Option | Top rate, thousands | µs in run queues | p99 at 40,000, ms | Stepwise, thousands |
 |---|--:|--:|--:|--:|

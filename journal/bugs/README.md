@@ -302,6 +302,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A statement took no lock on a view](view-was-never-locked.md)
 - [Views, rights and depth in 0.3.0](views-rights-and-depth.md)
 - [Views that lost or changed a domain did not load from a dump](views-that-lost-a-domain.md)
+- [Waiters for a shared row went round and round](waiters-for-a-shared-row-went-round.md)
 - [DDL that had waited took the old meaning of labels, types and sequences](waiting-ddl-took-old-names.md)
 - [A statement that had waited skipped rows, or wrote another row](waiting-writer-lost-its-row.md)
 - [A row was built outside `query_memory`](wide-row-was-not-counted.md)
