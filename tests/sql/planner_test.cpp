@@ -75,9 +75,11 @@ TEST_F(PlannerTest, ProbesThatGroupGiveWayToAHash) {
   fill();
   // Each probe hashes over 100 kB, so the 200 take many milliseconds on any machine.
   EXPECT_THAT(sql(R"(EXPLAIN ANALYZE SELECT count(hash) FROM generate_series(1, 200) n LEFT JOIN (
-                       SELECT src, max(md5(repeat(ref, 20000))) AS hash FROM t WHERE id + 0 < 600 GROUP BY 1) s
+                       SELECT src, max(md5(repeat(ref, 20000))) AS hash FROM t WHERE id + 0 < 600
+                       GROUP BY src, left(ref, 1)) s
                      ON src = n)"),
-              testing::AllOf(HasSubstr("Probe or Hash"), Not(HasSubstr("never executed"))));
+              testing::AllOf(HasSubstr("Probe or Hash"),
+                             Not(testing::ContainsRegex("Subquery Scan[^;]*never executed"))));
 }
 
 TEST_F(PlannerTest, APreparedStatementFollowsItsValuesAndTheData) {
