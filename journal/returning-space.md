@@ -36,5 +36,8 @@ writers, which is how a standby's slow replay shows. A standby now lets vacant p
 The pace is as before: at most 256 MiB a second. We first counted a shard as idle below 512 KiB of log a second, where the trickle begins. But that can be several
 hundred payments a second, so it is now 16 KiB.
 
+Beside 2,000 payments a second, one run each gave 207 MiB/s before and 247 after. The primary's memory was 1,283 MiB before and 706 after, since its cache no longer
+fills with vacant pages. The p99 was 11 and 7 ms, but 16 and 5 without any `DROP`, so it shows only the crowded machine.
+
 To go faster beside payments, the pace must heed what it costs them. The time that a slice takes to be saved is a commit's latency, and could steer it. But discards
 come later than their punch, and only a quiet machine with a real disk could show that it works. It is not built.
