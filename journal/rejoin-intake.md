@@ -45,6 +45,27 @@ The same rig with five nodes, 1.07 GB missed and 0.25 GB of its own; four runs o
 The horizon costs something: a node holds the missed log later than it could. So it holds only while two other standbys keep up, and ends when a commit waits for this node or it stops gaining.
 A shard of three never has it. A slow link is idle while the node replays its own log, beyond the first 64 MiB.
 
+## At full size, it is no faster
+
+The rigs on a quiet 32-core EPYC, one run each, with stopwatches built in. Half of the planned runs were lost to a time limit that was set too short, among them all of the
+unchanged program in memory. So nothing here shows a gain in time, and the target is missed threefold.
+
+| Rig and rate | Changes | Rejoin, s | Clients' p99, ms | Log fetched; read from files, GB | Core-seconds | Waiting for frames; workers' whole time, s |
+|---|---|--:|--:|--:|--:|--:|
+| Memory, 40,000 | Segments and room, no horizon | 9.2 and 9.6 | 52 and 74 | 6.9; 8.0 | 49 and 53 | 16 and 27; 55 and 63 |
+| | With the horizon that begins later | 12.0 | 556 | 8.2; 9.4 | 58 | 19; 73 |
+| | All three, and also 16 workers, twice the writers of pages, late checkpoint steps four times as large, and the ring touched ahead | 9.4 | 13 | 6.9; 1.4 | 50 | 33; 101 |
+| Disk, 20,000 | None | 15.4 | 11 | 4.9; 6.9 | 39 | 74; 97 |
+| | All three, and those larger steps | 17.7 | 15 | 5.0; 3.6 | 35 | 105; 121 |
+
+The disk moved 19.4 GB without the changes and 16.2 GB with them. The horizon that begins later spared nothing.
+
+**What holds it to four or five cores is replay's workers waiting, not a lack of them.** The thread that deals edits waited for them for half of the time in memory, and for 70 to 80% on the disk.
+On the disk they wait for frames, and so for scattered page writes, for three quarters of their time or more. In memory they compute for a quarter of it and wait for frames for about a third; the rest,
+locks or a free processor, was not told apart. Twice the workers and writers gained nothing. Waits for segments were under 0.4 s in every run, and replay never waited at `redo_distance`.
+
+**Wrong guesses:** that making segments or reading the log back set the pace at full size. Removing both leaves the page that each receipt is written to. The horizon stays for the bytes that it spares.
+
 ## Page versions at 2 TB
 
 Taking a page's room reads its version. On a sparse shard of 512 GiB, with 100 µs added to each read of versions, a standby that was killed under 3,000 payments a second
