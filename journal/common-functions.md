@@ -19,7 +19,7 @@ missed were plain functions for JSON, arrays, text, dates and formatting.
   a grouping does all its work. The reconciliation of 10,000 accounts was reported at 30 s, and now took 0.86 s; with `MATERIALIZED` it took 0.37 s.
 
 Random patterns found wrong guesses of ours: `FM` keeps the blanks of `PR` beside `PL`, and a zone's own abbreviation has a meaning
-even in years when the zone did not use it. That is now refused.
+even in years when the zone did not use it. Timestamp input had that fault too, and read `CDT` in Shanghai as Chicago's. Both now take the zone's latest use before that time, or else its first.
 
 ## Speed
 

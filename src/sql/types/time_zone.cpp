@@ -15,10 +15,14 @@
 
 namespace tideline::sql {
 
+// For each abbreviation that a zone has ever used, in lower case: from when it meant which offset.
+using AbbreviationMeanings = std::map<std::string, std::map<cctz::time_point<cctz::seconds>, std::int32_t>>;
+
 struct TimeZone::Rules {
   std::string name;
   std::optional<cctz::time_zone> zone;
   std::int32_t fixed_offset = 0;
+  AbbreviationMeanings meanings;
 };
 
 namespace {
@@ -94,6 +98,17 @@ cctz::time_point<cctz::seconds> unix_time(std::int64_t seconds) {
   return cctz::time_point<cctz::seconds>(cctz::seconds(seconds + kEpochSeconds));
 }
 
+AbbreviationMeanings meanings_in(const cctz::time_zone& zone) {
+  AbbreviationMeanings meanings;
+  cctz::time_zone::civil_transition change;
+  for (auto at = zone.lookup(cctz::civil_second(1, 1, 1)).post;; at = zone.lookup(change.to).trans) {
+    const auto used = zone.lookup(at);
+    auto& offsets = meanings[lowercase(used.abbr)];
+    if (offsets.empty() || offsets.rbegin()->second != used.offset) offsets[at] = used.offset;
+    if (!zone.next_transition(at, &change)) return meanings;
+  }
+}
+
 }  // namespace
 
 std::optional<TimeZone> TimeZone::find(std::string_view name) {
@@ -109,7 +124,7 @@ std::optional<TimeZone> TimeZone::find(std::string_view name) {
   cctz::time_zone rules;
   if (const auto spelled = spelled_name(key); spelled && cctz::load_time_zone(*spelled, &rules)) {
     TimeZone zone;
-    zone.rules_ = std::make_shared<Rules>(Rules{*spelled, rules});
+    zone.rules_ = std::make_shared<Rules>(Rules{*spelled, rules, 0, meanings_in(rules)});
     const std::lock_guard lock(mutex);
     return loaded[lowercase(*spelled)] = zone;
   }
@@ -186,19 +201,25 @@ std::string TimeZone::abbreviation_at(std::int64_t utc_seconds) const {
 
 std::set<std::string> TimeZone::abbreviations() const {
   std::set<std::string> used;
-  if (!rules_ || !rules_->zone) return used;
-  const cctz::time_zone& zone = *rules_->zone;
-  cctz::time_zone::civil_transition change;
-  for (auto at = zone.lookup(cctz::civil_second(1, 1, 1)).post;; at = zone.lookup(change.to).trans) {
-    used.insert(lowercase(zone.lookup(at).abbr));
-    if (!zone.next_transition(at, &change)) return used;
-  }
+  if (!rules_) return used;
+  for (const auto& [abbreviation, offsets] : rules_->meanings) used.insert(abbreviation);
+  return used;
+}
+
+std::optional<std::int32_t> TimeZone::latest_own_offset(const std::string& abbreviation,
+                                                        std::int64_t seconds) const {
+  if (!rules_) return std::nullopt;
+  const auto found = rules_->meanings.find(abbreviation);
+  if (found == rules_->meanings.end()) return std::nullopt;
+  const auto later = found->second.upper_bound(unix_time(seconds));
+  return (later == found->second.begin() ? later : std::prev(later))->second;
 }
 
 std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                           Reading reading) const {
   const std::string lower = lowercase(word);
   if (const auto own = own_offset(lower, seconds, reading)) return own;
+  if (const auto own = latest_own_offset(lower, seconds)) return own;
   const std::size_t at = kAbbreviations.find(fmt::format(" {}=", lower));
   if (at == std::string_view::npos || !std::ranges::all_of(lower, is_letter)) return std::nullopt;
   const std::string_view rest = kAbbreviations.substr(at + lower.size() + 2);

@@ -33,7 +33,8 @@ class TimeZone {
   [[nodiscard]] std::int32_t offset_at(std::int64_t utc_seconds) const;
   [[nodiscard]] std::int32_t offset_for_local(std::int64_t local_seconds) const;
   enum class Reading : std::uint8_t { kUtc, kLocal };
-  // The offset that "CET" or "pdt" stands for near a time: by this zone's own use, else by custom.
+  // The offset that "CET" or "pdt" stands for near a time: by this zone's own use at any time, else by
+  // custom.
   [[nodiscard]] std::optional<std::int32_t> abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                                 Reading reading) const;
   [[nodiscard]] std::string abbreviation_at(std::int64_t utc_seconds) const;  // Such as "CEST".
@@ -43,6 +44,9 @@ class TimeZone {
   struct Rules;
   [[nodiscard]] std::optional<std::int32_t> own_offset(std::string_view abbreviation, std::int64_t seconds,
                                                        Reading reading) const;
+  // What it last meant here before that time, or else first meant.
+  [[nodiscard]] std::optional<std::int32_t> latest_own_offset(const std::string& abbreviation,
+                                                              std::int64_t seconds) const;
 
   std::shared_ptr<const Rules> rules_;
 };

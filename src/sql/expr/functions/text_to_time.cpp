@@ -119,10 +119,8 @@ class TimeReader {
   }
 
   [[nodiscard]] std::optional<std::int32_t> offset_named(std::string_view name) const {
-    constexpr std::int64_t kBeforeAnyZone = -300 * 365 * kSecondsPerDay;
-    for (const std::int64_t time : {std::int64_t{0}, kBeforeAnyZone}) {
-      if (lowercase(zone_.abbreviation_at(time)) == lowercase(name)) return zone_.offset_at(time);
-    }
+    // A fixed zone, such as UTC+3, has no history, but has an abbreviation.
+    if (lowercase(zone_.abbreviation_at(0)) == lowercase(name)) return zone_.offset_at(0);
     return zone_.abbreviation_offset(name, 0, TimeZone::Reading::kUtc);
   }
 
@@ -314,17 +312,6 @@ void settle_hour(Given& given) {
   hour = hour % 12 + 12 * given[kHalfOfDay];
 }
 
-// PostgreSQL would look through the zone's whole history for what its own abbreviation meant.
-void require_in_use(const TimeZone& zone, std::string_view name, std::int64_t seconds) {
-  const auto is_used = [&](std::int64_t at) {
-    return lowercase(zone.abbreviation_at(at)) == lowercase(name);
-  };
-  constexpr std::int64_t kSeason = 122 * kSecondsPerDay;
-  if (name.empty() || is_used(seconds) || is_used(seconds - kSeason) || is_used(seconds + kSeason)) return;
-  if (lowercase(name) != "utc" && zone.abbreviations().contains(lowercase(name)))
-    throw unsupported("the session's zone by an abbreviation that it did not have at that time");
-}
-
 std::int64_t time_of_day(Given& given, std::string_view text) {
   const auto either = [&](TimeField field, std::int64_t otherwise) {
     return given[field] != 0 ? given[field] : otherwise;
@@ -360,7 +347,6 @@ Value read_time(const Call& call) {
   std::int64_t offset = given.zone_sign * (3600 * hours + 60 * minutes);
   if (given.zone_sign == 0) {
     offset = given.named_offset.value_or(zone.offset_for_local(seconds));
-    require_in_use(zone, given.zone_name, seconds);
     if (!given.zone_name.empty())
       offset = zone.abbreviation_offset(given.zone_name, seconds, TimeZone::Reading::kLocal).value_or(offset);
   }
