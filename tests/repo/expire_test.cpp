@@ -326,6 +326,20 @@ TEST_F(Restarted, IsNotHeldUpByANoteFromTheFuture) {
   EXPECT_THAT(removed_with(1us), ElementsAre("old", "old-child"));
 }
 
+TEST_F(Restarted, ExpiriesThatKeepFailingTakeNoMoreRoom) {
+  const auto fail_to_expire = [&] {
+    const ArmedFault refused = failing("expire.before_marks", ErrorCode::kDenied);
+    Keep keep(1);
+    keep.grace = 72h;
+    EXPECT_TRUE(fails_with(expire(*shard.repository, keep, false, {}), ErrorCode::kDenied));
+    return keys_in(shard.root(), "outdated/");
+  };
+  const std::vector<std::string> first = fail_to_expire();
+  EXPECT_EQ(fail_to_expire(), first);
+  EXPECT_THAT(removed_with(72h), ElementsAre("own"));
+  EXPECT_EQ(keys_in(shard.root(), "outdated/").size(), first.size() - 1);
+}
+
 TEST_F(Restarted, GivesNoGraceInAFullRepository) {
   EXPECT_THAT(removed_with(72h), ElementsAre("own"));
   shard.archiver.reset();

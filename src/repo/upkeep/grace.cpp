@@ -54,6 +54,8 @@ Result<std::optional<WallTime>> Grace::end_for(const std::string& subject) {
   const WallTime end = (is_new ? now_ : marked->second) + std::chrono::ceil<WallTime::duration>(length_);
   outdated_.insert(subject);
   if (end <= now_) return std::nullopt;
+  // The trial of a run that failed holds its room until a run ends well. Another would only add to it.
+  if (!has_room_.has_value() && marks_.contains(kTrial)) has_room_ = true;
   if (!has_room_.has_value()) TRY(store_mark(kTrial, dry_run_ ? Bytes() : trial_contents()));
   if (is_new && has_room_ == true) TRY(store_mark(subject, {}));
   return has_room_ == true ? std::optional(end) : std::nullopt;
