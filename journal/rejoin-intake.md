@@ -43,6 +43,7 @@ The same rig with five nodes, 1.07 GB missed and 0.25 GB of its own; four runs o
 | All three | Core-seconds | 4.0 to 6.7 | 3.9 to 4.6 | 1.8 to 2.0 |
 
 The horizon costs something: a node holds the missed log later than it could. So it holds only while two other standbys keep up, and ends when a commit waits for this node or it stops gaining.
+It also ends once the primary has saved nothing for half a second: the two others may be barred, or in the primary's zone, and this node is not awaited until it has caught up.
 A shard of three never has it. A slow link is idle while the node replays its own log, beyond the first 64 MiB.
 
 ## At full size, it is no faster

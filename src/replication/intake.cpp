@@ -15,7 +15,8 @@ constexpr std::uint64_t kBusyBytesASecond = kMiB;
 constexpr int kLagsToBeLate = 3;
 constexpr int kForgiveness = 10;  // A relay may hold commits up for one part in so many of the time.
 constexpr Duration kMemoryOfLag = 1s;
-constexpr Duration kGoodConduct = 1min;  // After which a source's earlier failures are forgotten.
+constexpr Duration kLongestCommit = 500ms;  // Beyond that, commits are taken to lack a standby.
+constexpr Duration kGoodConduct = 1min;     // After which a source's earlier failures are forgotten.
 
 }  // namespace
 
@@ -65,6 +66,7 @@ void Intake::note(const stream::Tip& tip) {
   const Lsn needed_from = subscribed_from_ == Lsn::max() ? tip.written : assembler_.next();
   while (!announced_.empty() && announced_.front().first <= needed_from) announced_.pop_front();
   written_ = std::max(written_, tip.written);
+  if (tip.saved > saved_ || tip.saved >= tip.written) saving_at_ = clock_;
   saved_ = tip.saved;
   writing_.note(at, written_);
   busy_ = busy_ || written_.bytes_since(writing_.since({})) >= kBusyBytesASecond;
@@ -265,11 +267,13 @@ LogRange Intake::offer_of(const Source& source) const {
 }
 
 // The horizon only saves this node work. So it gives way as soon as the shard may need the log here: when
-// fewer than a sync set of other standbys keep up, or when this one has stopped gaining.
+// fewer than a sync set of other standbys keep up, when those save nothing, as barred ones do not, or when
+// this one has stopped gaining.
 Lsn Intake::fetch_limit() const {
   const auto keeps_up = [&](const std::string& name) { return !sources_.at(name).resting(); };
   const bool unhurried =
       horizon_ && subscribed_from_ == Lsn::max() && !route_->awaited && !route_->starved() &&
+      clock_ - saving_at_ < kLongestCommit &&
       std::cmp_greater_equal(std::ranges::count_if(route_->helpers, keeps_up), kDirectCopies);
   return std::min(assembler_.window_end(), unhurried ? horizon_() : Lsn::max());
 }

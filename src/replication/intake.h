@@ -142,6 +142,7 @@ class Intake {
       announced_;     // Of log that is still missing: how far, and when by clock_.
   Duration clock_{};  // Leaves out pauses of this process.
   Duration usual_lag_{};
+  Duration saving_at_{};              // When by clock_ the primary last saved log, or had none to save.
   bool busy_ = false;                 // The log has come fast enough to need several conduits.
   Lsn subscribed_from_ = Lsn::max();  // That, while it catches up.
   Instant judged_at_ = now();

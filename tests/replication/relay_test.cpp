@@ -211,6 +211,12 @@ TEST_F(Horizon, GivesWayWhenCommitsWaitForThisStandby) {
   EXPECT_TRUE(primary.log->saved().wait(primary.commit(), generously()));
 }
 
+// The others may be barred, or in the primary's zone. This one then joins the sync set once it has the log.
+TEST_F(Horizon, GivesWayWhenCommitsWaitThoughOthersKeepUp) {
+  primary.sender->count({"a node that is gone"});
+  EXPECT_TRUE(c.log->flushed().wait(primary.commit(), generously()));
+}
+
 TEST_F(Horizon, GivesWayWhenOnlyOneOtherStandbyIsLeft) {
   b.receiver.reset();
   EXPECT_TRUE(c.log->flushed().wait(end, generously()));
