@@ -82,7 +82,12 @@ Result<> PageCopier::copy_batch(std::span<const PageId> pages, std::uint64_t bla
       return fail(ErrorCode::kUnavailable, "the source sent a damaged copy of page {}", number_of(pages[i]));
     }
     filled += empty ? 0 : 1;
-    if (page_position(page) != Lsn() || number_of(pages[i]) < blank_from) writes.push_back({pages[i], page});
+    if (page_position(page) != Lsn() || number_of(pages[i]) < blank_from) {
+      writes.push_back({pages[i], page});
+    } else if (number_of(pages[i]) < own_page_count_) {
+      // Not before the source has said so: zeros may be a lost page, which only its version shows.
+      TRY(files_.positions().record(pages[i], Lsn()));
+    }
   }
   TRY(files_.write(writes));
   progress_.bytes_copied += filled * kPageBytes;
@@ -103,10 +108,7 @@ Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
   const auto is_blank = [](const PageBuffer& each) {
     return page_position(each.page) == Lsn() && page_is_intact(each.id, each.page);
   };
-  if (std::ranges::all_of(own, is_blank)) {
-    for (const PageId page : pages) TRY(files_.positions().record(page, Lsn()));
-    return copy_batch(pages, number_of(range.first), buffer);
-  }
+  if (std::ranges::all_of(own, is_blank)) return copy_batch(pages, number_of(range.first), buffer);
   const auto theirs = TRY(from_source(sources_.pages.digest(range)));
   if (theirs.size() != own.size()) return fail(ErrorCode::kUnavailable, "the source sent too few checksums");
   pages.clear();

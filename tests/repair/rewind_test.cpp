@@ -659,6 +659,23 @@ TEST_F(ResumedResync, BeginsAgainIfItsPagesAreGone) {
   expect_it_rejoins();
 }
 
+// The node may serve again if its resync fails, and only their versions show that these pages are lost.
+TEST_F(ResumedResync, ZeroedPagesKeepTheirVersionsUntilTheyAreCopied) {
+  const File file = must(File::open(first_page_file(node_), {.write = true}));
+  must(file.write_at(0, Bytes(PageCopier::kBatchPages * kPageBytes, '\0')));
+  must(file.sync());
+  const auto files = must(PageFiles::open(*node_.control, 0));
+  CopyProgress progress;
+  PageCopier copier(*files, primary_.cache->source(), progress, {},
+                    [](Lsn) -> Result<> { return fail(ErrorCode::kUnavailable, "the source has gone"); });
+  EXPECT_FALSE(copier.copy_differing(0, PageCopier::kBatchPages, kNever));
+
+  const AlignedBuffer buffer(kPageBytes);
+  const PageBuffer page{PageId{7}, buffer.data()};
+  must(files->read({&page, 1}));
+  EXPECT_FALSE(page_is_intact(page.id, page.page));
+}
+
 TEST(Discarded, AListThatFoundNoRoomIsNotStoodInForByAnOlderOne) {
   const ScratchDir dir;
   const Discarded older{Lsn(5), {1, 11}, 100, {{Lsn(50), {}, 1, "one"}}};
