@@ -89,7 +89,14 @@ def test_a_node_whose_first_pages_read_as_zeros_does_not_empty_the_shard(shard):
     with open(shard.dir / "n1/pages/000000.pages", "r+b") as pages:
         pages.write(bytes(32 * 8192))
     shard.run("cluster", "start", "n1")
-    shard.await_state("n1", "unusable")
+
+    # Under `pause` nobody else takes over, so n1 fetches the pages that it needs to lead, unless its replay
+    # meets one first.
+    eventually("n1 leads or gives up", lambda: shard.node("n1")["state"] in ("primary", "unusable"))
+    if shard.node("n1")["state"] == "primary":
+        assert "pages.mending" in (shard.dir / "n1.log").read_text()
+        shard.await_replay()
+    shard.kill("n1")
     shard.run("resume")
     shard.primary(other_than="n1")
     assert shard.sql("SELECT * FROM payments") == [(1, 5)]
