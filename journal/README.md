@@ -25,6 +25,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Limping](limping.md) | How to tell a slow primary from a loaded one |
 | [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
+| [A rejoin's intake](rejoin-intake.md) | Where a rejoin's time goes, three changes to it, and why it still reads all page versions |
+| [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
 | [Copies of a primary](copies-of-a-primary.md) | What can show that a primary is a copy, or has lost its last log |
@@ -45,6 +47,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Eviction](eviction.md) | That whoever needs a frame turns the clock |
 | [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
 | [Frames on a saturated disk](saturated-disk.md) | That reading ahead gives way while eviction is behind |
+| [Returning space](returning-space.md) | How fast a dropped table's space returns |
+| [Large values](large-values.md) | Between two prototypes that write a value once: [to its page](value-in-page.md), or [to the log](value-in-log.md) |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -106,6 +110,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | Entry | Holds |
 |---|---|
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
+| [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
 | [The checks of 0.4.0](checks-0.4.0.md) | Its fault runs, each failed one, and its figures beside those of 0.3.0 |
 | [The outside scripts on 0.4.0](scripts-0.4.0.md) | Which of them do not pass, and why |
 | [The leads of 0.3.0](leads.md) | What became of each suspected bug |
