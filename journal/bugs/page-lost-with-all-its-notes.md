@@ -8,7 +8,7 @@ balance, and the standbys took that edit without a word.
 **Fix.** The control file keeps a *floor* for each 8,192 notes: the sum of their positions after a sync. Notes only rise, so no crash leaves less. A rewind lowers notes, and takes their
 floor away before it stores them. Notes that are read below their floor make the node `unusable`, and a resync makes them anew.
 
-**Tests.** `LostNotes.*`, `tests/cluster/test_lost_notes.py`.
+**Tests.** `LostVersions.*`, `tests/cluster/test_lost_versions.py`.
 
 **Cost.** The control file is version 4, and up to 32 KiB larger. A checkpoint that wrote pages updates it once more. Past 128 GiB, chunks of notes share floors and are read together, 16 at 2 TB.
 A node whose notes were all deleted needs a resync though its pages may be sound, and a single node a restore.

@@ -11,7 +11,7 @@ must be of its own history, and no older than the page's note.
 
 **Cost.** None.
 
-**Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query or a merge of edits that meets the damage first still ends the primary, and under `pause` nobody takes over unasked.
+**Limits.** A page that is whole but differs from the standbys' is only reported, since writes may have built on it. A query or a merge of edits that meets the damage first still ended the primary, and under `pause` nobody takes over unasked. The next section mends that.
 
 ## When a query meets the page
 

@@ -10,12 +10,12 @@
 **Fix.** A note counts its falls in seven bits above its position, and floors add that up too. So a rewind raises the sum, and its loss is like any other. A rewind marks every page that it copies,
 and a marked note is exact without its seal. The [exact floors](rewind-lost-with-its-notes.md) are no longer needed.
 
-**Tests.** `LostNotes.OfARewindAreNoticedLongAfterIt`, `Rewind.NoPageWhoseWriteItLostWithTheSealsIsServed`; `LostNotes.AreNotSuspectedHoweverOftenOneFalls` is for false alarms. It was not shown on the real program.
+**Tests.** `LostVersions.OfARewindAreNoticedLongAfterIt`, `Rewind.NoPageWhoseWriteItLostWithTheSealsIsServed`; `LostVersions.AreNotSuspectedHoweverOftenOneFalls` is for false alarms. It was not shown on the real program.
 
 **Cost.** Positions are limited to 64 PiB of log. Older files have no count, and open as they are.
 
-**Still open.** At a page's 128th fall, and each 127th from then on, the count wraps, and the loss of that one write with all its notes passes.
-`LostNotes.AreNoticedAtThe128thFall` expects that failure.
+**Left open by this fix.** At a page's 128th fall, and each 127th from then on, the count wraps, and the loss of that one write with all its notes passes.
+[Digests](page-lost-with-all-its-notes.md#digests-in-place-of-floors) have since closed that, as `LostVersions.AreNoticedAtThe128thFall` shows.
 
 - *Built, and dropped: a sum that is 64 falls or more above its floor counts as a loss,* and a floor gives way before such a sum is stored. It noticed the lone wrap. But when the same lost write held the first
   fall of 99 neighbours, the sum came within the bound and passed. And it raised a false alarm in a far likelier case: after a resync had cut off rewound pages, one older copy of the notes made a sound node `unusable`.

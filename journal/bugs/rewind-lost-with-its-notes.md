@@ -9,7 +9,7 @@ and reads a chunk from the disk before it changes it, so each such floor is test
 
 [A later fix](rewind-lost-long-after.md) replaced that mark.
 
-**Test.** `LostNotes.AreNoticedThoughTheyWereLowerAsInARewind`. The three after it are for false alarms. It was not shown on the real program.
+**Test.** `LostVersions.AreNoticedThoughTheyWereLowerAsInARewind`. The three after it are for false alarms. It was not shown on the real program.
 
 **Cost.** One more update of the control file in the first checkpoints after a rewind.
 
