@@ -29,4 +29,3 @@ Such a commit now counts as large, so that a quick search meets it, and the larg
 **0.3.0's log.** 0.3.0 logged nothing of a commit's later changes, and did not flag renames as large. Calling every table a "perhaps" before each commit of 17 rows would list that whole log.
 So the search does that only if it has found no certain commit, as after a plain rename. If another table has taken the name, it warns and gives the position. The rest is that release's fault: the name is not in its log's
 summaries, and with `--until` or `--min-rows` nothing in a chunk's name shows that such a commit is there.
-`test_the_log_follows_an_old_late_rename` is expected to fail.
