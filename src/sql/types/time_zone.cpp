@@ -218,8 +218,8 @@ std::optional<std::int32_t> TimeZone::latest_own_offset(const std::string& abbre
 std::optional<std::int32_t> TimeZone::abbreviation_offset(std::string_view word, std::int64_t seconds,
                                                           Reading reading) const {
   const std::string lower = lowercase(word);
-  if (const auto own = own_offset(lower, seconds, reading)) return own;
-  if (const auto own = latest_own_offset(lower, seconds)) return own;
+  const std::int64_t instant = reading == Reading::kLocal ? seconds - offset_for_local(seconds) : seconds;
+  if (const auto own = latest_own_offset(lower, instant)) return own;
   const std::size_t at = kAbbreviations.find(fmt::format(" {}=", lower));
   if (at == std::string_view::npos || !std::ranges::all_of(lower, is_letter)) return std::nullopt;
   const std::string_view rest = kAbbreviations.substr(at + lower.size() + 2);

@@ -7,4 +7,6 @@ SELECT '1900-01-01 12:00 IST'::timestamptz::text, '1916-07-01 12:00 IST'::timest
 SET TimeZone = 'Asia/Shanghai'
 SELECT '1890-01-01 12:00 CST'::timestamptz::text, '2020-01-01 12:00 CDT'::timestamptz::text, '2020-01-01 12:00 EDT'::timestamptz::text
 SELECT to_timestamp('2020-01-01 12 CDT', 'YYYY-MM-DD HH24 TZ')::text, (timestamptz '2020-01-01 12:00+00' AT TIME ZONE 'CDT')::text
+SET TimeZone = 'Asia/Seoul'
+SELECT m::text, (to_char(m, 'YYYY-MM-DD') || ' 12:00 KDT')::timestamptz::text, (m AT TIME ZONE 'KST')::text FROM (SELECT timestamp '1945-01-01' + n * interval '1 month' AS m FROM generate_series(0, 600) n) AS months ORDER BY 1
 RESET TimeZone
