@@ -1,5 +1,6 @@
 """What a node must not do yet: delete log, serve, or count on a standby."""
 
+import contextlib
 import time
 
 import psycopg
@@ -80,6 +81,13 @@ def test_a_new_sync_set_is_recorded_only_once_it_holds_all_that_is_saved(new_sha
     assert position(shard.node(slow)["flushed_lsn"]) >= saved
 
 
+def answer_unless_damaged(shard, node):
+    """In a list, so that an empty answer counts as one."""
+    with contextlib.suppress(psycopg.errors.DataCorrupted):
+        return [shard.sql("SELECT * FROM payments", node=node)]
+    return None
+
+
 def test_a_node_whose_first_pages_read_as_zeros_does_not_empty_the_shard(shard):
     shard.sql(Payments.TABLE)
     shard.sql("INSERT INTO payments VALUES (1, 5)")
@@ -95,8 +103,9 @@ def test_a_node_whose_first_pages_read_as_zeros_does_not_empty_the_shard(shard):
     eventually("n1 leads or gives up", lambda: shard.node("n1")["state"] in ("primary", "unusable"))
     if shard.node("n1")["state"] == "primary":
         assert "pages.mending" in (shard.dir / "n1.log").read_text()
+        assert eventually("n1 has the pages", lambda: answer_unless_damaged(shard, "n1")) == [[(1, 5)]]
         shard.await_replay()
-    shard.kill("n1")
+        shard.kill("n1")
     shard.run("resume")
     shard.primary(other_than="n1")
     assert shard.sql("SELECT * FROM payments") == [(1, 5)]
