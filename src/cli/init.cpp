@@ -122,7 +122,7 @@ Result<> register_kit(const Flags& flags) {
   }
   progress.clear();
   TRY(kit.forget_founders());
-  fmt::print("The shard {} is registered. {} will be its first primary.\n", fresh.name, fresh.primary);
+  fmt::print("The shard {} is registered. {} is first in line to lead it.\n", fresh.name, fresh.primary);
   return {};
 }
 
