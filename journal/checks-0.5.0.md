@@ -1,0 +1,64 @@
+# The checks of 0.5.0
+
+Does 0.5.0 keep what earlier releases fixed? Someone who wrote none of its code ran the outside scripts, the outside check from a record, the torture run and the demo.
+The machine had 32 cores and a load of 50 to 170. No run showed a lost write or a regression. Every failed run is listed here.
+
+## The outside scripts
+
+| Commit | Right | Not right |
+|---|---|---|
+| `3244c81` | 204 of 209, unchanged | `table_lock_queue_cubic`, `scans_never_yield`, `slow_standby_bloats_all`; the set-up of `foreign_page_spoils_the_count` and `verify_fails_falsely_beside_expiry` |
+| `9093266` | 208 of 211, with five carried over | `table_lock_queue_cubic`, `scans_never_yield`; the set-up of `blocked-payments-are-healthy` |
+
+Those that depend on time were then run beside 0.4.0, at the same moment. Three of the pairs of `slow_standby_bloats_all` took turns instead.
+
+| Script | Its failures above | Later, 0.5.0 | 0.4.0 |
+|---|---|---|---|
+| `table_lock_queue_cubic` | The slowest payments took 3,952 and 2,409 ms. Before the queue formed they already took 2,362 and 1,253 | 6 of 6 right; 23 to 70 ms | 6 of 6; 21 to 154 ms |
+| `scans_never_yield` | 627 and 877 ms, against limits of 183 and 126 | 4 of 5 right; 233 ms in the other | 4 of 5; 170 ms in the same pair |
+| `slow_standby_bloats_all` | The pages grew by 228 MiB, where it allows 128. **The cause was not found** | 6 of 6 right; 85 to 107 MiB | 6 of 6; 85 to 107 MiB |
+| `blocked-payments-are-healthy` | It needs all payments to stand still after 5 s, and 375 more committed | 2 of 2 right | Right once. Two runs were given ports in use, and failed their set-up |
+
+| Carried over | How | Then |
+|---|---|---|
+| `foreign_page_spoils_the_count` | Its trigger ignores the request's query string | Right on both commits |
+| `verify_fails_falsely_beside_expiry` | With `backup_grace_intervals=0`, or expiry removes nothing | Right on both |
+| `upgrade_cannot_load_old_catalog` | From 0.2.1 with all nodes stopped, since 0.5.0 refuses to run beside it. The first row's run upgraded from 0.4.0 | Right on both |
+| `upgrade_gives_two_constraints_one_name` | Likewise; and a second form, node by node through 0.3.0 and 0.4.0 | Both forms right on both |
+
+As a control, `vacuum_full_keeps_dropped_column` and `promoted_primary_runs_out_of_frames` were wrong on 0.4.0. `blocking_calls_on_worker` passes without meeting its fault, on both releases: no thread reads the file that it slows.
+
+Ten `.sql` files ran by hand on `3244c81`, among them `union-without-columns`, `case-folding-after-move` and `false-errors`. Each gave PostgreSQL's stated answer or `0A000`, except that
+`crash-pushed-down-condition` gives the right rows where PostgreSQL gives `54001`. Of `dump-of-view-does-not-load`, only the column's type was checked.
+
+Not run: the scripts for 2 TiB, the one for the limit on timelines, the two `.sql` files about speed, and the other six that [no longer applied to 0.4.0](scripts-0.4.0.md).
+
+## Fault runs
+
+`b2871c8` has the same program as `9093266`. The episodes with losses are forced failovers, rollbacks, a full log, and old copies of files and of the repository.
+
+| Check | Commit | Seed | Size | Outcome |
+|---|---|---|---|---|
+| Torture | `3244c81` | 50820 | 334 s, 82,758 writes, 36 restores | Passed |
+| Torture | `b2871c8` | 50830 | 644 s, 176,010 writes, 71 restores | Passed |
+| From a record, ordinary episodes | `3244c81` | 50811 | 300 s, 42,395 writes | Passed |
+| The same | `b2871c8` | 50831 | 300 s, 41,937 writes | Passed |
+| From a record, with losses | `3244c81` | 50812 | 12,315 writes | **Failed:** writes did not resume |
+| The same | 0.4.0 | 50812 | 12,355 writes | **Failed** likewise |
+| The same | `b2871c8` | 50832 | 13,901 writes | **Failed** likewise |
+| The same, with `backup init` added | `3244c81` | 50812 | 31,509 writes | **Failed:** one restore was refused |
+| With losses, but no old repository | `b2871c8` | 50833 | Twice | **Stuck** both times, and not judged |
+| `make demo` | `b2871c8` | | 110,986 payments | Passed |
+
+- **Writes did not resume.** The episode `stale_repository` puts an old copy in the repository's place for good. The shard refuses it, keeps its log, and names `backup init`. The episode never
+  runs that, so the log reaches `log_limit`, and writes are refused as the manual says. No other rule broke.
+- **The refused restore** began at a backup from before that episode, and needed the log that the episode had destroyed. The error named the gap. No other rule broke.
+- **Stuck.** A stopped node was never started again: its pid file was not rewritten, and it logged nothing. The harness skips a start if the old pid names anything of this shard, and a thread's id
+  passes that test. On this machine pids came round every 10 s or so. Both times, another node had just started a little below the old pid: at 7815 for 7939, and at 4206 for 4383. The threads' ids were not recorded.
+  Seed 270104 of [0.4.0](checks-0.4.0.md) looks the same. During the first of the two, another script was also given this shard's ports by mistake.
+
+## Found on the way
+
+**The archive's delay starts again with each primary.** In seed 50832 nothing had been archived for over two minutes, yet just after a failover `status` said "2.3 s behind". It still reported that archiving fails.
+`ArchiveDuty` counts from when it first saw a position saved, as it does in 0.4.0. So `tideline_archive_delay_seconds` is too low after a failover. That is not mended.
+That failover had no injected fault. The primary was silent for 0.8 s, while another shard on the machine also logged slow statements.
