@@ -1,7 +1,7 @@
 # The checks of 0.5.0
 
 Does 0.5.0 keep what earlier releases fixed? Someone who wrote none of its code ran the outside scripts, the outside check from a record, the torture run and the demo.
-The machine had 32 cores and a load of 50 to 170. No run showed a lost write or a regression. Every failed run is listed here.
+The machine had 32 cores and a load of 50 to 170. No run showed a lost write, or a regression that repeats. Every failed run is listed here.
 
 ## The outside scripts
 
@@ -48,6 +48,7 @@ Not run: the scripts for 2 TiB, the one for the limit on timelines, the two `.sq
 | The same | `b2871c8` | 50832 | 13,901 writes | **Failed** likewise |
 | The same, with `backup init` added | `3244c81` | 50812 | 31,509 writes | **Failed:** one restore was refused |
 | With losses, but no old repository | `b2871c8` | 50833 | Twice | **Stuck** both times, and not judged |
+| The same, once the harness tells threads from processes | `b2871c8` | 50833 | 110 s in place of 200, with all seven kinds of episode; 20,023 writes | Passed |
 | `make demo` | `b2871c8` | | 110,986 payments | Passed |
 
 - **Writes did not resume.** The episode `stale_repository` puts an old copy in the repository's place for good. The shard refuses it, keeps its log, and names `backup init`. The episode never
