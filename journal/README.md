@@ -48,7 +48,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [The disk's scheduler](disk-scheduler.md) | A window for bulk work, steered by the latency of commits |
 | [Frames on a saturated disk](saturated-disk.md) | That reading ahead gives way while eviction is behind |
 | [Returning space](returning-space.md) | How fast a dropped table's space returns |
-| [Large values](large-values.md) | Between two prototypes that write a value once: [to its page](value-in-page.md), or [to the log](value-in-log.md) |
+| [Large values](large-values.md) | Two prototypes that write a value once, head to head: [to its page](value-in-page.md), or [to the log](value-in-log.md) |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 

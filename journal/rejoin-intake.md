@@ -82,3 +82,18 @@ They read as much as before, which is every version: 1.1 GB in both copies. A re
 | Read single blocks, checked by a second level of digests | Little at peak. Ten seconds of payments clear 400,000 random pages, which lie in more than half of the 524,288 blocks |
 
 **A wrong guess:** that a rejoin needs few versions. With receipts on cold pages it needs nearly all, so the gain lies in reading them side by side, or in not writing those pages.
+
+## All of it together, at full size
+
+The disk rig at 20,000 a second on a quiet 32-core EPYC, three runs each, in turn. 072706d also has the change for a [saturated disk](saturated-disk.md), and the fixes of losses.
+Every run passed its checks. The memory rig was not compared.
+
+| | abed9a6 | 072706d |
+|---|--:|--:|
+| Rejoin, s | 8.87, 6.48, 7.61 | 5.89, 5.93, 5.71 |
+| Top rate | 25,310, 25,449, 27,390 | 26,164, 26,969, 29,206 |
+| p99, quiet, ms | 24.4, 20.0, 17.7 | 21.6, 24.4, 19.6 |
+| p99 in the rejoin, ms | 29.1, 22.1, 27.4 | 24.8, 19.6, 23.9 |
+
+Only the rejoin lies outside the old range, so the one slower run with these changes did not repeat. Which change gains how much of that is not known.
+On another such machine abed9a6 took 6.3 to 8.4 s.
