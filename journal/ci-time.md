@@ -40,3 +40,6 @@ profile options go untried until `make package`.
 | Precompiled headers in the sanitizer builds | Seven files went from 41 to 33 s, which is under a minute of the run. ccache needs looser settings for them |
 | Lint or builds beside the tests on real shards | Those nodes judge each other by real time, and an idle process still shares caches and a core's other thread |
 | More pytest workers | The same |
+
+**The result,** on 1a4499a with 32 cores, an empty ccache, the packages installed and nothing else running: 1,120 s, where 0.4.0 took 1,660 to 1,777. The programs took 176 s,
+the sanitizers 237 and 223, the package 36, lint 556 beside those three, and `make test` 387. `make check` took 138 s. `make test` was not run again on 2 cores.
