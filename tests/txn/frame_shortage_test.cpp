@@ -14,20 +14,22 @@ TEST(ATinyShareOfFrames, AdmitsFewerWriters) {
   Client creator(primary);
   const TreeId table = creator.create();
   creator.commit();
-  for (std::size_t edit = 0; edit < 50'000; ++edit) {
-    const PagePin pin = must(primary.storage.cache->pin(PageId{10'000 + edit % 5000}));
-    const WriteLatch page(pin);
-    Change change(*primary.storage.cache);
-    change.write(page, edit / 5000 * 300, Bytes(200, 'x'));
-    change.commit();
-  }
-  const Lsn end = primary.storage.log->end();
-  ASSERT_TRUE(primary.storage.log->saved().wait(end));
+  // Each page gets one edit and nothing is merged, so the edits' memory only grows.
+  const ArmedFault stuck("pages.merge", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
   TestNode next;
   next.storage.follow(primary.storage);
-  ASSERT_TRUE(next.storage.replayer->replayed().wait(end));
+  for (std::size_t number = 10'000;
+       next.storage.cache->usable_pages() > next.storage.cache->capacity_pages() / 3;) {
+    for (int edit = 0; edit < 50; ++edit) {
+      const PagePin pin = must(primary.storage.cache->pin(PageId{number++}));
+      const WriteLatch page(pin);
+      Change change(*primary.storage.cache);
+      change.write(page, 0, Bytes(900, 'x'));
+      change.commit();
+    }
+    next.storage.catch_up_with(primary.storage);
+  }
 
-  const ArmedFault stuck("pages.merge", [] { return Result<>(fail(ErrorCode::kDiskFull, "full")); });
   next.lead();
   const std::size_t usable = next.storage.cache->usable_pages();
   ASSERT_LT(usable, next.storage.cache->capacity_pages() * 2 / 5);

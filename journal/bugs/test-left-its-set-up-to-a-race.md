@@ -1,0 +1,7 @@
+# A test left its set-up to a race
+
+`ATinyShareOfFrames.AdmitsFewerWriters` needs a promoted standby whose pending edits leave under two fifths of the cache usable. It logged a fixed number of edits,
+and stopped the merger only after they were replayed. How many were still pending then depended on how far the merger had got.
+Under ASan it once found 829 usable frames, against a bound of 797. The product was not at fault.
+
+The test now stops the merger first, and logs edits until a third is left. Its assertions are the same. It passed 200 runs on four crowded cores, and fails if the limit on writers ignores the usable frames.
