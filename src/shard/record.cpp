@@ -11,6 +11,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr int kRecordVersion = 1;
+constexpr int kUpgradedRecordVersion = 2;
 constexpr int kUpdateTries = 20;
 constexpr int kNoteTries = 3;
 
@@ -36,7 +37,8 @@ Result<Member> member_of(const Json& json) {
 std::string text_of(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
 Result<ShardRecord> record_of(const Json& sealed) {
-  if (const int version = sealed.at("version"); version != kRecordVersion) {
+  const int version = sealed.at("version");
+  if (version != kRecordVersion && version != kUpgradedRecordVersion) {
     return fail(ErrorCode::kUnsupported, "the shard record has version {}; upgrade this program", version);
   }
   const Json& json = sealed.at("record");
@@ -60,6 +62,9 @@ Result<ShardRecord> record_of(const Json& sealed) {
     record.closed_at = {timeline_of(closed_at.at("timeline")),
                         Lsn(std::stoull(closed_at.at("end").get<std::string>()))};
   }
+  record.upgraded = json.value("upgraded", false);
+  if (record.upgraded != (version == kUpgradedRecordVersion))
+    return fail(ErrorCode::kCorrupt, "the shard record has the wrong version; it must not be edited by hand");
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
@@ -192,6 +197,7 @@ Bytes ShardRecord::encode() const {
                      {"incarnations", ids},
                      {"growing", growing},
                      {"closed_at", closed_at ? to_json(*closed_at) : Json()},
+                     {"upgraded", upgraded},
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},
@@ -199,7 +205,9 @@ Bytes ShardRecord::encode() const {
                      {"awaits_archive", awaits_archive},
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                      {"generation", generation}};
-  return text_of({{"version", kRecordVersion}, {"crc32c", crc32c(text_of(json))}, {"record", json}});
+  return text_of({{"version", upgraded ? kUpgradedRecordVersion : kRecordVersion},
+                  {"crc32c", crc32c(text_of(json))},
+                  {"record", json}});
 }
 
 Result<ShardRecord> ShardRecord::decode(ByteView value) {

@@ -68,6 +68,9 @@ struct ShardRecord {
   // The primary started alone, and no client has been let in since the log ended here.
   std::optional<LogTip> closed_at;
 
+  // The database may hold what 0.4.0 would mishandle, so the record has a version that it refuses.
+  bool upgraded = false;
+
   bool paused = false;  // No automatic failover.
   Names barred;         // These neither lead nor join the sync set.
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.

@@ -115,6 +115,13 @@ class SqlEngine final : public Engine {
     return await_saved(transaction, kNever);
   }
 
+  Result<> shut_out_last_release(bool known_gone) override {
+    Result<> outcome;
+    if (options_.shut_out_last_release)
+      run_aside([&] { outcome = options_.shut_out_last_release(known_gone); });
+    return outcome;
+  }
+
   Result<std::optional<Role>> find_role(std::string_view name) override {
     const CatalogPtr catalog = TRY(newest_catalog());
     if (catalog->roles.empty())

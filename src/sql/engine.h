@@ -41,6 +41,8 @@ struct EngineOptions {
   Duration slow_statement_time{};                // Longer ones are logged. Zero is never.
 
   Leadership leadership;  // Empty: there is nobody to ask.
+  // See ddl/release_gate.h. Empty: there are no other nodes.
+  std::function<Result<>(bool known_gone)> shut_out_last_release;
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };
@@ -107,6 +109,9 @@ class Engine {
   // that was restored from a shard with another id. Otherwise it does nothing.
   [[nodiscard]] virtual Result<> bootstrap(const std::string& superuser, const std::string& verifier,
                                            const std::string& shard_id) = 0;
+
+  // Calls that of the options.
+  [[nodiscard]] virtual Result<> shut_out_last_release(bool /*known_gone*/) { return {}; }
 
   // kUnavailable until the catalog exists on this node.
   [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;

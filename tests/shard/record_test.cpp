@@ -41,7 +41,7 @@ TEST(ShardRecord, RefusesEveryAlteredByteAndAnotherVersion) {
     altered[i] = static_cast<char>(altered[i] ^ 1);
     EXPECT_FALSE(ShardRecord::decode(altered)) << altered;
   }
-  EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 2})"), ErrorCode::kUnsupported));
+  EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 3})"), ErrorCode::kUnsupported));
 }
 
 TEST(ShardRecord, GuardsItsMembers) {

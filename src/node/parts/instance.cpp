@@ -16,15 +16,17 @@ constexpr int kTimeoutsInDeadlock = 5;
 
 }  // namespace
 
-Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage) {
+Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage,
+                                                 sql::EngineOptions of_shard) {
   trim_heap();  // A repair may have read all page versions.
   auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
   storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
-  return std::make_unique<Instance>(config, std::move(cache));
+  return std::make_unique<Instance>(config, std::move(cache), std::move(of_shard));
 }
 
-Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache)
+Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, sql::EngineOptions of_shard)
     : config_(config),
+      of_shard_(std::move(of_shard)),
       cache_(std::move(cache)),
       replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
       database_(*cache_, {.standby_hold_time = config.standby_hold_time,
@@ -66,8 +68,9 @@ Result<> Instance::admit_write(bool frees_space) const {
 
 Result<> Instance::open_sql() {
   if (sql_) return {};
-  sql::EngineOptions options{.temporary_dir = config_.data_dir / data_folder::kTemporary,
-                             .commit_times = &commit_times_};
+  sql::EngineOptions options = of_shard_;
+  options.temporary_dir = config_.data_dir / data_folder::kTemporary;
+  options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
   options.query_memory_bytes =
       config_.query_memory != 0 ? config_.query_memory : std::max(kGiB, config_.cache_size / 4);

@@ -20,9 +20,10 @@ namespace tideline {
 // For the role thread. Once it serves, other threads may use its parts through a loan.
 class Instance {
  public:
-  // Starts replaying saved log.
-  static Result<std::unique_ptr<Instance>> open(const Config& config, Storage& storage);
-  Instance(const Config& config, std::unique_ptr<PageCache> cache);
+  // Starts replaying saved log. `of_shard` has those of SQL's options that reach other nodes.
+  static Result<std::unique_ptr<Instance>> open(const Config& config, Storage& storage,
+                                                sql::EngineOptions of_shard);
+  Instance(const Config& config, std::unique_ptr<PageCache> cache, sql::EngineOptions of_shard = {});
   // Requires that no client session is left.
   ~Instance();
 
@@ -62,6 +63,7 @@ class Instance {
   [[nodiscard]] Result<> admit_write(bool frees_space) const;
 
   const Config& config_;
+  const sql::EngineOptions of_shard_;
   std::atomic<LogSender*> sender_ = nullptr;
   Histogram commit_times_;
   mutable Mutex mutex_;

@@ -2,6 +2,7 @@
 
 #include "base/memory.h"
 #include "node/common/waiting.h"
+#include "node/peers/last_release.h"
 #include "repair/damaged_pages.h"
 
 namespace tideline {
@@ -18,7 +19,11 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
 }
 
 Result<> Service::open_instance() {
-  if (!instance_) instance_ = TRY(Instance::open(config_, storage_));
+  sql::EngineOptions of_shard;
+  of_shard.shut_out_last_release = [this](bool known_gone) {
+    return shut_out_last_release(config_, *links_.peers, links_.records, known_gone, standing_.stopping());
+  };
+  if (!instance_) instance_ = TRY(Instance::open(config_, storage_, std::move(of_shard)));
   replaying.offer(*instance_);
   return {};
 }

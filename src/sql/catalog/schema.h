@@ -222,6 +222,7 @@ struct Catalog {
   std::uint64_t version = 0;       // The committed version that this is, or that its changes started from.
   std::string shard_id;            // Empty before the first primary has created the catalog.
   Casing casing = Casing::kAscii;  // Fixed when the catalog is created. Releases before 0.5.0 stored none.
+  bool upgraded = false;           // See ddl/release_gate.h.
   std::map<Oid, std::shared_ptr<const Table>> tables;
   std::map<Oid, std::shared_ptr<const Sequence>> sequences;
   std::map<Oid, std::shared_ptr<const View>> views;

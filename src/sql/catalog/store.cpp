@@ -91,6 +91,8 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     const IfUnbound if_unbound = transaction.wrote(row->header) ? IfUnbound::kThrow : IfUnbound::kKeep;
     if (kind == ObjectKind::kShard) {
       decode_record(row->value, catalog->shard_id);
+    } else if (kind == ObjectKind::kUpgradeMark) {
+      catalog->upgraded = true;
     } else if (kind == ObjectKind::kCasing) {
       decode_fields(row->value, catalog->casing);
       if (catalog->casing != Casing::kUnicode15) throw RecordReader::newer_catalog();
@@ -184,6 +186,11 @@ void CatalogWriter::put_shard_id(const std::string& id) {
 
 void CatalogWriter::put_casing(Casing casing) {
   put_row(key_of(ObjectKind::kCasing), encode_fields(casing, RecordVersion::kExtended));
+}
+
+void CatalogWriter::put_upgrade_mark() {
+  const txn::Snapshot snapshot = must(transaction_.latest_snapshot());
+  (void)must(transaction_.insert(snapshot, kObjectTree, key_of(ObjectKind::kUpgradeMark), {}));
 }
 
 void CatalogWriter::erase(const Table& table) { erase_row(object_key(ObjectKind::kTable, table.oid)); }

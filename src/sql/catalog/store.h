@@ -56,6 +56,7 @@ class CatalogWriter {
   void put(const StoredRole& role);
   void put_shard_id(const std::string& id);
   void put_casing(Casing casing);
+  void put_upgrade_mark();
   void erase(const Table& table);
   void erase(const Sequence& sequence);
   void erase(const StoredRole& role);
