@@ -42,7 +42,7 @@ class Reader {
  private:
   Result<> take(const Record& record) {
     Discarded& discarded = found.discarded;
-    if (record.kind == RecordKind::kPages) TRY(found.numbers.add(record.payload));
+    TRY(found.numbers.add(record));
     TRY(add_commit(discarded, record));
     if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {
       discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);

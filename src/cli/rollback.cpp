@@ -74,6 +74,12 @@ void describe(const GivenUp& given_up, const std::string& node, bool whole) {
   if (!given_up.discarded.commits.empty())
     fmt::print("Once it serves, `tideline discarded {}` lists the commits that were given up.\n", node);
   if (!whole) fmt::print("Sequences may give the numbers of the lost log again.\n");
+  if (given_up.numbers.misses_some()) {
+    fmt::print(
+        "Past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose log "
+        "does not say which.\n"
+        "It may give its later numbers again: move it on with setval before clients write.\n");
+  }
   if (given_up.numbers.spans().empty()) return;
   Table table({"SEQUENCE", "LOWEST", "HIGHEST"});
   for (const auto& [sequence, span] : given_up.numbers.spans())

@@ -24,14 +24,22 @@ class GivenNumbersTest : public EngineTest {
     GivenNumbers numbers;
     for (const AlignedBuffer buffer(kMaxRecordBytes); at < end;) {
       RecordCursor cursor({buffer.data(), tideline::must(log.read(at, end, buffer.span()))}, at);
-      while (const auto record = cursor.next()) {
-        if (record->kind == RecordKind::kPages) tideline::must(numbers.add(record->payload));
+      while (auto record = cursor.next()) {
+        if (!log_has_names && record->kind == RecordKind::kPages) record->payload = {};
+        tideline::must(numbers.add(*record));
       }
       at = cursor.position();
+    }
+    misses_some = numbers.misses_some();
+    if (log_has_names) {
+      EXPECT_FALSE(misses_some);
     }
     for (int times = 0; times < 2; ++times)
       tideline::must(tideline::must(GivenNumbers::decode(numbers.encode())).pass(*node.database));
   }
+
+  bool log_has_names = true;  // That of 0.4.0 has none.
+  bool misses_some = false;
 };
 
 TEST_F(GivenNumbersTest, EachSequenceGoesOnInItsOwnSteps) {
@@ -88,6 +96,51 @@ TEST_F(GivenNumbersTest, NumbersOfARangeThatWasBegunBeforeASwapAreNotGivenAgain)
             "CREATE TABLE fresh (id serial PRIMARY KEY); INSERT INTO fresh DEFAULT VALUES;"
             "DROP TABLE t; ALTER TABLE fresh RENAME TO t; COMMIT; INSERT INTO t DEFAULT VALUES");
   expect({{"INSERT INTO t DEFAULT VALUES RETURNING id > 2", "t"}});
+}
+
+TEST_F(GivenNumbersTest, ACopyThatDrawsOnlyBeforeItsSwapGivesNoKeyAgain) {
+  roll_back(
+      "CREATE TABLE t (id serial PRIMARY KEY)",
+      "CREATE TABLE fresh (id serial PRIMARY KEY); INSERT INTO fresh SELECT FROM generate_series(1, 2000);"
+      "SELECT setval('fresh_id_seq', 7, false); DROP TABLE t; ALTER TABLE fresh RENAME TO t");
+  expect({{"INSERT INTO t DEFAULT VALUES RETURNING id", "2049"}});
+}
+
+TEST_F(GivenNumbersTest, EachWayToTakeAnothersPlaceCarriesTheNumbers) {
+  roll_back(
+      "CREATE TABLE a (id serial); CREATE TABLE b (id serial); CREATE TABLE c (id serial);"
+      "CREATE SEQUENCE d; CREATE SEQUENCE early; SELECT nextval('early')",
+      "ALTER SEQUENCE d RENAME TO retired; ALTER SEQUENCE early RENAME TO d;"
+      "ALTER TABLE a ADD wide bigserial; SELECT setval('a_wide_seq', 10);"
+      "ALTER TABLE a DROP id; ALTER TABLE a RENAME wide TO id;"
+      "CREATE SCHEMA next; CREATE TABLE next.b (id serial); SELECT setval('next.b_id_seq', 20);"
+      "DROP TABLE b; ALTER TABLE next.b SET SCHEMA public;"
+      "CREATE SEQUENCE loose; SELECT setval('loose', 30); ALTER SEQUENCE loose MAXVALUE 99 OWNED BY c.id");
+  expect({{"SELECT nextval('a_id_seq'), nextval('b_id_seq'), nextval('c_id_seq'), nextval('d')",
+           "11|21|31|1025"}});
+}
+
+TEST_F(GivenNumbersTest, ALogWithoutNamesShowsTheNumbersInItsEdits) {
+  log_has_names = false;
+  roll_back(
+      "CREATE TABLE t (id bigserial PRIMARY KEY); SELECT setval('t_id_seq', 5000000000);"
+      "CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE set_back; CREATE SEQUENCE idle;"
+      "CREATE SEQUENCE ring MAXVALUE 9000 CYCLE; SELECT setval('ring', 8990)",
+      "INSERT INTO t SELECT FROM generate_series(1, 2000); DROP TABLE t; SELECT nextval('down'), "
+      "nextval('ring');"
+      "SELECT setval('set_back', 70000), setval('set_back', 90000, false), setval('set_back', 7);"
+      "CREATE TABLE other (n int); INSERT INTO other VALUES (1)");
+  EXPECT_FALSE(misses_some);
+  expect(
+      {{"SELECT nextval('t_id_seq'), nextval('down'), nextval('set_back'), nextval('idle'), nextval('ring')",
+        "5000002049|-1025|70001|1|1015"}});
+}
+
+TEST_F(GivenNumbersTest, ALogWithoutNamesIsKnownToHideARestartedSequence) {
+  log_has_names = false;
+  roll_back("CREATE SEQUENCE s", "SELECT nextval('s'); ALTER SEQUENCE s RESTART 5000; SELECT nextval('s')");
+  EXPECT_TRUE(misses_some);
+  expect({{"SELECT nextval('s') > 1", "t"}});
 }
 
 TEST_F(GivenNumbersTest, ARenamedCycleGoesOnFromItsLatestNumber) {

@@ -5,6 +5,7 @@
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
 #include "sql/error.h"
+#include "txn/sequences.h"
 
 namespace tideline::sql {
 namespace {
@@ -13,6 +14,10 @@ namespace {
 enum class NamedBy : std::uint8_t { kSequence = 1, kColumn = 2 };
 
 using Span = GivenNumbers::Span;
+
+constexpr Span kNoNumbers{.lowest = INT64_MAX, .highest = INT64_MIN};
+
+bool is_empty(const Span& span) { return span.lowest > span.highest; }
 
 void put_span(Bytes& out, NamedBy kind, std::string_view name, Oid oid, const Span& span) {
   Encoder(out).put(kind).put_sized(name).put(oid).put(span);
@@ -26,7 +31,17 @@ std::string owner_of(const Catalog& catalog, const Sequence& sequence) {
          table->columns[sequence.owning_column].name;
 }
 
+Bytes named(const Catalog& catalog, const Sequence& sequence, const Span& span) {
+  Bytes payload;
+  put_span(payload, NamedBy::kSequence, qualified_name(catalog, sequence.schema, sequence.name), sequence.oid,
+           span);
+  if (const std::string owner = owner_of(catalog, sequence); !owner.empty())
+    put_span(payload, NamedBy::kColumn, owner, sequence.oid, span);
+  return payload;
+}
+
 void widen(Span& known, const Span& span) {
+  if (is_empty(span)) return;
   known = {std::min(known.lowest, span.lowest), std::max(known.highest, span.highest), span.latest};
 }
 
@@ -55,30 +70,62 @@ void pass_span(txn::Transaction& transaction, const Catalog& catalog, const Sequ
 
 txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence) {
   const auto encode = [&catalog, &sequence](std::int64_t first, std::int64_t last) {
-    Bytes payload;
-    const Span span{std::min(first, last), std::max(first, last), last};
-    put_span(payload, NamedBy::kSequence, qualified_name(catalog, sequence.schema, sequence.name),
-             sequence.oid, span);
-    if (const std::string owner = owner_of(catalog, sequence); !owner.empty())
-      put_span(payload, NamedBy::kColumn, owner, sequence.oid, span);
-    return payload;
+    return named(catalog, sequence, {std::min(first, last), std::max(first, last), last});
   };
   return {encode, catalog.version};
 }
 
-Result<> GivenNumbers::add(ByteView payload) {
+txn::RangePayload names_payload(const Catalog& catalog, const Sequence& sequence) {
+  return {[&catalog, &sequence](std::int64_t, std::int64_t) { return named(catalog, sequence, kNoNumbers); }};
+}
+
+void log_new_sequence_names(txn::Database& database, const Catalog& before, const Catalog& after) {
+  for (const auto& [oid, sequence] : after.sequences) {
+    const Sequence* earlier = before.find_sequence(oid);
+    if (earlier == nullptr || named(before, *earlier, kNoNumbers) == named(after, *sequence, kNoNumbers))
+      continue;
+    // Its present range may have been logged before a rollback's target.
+    Lsn logged_at;
+    auto read = txn::Sequences::read_logged(database.cache(), sequence->tree, logged_at);
+    if (!read && read.error().code == ErrorCode::kNotFound) continue;  // Another session has dropped it.
+    const std::optional<txn::SequenceState> state = must(std::move(read));
+    const bool gave = state && state->called && !sequence->rules.cycle;
+    const Span span = gave ? Span{state->last, state->last, state->last} : kNoNumbers;
+    Change(database.cache()).commit(RecordKind::kPages, named(after, *sequence, span));
+  }
+}
+
+template <class Visit>
+Result<> GivenNumbers::read_spans(ByteView payload, Visit adjust) {
   for (Decoder in(payload); !in.finished();) {
     const auto kind = in.get<NamedBy>();
     const std::string name(in.get_sized());
     const auto oid = in.get<Oid>();
-    const auto span = in.get<Span>();
+    auto span = in.get<Span>();
     if ((kind != NamedBy::kSequence && kind != NamedBy::kColumn) || !in.ok())
       return fail(ErrorCode::kCorrupt, "the payload of a sequence is malformed");
+    adjust(oid, span);
+    if (is_empty(span)) continue;
     Spans& spans = kind == NamedBy::kSequence ? spans_ : by_owner_;
     widen(spans.try_emplace({name, oid}, span).first->second, span);
     latest_[oid] = span.latest;
   }
   return {};
+}
+
+Result<> GivenNumbers::add(const Record& record) {
+  if (record.start < std::exchange(read_until_, record.end)) {
+    in_history_.clear();
+    unnamed_.begin_history();
+  }
+  TRY(unnamed_.add(record));
+  if (record.kind != RecordKind::kPages) return {};
+  // A new name takes over what was given under the earlier ones.
+  return read_spans(record.payload, [this](Oid oid, Span& span) {
+    Span& all = in_history_.try_emplace(oid, kNoNumbers).first->second;
+    widen(all, span);
+    span = all;
+  });
 }
 
 GivenNumbers::Spans GivenNumbers::with_latest(Spans spans) const {
@@ -95,6 +142,10 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
   for (const auto& [oid, sequence] : catalog.sequences) {
     by_name[qualified_name(catalog, sequence->schema, sequence->name)] = sequence.get();
     by_name[owner_of(catalog, *sequence)] = sequence.get();
+    Span unnamed = kNoNumbers;
+    for (const std::int64_t number : must(unnamed_.reached_by(database.cache(), sequence->tree)))
+      widen(unnamed, {number, number, number});
+    if (!is_empty(unnamed)) pass_span(transaction, catalog, *sequence, unnamed);
   }
   Spans all = spans();
   all.merge(with_latest(by_owner_));
@@ -112,6 +163,7 @@ Result<> GivenNumbers::pass(txn::Database& database) const try {
 
 Bytes GivenNumbers::encode() const {
   Bytes bytes;
+  unnamed_.encode(bytes);
   for (const auto& [key, span] : spans()) put_span(bytes, NamedBy::kSequence, key.first, key.second, span);
   for (const auto& [key, span] : with_latest(by_owner_))
     put_span(bytes, NamedBy::kColumn, key.first, key.second, span);
@@ -120,7 +172,10 @@ Bytes GivenNumbers::encode() const {
 
 Result<GivenNumbers> GivenNumbers::decode(ByteView bytes) {
   GivenNumbers given;
-  TRY(given.add(bytes));
+  Decoder in(bytes);
+  given.unnamed_ = UnnamedRanges::decode(in);
+  if (!in.ok()) return fail(ErrorCode::kCorrupt, "the numbers that were given out are malformed");
+  TRY(given.read_spans(in.rest(), [](Oid, Span&) {}));
   return given;
 }
 

@@ -5,12 +5,17 @@
 #include <map>
 
 #include "sql/catalog/schema.h"
+#include "sql/catalog/unnamed_ranges.h"
 
 namespace tideline::sql {
 
 // For the log record that lets `sequence` give the numbers from `first` to `last`. It names the sequence,
 // since neither its tree nor the sequence itself need be in the other history.
 [[nodiscard]] txn::RangePayload range_payload(const Catalog& catalog, const Sequence& sequence);
+// For a record that gives no number. Without a payload it would pass for one of 0.4.0.
+[[nodiscard]] txn::RangePayload names_payload(const Catalog& catalog, const Sequence& sequence);
+// Logs each sequence that has another name or column than before: what it gave counts for those too.
+void log_new_sequence_names(txn::Database& database, const Catalog& before, const Catalog& after);
 
 class GivenNumbers {
  public:
@@ -21,8 +26,10 @@ class GivenNumbers {
   };
   using Spans = std::map<std::pair<std::string, Oid>, Span>;  // By the sequence's qualified name and id.
 
-  // Takes the payloads of RecordKind::kPages, in log order.
-  [[nodiscard]] Result<> add(ByteView payload);
+  // Takes every record in log order, one history after another.
+  [[nodiscard]] Result<> add(const Record& record);
+  // Whether log of 0.4.0 or earlier has numbers that pass() cannot assign to a sequence.
+  [[nodiscard]] bool misses_some() const { return unnamed_.misses_some(); }
   [[nodiscard]] Spans spans() const { return with_latest(spans_); }
 
   // Moves each sequence past the numbers that were given under its id, its name or its column's name. One
@@ -33,12 +40,17 @@ class GivenNumbers {
   [[nodiscard]] static Result<GivenNumbers> decode(ByteView bytes);
 
  private:
+  template <class Visit>
+  [[nodiscard]] Result<> read_spans(ByteView payload, Visit adjust);
   [[nodiscard]] Spans with_latest(Spans spans) const;
 
   Spans spans_;
   Spans by_owner_;  // By the name of the column that owns the sequence, for a table that was swapped for a
                     // copy.
   std::map<Oid, std::int64_t> latest_;  // Under whichever name.
+  UnnamedRanges unnamed_;
+  std::map<Oid, Span> in_history_;  // Only of the one being read, since another may reuse an id.
+  Lsn read_until_;
 };
 
 }  // namespace tideline::sql

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "runtime/task.h"
+#include "sql/catalog/given_numbers.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/view.h"
 #include "sql/plan/planner.h"
@@ -77,11 +78,14 @@ void SchemaChange::run(Runtime& runtime, const std::function<void(SchemaChange&)
       const std::uint64_t seen_version = runtime.take_snapshot().catalog_version();
       const std::uint64_t first_version = change.catalog().version;
       const StoredRole first_user = change.user();
+      const CatalogPtr before = runtime.latest_catalog();
       action(change);
       // A definition that cannot be loaded must fail now, and not for every later session.
       const std::uint64_t last_version = change.catalog().version;
       if (runtime.mode.repeatable() && last_version != seen_version) change.require_whole_snapshot();
       kept_rights = last_version == first_version || change.keeps_rights_of(first_user);
+      if (kept_rights && runtime.transaction.changed_catalog())
+        log_new_sequence_names(runtime.services.database, *before, change.catalog());
     });
     if (kept_rights) return;
   }

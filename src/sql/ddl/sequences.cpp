@@ -1,3 +1,4 @@
+#include "sql/catalog/given_numbers.h"
 #include "sql/ddl/schema_change.h"
 
 namespace tideline::sql {
@@ -156,7 +157,9 @@ Oid create_column_sequence(SchemaChange& change, const Table& table, std::uint16
 
 void renew_sequence(SchemaChange& change, Sequence& sequence, std::optional<txn::SequenceState> state) {
   change.drop_tree(std::exchange(sequence.tree, change.create_tree()));
-  if (state) must(change.runtime.transaction.set_sequence(sequence.tree, *state));
+  if (state)
+    must(change.runtime.transaction.set_sequence(sequence.tree, *state,
+                                                 names_payload(change.catalog(), sequence)));
 }
 
 void alter_sequence(SchemaChange& change, const PgQuery__AlterSeqStmt& statement) {
