@@ -136,7 +136,12 @@ def test_the_old_version_reads_the_schema_that_the_new_one_writes(new_shard, mon
     shard.await_replay()
     with connect(shard.conninfo("n3"), autocommit=True) as old:
         assert old.execute("SELECT id, c, b FROM t").fetchall() == [(1, 2, "3"), (4, None, None)]
-        for newer in ("ALTER TABLE t DROP c", "CREATE SCHEMA s", "CREATE INDEX CONCURRENTLY ON t (b)"):
+        for newer in (
+            "ALTER TABLE t DROP c",
+            "CREATE SCHEMA s",
+            "ALTER TABLE u RENAME id TO n",
+            "CREATE INDEX CONCURRENTLY ON t (b)",
+        ):
             shard.sql(newer)
         shard.await_replay()
         assert old.execute("SELECT * FROM t").fetchall() == [(1, "3"), (4, None)]

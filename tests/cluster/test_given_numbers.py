@@ -1,0 +1,46 @@
+"""Numbers are not given again where older log, or only the archive, shows them."""
+
+import shutil
+
+import harness
+import pytest
+from harness import RELEASED, eventually
+
+DRAW = "SELECT nextval('{}') FROM generate_series(1, 3000)"
+
+
+@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
+def test_a_rollback_finds_the_numbers_in_the_last_releases_log(new_shard, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "PROGRAM", RELEASED)
+        shard = new_shard().up(standbys=0)
+        shard.sql("CREATE SEQUENCE kept; CREATE SEQUENCE altered; SELECT setval('kept', 5000000000)")
+        shard.run("restore-point", "good")
+        shard.sql("ALTER SEQUENCE altered INCREMENT 2")
+        given = {name: set(shard.sql(DRAW.format(name))) for name in ("kept", "altered")}
+        shard.await_archive()
+        shard.run("cluster", "stop", "n1")
+    shutil.rmtree(shard.dir / "n1")
+    shard.run("restore", "--to-name", "good", "--into", shard.dir / "n1")
+    said = shard.run("rollback", "n1", "--yes").stdout
+    shard.run("cluster", "start", "n1")
+    shard.primary()
+    again = {name for name in given if given[name] & set(shard.sql(DRAW.format(name)))}
+    assert again == ({"altered"} if "setval" in said else set())
+
+
+def test_an_accepted_loss_gives_no_archived_number_again(shard):
+    shard.sql("CREATE SEQUENCE s")
+    shard.await_replay()
+    shard.kill("n3")
+    eventually("n3 is out of the sync set", lambda: shard.status()["sync_set"] == ["n2"])
+    given = set(shard.sql(DRAW.format("s")))
+    shard.await_archive()
+    shard.kill("n1", "n2")
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "catching_up")
+    shard.run("failover", "--accept-data-loss")
+    for name in ("n1", "n2"):
+        shard.run("node", "remove", name)
+    assert shard.primary() == "n3"
+    assert not given & set(shard.sql(DRAW.format("s")))
