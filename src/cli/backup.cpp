@@ -221,7 +221,8 @@ Result<> verify(const BackupFlags& flags) {
   }));
   print_report(report, flags);
   if (report.stored_as.empty())
-    note("The report could not be stored: the repository cannot be written from here.");
+    note(fmt::format("The report could not be stored, so `status` will not know of it: {}.",
+                     printable(report.unstored_because)));
   if (report.problems.empty()) {
     for (const repo::Finding& finding : TRY(repo::read_findings(*repository, {})))
       note(fmt::format("An earlier failure still stands: \"{}\", in {}.", finding.check.describe(),

@@ -305,6 +305,17 @@ TEST(Proof, AFailureStandsThoughItsReportIsDamaged) {
   EXPECT_FALSE(must(last_verification(*shard.repository, {})).value_or(Verification{.passed = true}).passed);
 }
 
+TEST(Proof, AVerificationSaysWhyItsReportWasNotStored) {
+  Shard shard;
+  take(shard, "only");
+  VerifyRequest request{.work_dir = shard.dir.path() / "copy"};
+  request.check = [&](const Path&) { return replace_file(shard.root() / kReportsFolder, "not a folder"); };
+  Progress progress;
+  const VerifyReport report = must(verify(shard.repository, request, progress, {}));
+  EXPECT_THAT(report.stored_as, IsEmpty());
+  EXPECT_THAT(report.unstored_because, HasSubstr(kReportsFolder));
+}
+
 TEST(FailedBackup, GivesItsRoomBackEvenInAFullRepository) {
   Shard shard;
   shard.commit_many(50);
@@ -382,6 +393,25 @@ class LostEnd : public testing::Test {
   Shard shard;
   Lsn kept;
 };
+
+TEST_F(LostEnd, IsNotHiddenByADamagedPulse) {
+  const std::vector<std::string> before = keys_in(shard.root(), "log/");
+  shard.commit_many(5);
+  leave_pulse();
+  lose_log_since(before);
+  turn_a_bit(shard.root() / keys_in(shard.root(), "pulses/").at(0));
+  EXPECT_TRUE(fails_with(shard.plan(), ErrorCode::kCorrupt));
+  EXPECT_THAT(verify_all(shard).problems, Contains(HasSubstr("the last pulse")));
+  EXPECT_TRUE(shard.restores({.lsn = kept}, kept));
+}
+
+TEST_F(LostEnd, IsNotSuspectedForAPredecessorsDamagedPulse) {
+  leave_pulse();
+  turn_a_bit(shard.root() / keys_in(shard.root(), "pulses/").at(0));
+  fail_over();
+  shard.commit_many(5);
+  EXPECT_TRUE(shard.restores({}, shard.archive_all()));
+}
 
 TEST_F(LostEnd, IsShownByThePulse) {
   const auto before = keys_in(shard.root(), "log/");

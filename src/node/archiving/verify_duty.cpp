@@ -65,9 +65,10 @@ Result<> verify_now(Links& links, RepositoryLink& link, const std::stop_token& s
   report_info("verify.started", "verifying {} on this node", config.repo);
   repo::Progress progress;
   const repo::VerifyReport report = TRY(repo::verify(link.repository(), request, progress, stop));
-  if (report.problems.empty()) report_info("verify.passed", "see {} in the repository", report.stored_as);
   for (const std::string& problem : report.problems) report_error("verify.failed", "{}", problem);
-  if (report.stored_as.empty()) return fail(ErrorCode::kIo, "its report could not be stored");
+  if (report.stored_as.empty())
+    return fail(ErrorCode::kIo, "its report could not be stored: {}", report.unstored_because);
+  if (report.problems.empty()) report_info("verify.passed", "see {} in the repository", report.stored_as);
   return {};
 }
 

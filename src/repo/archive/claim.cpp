@@ -37,15 +37,16 @@ Result<> require_admitted(Repository& repository, const History& history, const 
 
 Result<> claim(Repository& repository, const History& history, const std::stop_token& stop) {
   TRY(repository.connect_to_write(stop));
-  const std::vector<Pulse> pulses = TRY(read_pulses(repository, stop));
+  const LastPulses pulses = TRY(read_last_pulses(repository, stop));
+  std::vector<Timeline> pulsing = pulses.damaged;
+  for (const Pulse& pulse : pulses.intact) pulsing.push_back(pulse.timeline());
   const ArchiveIndex archive = TRY(ArchiveIndex::open(repository, history, stop));
-  std::set<Timeline> others;
+  std::set<Timeline> others(pulsing.begin(), pulsing.end());
   for (const ArchiveIndex::Stream& stream : archive.streams()) others.insert(stream.name.timeline);
-  for (const Pulse& pulse : pulses) others.insert(pulse.timeline());
   std::erase_if(others, [&](Timeline timeline) { return descends(history, timeline); });
   TRY(ArchiveIndex::record_claim(repository, {history, {others.begin(), others.end()}}, stop));
-  for (const Pulse& pulse : pulses) {
-    if (pulse.timeline() != history.newest()) TRY(remove_pulses(repository, pulse.timeline(), stop));
+  for (const Timeline timeline : pulsing) {
+    if (timeline != history.newest()) TRY(remove_pulses(repository, timeline, stop));
   }
   return {};
 }

@@ -31,8 +31,8 @@ class PulseTree {
   }
 
   // kNotFound if one was renewed meanwhile. The last try passes over a name that leads nowhere.
-  Result<std::vector<Pulse>> read(bool last_try) {
-    std::vector<Pulse> pulses;
+  Result<LastPulses> read(bool last_try) {
+    LastPulses pulses;
     for (const auto& [timeline, names] : TRY(list(0, ""))) {
       if (names.back().ends_with(kEnded)) continue;
       const Names path = TRY(follow(timeline, names.back()));
@@ -40,8 +40,11 @@ class PulseTree {
       if (path.empty()) return fail(ErrorCode::kNotFound, "a pulse has moved on");
       const auto stored = repository_.get(key_of(levels_ - 1, path[levels_ - 1], path.back()), stop_);
       const Result<Pulse> pulse = stored ? Pulse::decode(*stored) : fail(stored.error());
-      // One that is damaged is soon replaced, if its primary runs.
-      if (pulse || pulse.error().code != ErrorCode::kCorrupt) pulses.push_back(TRY(pulse));
+      if (!pulse && pulse.error().code == ErrorCode::kCorrupt) {
+        pulses.damaged.push_back(timeline);
+      } else {
+        pulses.intact.push_back(TRY(pulse));
+      }
     }
     return pulses;
   }
@@ -182,13 +185,17 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   return pulse;
 }
 
-Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop) {
+Result<LastPulses> read_last_pulses(Repository& repository, const std::stop_token& stop) {
   PulseTree tree = TRY(PulseTree::open(repository, stop));
   for (int attempt = 1; attempt <= kAttempts; ++attempt) {
     auto pulses = tree.read(attempt == kAttempts);
     if (pulses || pulses.error().code != ErrorCode::kNotFound) return pulses;
   }
   return fail(ErrorCode::kUnavailable, "the repository lists pulses that it lacks");
+}
+
+Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop) {
+  return TRY(read_last_pulses(repository, stop)).intact;
 }
 
 Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop) {

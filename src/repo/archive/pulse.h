@@ -45,6 +45,12 @@ struct Pulse {
 };
 
 // The latest of each timeline, oldest timeline first.
+struct LastPulses {
+  std::vector<Pulse> intact;
+  std::vector<Timeline> damaged;
+};
+[[nodiscard]] Result<LastPulses> read_last_pulses(Repository& repository, const std::stop_token& stop);
+// Only the intact ones, so a missing pulse proves nothing. A primary that runs soon replaces a damaged one.
 [[nodiscard]] Result<std::vector<Pulse>> read_pulses(Repository& repository, const std::stop_token& stop);
 // In place of that timeline's others.
 [[nodiscard]] Result<> store_pulse(Repository& repository, const Pulse& pulse, const std::stop_token& stop);

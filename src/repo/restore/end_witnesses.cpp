@@ -24,7 +24,9 @@ std::unexpected<Error> lost(Lsn end, const BackupInfo& backup) {
 
 Result<EndWitnesses> EndWitnesses::read(Repository& repository, const std::stop_token& stop) {
   EndWitnesses witnesses{TRY(list_backups(repository, stop))};
-  witnesses.pulses = TRY(read_pulses(repository, stop));
+  LastPulses last = TRY(read_last_pulses(repository, stop));
+  witnesses.pulses = std::move(last.intact);
+  witnesses.damaged_pulses = std::move(last.damaged);
   return witnesses;
 }
 
@@ -55,6 +57,21 @@ Result<> EndWitnesses::confirm_newest(const ArchiveIndex& archive, Lsn end) cons
     if (backup.state == BackupState::kComplete && has_vanished(backup.timeline)) return lost(end, backup);
   }
   return confirm_end(archive, end);
+}
+
+Result<> EndWitnesses::confirm_intact(const ArchiveIndex& archive, Lsn end, bool or_newer) const {
+  const History& history = archive.history();
+  for (const Timeline timeline : damaged_pulses) {
+    const bool matters = descends(history, timeline)
+                             ? timeline == history.newest() || end < history.entries().back().start
+                             : or_newer && timeline > history.newest() &&
+                                   std::ranges::count(archive.claim().dismissed, timeline) == 0;
+    if (!matters) continue;
+    return fail(ErrorCode::kCorrupt,
+                "the last pulse of timeline {} is damaged, so nothing shows that the log ended at {}",
+                name_of(timeline), end);
+  }
+  return {};
 }
 
 }  // namespace tideline::repo

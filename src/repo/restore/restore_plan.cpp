@@ -107,8 +107,9 @@ class Planner {
   }
 
   Result<> confirm_end(Lsn end) const {
-    const Result<> confirmed = target_.timeline.number == 0 ? witnesses_.confirm_newest(archive_, end)
-                                                            : witnesses_.confirm_end(archive_, end);
+    Result<> confirmed = target_.timeline.number == 0 ? witnesses_.confirm_newest(archive_, end)
+                                                      : witnesses_.confirm_end(archive_, end);
+    if (confirmed) confirmed = witnesses_.confirm_intact(archive_, end, target_.timeline.number == 0);
     if (confirmed) return {};
     return fail(ErrorCode::kCorrupt, "{}. Put it back, or restore what is left with --to-lsn {}",
                 confirmed.error().message, end);

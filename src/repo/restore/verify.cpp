@@ -195,6 +195,7 @@ class Verifier {
     }
     TRY(note(request_.target.timeline.number == 0 ? witnesses.confirm_newest(archive, to)
                                                   : witnesses.confirm_end(archive, to)));
+    TRY(note(witnesses.confirm_intact(archive, to, request_.target.timeline.number == 0)));
     TRY(fault_point("verify.before_log"));
     const auto note_unless_expired = [&](const Result<>& found, Lsn until) -> Result<> {
       return found || TRY(has_expired_until(until, archive)) ? Result<>() : note(found);
@@ -302,7 +303,9 @@ class Verifier {
     }
     for (const std::string& problem : report_.problems) text += fmt::format("problem: {}\n", problem);
     // The repository may be read-only to whoever verifies it.
-    report_.stored_as = store_verification(*repository_, record_, stop_).value_or("");
+    const Result<std::string> stored = store_verification(*repository_, record_, stop_);
+    report_.stored_as = stored.value_or("");
+    if (!stored) report_.unstored_because = stored.error().message;
   }
 
   const std::shared_ptr<Repository> repository_;

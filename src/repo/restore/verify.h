@@ -29,6 +29,7 @@ struct VerifyReport {
   std::optional<RestorePlan> restored;
   std::vector<std::string> problems;  // Each names its object. Empty: all is well.
   std::string stored_as;              // The report's key in the repository; empty if that failed.
+  std::string unstored_because;
 };
 
 // Reads every object, checks that each complete backup has its pieces and its log, really restores
