@@ -42,7 +42,8 @@ class RunningNode final : public Node {
                     report.awaits_monitor = !monitor.has_begun();
                     report.notice = links_.notice.newest();
                     // See Leader::watch_for_successor().
-                    if (has_leapt_past(report.notice, report.record_generation))
+                    if (report.notice != NoticeFile::kUnreadable &&
+                        has_leapt_past(report.notice, report.record_generation))
                       report.led_generation = std::max(report.led_generation, report.notice);
                     report.reaches_etcd = links_.records.answers();
                     if (const auto open = service_.replaying.borrow())
@@ -317,6 +318,7 @@ class RunningNode final : public Node {
  private:
   void note(const ShardRecord& record) {
     standing_.read_from_etcd(record);
+    links_.notice.mend(record.generation);
     if (!links_.is_member(record) && standing_.view().activity != Standing::Activity::kIdle)
       standing_.end_turn();
   }

@@ -10,14 +10,22 @@ namespace tideline {
 // The newest notice that this node is a witness of. See shard/notice.h. Thread-safe.
 class NoticeFile {
  public:
+  // Stands for a file that cannot be read. It is open under every record.
+  static constexpr std::uint64_t kUnreadable = UINT64_MAX;
+
   explicit NoticeFile(const Path& data_dir);
 
   // Zero if there is none.
   [[nodiscard]] std::uint64_t newest() const { return newest_; }
   // Durable on return.
   [[nodiscard]] Result<> store(std::uint64_t generation);
+  // Call it with each generation that etcd gives. An unreadable notice becomes one of that generation: either
+  // it was no newer, or etcd has gone back in time and this is the record to doubt.
+  void mend(std::uint64_t generation);
 
  private:
+  [[nodiscard]] Result<> write(std::uint64_t generation) REQUIRES(writing_);
+
   const Path file_;
   Mutex writing_;
   std::atomic<std::uint64_t> newest_;

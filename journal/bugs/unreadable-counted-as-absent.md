@@ -1,0 +1,29 @@
+# What could not be read counted as absent
+
+**Found by** reading. Each takes a second fault to cost anything.
+
+## A damaged pulse
+
+With the newest log lost from the repository and the last pulse damaged, `restore` took the shorter log for all of it, and `verify` passed.
+
+**Fix.** Both now name the pulse, and `restore` gives the `--to-lsn` for what is there. A predecessor's pulse does not count once the archive has gone past its timeline.
+`backup claim` dismisses a copy whose pulse is damaged.
+
+**Considered.** Failing every read of the pulses. But only a running primary replaces its pulse, so a dead one's would stop its successor's archive, or a single node's start, for good.
+Those readers already allow for a missing pulse: see [expiry](expiry-without-a-pulse.md) and [claims](one-missed-pulse.md).
+
+**Limit.** An election that consults the archive still goes by the intact pulses. That matters only if the nodes' disks, the newest log and the pulse have all lost the same writes.
+
+**Tests.** `LostEnd.IsNotHiddenByADamagedPulse`, `LostEnd.IsNotSuspectedForAPredecessorsDamagedPulse`.
+
+## An unreadable notice
+
+A witness that could not read its `notice` file said that it had none, and so vouched for an old record.
+
+**Fix.** It reports a notice that is open under every record, and witnesses nothing. At its first read of etcd it stores that record's generation. The next change of roles closes that, as it does any notice.
+
+**Considered.** Refusing to start. That costs a node for one small file, and the only remedy would be to delete it.
+
+**Limit.** The file also keeps the news that another region has taken over. That cannot be rebuilt, so it then rests on the other nodes' files.
+
+**Test.** `NoticeFile.OneThatCannotBeReadStaysOpenUntilTheNextEpoch`.
