@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/peers/standbys.h"
+#include "repo/archive/chunk.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -10,6 +11,21 @@ namespace {
 constexpr Duration kTick = 100ms;
 // A new primary has enough to do, and its standbys are there within this time.
 constexpr Duration kWaitForStandbys = 500ms;
+constexpr std::size_t kMostBytesSearched = 16 * kMiB;
+
+std::optional<WallTime> first_time_in(Log& log, Lsn from, Lsn until) {
+  if (from >= until) return std::nullopt;
+  Bytes buffer(kMaxRecordBytes, '\0');
+  for (const Lsn last = std::min(until, from + kMostBytesSearched); from < last;) {
+    const std::size_t got = log.read(from, until, buffer).value_or(0);
+    if (got == 0) break;
+    for (RecordCursor cursor({buffer.data(), got}, from); const auto record = cursor.next();) {
+      if (const auto time = repo::logged_at(*record)) return time;
+    }
+    from = from + got;
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -32,19 +48,24 @@ bool ArchiveDuty::drain(Instant deadline, const std::stop_token& stop) {
 }
 
 repo::ArchiveStatus ArchiveDuty::status() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   repo::ArchiveStatus status{.archived = archived_.get()};
-  if (!unarchived_.empty()) status.delay = now() - unarchived_.front().first;
+  status.delay = std::max(own_delay(), inherited_since_ ? now() - *inherited_since_ : Duration());
   if (!failure_.empty()) status.failure = Error{ErrorCode::kUnavailable, failure_};
   return status;
 }
 
+Duration ArchiveDuty::own_delay() const {
+  return unarchived_.empty() ? Duration() : now() - unarchived_.front().first;
+}
+
 std::string ArchiveDuty::holder() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return holder_;
 }
 
 void ArchiveDuty::run(const std::stop_token& stop) {
+  note_inherited();
   note_saved();
   if (known_archived() > Lsn() && links_.records.known()->members.size() > 1)
     bell_.sleep(kWaitForStandbys, stop);
@@ -98,7 +119,7 @@ Result<> ArchiveDuty::appoint(const std::string& name, const std::stop_token& st
   }
   rota_.appoint(name, now());
   report_info("archive.duty", "{} archives", name);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   holder_ = name;
   return {};
 }
@@ -117,20 +138,34 @@ Result<> ArchiveDuty::check_on_holder(const std::stop_token& stop) {
   const bool progressed = report.archived > archived_.get();
   archived_.raise(report.archived);
   note_saved();
+  note_inherited();
+  Duration delay{};
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
+    delay = own_delay();
     // A new holder that has not failed yet is no news.
     if (!report.failure.empty() || report.archived > Lsn()) failure_ = report.failure;
   }
   drained_.raise(report.drained);
-  rota_.observe({status().delay, progressed, !report.failure.empty()}, now());
+  rota_.observe({delay, progressed, !report.failure.empty()}, now());
   return {};
+}
+
+// The log's own times carry the delay across a change of primary.
+void ArchiveDuty::note_inherited() {
+  const Lsn from = known_archived();
+  if (std::exchange(dated_from_, from) == from) return;
+  Log& log = storage_.log();
+  const std::optional<WallTime> logged = first_time_in(log, from, log.history().entries().back().start);
+  const MutexLock lock(mutex_);
+  inherited_since_.reset();
+  if (logged) inherited_since_ = now() - (wall_now() - *logged);
 }
 
 // Samples thin out with the delay, so that an outage of any length takes little memory.
 void ArchiveDuty::note_saved() {
   const Lsn saved = storage_.log().saved().get();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   while (!unarchived_.empty() && unarchived_.front().second <= archived_.get()) unarchived_.pop_front();
   if (saved <= archived_.get()) return;
   if (unarchived_.empty() ||

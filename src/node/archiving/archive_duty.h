@@ -37,6 +37,9 @@ class ArchiveDuty final : public repo::Archiver {
   Result<Bytes> call(PeerConnection& deputy, MessageType type, ByteView payload,
                      const std::stop_token& stop) const;
   void note_saved();
+  void note_inherited();
+  // Of the log that this primary has seen saved.
+  [[nodiscard]] Duration own_delay() const REQUIRES(mutex_);
 
   const Config& config_;
   Storage& storage_;
@@ -49,14 +52,18 @@ class ArchiveDuty final : public repo::Archiver {
   Watermark drained_;
   Doorbell bell_;
 
-  ArchiveRota rota_;  // These three are the task's.
+  ArchiveRota rota_;  // These four are the task's.
   std::optional<ArchiveWork> own_work_;
   std::unique_ptr<PeerConnection> deputy_;
+  Lsn dated_from_;
 
-  mutable Mutex mutex_;  // Guards the next three.
-  std::string holder_;
-  std::string failure_;
-  std::deque<std::pair<Instant, Lsn>> unarchived_;  // When each position was first seen saved.
+  mutable Mutex mutex_;
+  std::string holder_ GUARDED_BY(mutex_);
+  std::string failure_ GUARDED_BY(mutex_);
+  // When each position was first seen saved.
+  std::deque<std::pair<Instant, Lsn>> unarchived_ GUARDED_BY(mutex_);
+  // When an earlier primary logged the oldest commit that is not archived.
+  std::optional<Instant> inherited_since_ GUARDED_BY(mutex_);
 
   Task task_;
 };
