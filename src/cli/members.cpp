@@ -39,7 +39,9 @@ class Membership {
     if (survey.nodes.size() == 2 && leaving != survey.primary()) TRY(confirm_one_copy());
     if (holds_election_up(survey, *leaving)) {
       const Losses gone{.members = {flags_.old_name}, .may_return = true};
-      TRY(TRY(plan_failover(link_, survey, {.losses = gone})).run(link_));
+      const Failover failover = TRY(plan_failover(link_, survey, {.losses = gone}));
+      if (can_ask()) TRY(confirm(fmt::format("Fail over, and remove {}?", flags_.old_name)));
+      TRY(failover.run(link_));
     }
     return retire();
   }
