@@ -28,8 +28,28 @@ The node must lead in A, or no single node would survive a power cut. So it lead
 The only way out is that something outside the machine stores each commit's position before the client hears of it. That is a standby.
 
 The same holds for damage. In A the power fails during a flush, and one sector keeps its old bytes. In B that flush is acknowledged, the power fails, and the sector then returns to those bytes. The disks are equal.
-This proves it of the last flush. For the earlier ones that the control file does not cover yet, a mark of each flush's start in the log could turn silence into a refusal, though it could not bring the writes back.
-That was not built: it needs a new format and a scan of 32 MiB past the end at each start, and it takes a power cut and damage to the only disk within 1.5 s of log that is not archived.
+This proves it of the last flush, as long as a commit takes one sync. A second sync before each answer would cover that flush too, and double the disk's share of every commit's time.
+
+## Damage before the last flush: fixed
+
+The proof does not cover the earlier flushes of the last 1.5 s, which the control file does not vouch for yet. One changed byte there, after a reboot, dropped that commit and all later ones in silence.
+We first guessed that a fix needs a new kind of record, and a scan of 32 MiB past the end at each start. It needs neither.
+
+While a primary saves on one disk, each flush also writes the position that was durable when it began (`log/flush_mark.h`). No node leads while its log ends before that, by the same check as for the mark in memory.
+
+| Where the mark goes | Verdict |
+|---|---|
+| A record in the log | 0.4.0 takes an unknown kind for damage, in the stream and the archive too. Past a bad record it must be searched for among users' bytes |
+| The padding after a flush's end | It is free, but the next flush overwrites it, and may be torn before its own mark lands. One bad sector takes several small flushes together with their mark |
+| The control file | Two more syncs for each flush |
+| **The segment's header** | Chosen. One more block for each flush, submitted with the log's and under the same sync. No user's byte gets there, nothing is searched, and older releases ignore what follows the header |
+
+Only the last was built. Shards with standbys write no marks.
+
+No power cut raises a false alarm: flushes run one at a time, so a mark is true before it is written, whichever sectors land. Recycling writes a new header. A mark past a cut has an older timeline than the log that follows the cut.
+The mark shares the header's sector, so garbage there fails the header's own checksum. If that sector or the newest file goes back in time together with the log, that is the older copy of the proof above.
+
+Opening could simply fail at such a mark. The node would then be `unusable`, and a restore would also give up the intact log that is not archived. So it opens and waits, and `failover --accept-data-loss` keeps all before the damage.
 
 ## A primary that is cloned with its memory: no fix exists
 

@@ -41,12 +41,14 @@ Result<std::size_t> read_tail(const Segments& segments, Lsn from, ByteSpan into,
   return ends ? bytes.size() : got;
 }
 
+std::unexpected<Error> files_end_early(const Segments& segments, Lsn reached) {
+  return fail(ErrorCode::kCorrupt, "the log reached {}, but its files end at {}; resync this node", reached,
+              segments.extent().end);
+}
+
 Result<Lsn> find_end(const Segments& segments, const ControlState& state) {
   const Lsn vouched = std::max({state.log_start, state.log_reached, state.redo, state.ceiling});
-  if (vouched > state.log_start && segments.extent().end < vouched) {
-    return fail(ErrorCode::kCorrupt, "the log reached {}, but its files end at {}; resync this node", vouched,
-                segments.extent().end);
-  }
+  if (vouched > state.log_start && segments.extent().end < vouched) return files_end_early(segments, vouched);
   Lsn end = vouched;
   const AlignedBuffer buffer(kScanBytes, AlignedBuffer::Pages::kSmall);
   for (std::size_t size = 2 * kMaxRecordBytes;; size = std::min(2 * size, kScanBytes)) {
@@ -192,6 +194,17 @@ class SegmentedLog final : public Log {
     saved_.reset(start);
     TRY(fault_point("log.restart.before_removal"));
     return segments_->restart_at(start);
+  }
+
+  Result<> mark_flushes(Timeline timeline) override {
+    const std::lock_guard lock(flush_mutex_);
+    marked_ = timeline;
+    return record_reach(flushed_.get());
+  }
+
+  void stop_marking_flushes() override {
+    const std::lock_guard lock(flush_mutex_);
+    marked_.reset();
   }
 
   Result<std::size_t> read(Lsn from, Lsn limit, ByteSpan into) override {
@@ -355,6 +368,11 @@ class SegmentedLog final : public Log {
     return filled;
   }
 
+  Result<> record_reach(Lsn durable) {
+    return control_.update(
+        [&](ControlState& state) { state.log_reached = std::max(state.log_reached, durable); });
+  }
+
   // False when the disk is full.
   bool flush(Lsn from, Lsn to) {
     written_.raise(to);
@@ -362,9 +380,7 @@ class SegmentedLog final : public Log {
     const Instant began = now();
     Result<> stored = store_blocks(from, to);
     // Or an empty folder, such as a bare mount point, would pass for this log.
-    if (stored && from <= start())
-      stored =
-          control_.update([&](ControlState& state) { state.log_reached = std::max(state.log_reached, to); });
+    if (stored && from <= start()) stored = record_reach(to);
     if (!stored && stored.error().code != ErrorCode::kDiskFull) panic(stored.error().message);
     if (!stored && !stalled_)
       report_error("log.disk_full", "commits wait for space: {}", stored.error().message);
@@ -387,7 +403,9 @@ class SegmentedLog final : public Log {
     std::fill_n(store_raw(padded.data(), partial), padded.size() - partial.size(), 0);
     const auto [first, wrapped] = ring_.view(block_start(from), last);
     const std::array parts{first, wrapped, view_of(padded)};
-    while (!TRY(segments_->write(block_start(from), parts))) TRY(keeper_.cover(block_end(to), true));
+    std::optional<FlushMark> mark;
+    if (marked_ == timeline_) mark = {shared_history()->timeline_until(from), from};
+    while (!TRY(segments_->write(block_start(from), parts, mark))) TRY(keeper_.cover(block_end(to), true));
     return {};
   }
 
@@ -411,7 +429,8 @@ class SegmentedLog final : public Log {
   Mutex observer_mutex_;
   LogObserver* observer_ = nullptr;  // Guarded by observer_mutex_.
 
-  Mutex flush_mutex_;  // Held through each flush, cut and restart.
+  Mutex flush_mutex_;               // Held through each flush, cut and restart.
+  std::optional<Timeline> marked_;  // Guarded by flush_mutex_.
   AlignedBuffer last_block_{kDirectAlignment};
   std::atomic<bool> stalled_ = false;
   std::atomic<std::uint64_t> flushes_ = 0;
@@ -432,6 +451,13 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
         "the log should start at {}, but its files start at {}, so they do not belong to this control "
         "file; resync this node",
         state.log_start, *segments->foreign());
+  }
+  // A mark past the end shows damage, so it must stay until a new timeline gives that log up.
+  const FlushMark mark = TRY(read_flush_mark(control.data_dir(), end));
+  if (mark.durable > end && mark.timeline == state.history.newest() &&
+      state.condition != Condition::kResyncing) {
+    if (mark.durable > segments->extent().end) return files_end_early(*segments, mark.durable);
+    segments->note_written(mark.durable);
   }
   TRY(segments->remove_strays());
   auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);

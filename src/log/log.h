@@ -124,6 +124,11 @@ class Log : public LogSource {
   // same control update, the redo pointer and the ceiling become `start`, and all patches are dropped.
   [[nodiscard]] virtual Result<> restart_at(Lsn start, const History& history) = 0;
 
+  // For a primary that saves on this disk alone: each flush of that timeline leaves a FlushMark, at the cost
+  // of one more block. The control file vouches for the flushes so far.
+  [[nodiscard]] virtual Result<> mark_flushes(Timeline timeline) = 0;
+  virtual void stop_marking_flushes() = 0;
+
   // Fills `into` with log as it is stored: not verified, nor cut at records. It must end by written().
   [[nodiscard]] virtual Result<> read_raw(Lsn from, ByteSpan into) = 0;
 

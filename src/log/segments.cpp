@@ -18,6 +18,9 @@ namespace {
 
 constexpr Format kFormat{"TIDELSEG", 1};
 constexpr std::size_t kHeaderBytes = kDirectAlignment;
+constexpr Format kMarkFormat{"TLFLMARK", 1};
+// In the header's own sector, so that it is written whole, and cannot be wiped out unnoticed.
+constexpr std::size_t kMarkOffset = 256;
 constexpr std::size_t kZeroPieceBytes = 256 * kKiB;  // Small, so that flushes do not queue behind it.
 constexpr std::array<std::string_view, Segments::kMostAtOnce> kUnfinishedNames{"next.new", "next-2.new",
                                                                                "next-3.new", "next-4.new"};
@@ -25,6 +28,11 @@ constexpr std::array<std::string_view, Segments::kMostAtOnce> kUnfinishedNames{"
 struct alignas(kDirectAlignment) HeaderBlock {
   std::array<char, kHeaderBytes> bytes{};
 };
+
+void fill_header(HeaderBlock& header, Segments::Extent segment, const std::optional<FlushMark>& mark) {
+  store_raw(header.bytes.data(), kFormat.seal(bytes_of(segment)));
+  if (mark) store_raw(header.bytes.data() + kMarkOffset, kMarkFormat.seal(bytes_of(*mark)));
+}
 
 std::string name_of(Lsn start) { return fmt::format("{:016x}.log", start.offset()); }
 
@@ -41,7 +49,37 @@ Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan 
               file.path().string());
 }
 
+Result<> write_with_mark(const Transfer& log, Segments::Extent segment, FlushMark mark) {
+  HeaderBlock header;
+  fill_header(header, segment, mark);
+  const iovec block{header.bytes.data(), header.bytes.size()};
+  return write_all(std::array{log, Transfer{log.file, 0, {&block, 1}}});
+}
+
+Result<FlushMark> mark_in(const Path& segment) {
+  const File file = TRY(File::open(segment, {.direct = true}));
+  HeaderBlock header;
+  (void)TRY(read_past_bad_blocks(file, 0, header.bytes));
+  const auto payload = kMarkFormat.open(view_of(header.bytes).substr(kMarkOffset));
+  return payload && payload->size() == sizeof(FlushMark) ? load<FlushMark>(payload->data()) : FlushMark();
+}
+
 }  // namespace
+
+Result<FlushMark> read_flush_mark(const Path& data_dir, Lsn from) {
+  const Path folder = data_dir / data_folder::kLog;
+  const std::vector<std::string> names = TRY(list_directory(folder));
+  FlushMark latest;
+  for (const std::string& name : names | std::views::reverse) {
+    const std::optional<Lsn> start = start_in(name);
+    if (!start) continue;
+    const Result<FlushMark> mark = mark_in(folder / name);
+    if (!mark && mark.error().code != ErrorCode::kNotFound) return mark;  // An open log may retire it.
+    latest = std::max(latest, mark.value_or(FlushMark()));
+    if (*start <= from) break;
+  }
+  return latest;
+}
 
 Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
   std::unique_ptr<Segments> segments(new Segments(data_dir / data_folder::kLog));
@@ -153,7 +191,7 @@ Result<Lsn> Segments::find_bad_sector(Lsn from, Lsn to) const {
   return to;
 }
 
-Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
+Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts, std::optional<FlushMark> mark) {
   Lsn until = from;
   for (const ByteView part : parts) until = until + part.size();
   {
@@ -183,7 +221,8 @@ Result<bool> Segments::write(Lsn from, std::span<const ByteView> parts) {
       part_end = part_start;
     }
     const Transfer transfer{&current_file_, kHeaderBytes + from.bytes_since(current_.start), pieces};
-    TRY(write_all({&transfer, 1}));
+    TRY(mark ? write_with_mark(transfer, current_, *mark) : write_all({&transfer, 1}));
+    mark.reset();
     from = stop;
     if (from != until && from != current_.end) continue;
     TRY(fault_point("log.sync"));
@@ -204,7 +243,7 @@ Result<> Segments::join_chain(const File& file, std::uint64_t size) {
   const Lsn start = extent().end;
   const Extent segment{start, start + size};
   HeaderBlock header;
-  std::ranges::copy(kFormat.seal(bytes_of(segment)), header.bytes.begin());
+  fill_header(header, segment, {});
   TRY(file.write_at(0, view_of(header.bytes)));
   TRY(file.sync());
   TRY(fault_point("log.segment.before_rename"));
@@ -266,6 +305,11 @@ Result<> Segments::retire_oldest(bool recycle) {
     if (file && join_chain(*file, segment->size())) return {};
   }
   return bin_.discard(path);
+}
+
+void Segments::note_written(Lsn position) {
+  const std::lock_guard lock(mutex_);
+  written_until_ = std::max(written_until_, position + 1);
 }
 
 Result<bool> Segments::drop_spare(Lsn unused_from) {

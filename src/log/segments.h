@@ -12,6 +12,7 @@
 
 #include "base/ids.h"
 #include "log/bin.h"
+#include "log/flush_mark.h"
 #include "runtime/file.h"
 #include "runtime/held_folder.h"
 #include "runtime/sync.h"
@@ -49,8 +50,9 @@ class Segments {
   [[nodiscard]] Result<std::size_t> read(Lsn from, ByteSpan into) const;
   // The first block that cannot be read, or `to`.
   [[nodiscard]] Result<Lsn> find_bad_sector(Lsn from, Lsn to) const;
-  // Durable on return. False, having written nothing, if the chain is too short.
-  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts);
+  // Durable on return. False, having written nothing, if the chain is too short. The mark goes into the
+  // header of the segment that holds `from`, under the same sync.
+  [[nodiscard]] Result<bool> write(Lsn from, std::span<const ByteView> parts, std::optional<FlushMark> mark);
   [[nodiscard]] Result<> sync(Lsn from, Lsn to) const;
 
   // Adds a segment of about `size`, from the bin if it has one, unless the chain reaches `until` by now.
@@ -62,6 +64,8 @@ class Segments {
   [[nodiscard]] Result<> retire_oldest(bool recycle);
   // Deletes the newest segment if it begins at or past `unused_from` and was never written to.
   [[nodiscard]] Result<bool> drop_spare(Lsn unused_from);
+  // An earlier run wrote at `position`, so its segment is no spare.
+  void note_written(Lsn position);
 
   // Where deleted segments go. Their space is free once it is emptied.
   [[nodiscard]] Bin& bin() { return bin_; }

@@ -10,7 +10,7 @@ from harness import eventually, sql
 PAID = "SELECT id FROM payments"
 
 
-def crash_after_an_unarchived_payment(lone_node, before=lambda: None):
+def crash_after_an_unarchived_payment(lone_node, before=lambda: None, later_payments=0):
     lone_node.sql("CREATE TABLE payments (id int, memo text)")
     lone_node.await_archive()
     before()
@@ -18,6 +18,8 @@ def crash_after_an_unarchived_payment(lone_node, before=lambda: None):
     conninfo = lone_node.conninfo()
     pid = lone_node.pid("n1")
     sql(conninfo, "INSERT INTO payments VALUES (1, 'the last payment')")
+    for _ in range(later_payments):
+        sql(conninfo, "INSERT INTO payments VALUES (2, 'another')")
     os.kill(pid, signal.SIGKILL)
     lone_node.await_state("n1", "down")
     lone_node.run("cluster", "stop", "n1")
@@ -71,9 +73,21 @@ def test_a_copy_does_not_lead_although_etcd_went_back_with_it(lone_node):
 
 def test_damage_in_a_single_nodes_last_log_does_not_pass_for_a_torn_tail(lone_node):
     crash_after_an_unarchived_payment(lone_node)
+    damage_payment(lone_node)
+    assert not start_and_await_decision(lone_node, "damaged")
+
+
+def test_damage_before_the_last_flush_is_noticed_after_a_reboot(lone_node, run_dir):
+    crash_after_an_unarchived_payment(lone_node, later_payments=1)
+    damage_payment(lone_node)
+    for file in run_dir.iterdir():
+        file.unlink()
+    assert not start_and_await_decision(lone_node, "damaged")
+
+
+def damage_payment(lone_node):
     [segment] = [file for file in (lone_node.dir / "n1/log").glob("*") if holds_payment(file)]
     segment.write_bytes(segment.read_bytes().replace(b"the last payment", b"the lost payment"))
-    assert not start_and_await_decision(lone_node, "damaged")
 
 
 def holds_payment(file):

@@ -3,6 +3,7 @@
 
 #include "base/checksum.h"
 #include "log/fixture.h"
+#include "log/flush_mark.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -80,6 +81,68 @@ TEST(Recovery, DamageBelowWhatWasDurableIsNotATornTail) {
   Bytes buffer(2 * kMiB, '\0');
   EXPECT_EQ(must(node.log->read({}, end, buffer)), middle.offset());
   EXPECT_TRUE(fails_with(node.log->read(middle, end, buffer), ErrorCode::kCorrupt));
+}
+
+constexpr Timeline kAlone{1, 11};
+
+Lsn begin_alone(const LogNode& node) {
+  const Lsn started = must(node.log->start_timeline(kAlone));
+  must(node.log->mark_flushes(kAlone));
+  return started;
+}
+
+// One record, and so one flush.
+Lsn commit(const LogNode& node, std::size_t bytes) {
+  node.write(Bytes(bytes, 'p'), RecordKind::kCommit);
+  return node.flush();
+}
+
+FlushMark mark_of(const LogNode& node) { return must(read_flush_mark(node.dir.path(), node.log->end())); }
+
+TEST(FlushMarks, ShowDamageInEveryFlushButTheLast) {
+  // Several share a sector, and several cross into the next segment.
+  constexpr std::array<std::size_t, 8> kSizes{10, 10, 200'000, 200'000, 200'000, 5000, 10, 10};
+  for (std::size_t damaged = 0; damaged < kSizes.size(); ++damaged) {
+    SCOPED_TRACE(damaged);
+    LogNode node;
+    std::vector<Lsn> starts{begin_alone(node)};
+    for (const std::size_t size : kSizes) starts.push_back(commit(node, size));
+    crash_knowing(node, starts[0]);
+    overwrite(node, starts[damaged].offset() + 12, "x");
+    for (int opening = 0; opening < 2; ++opening) {
+      node.reopen();
+      EXPECT_EQ(node.log->end(), starts[damaged]);
+      EXPECT_EQ(mark_of(node), (FlushMark{kAlone, starts[kSizes.size() - 1]}));
+    }
+  }
+}
+
+TEST(FlushMarks, ShowAMissingSegmentThatTheControlFileDoesNotCover) {
+  LogNode node;
+  const Lsn started = begin_alone(node);
+  while (node.log->end() < Lsn(3 * kMiB)) commit(node, 200'000);
+  crash_knowing(node, started);
+  must(remove_file(segment_files(node).at(1)));
+  const auto files = segment_files(node);
+  EXPECT_TRUE(fails_with(Log::open(*node.control, node.options), ErrorCode::kCorrupt));
+  EXPECT_EQ(segment_files(node), files);
+}
+
+TEST(FlushMarks, AreLeftOnlyWhileAskedForAndInThatTimeline) {
+  const LogNode node;
+  must(node.log->start_timeline(kAlone));
+  const Lsn unmarked = commit(node, 10);
+  EXPECT_EQ(mark_of(node), FlushMark());
+
+  must(node.log->mark_flushes(kAlone));
+  EXPECT_EQ(node.control->state().log_reached, unmarked);
+  commit(node, 10);
+  node.log->stop_marking_flushes();
+  commit(node, 10);
+  must(node.log->mark_flushes(kAlone));
+  must(node.log->start_timeline({2, 22}));
+  commit(node, 10);
+  EXPECT_EQ(mark_of(node), (FlushMark{kAlone, unmarked}));
 }
 
 TEST(Recovery, RecordsHowFarTheLogReachedByItself) {

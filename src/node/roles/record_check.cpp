@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "log/flush_mark.h"
 #include "node/config/settings.h"
 #include "node/roles/archived_log.h"
 #include "node/roles/campaign.h"
@@ -69,13 +70,15 @@ Result<> require_no_stray_copy(Links& links, const ShardRecord& record) {
       links.config.name);
 }
 
-// What a primary saved on one disk, only its machine may know of.
+// What a primary saved on one disk, only its machine's memory and that disk may know of.
 Result<> require_all_saved_alone(Standing& standing, const Links& links, const ShardRecord& record,
                                  Reports probed) {
   if (record.primary != links.config.name || (record.members.size() > 1 && !record.growing)) return {};
-  const LogTip saved = TRY(SavedMark::open(record, links.config)).read();
+  const FlushMark on_disk = TRY(read_flush_mark(links.config.data_dir, standing.report().end));
+  const LogTip saved =
+      std::max(TRY(SavedMark::open(record, links.config)).read(), {on_disk.timeline, on_disk.durable});
   if (std::max(record.lossy_timeline, record.restored_timeline) > saved.timeline.number) return {};
-  const NodeReport own = standing.report();  // After the mark, which a running primary still raises.
+  const NodeReport own = standing.report();  // After the marks, which a running primary still raises.
   if (std::max(tip_of(record, own), tip_of(record, best_log(record, probed, {}))) >= saved) return {};
   return fail(
       ErrorCode::kUnavailable,

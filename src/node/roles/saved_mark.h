@@ -1,6 +1,6 @@
 // How far a primary that saves on one disk has acknowledged writes, kept in its machine's memory. After a
 // crash, nothing else may show that a folder is an older copy, or that damage has cut its log short. A reboot
-// loses it.
+// loses it; log/flush_mark.h has what is left then.
 #pragma once
 
 #include "node/config/config.h"

@@ -182,11 +182,14 @@ void SyncKeeper::count() {
   if (set_.recorded().empty() || !mark_) return;
   mark_.reset();  // A standby has all that it stood for.
   SavedMark::remove(record, config_);
+  storage_.log().stop_marking_flushes();
 }
 
 void SyncKeeper::save_alone() {
   if (!mark_) {
-    Result<SavedMark> opened = SavedMark::open(*links_.records.known(), config_);
+    const Result<> marking = storage_.log().mark_flushes(timeline_);
+    Result<SavedMark> opened =
+        marking ? SavedMark::open(*links_.records.known(), config_) : fail(marking.error());
     lacks_mark_ = !opened;
     if (!opened) {
       sender_.count({});
