@@ -44,7 +44,8 @@ While a primary saves on one disk, each flush also writes the position that was 
 | The control file | Two more syncs for each flush |
 | **The segment's header** | Chosen. One more block for each flush, submitted with the log's and under the same sync. No user's byte gets there, nothing is searched, and older releases ignore what follows the header |
 
-Only the last was built. Shards with standbys write no marks.
+Only the last was built. A primary with a synchronous standby writes no marks.
+On a crowded machine, one client's median commit on a single node took 910, 814 and 1,136 µs, against 841, 1,035 and 986 µs under 0.4.0. That noise hides the cost.
 
 No power cut raises a false alarm: flushes run one at a time, so a mark is true before it is written, whichever sectors land. Recycling writes a new header. A mark past a cut has an older timeline than the log that follows the cut.
 The mark shares the header's sector, so garbage there fails the header's own checksum. If that sector or the newest file goes back in time together with the log, that is the older copy of the proof above.
