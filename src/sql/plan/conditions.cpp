@@ -89,6 +89,42 @@ bool rejects_nulls_of(const QueryScope& scope, const ExprPtr& term, RelationSet 
   });
 }
 
+bool is_equality(const Expr& term) { return term.kind == kCompare && term.op == CompareOp::kEqual; }
+bool is_own_column(const ExprPtr& expr) { return expr->kind == kColumn && expr->levels_up == 0; }
+
+// The constant or parameter that a column equals in each row of the group. Null if none is known.
+ExprPtr fixed_value_of(const QueryScope& scope, const JoinGroup& group, const Expr& column) {
+  const auto is_fixed = [](const ExprPtr& value) {
+    return value->kind == kConstant || value->kind == kParameter;
+  };
+  for (const ExprPtr& term : group.conditions) {
+    for (std::size_t side = 0; side < 2 && is_equality(*term); ++side) {
+      if (same_expr(*term->args[side], column) && is_fixed(term->args[1 - side])) return term->args[1 - side];
+    }
+  }
+  const Relation* owner = scope.relation_of(column.index);
+  if (owner == nullptr || !owner->formula ||
+      std::ranges::count(group.items, owner, &JoinGroup::Item::relation) == 0)
+    return nullptr;
+  const ExprPtr& value = owner->formula->outputs[column.index - owner->first];
+  return is_fixed(value) ? value : nullptr;
+}
+
+// A subquery with effects is run only once, so no join's key reaches it. But `a = b AND b = 1` gives `a = 1`.
+void carry_values_to_effects(const QueryScope& scope, JoinGroup& group) {
+  std::vector<ExprPtr> carried;
+  for (const ExprPtr& term : group.conditions) {
+    if (!is_equality(*term) || !std::ranges::all_of(term->args, is_own_column)) continue;
+    for (const std::size_t side : {0, 1}) {
+      const Relation* owner = scope.relation_of(term->args[side]->index);
+      if (owner == nullptr || !owner->derived || !owner->derived->has_effects()) continue;
+      if (ExprPtr value = fixed_value_of(scope, group, *term->args[1 - side]))
+        carried.push_back(make_compare(CompareOp::kEqual, term->args[side], std::move(value)));
+    }
+  }
+  std::ranges::move(carried, std::back_inserter(group.conditions));
+}
+
 bool is_indexed(const QueryScope& scope, Slot slot) {
   const Relation* relation = scope.relation_of(slot);
   return relation != nullptr && relation->table != nullptr &&
@@ -212,6 +248,7 @@ JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group) {
     for (const ExprPtr& condition : side->conditions) add_terms(scope, condition, simple.conditions);
     i += side->items.size();
   }
+  if (scope.planning.execution.effects > 0) carry_values_to_effects(scope, simple);
   simple.conditions = with_effects_postponed(scope.planning.execution, std::move(simple.conditions));
   for (const ExprPtr& term : simple.conditions) add_time_hints(scope, *term, simple.hints);
   return simple;

@@ -1,9 +1,11 @@
 #include "sql/plan/derived.h"
 
+#include <algorithm>
 #include <array>
 #include <ranges>
 
 #include "sql/exec/set_operation.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/scope.h"
 
 namespace tideline::sql {
@@ -34,6 +36,9 @@ class SetOperation final : public Derived {
   }
 
   [[nodiscard]] const std::vector<OutputColumn>& columns() const { return columns_; }
+  [[nodiscard]] bool has_effects() const override {
+    return std::ranges::any_of(branches_, &DerivedSelect::has_effects);
+  }
 
   [[nodiscard]] Estimate estimate(const Demand& demand) const override {
     const Demand each = of_branches(demand);
@@ -106,7 +111,8 @@ Demand DerivedSelect::permitted(Demand demand) const {
 Estimate DerivedSelect::estimate(const Demand& demand) const { return bound_->estimate(permitted(demand)); }
 
 bool DerivedSelect::takes_over(const ExprPtr& condition) const {
-  return has_effects_ && !permitted({.conditions = {condition}}).conditions.empty() &&
+  const bool spares_calls = has_effects_ || (calls_effect(planning_.execution, *condition) && has_joins());
+  return spares_calls && !permitted({.conditions = {condition}}).conditions.empty() &&
          bound_->can_filter_rows_by(condition);
 }
 

@@ -19,8 +19,11 @@ class Derived {
   virtual ~Derived() = default;
 
   [[nodiscard]] virtual Estimate estimate(const Demand& demand) const = 0;
-  // Whether it is sure to test this volatile condition of a Demand, ahead of its own effects. The reader then
-  // must not.
+  // It calls a volatile function or locks rows, so it matters how often it is run.
+  [[nodiscard]] virtual bool has_effects() const { return false; }
+  [[nodiscard]] virtual bool has_joins() const { return false; }
+  // Whether it is sure to test this volatile condition of a Demand, which spares calls of its own effects or
+  // of the condition's. The reader then must not.
   [[nodiscard]] virtual bool takes_over(const ExprPtr& /*condition*/) const { return false; }
   // Its rows will fill the slots from `first` on. Only one that refers to no other query may be planned
   // twice.
@@ -34,12 +37,12 @@ class DerivedSelect final : public Derived {
 
   [[nodiscard]] const BoundSelect& bound() const { return *bound_; }
   void convert_output(std::size_t column, Type type);
-  // It calls a volatile function or locks rows, so it matters how often it is run.
-  [[nodiscard]] bool has_effects() const { return has_effects_; }
+  [[nodiscard]] bool has_effects() const override { return has_effects_; }
   // As a query of its own, and only once.
   [[nodiscard]] PlannedSelect plan_query(const Demand& demand) { return bound_->plan(demand); }
 
   [[nodiscard]] Estimate estimate(const Demand& demand) const override;
+  [[nodiscard]] bool has_joins() const override { return bound_->has_joins(); }
   [[nodiscard]] bool takes_over(const ExprPtr& condition) const override;
   [[nodiscard]] PlannedSource plan(Slots& slots, Slot first, const Demand& demand) override;
 

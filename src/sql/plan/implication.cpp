@@ -117,12 +117,13 @@ bool comparison_implies(const Expr& term, const Expr& condition) {
 }
 
 bool atom_implies(const Expr& term, const Expr& condition) {
-  if (term.volatility == Volatility::kVolatile) return false;
+  if (condition.volatility == Volatility::kVolatile) return false;
   if (same_expr(term, condition)) return true;
   if (condition.kind == kIsNotNull) {
     // `x = ANY (list)` is false for NULL and an empty list, and `x <> ALL (list)` is true.
     return is_strict_in(term.kind == kAny ? *term.args[0] : term, *condition.args[0]);
   }
+  if (term.volatility == Volatility::kVolatile) return false;
   if (term.kind != condition.kind) return false;
   if (term.kind == kCompare) return comparison_implies(term, condition);
   return (term.kind == kAny || term.kind == kAll) && term.op == condition.op &&

@@ -1,6 +1,7 @@
 #include "sql/plan/join_order.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "sql/plan/conditions.h"
 #include "sql/plan/effects.h"
@@ -18,6 +19,11 @@ constexpr double kRowsPerJoinKey = 10;    // In a table without an index on that
 bool is_volatile(const Expr& expr) { return expr.volatility == Volatility::kVolatile; }
 bool varies_for(const Conjunct& conjunct, RelationSet own) {
   return conjunct.needs.relations != own || conjunct.needs.outer;
+}
+bool has_correlated_subquery(const Execution& execution, const Expr& expr) {
+  return any_node(expr, [&](const Expr& node) {
+    return node.kind == ExprKind::kSubquery && execution.subqueries[node.index]->references().any();
+  });
 }
 bool is_ready(const JoinGroup::Item& item, RelationSet joined) {
   return (item.relations & joined) == 0 && (item.after & ~joined) == 0;
@@ -38,6 +44,10 @@ JoinOrder::JoinOrder(const QueryScope& scope, const JoinGroup& group, RelationSe
   for (ExprPtr& term : group_.conditions) {
     References needs = scope.references(*term);
     repeats_ = repeats_ || needs.outer;
+    if (waits_for_joins(*term, needs)) {
+      effects_.push_back({std::move(term), needs});
+      continue;
+    }
     if (is_volatile(*term)) needs.relations |= own;  // Once for each row of the result.
     if ((needs.relations & own) == 0) {
       gates.push_back(std::move(term));
@@ -69,34 +79,50 @@ void JoinOrder::choose() {
   } else {
     best = best_order();
   }
-  if (group_.items.size() > 1 && scope_.planning.execution.effects > 0) lessen_effects(best);
+  if (!effects_.empty()) {
+    lessen_effects(best);
+    place_effects(best);
+  }
   steps = std::move(best.steps);
   estimate = best.estimate;
 }
 
-// So far each volatile term is tested once for each joined row. Where the joins multiply the rows that a term
-// with an effect reads, it is tested on those, which then come first.
-void JoinOrder::lessen_effects(Candidate& best) {
-  const RelationSet own = group_.relations();
-  std::vector<Conjunct*> effects;
-  RelationSet read = 0;
-  for (Conjunct& conjunct : conjuncts_) {
-    if (!is_volatile(*conjunct.expr) || !calls_effect(scope_.planning.execution, *conjunct.expr)) continue;
-    const RelationSet needs = scope_.references(*conjunct.expr).relations & own;
-    if (needs == 0 || needs == own) continue;
-    effects.push_back(&conjunct);
-    conjunct.needs = scope_.references(*conjunct.expr);
-    read |= needs;
+bool JoinOrder::waits_for_joins(const Expr& term, const References& needs) const {
+  const Execution& execution = scope_.planning.execution;
+  if (group_.items.size() < 2 || execution.effects == 0 || !calls_effect(execution, term)) return false;
+  if (is_volatile(term)) return true;
+  // A subquery that does not run for each row of one relation may give the key by which rows are found.
+  return std::has_single_bit(needs.relations) && (needs.relations & outside_) == 0 && !needs.outer &&
+         has_correlated_subquery(execution, term);
+}
+
+std::size_t JoinOrder::last_step_read_by(const Conjunct& effect, const Candidate& order) const {
+  for (std::size_t i = order.steps.size(); i-- > 0;) {
+    if ((order.steps[i].item->relations & effect.needs.relations) != 0) return i;
   }
+  return group_.items.size() - 1;  // It reads none, and so runs for each row of the result.
+}
+
+// Where the joins multiply the rows that an effect reads, those come first.
+void JoinOrder::lessen_effects(Candidate& best) {
+  RelationSet read = 0;
+  for (const Conjunct& effect : effects_) read |= effect.needs.relations;
+  // Every order gives the same rows, whatever it estimates.
+  const double joined = best.estimate.rows;
+  const double affordable = 2 * best.cost;
+  // Where the calls are expected to be equal, an affordable order that bounds them is safer.
   const auto calls_in = [&](const Candidate& order) {
     double calls = 0;
-    double rows = 1;
-    for (const JoinStep& step : order.steps) {
-      rows *= step.rows;
-      for (const Conjunct* effect : effects)
-        calls += std::ranges::count(step.conjuncts, effect) > 0 ? rows : 0;
+    std::size_t unbounded = 0;
+    for (const Conjunct& effect : effects_) {
+      const auto own = std::span(order.steps).first(last_step_read_by(effect, order) + 1);
+      const bool is_last = own.size() == order.steps.size();
+      double rows = 1;
+      for (const JoinStep& step : own) rows *= step.rows;
+      calls += is_last ? joined : std::min(rows, joined);
+      if (is_last || order.cost > affordable) ++unbounded;
     }
-    return calls;
+    return std::pair(calls, unbounded);
   };
   // A sort would make every call, though its reader may want only the first rows.
   const bool must_keep_order = best.estimate.ordered && order_.limit < kUnlimited;
@@ -105,6 +131,24 @@ void JoinOrder::lessen_effects(Candidate& best) {
     Candidate order = greedy_order(start);
     if (calls_in(order) < calls_in(best) && (order.estimate.ordered || !must_keep_order))
       best = std::move(order);
+  }
+}
+
+void JoinOrder::place_effects(Candidate& best) const {
+  JoinStep& first = best.steps[0];
+  const auto keeps_rows = [](const JoinStep& step) {
+    return step.item->optional_side && step.conjuncts.empty();
+  };
+  // A subquery that takes a term over would call it also for rows that are then dropped.
+  const bool may_hand_over =
+      !first.stored && std::ranges::all_of(std::span(best.steps).subspan(1), keeps_rows);
+  for (const Conjunct& effect : effects_) {
+    const std::size_t last = last_step_read_by(effect, best);
+    if (last == 0 && may_hand_over && is_taken_over(*first.item->relation, effect)) {
+      first.conjuncts.push_back(&effect);
+    } else {
+      best.steps[last].effects.push_back(effect.expr);
+    }
   }
 }
 
@@ -218,11 +262,7 @@ PathChoice JoinOrder::read_derived(const Relation& relation, const Conjuncts& co
 }
 
 ExprPtr JoinOrder::inside(const Relation& relation, const ExprPtr& expr) const {
-  const auto is_correlated = [&](const Expr& node) {
-    return node.kind == ExprKind::kSubquery &&
-           scope_.planning.execution.subqueries[node.index]->references().any();
-  };
-  if (any_node(*expr, is_correlated)) return nullptr;
+  if (has_correlated_subquery(scope_.planning.execution, *expr)) return nullptr;
   return rewrite(expr, [&](const ExprPtr& node) -> ExprPtr {
     if (node->kind != ExprKind::kColumn) return nullptr;
     if (node->levels_up == 0 && scope_.relation_of(node->index) == &relation)

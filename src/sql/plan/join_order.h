@@ -13,6 +13,9 @@ struct JoinStep {
   const JoinGroup::Item* item = nullptr;
   Conjuncts conjuncts;
   PathChoice direct;  // Under all the conjuncts. Only a table has a path.
+  // Terms with effects that read no later step. Each is tested once for a row of this step, when the later
+  // steps have first joined that row.
+  std::vector<ExprPtr> effects;
 
   // With `stored`, the rows that satisfy `local` are kept in a Lookup, under `inner_keys`.
   bool stored = false;
@@ -58,7 +61,10 @@ class JoinOrder {
 
   // As a Demand has it. Null if it cannot be moved there.
   [[nodiscard]] ExprPtr inside(const Relation& relation, const ExprPtr& expr) const;
+  [[nodiscard]] bool waits_for_joins(const Expr& term, const References& needs) const;
+  [[nodiscard]] std::size_t last_step_read_by(const Conjunct& effect, const Candidate& order) const;
   void lessen_effects(Candidate& best);
+  void place_effects(Candidate& best) const;
   [[nodiscard]] Candidate best_order();
   [[nodiscard]] Candidate greedy_order(const JoinGroup::Item& start);
   [[nodiscard]] Conjuncts conjuncts_of(const JoinGroup::Item& item, RelationSet joined) const;
@@ -75,7 +81,8 @@ class JoinOrder {
   RelationSet outside_;
   const WantedOrder& order_;
   std::vector<Conjunct> conjuncts_;
-  bool repeats_;  // The group is read again for other rows of an enclosing query.
+  std::vector<Conjunct> effects_;  // See JoinStep::effects.
+  bool repeats_;                   // The group is read again for other rows of an enclosing query.
   std::map<std::tuple<const Relation*, Conjuncts, bool>, PathChoice> known_reads_;
   std::map<std::pair<const JoinGroup*, RelationSet>, Estimate> known_sides_;
 };

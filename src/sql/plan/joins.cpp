@@ -4,6 +4,7 @@
 
 #include "sql/exec/join.h"
 #include "sql/plan/conditions.h"
+#include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
 #include "sql/plan/join_order.h"
 #include "sql/plan/sizes.h"
@@ -48,12 +49,58 @@ class JoinBuilder {
     const bool keeps_order = planned.estimate.ordered || planned.estimate.presorted > 0;
     RelationSet joined = steps[0].item->relations;
     double rows = steps[0].rows;
-    for (JoinStep& step : steps.subspan(1)) {
-      planned.root = build_join(std::move(planned.root), step, joined, keeps_order, rows *= step.rows);
+    for (std::size_t i = 1; i < steps.size(); ++i) {
+      JoinStep& step = steps[i];
+      // Sorting would part the rows that share an outcome.
+      const bool shares_outcomes = !outcomes_.empty();
+      planned.root = forget_outcomes(std::move(planned.root), steps[i - 1].effects);
+      if (has_own_effects(*step.item)) planned.root = test_effects(std::move(planned.root), {});
+      planned.root = build_join(std::move(planned.root), step, joined, keeps_order || shares_outcomes,
+                                rows *= step.rows);
       joined |= step.item->relations;
       lookup_ = nullptr;
     }
+    planned.root = test_effects(std::move(planned.root), steps.back().effects);
     return planned;
+  }
+
+  // Those must not run for a row that an earlier effect rejects.
+  [[nodiscard]] bool has_own_effects(const JoinGroup::Item& item) const {
+    if (item.relation != nullptr) return item.relation->derived && item.relation->derived->has_effects();
+    const JoinGroup& side = *item.optional_side;
+    return std::ranges::any_of(side.conditions,
+                               [&](const ExprPtr& term) { return calls_effect(slots_.execution, *term); }) ||
+           std::ranges::any_of(side.items,
+                               [&](const JoinGroup::Item& each) { return has_own_effects(each); });
+  }
+
+  // Gives the terms a slot for their outcome, which each row of `input` sets to NULL.
+  OperatorPtr forget_outcomes(OperatorPtr input, const std::vector<ExprPtr>& effects) {
+    if (effects.empty()) return input;
+    const ExprPtr test = all_of(effects);
+    const Slot slot = outcomes_.emplace_back(scope_.add_slot(test), test).slot;
+    return make_projection(slots_, std::move(input), {{slot, make_constant(TypeId::kBool, {})}});
+  }
+
+  OperatorPtr test_effects(OperatorPtr rows, const std::vector<ExprPtr>& of_each_row) {
+    const auto filter_by = [&](const ExprPtr& condition, const ExprPtr& shown) {
+      rows = explained(make_filter(slots_, std::move(rows), condition), [&](PlanNode& node) {
+        node.type = "Result";
+        node.estimate = order_.estimate;
+        node.add("Filter", describe(scope_, shown));
+      });
+    };
+    for (const auto& [slot, test] : std::exchange(outcomes_, {})) {
+      const ExprPtr known = make_column(TypeId::kBool, slot);
+      const ExprPtr outcome =
+          finish({.kind = ExprKind::kCoalesce,
+                  .type = TypeId::kBool,
+                  .args = {known, test, make_constant(TypeId::kBool, Value::boolean(false))}});
+      rows = make_projection(slots_, std::move(rows), {{slot, outcome}});
+      filter_by(known, test);
+    }
+    if (const ExprPtr test = all_of(of_each_row)) filter_by(test, test);
+    return rows;
   }
 
   OperatorPtr build_join(OperatorPtr outer, JoinStep& step, RelationSet joined, bool keeps_order,
@@ -72,6 +119,7 @@ class JoinBuilder {
     }
     join.sortable_for = keeps_order ? nullptr : lookup_;
     join.outer_slots = scope_.used_slots(joined);
+    for (const Assignment& outcome : outcomes_) join.outer_slots.push_back(outcome.slot);
     const ExprPtr afterwards = optional ? all_of(step.conjuncts) : nullptr;
     return explained(make_filter(slots_, make_join(slots_, std::move(join)), afterwards),
                      [&](PlanNode& node) {
@@ -179,9 +227,10 @@ class JoinBuilder {
   RelationSet outside_;
   const WantedOrder& wanted_;
   JoinOrder order_;
-  Lookup* lookup_ = nullptr;   // The operator built last, if it is one.
-  TableScan* scan_ = nullptr;  // Likewise.
-  Estimate derived_;           // Of the derived relation built last.
+  std::vector<Assignment> outcomes_;  // Of JoinStep::effects.
+  Lookup* lookup_ = nullptr;          // The operator built last, if it is one.
+  TableScan* scan_ = nullptr;         // Likewise.
+  Estimate derived_;                  // Of the derived relation built last.
 };
 
 }  // namespace

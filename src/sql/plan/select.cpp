@@ -122,6 +122,13 @@ class SelectPlanner final : public BoundSelect {
            over_rows(condition) != nullptr;
   }
 
+  [[nodiscard]] bool has_joins() const override {
+    const auto joins = [](const Relation& relation) {
+      return relation.derived && relation.derived->has_joins();
+    };
+    return from_.items.size() > 1 || std::ranges::any_of(scope_.relations, joins);
+  }
+
   [[nodiscard]] Estimate estimate(const Demand& demand) const override {
     scope_.planning.execution.check_stack();
     // Each level of stacked views asks several times, so without this the work would multiply.

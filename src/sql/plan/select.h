@@ -46,6 +46,8 @@ class BoundSelect {
 
   // Whether this condition of a Demand would join its WHERE, and be tested there for the rows that it gives.
   [[nodiscard]] virtual bool can_filter_rows_by(const ExprPtr& condition) const = 0;
+  // Also in the subqueries of its FROM.
+  [[nodiscard]] virtual bool has_joins() const = 0;
   [[nodiscard]] virtual Estimate estimate(const Demand& demand) const = 0;
   // Only once.
   [[nodiscard]] virtual PlannedSelect plan(const Demand& demand) = 0;

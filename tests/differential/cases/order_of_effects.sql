@@ -78,6 +78,15 @@ SELECT count(*) FROM chores, generate_series(1, 4) WHERE id = 5 AND nextval('cal
 SELECT count(*) FROM steps LEFT JOIN chores ON chore = id AND id > 8 WHERE nextval('calls') + coalesce(id, -1000) > 0; SELECT nextval('calls')
 SELECT count(*) FROM chores JOIN steps ON chore = id WHERE pg_try_advisory_lock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id); SELECT count(*) FROM chores WHERE pg_advisory_unlock(id)
 UPDATE steps SET chore = chore FROM chores WHERE chore = id AND nextval('calls') + id > 0; SELECT nextval('calls')
+-- PostgreSQL makes these calls under every plan: through a subquery's join, and beside a side that is empty.
+SELECT count(*) FROM (SELECT id FROM chores LEFT JOIN steps ON chore = id) c WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM (SELECT id FROM chores LEFT JOIN steps ON chore = id) b) c LEFT JOIN steps ON chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores JOIN (SELECT * FROM steps WHERE false) s ON chore = id WHERE nextval('calls') + id > 0; SELECT nextval('calls')
+SELECT count(*) FROM chores LEFT JOIN (SELECT * FROM steps WHERE false) s ON chore = id WHERE nextval('calls') + chore > 0; SELECT nextval('calls')
+SELECT id, count(*) FROM chores LEFT JOIN steps ON chore = id WHERE nextval('calls') * 0 + nullif(id % 3, 0) = 1 GROUP BY id ORDER BY id; SELECT nextval('calls')
+SELECT count(*) FROM chores LEFT JOIN steps ON chore = id AND nextval('calls') + id + chore > 0 WHERE nextval('calls') + id < 0; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM steps WHERE nextval('calls') + chore > 0) s JOIN chores ON chore = id WHERE id = 3; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM steps WHERE nextval('calls') + chore > 0) s JOIN (SELECT 3 AS id) c ON chore = id; SELECT nextval('calls')
 -- The volatile condition of a reader is tested once, and ahead of a subquery's effect if it is cheaper.
 SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) c WHERE due < clock_timestamp(); SELECT nextval('calls')
 SELECT count(*) FROM (SELECT * FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) b) c WHERE due < clock_timestamp(); SELECT nextval('calls')
