@@ -55,6 +55,8 @@ class Translator {
         out_ += '[';
         add_class();
         out_ += ']';
+      } else if (at_repeated_anchor()) {
+        throw invalid_regex("quantifier operand invalid");
       } else if (std::string_view("^$.|()*+?{},:").contains(rest_[0]) || is_digit(rest_[0])) {
         out_ += static_cast<char>(take_code_point(rest_));
       } else {
@@ -108,6 +110,11 @@ class Translator {
   [[nodiscard]] bool at_class(bool in_brackets = false) const {
     return (in_brackets && rest_.starts_with("[:")) ||
            (rest_.size() > 1 && rest_[0] == '\\' && std::string_view("dDwWsS").contains(rest_[1]));
+  }
+  [[nodiscard]] bool at_repeated_anchor() const {
+    if (rest_.size() < 2 || (rest_[0] != '^' && rest_[0] != '$')) return false;
+    return std::string_view("*+?").contains(rest_[1]) ||
+           (rest_[1] == '{' && rest_.size() > 2 && is_digit(rest_[2]));
   }
   [[nodiscard]] bool at_range() const { return rest_.size() > 1 && rest_[0] == '-' && rest_[1] != ']'; }
 
