@@ -91,7 +91,17 @@ ExprPtr Scope::window_call(const PgQuery__FuncCall& call) {
 
 ExprPtr ExprBinder::bind(const PgQuery__Node& node) {
   environment_.grow_plan(sizeof(Expr));
-  return NodeBinder(*this).bind(node);
+  ExprPtr bound = NodeBinder(*this).bind(node);
+  if (named_default_collation_) {
+    // BETWEEN and its like make several levels at once.
+    (void)any_node(*bound, [](const Expr& part) {
+      require_one_collation(collating_operands(part));
+      if (part.kind == ExprKind::kNullIf && !part.args[1]->args.empty())
+        require_one_collation(std::array{part.args[0], part.args[1]->args.back()});
+      return false;
+    });
+  }
+  return bound;
 }
 
 std::optional<std::string_view> built_in_name(ParsedNodes names, const FormatContext& context, int location) {
@@ -345,6 +355,16 @@ ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
        .args = {whole, binder_.require_type(binder_.bind(*step.a_indices->uidx), kInt4, "a subscript")}});
 }
 
+void require_one_collation(std::span<const ExprPtr> operands) {
+  constexpr SqlState kCollationMismatch = "42P21";
+  const auto has = [&](Collation collation) {
+    return std::ranges::any_of(operands,
+                               [&](const ExprPtr& each) { return each->type.collation == collation; });
+  };
+  if (has(Collation::kExplicitDefault) && has(Collation::kExplicitC))
+    throw SqlError(kCollationMismatch, R"(collation mismatch between explicit collations "C" and "default")");
+}
+
 Collation named_collation(TypeId type, std::string_view name, int location) {
   if (type != kUnknown && !is_collatable(type)) {
     throw SqlError(sqlstate::kDatatypeMismatch, "collations are not supported by type {}", type_name(type))
@@ -359,6 +379,7 @@ ExprPtr NodeBinder::collate(const PgQuery__CollateClause& node) {
   const ExprPtr expr = binder_.bind(*node.arg);
   const Collation collation =
       named_collation(expr->type.id, node.collname[node.n_collname - 1]->string->sval, node.location);
+  if (collation == Collation::kExplicitDefault) binder_.named_default_collation_ = true;
   return binder_.environment_.casing() == Casing::kAscii ? expr : collated(*expr, collation);
 }
 

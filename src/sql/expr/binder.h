@@ -123,6 +123,7 @@ class ExprBinder {
   Scope& scope_;
   ParameterTypes& parameters_;
   Environment& environment_;
+  bool named_default_collation_ = false;  // Without that, no two conflict.
 };
 
 // The type that unify() would choose. If there is none it throws, or for an empty `construct` gives nothing.
@@ -138,6 +139,8 @@ class ExprBinder {
 // 42704 for a type that PostgreSQL lacks too, else 0A000. "serial" is the caller's to handle.
 [[nodiscard]] NamedType bind_type(const PgQuery__TypeName& name, const Environment& environment);
 [[nodiscard]] Type bind_type(const PgQuery__TypeName& name);  // Only a built-in one.
+// Throws 42P21 if COLLATE has given them different ones.
+void require_one_collation(std::span<const ExprPtr> operands);
 // What COLLATE gives a value of this type. Throws if it has no collations, or the name is not one of ours.
 Collation named_collation(TypeId type, std::string_view name, int location = -1);
 // The heading of a select-list item without AS: a name, or "?column?".

@@ -196,6 +196,7 @@ Type ExprBinder::unify(std::span<ExprPtr> exprs, std::string_view construct) {
   const bool one_modifier =
       std::ranges::all_of(exprs, [&](const ExprPtr& expr) { return expr->type == exprs[0]->type; });
   Type unified = one_modifier && !exprs.empty() ? exprs[0]->type : common;
+  require_one_collation(exprs);
   unified.collation = common_collation(exprs);
   return unified;
 }

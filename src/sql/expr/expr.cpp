@@ -69,14 +69,18 @@ Collation common_collation(std::span<const ExprPtr> operands) {
   return common;
 }
 
+std::span<const ExprPtr> collating_operands(const Expr& node) {
+  const std::span<const ExprPtr> args = node.args;
+  if (node.kind == ExprKind::kCaseOf) return args.subspan(1);
+  return node.kind == ExprKind::kAggregate ? args.first(args.size() - node.order.size()) : args;
+}
+
 Collation derive_collation(const Expr& node) {
   if (node.collated) return node.type.collation;
-  std::span<const ExprPtr> operands = node.args;
-  if (node.kind == ExprKind::kCaseOf) operands = operands.subspan(1);
+  const std::span<const ExprPtr> operands = collating_operands(node);
   if (node.kind == ExprKind::kNullIf &&
       is_collatable(node.type.id))  // Its second operand is in the comparison.
     return std::max(operands[0]->type.collation, common_collation(operands[1]->args));
-  if (node.kind == ExprKind::kAggregate) operands = operands.first(operands.size() - node.order.size());
   const auto has_collation = [](const ExprPtr& operand) { return is_collatable(operand->type.id); };
   if (node.type.id == TypeId::kName && std::ranges::none_of(operands, has_collation)) return Collation::kC;
   if (node.args.empty()) return implicit(node.type.collation);

@@ -114,6 +114,8 @@ struct Expr {
 [[nodiscard]] Collation common_collation(std::span<const ExprPtr> operands);
 // For finish(): as PostgreSQL derives it.
 [[nodiscard]] Collation derive_collation(const Expr& node);
+// The arguments whose collations meet in it.
+[[nodiscard]] std::span<const ExprPtr> collating_operands(const Expr& node);
 
 [[nodiscard]] CompareOp commute(CompareOp op);  // a < b is b > a.
 [[nodiscard]] constexpr bool satisfies(CompareOp op, int comparison) {

@@ -49,3 +49,29 @@ INSERT INTO cased VALUES (3, 'Müller')
 DROP TABLE cased
 SELECT ARRAY['a'] COLLATE "C"
 SELECT ARRAY[1] COLLATE "C"
+-- Two explicit collations conflict only where they meet.
+SELECT a COLLATE "C" = b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" || b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT lower(a COLLATE "C") LIKE b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" ~* b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" BETWEEN a AND b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" IN (a, b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT coalesce(a COLLATE "C", b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT nullif(a COLLATE "C", b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT ARRAY[a COLLATE "C", b COLLATE "default"] FROM (VALUES ('É', 'é')) v (a, b)
+SELECT replace(a, a COLLATE "C", b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT (a COLLATE "C" || b COLLATE "default") COLLATE "C" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT CASE WHEN a = b THEN a COLLATE "C" ELSE b COLLATE "default" END FROM (VALUES ('É', 'é')) v (a, b)
+SELECT CASE WHEN a COLLATE "C" = b THEN b COLLATE "default" END FROM (VALUES ('É', 'é')) v (a, b)
+SELECT CASE a COLLATE "C" WHEN b THEN b COLLATE "default" END FROM (VALUES ('É', 'é')) v (a, b)
+SELECT CASE a COLLATE "C" WHEN b COLLATE "default" THEN 1 END FROM (VALUES ('É', 'é')) v (a, b)
+SELECT (a COLLATE "C", b COLLATE "default") = (a, b) FROM (VALUES ('É', 'é')) v (a, b)
+SELECT string_agg(a COLLATE "C", '' ORDER BY b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT length(a COLLATE "C") = length(b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" COLLATE "default" = b COLLATE "default" FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" = (SELECT b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT a COLLATE "C" IN (SELECT b COLLATE "default") FROM (VALUES ('É', 'é')) v (a, b)
+SELECT 'a' COLLATE "C" < 'b' COLLATE "default"
+SELECT 'a' COLLATE "C" UNION ALL SELECT 'b' COLLATE "default"
+VALUES ('a' COLLATE "C"), ('b' COLLATE "default")
+SELECT * FROM (SELECT 'a' COLLATE "C" AS a) v WHERE a = 'a' COLLATE "default"
