@@ -88,24 +88,44 @@ def test_a_statement_prepared_under_an_old_snapshot_outlasts_it(lone_node, postg
 
 
 @pytest.mark.parametrize(
-    ("learning", "using"),
+    ("change", "learning", "using"),
     [
-        (describe("S", "all"), bind("", "all") + describe("P", "") + execute("")),
-        (bind("", "all") + describe("P", "") + execute(""), bind("", "all") + execute("")),
+        ("ADD note text", describe("S", "all"), bind("", "all") + execute("")),
+        ("RENAME id TO code", describe("S", "all"), bind("", "all") + describe("P", "") + execute("")),
+        ("ADD note text", bind("", "all") + describe("P", "") + execute(""), bind("", "all") + execute("")),
     ],
-    ids=["describing", "running"],
+    ids=["describing", "describing a renamed column", "running"],
 )
-def test_columns_that_a_client_knows_do_not_change_under_it(lone_node, learning, using):
+def test_columns_that_a_client_knows_do_not_change_under_it(lone_node, change, learning, using):
     lone_node.sql("CREATE TABLE accounts (id int PRIMARY KEY); INSERT INTO accounts VALUES (1)")
     with Wire(lone_node.conninfo()) as wire:
         wire.ask(query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
-        lone_node.sql("ALTER TABLE accounts ADD note text")
+        lone_node.sql(f"ALTER TABLE accounts {change}")
         told = dict(wire.ask(parse("all", "SELECT * FROM accounts") + learning + SYNC))
         assert [name for name, _ in told["T"]] == [b"id"]
         wire.ask(query("COMMIT"))
         for _ in range(2):
             later = dict(wire.ask(using + SYNC))
             assert later["E"] == "0A000" and "D" not in later
+
+
+def test_a_described_statement_gains_a_column(lone_node, postgres):
+    for conninfo in (lone_node.conninfo(), postgres):
+        with connect(conninfo, autocommit=True) as session:
+            prepare_beside_a_new_column(session, conninfo)
+            session.pgconn.describe_prepared(b"parsed")
+            session.execute("COMMIT")
+            assert columns_of(session.pgconn.exec_prepared(b"parsed", [])) == [b"id", b"note"]
+
+
+def test_a_statement_that_is_described_again_has_the_new_columns(lone_node, postgres):
+    for conninfo in (lone_node.conninfo(), postgres):
+        with connect(conninfo, autocommit=True) as session:
+            prepare(session, conninfo, "ALTER TABLE accounts DROP n, ADD n text DEFAULT 'new'")
+            session.pgconn.describe_prepared(b"balance")
+            session.execute("COMMIT")
+            assert columns_of(session.pgconn.describe_prepared(b"balance")) == [b"n"]
+            assert answer(session.pgconn.exec_prepared(b"balance", [b"1"])) == b"new"
 
 
 def test_a_client_that_asks_for_the_columns_each_time_gets_the_new_ones(lone_node, postgres):

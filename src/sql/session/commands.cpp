@@ -202,18 +202,21 @@ void Commands::compare_with_newest(Prepared& prepared, ParameterTypes given) {
   (void)runtime_.take_snapshot();
 }
 
-void Commands::renew(std::shared_ptr<Prepared>& prepared) {
+void Commands::renew(std::shared_ptr<Prepared>& prepared, bool to_describe) {
   const Prepared::Provisional& provisional = *prepared->provisional;
   // A Describe must not settle the snapshot of a later transaction.
   if (runtime_.mode.repeatable() && runtime_.mode.has_queried &&
       runtime_.take_snapshot().catalog_version() < provisional.catalog_version) {
     return;
   }
-  if (provisional.were_told) throw ResultChanged();
+  const bool can_follow = provisional.later.are_read_like(prepared->parameters) &&
+                          (to_describe || prepared->only_gains_columns());
+  if (provisional.were_told && !can_follow) throw ResultChanged();
   auto fresh = std::make_shared<Prepared>(prepared->script, prepared->node);
   fresh->parameters = provisional.later;
   fresh->columns = provisional.later_columns;
-  fresh->needs_describe = provisional.columns_are_known && !fresh->has_result_of(*prepared);
+  fresh->needs_describe =
+      (provisional.were_told || provisional.columns_are_known) && !fresh->has_result_of(*prepared);
   fresh->described = true;
   prepared = std::move(fresh);
 }

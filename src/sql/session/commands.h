@@ -21,8 +21,8 @@ class Commands {
   // Throws ResultChanged if the columns are no longer those that it was prepared with.
   void check_description(Prepared& prepared);
   // Gives a provisional statement its later types, once the transaction that prepared it has ended. Throws
-  // ResultChanged if the client knows the earlier ones.
-  void renew(std::shared_ptr<Prepared>& prepared);
+  // ResultChanged if the client knows the earlier ones, and those would mislead it.
+  void renew(std::shared_ptr<Prepared>& prepared, bool to_describe = false);
   // The columns of FETCH and EXECUTE are those of whatever has the name when the portal is bound.
   void describe_again(Portal& portal);
   // Starts a statement that has a plan, and gives nothing; or runs one that has none, and gives its tag.

@@ -328,11 +328,11 @@ Outcome<> Connection::parse(std::string_view statement, std::string_view text,
   });
 }
 
-std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name) {
+std::shared_ptr<Prepared>& Connection::use_statement(std::string_view name, bool to_describe) {
   std::shared_ptr<Prepared>& prepared = commands_.find_statement(name);
   if (prepared->provisional) [[unlikely]] {
     begin_preparing(*prepared);
-    commands_.renew(prepared);
+    commands_.renew(prepared, to_describe);
     end_preparing();
   }
   return prepared;
@@ -365,7 +365,7 @@ void Connection::forget_new_statement() {
 
 Outcome<StatementDescription> Connection::describe_statement(std::string_view statement) {
   return guarded([&] {
-    std::shared_ptr<Prepared>& named = use_statement(statement);
+    std::shared_ptr<Prepared>& named = use_statement(statement, true);
     const std::optional<Untold> untold = take_untold(statement);
     if (untold && named->plannable && !runtime_.mode.repeatable()) keep_for_bind(named, *untold);
     Prepared& prepared = *named;

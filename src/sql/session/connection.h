@@ -89,7 +89,7 @@ class Connection final : public Session {
   std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,
                                     bool named);
   // The statement of that name, made fit for the present transaction.
-  std::shared_ptr<Prepared>& use_statement(std::string_view name);
+  std::shared_ptr<Prepared>& use_statement(std::string_view name, bool to_describe = false);
   std::optional<Untold> take_untold(std::string_view statement);
   void parse_again(std::shared_ptr<Prepared>& prepared, const Untold& untold);
   void keep_for_bind(std::shared_ptr<Prepared>& prepared, const Untold& untold);

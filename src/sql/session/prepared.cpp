@@ -169,6 +169,12 @@ bool Prepared::has_result_of(const Prepared& other) const {
   return columns && other.columns ? are_same_result(*columns, *other.columns) : !columns && !other.columns;
 }
 
+bool Prepared::only_gains_columns() const {
+  const auto& later = provisional->later_columns;
+  return columns && later && columns->size() <= later->size() &&
+         are_same_result(*columns, std::span(*later).first(columns->size()));
+}
+
 void Prepared::require_same_result(const Plan& plan) const {
   if (!described || (!columns && !plan.statement.returns_rows)) return;
   if (!columns || !are_same_result(*columns, plan.statement.query->columns)) throw ResultChanged();

@@ -105,6 +105,8 @@ class Prepared {
   [[nodiscard]] bool lock_as_described(Runtime& runtime) const;
   // Whether a client would read the rows of both alike.
   [[nodiscard]] bool has_result_of(const Prepared& other) const;
+  // Of a provisional one: whether its later columns begin with its own.
+  [[nodiscard]] bool only_gains_columns() const;
   // Throws ResultChanged unless the plan gives the columns that the client was told of.
   void require_same_result(const Plan& plan) const;
 
