@@ -290,7 +290,8 @@ struct OutputColumn {
   Type type;
   Oid table = 0;  // Where a plain column comes from.
   std::int16_t column_number = 0;
-  Oid domain = 0;  // Whose base `type` is.
+  Oid domain = 0;          // Whose base `type` is.
+  Oid element_domain = 0;  // Of the values from which a query made this array.
 };
 
 // One level of a statement: operators, and the expressions that make its output.

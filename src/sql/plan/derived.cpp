@@ -150,7 +150,10 @@ std::vector<OutputColumn> unify_branches(QueryScope& scope, std::deque<DerivedSe
       if (next == 1) branches[0].convert_output(i, sides[0]->type);
       branches[next].convert_output(i, sides[1]->type);
     }
-    columns[i] = {.name = columns[i].name, .type = so_far->type, .domain = columns[i].domain};
+    columns[i] = {.name = columns[i].name,
+                  .type = so_far->type,
+                  .domain = columns[i].domain,
+                  .element_domain = so_far->type.id == columns[i].type.id ? columns[i].element_domain : 0};
     for (DerivedSelect& branch : branches) branch.convert_output(i, so_far->type);
   }
   return columns;

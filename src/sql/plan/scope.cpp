@@ -53,16 +53,6 @@ std::span<const ExprPtr> enum_operands(const Expr& node) {
   return all.first(compares_first ? 1 : 0);
 }
 
-// What an element may be, if it is taken from an array that is made on the spot. A view casts a domain over
-// an enum before it goes into one.
-std::span<const ExprPtr> sources_of_element(const Expr& node) {
-  if ((node.kind != ExprKind::kSubscript && function_name(node) != "unnest") || is_enum(node.type.id))
-    return {};
-  const Expr& array = *node.args[0];
-  if (array.kind == ExprKind::kArray) return array.args;
-  return std::span(array.args).first(function_name(array) == "array_agg" ? 1 : 0);
-}
-
 }  // namespace
 
 void Names::add(Relation& relation) {
@@ -184,30 +174,62 @@ std::string QueryScope::heading_of(const Node& written, const Expr& bound) const
   return column_heading(written);
 }
 
-// As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
 Oid QueryScope::domain_of(const Expr& expr) const {
-  using enum ExprKind;
   if (expr.without_domain) return 0;
+  if (function_name(expr) == kDomainCheck) return static_cast<Oid>(expr.args[1]->constant.get().as_integer());
+  if (expr.kind != ExprKind::kSubscript && function_name(expr) != "unnest")
+    return domain_passed_on(expr, &OutputColumn::domain);
+  return element_domain_of(*expr.args[0]);
+}
+
+Oid QueryScope::element_domain_of(const Expr& array) const {
+  const auto is_array = [](const Expr& expr) { return info_of(expr.type.id).element != TypeId::kUnknown; };
+  // A view casts a domain over an enum before it goes into an array.
+  if (array.without_domain || !is_array(array) || is_enum(info_of(array.type.id).element)) return 0;
+  if (array.kind == ExprKind::kSubquery && array.subquery == SubqueryKind::kArray)
+    return planning.execution.subqueries[array.index]->query().columns[0].domain;
+  const auto is_one_of = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::count(names, function_name(array)) > 0;
+  };
+  std::span<const ExprPtr> sources = array.args;
+  // Of arrays with one base type, the first gives the common type.
+  if (array.kind == ExprKind::kCoalesce ||
+      is_one_of({"array_agg", "array_fill", "array_reverse", "array_sort"})) {
+    sources = sources.first(1);
+  } else if (array.kind != ExprKind::kArray && !is_one_of({"||", "array_append", "array_cat", "array_prepend",
+                                                           "array_remove", "array_replace"})) {
+    return domain_passed_on(array, &OutputColumn::element_domain);
+  }
+  std::optional<Oid> common;
+  for (const ExprPtr& source : sources) {
+    if (source->kind == ExprKind::kConstant && source->constant.get().is_null()) continue;
+    const Oid domain = is_array(*source) ? element_domain_of(*source) : domain_of(*source);
+    if (common.value_or(domain) != domain) return 0;
+    common = domain;
+  }
+  return common.value_or(0);
+}
+
+// As in PostgreSQL, a value keeps its domain for as long as it is only passed on.
+Oid QueryScope::domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const {
+  using enum ExprKind;
+  const auto of = [&](const Expr& part) {
+    return which == &OutputColumn::domain ? domain_of(part) : element_domain_of(part);
+  };
   if (expr.kind == kColumn) {
     const QueryScope* level = this;
     for (std::uint16_t up = 0; up < expr.levels_up; ++up) level = level->parent_;
     const Relation* from = level->relation_of(expr.index);
-    return from != nullptr ? from->columns[expr.index - from->first].domain : 0;
+    return from != nullptr ? from->columns[expr.index - from->first].*which : 0;
   }
-  if (function_name(expr) == kDomainCheck) return static_cast<Oid>(expr.args[1]->constant.get().as_integer());
   if (expr.kind == kSubquery && expr.subquery == SubqueryKind::kScalar)
-    return planning.execution.subqueries[expr.index]->query().columns[0].domain;
-  if (const std::span<const ExprPtr> sources = sources_of_element(expr); !sources.empty()) {
-    const Oid domain = domain_of(*sources[0]);
-    const auto has_it = [&](const ExprPtr& source) { return domain_of(*source) == domain; };
-    return std::ranges::all_of(sources.subspan(1), has_it) ? domain : 0;
-  }
+    return planning.execution.subqueries[expr.index]->query().columns[0].*which;
   const bool is_case = expr.kind == kCase || expr.kind == kCaseOf;
   if (!is_case && expr.kind != kCoalesce && expr.kind != kGreatest && expr.kind != kLeast) return 0;
-  const Oid domain = domain_of(*expr.args.back());
+  const Oid domain = of(*expr.args.back());
   const std::size_t first = !is_case ? 0 : 1 + static_cast<std::size_t>(expr.kind == kCaseOf);
   for (std::size_t i = first; domain != 0 && i + 1 < expr.args.size(); i += is_case ? 2 : 1) {
-    if (domain_of(*expr.args[i]) != domain) return 0;
+    if (of(*expr.args[i]) != domain) return 0;
   }
   return domain;
 }
@@ -245,6 +267,7 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
     column.name = std::move(name);
     column.type = expr->type;
     column.domain = domain_of(*expr);
+    column.element_domain = element_domain_of(*expr);
     exprs.push_back(std::move(expr));
     check_target_count(columns.size());
   };

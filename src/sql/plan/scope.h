@@ -128,6 +128,7 @@ class QueryScope final : public Scope {
   [[nodiscard]] const QueryScope* reader() const { return read_by != nullptr ? read_by : parent_; }
 
   [[nodiscard]] Oid domain_of(const Expr& expr) const;
+  [[nodiscard]] Oid element_domain_of(const Expr& array) const;
   // For a new view: tells its recorder where a domain stands for its enum.
   void record_enum_operands(const Expr& root) const;
 
@@ -152,6 +153,7 @@ class QueryScope final : public Scope {
   std::map<Slot, ExprPtr> computed;  // For EXPLAIN.
 
  private:
+  [[nodiscard]] Oid domain_passed_on(const Expr& expr, Oid OutputColumn::* which) const;
   [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);

@@ -237,11 +237,15 @@ class SelectPlanner final : public BoundSelect {
     std::vector<ExprPtr> cells(rows.size());
     for (std::size_t i = 0; i < rows[0].size(); ++i) {
       for (std::size_t row = 0; row < rows.size(); ++row) cells[row] = rows[row][i];
-      const Oid domain = scope_.domain_of(*cells[0]);
-      const bool of_domain =
-          std::ranges::all_of(cells, [&](const ExprPtr& cell) { return scope_.domain_of(*cell) == domain; });
-      columns.push_back({fmt::format("column{}", i + 1), scope_.binder.unify(cells, "VALUES")});
-      columns.back().domain = of_domain ? domain : 0;
+      const auto shared = [&](auto of) {
+        const Oid first = (scope_.*of)(*cells[0]);
+        const auto has_it = [&](const ExprPtr& cell) { return (scope_.*of)(*cell) == first; };
+        return first != 0 && std::ranges::all_of(cells, has_it) ? first : 0;
+      };
+      columns.push_back({.name = fmt::format("column{}", i + 1),
+                         .domain = shared(&QueryScope::domain_of),
+                         .element_domain = shared(&QueryScope::element_domain_of)});
+      columns.back().type = scope_.binder.unify(cells, "VALUES");
       for (std::size_t row = 0; row < rows.size(); ++row) rows[row][i] = scope_.fold(cells[row]);
     }
     Relation& relation = scope_.add_relation("*VALUES*", std::move(columns));

@@ -199,7 +199,10 @@ Relation& add_view(QueryScope& scope, const View& view) {
   if (!std::ranges::equal(view.columns, given, fits))
     throw unsupported(
         fmt::format("the query of view \"{}\", whose columns cannot be kept as they are,", view.name));
-  for (std::size_t i = 0; i < columns.size(); ++i) columns[i].domain = given[i].domain;
+  for (std::size_t i = 0; i < columns.size(); ++i) {
+    columns[i].domain = given[i].domain;
+    columns[i].element_domain = given[i].element_domain;
+  }
   Relation& relation = scope.add_relation(view.name, std::move(columns));
   relation.derived = std::move(derived);
   relation.is_subquery = true;

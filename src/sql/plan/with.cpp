@@ -203,7 +203,10 @@ void WithClause::bind_recursion(CommonTable& table, const PgQuery__CommonTableEx
 
   itself.columns = start.bound().columns();
   for (OutputColumn& column : itself.columns)
-    column = {.name = column.name, .type = column.type, .domain = column.domain};
+    column = {.name = column.name,
+              .type = column.type,
+              .domain = column.domain,
+              .element_domain = column.element_domain};
   name_columns(itself, definition);
   itself.misuse = {};
   itself.rows = kRowsOfRound;

@@ -41,4 +41,20 @@ SELECT total::text FROM fares_6
 CREATE OR REPLACE VIEW fares_5 AS SELECT total + 0 AS total FROM fares
 CREATE VIEW fares_7 AS WITH RECURSIVE r AS (SELECT p FROM fares UNION SELECT u FROM r, unnest(ARRAY[p]) u) SELECT * FROM r
 SELECT * FROM fares_7
+-- The array may come from a subquery.
+CREATE VIEW fares_8 AS SELECT array_agg(total) AS a FROM fares
+CREATE OR REPLACE VIEW fares_5 AS SELECT a[1] AS total FROM (SELECT array_agg(total) AS a FROM fares) s
+CREATE OR REPLACE VIEW fares_5 AS SELECT (ARRAY(SELECT total FROM fares))[1] AS total
+CREATE OR REPLACE VIEW fares_5 AS SELECT unnest((SELECT array_agg(total) FROM fares)) AS total
+CREATE OR REPLACE VIEW fares_5 AS WITH w AS MATERIALIZED (SELECT a FROM fares_8 UNION ALL SELECT ARRAY[total] FROM fares) SELECT total FROM w, unnest(a) total
+CREATE OR REPLACE VIEW fares_5 AS SELECT (coalesce(a, a || a[1]))[1] AS total FROM fares_8
+CREATE OR REPLACE VIEW fares_5 AS SELECT (a::numeric[])[1] AS total FROM fares_8
+CREATE OR REPLACE VIEW fares_5 AS SELECT a[1] AS total FROM (SELECT a FROM fares_8 UNION ALL SELECT a FROM fares_8) s
+CREATE VIEW fares_9 AS WITH RECURSIVE r AS (SELECT p FROM fares UNION SELECT u FROM r, unnest(ARRAY(SELECT p FROM fares)) u) SELECT * FROM r
+CREATE VIEW fares_10 AS WITH RECURSIVE r AS (SELECT (ARRAY(SELECT p FROM fares))[1] AS p UNION SELECT p + 0 FROM r) SELECT * FROM r
+CREATE VIEW fares_11 AS WITH RECURSIVE r AS (SELECT ARRAY[p] AS path FROM fares UNION SELECT path || p FROM r, fares WHERE false) SELECT path[1] FROM r
+CREATE OR REPLACE VIEW fares_5 AS SELECT (coalesce(a, '{}'))[1] AS total FROM fares_8
+CREATE OR REPLACE VIEW fares_5 AS SELECT (array_remove(a, NULL))[1] AS total FROM fares_8
+CREATE OR REPLACE VIEW fares_5 AS SELECT a[1] AS total FROM (SELECT a FROM fares_8 UNION ALL SELECT ARRAY[1.5]) s
+CREATE OR REPLACE VIEW fares_5 AS SELECT a[1] AS total FROM (SELECT ARRAY[1.5] AS a UNION ALL SELECT a FROM fares_8) s
 DROP TABLE fares CASCADE; DROP DOMAIN pence, pounds
