@@ -84,5 +84,17 @@ The outside checks of 0.3.0 suspected these, or saw them once, without a script.
 | A node with no tally file, on a disk that stays wholly full, frees no log | By reading. In one run its start made room |
 | `log --limit 1500` is slow | It asks a node to describe each commit, at about 1 ms each: 0.4, 0.8, 1.5 and 2.7 s for 375, 750, 1,500 and 3,000. Left as it is |
 
+## Leads of 0.5.0
+
+| Lead | Outcome |
+|---|---|
+| A damaged last pulse, or an unreadable `notice`, counts as none | [Real, and fixed](bugs/unreadable-counted-as-absent.md) |
+| `verify` drops the store's error | Only the reason why its report was not stored, never a finding. It now gives the reason |
+| `status` offers a `node remove` that is refused | Real, and fixed. For silent witnesses it gives `failover --without`. For a record in doubt it offers to remove only members outside the sync set, and else `--accept-data-loss` |
+| The archive's delay starts again at a failover | Real, and fixed: 0.125 s after more than 5. A new primary reads the time of the first commit that is not archived from its log. The choice of the archiver still goes by this primary's own wait. A primary that has not learned the archive's end since its process started still counts from its election |
+| `node remove` of a silent primary fails over without asking | It refuses a failover that could lose a write. On a terminal it now asks, as `failover` does |
+| Under `pause`, replay meets a damaged page | Open, by reading, and only a stop: the node gives up before it serves and keeps its log, and the standbys say to run `resume` or `failover`. Not reproduced in three runs with caches of 16 to 64 MiB, in which replay did not need the page |
+| Beside a starved standby, the pages once grew by 228 MiB | Not traced. Keeping old rows too long costs room, and no data or answer. By reading, an unread standby holds at most 48 MiB or 1.5 s of log, whichever is more, by the primary's clock. The bound on growth also needs clean-up to get its share of the processor |
+
 Other leads that came up later are in the files on [answers](bugs/leads-on-answers.md), [roles](bugs/leads-on-roles.md), [storage](bugs/storage-leads.md) and
 [the repository](bugs/repository-leads-and-limits.md).

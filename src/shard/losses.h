@@ -16,8 +16,10 @@ struct Losses {
 
 [[nodiscard]] Names unheard_members(const ShardRecord& record, Reports reports);
 
-// How an operator ends a wait for `unheard` that are lost for good.
-[[nodiscard]] std::string way_past(const Names& unheard);
+// How an operator ends a wait for members that are lost for good: for one more witness of a notice,
+[[nodiscard]] std::string way_past_witnesses(const Names& silent);
+// and for those who could show that `record` is old.
+[[nodiscard]] std::string way_past_doubt(const ShardRecord& record, const Names& unheard);
 
 // How an operator repairs an unusable node, in a shard of so many `members`.
 [[nodiscard]] std::string way_to_repair(const std::string& node, std::size_t members);

@@ -1,7 +1,10 @@
 """A site loses power or is lost. What `status` then advises must work."""
 
+import os
 import re
 import shutil
+import subprocess
+import time
 
 import harness
 import pytest
@@ -103,6 +106,71 @@ def test_only_a_lost_disk_is_excused_as_a_witness(machines, folder, spawn, lost)
     machines.sql(PAY, [2], node=machines.primary())
     machines.run("node", "remove", gone)
     assert machines.sql(PAID) == [(1,), (2,)]
+
+
+def add_a_fourth(machines):
+    machines.run("node", "add", machines.place("n4"), "--node-set", f"data_dir={machines.data('n4')}")
+    machines.install("n4")
+    machines.start("n4", "serve")
+    machines.await_state("n4", "standby")
+
+
+def test_one_of_two_silent_witnesses_is_declared_lost(machines, folder):
+    machines.sql(Payments.TABLE)
+    add_a_fourth(machines)
+    machines.await_archive()
+    saver, spare, away = sorted({"n1", "n2", "n3", "n4"} - {machines.primary()})
+    for name in (spare, away):
+        machines.processes[name, "serve"].kill()
+    machines.await_sync_set(saver)
+    machines.sql(PAY, [1])
+    (folder / "repo").rename(folder / "unmounted")
+    machines.processes[saver, "serve"].kill()
+    machines.start(spare, "serve")
+    await_advice(machines, f"the disk of one is lost for good, run `tideline failover --without {saver}`")
+    machines.run("failover", "--without", saver)
+    machines.sql(PAY, [2], node=machines.primary())
+    assert machines.sql(PAID) == [(1,), (2,)]
+
+
+def test_removing_a_silent_primary_asks_before_it_fails_over(shard):
+    shard.run("pause")
+    gone = shard.primary()
+    shard.kill(gone)
+    shard.await_state(gone, "down")
+    keyboard, terminal = os.openpty()
+    with open(keyboard, "wb", buffering=0) as keys, open(terminal) as screen:
+
+        def answer(word):
+            keys.write(word)
+            command = [harness.PROGRAM, "node", "remove", gone, *shard.flags]
+            return subprocess.call(command, stdin=screen, stderr=screen, timeout=harness.PATIENCE_S)
+
+        assert answer(b"no\n") != 0
+        assert not shard.status()["primary"]
+        assert answer(b"yes\n") == 0
+    assert shard.primary() != gone
+
+
+def test_the_archives_delay_outlasts_a_failover(shard):
+    shard.sql(Payments.TABLE)
+    shard.await_archive()
+    for name in shard.standbys():
+        eventually("it knows of the archive", (shard.dir / name / "archive-begun").exists)
+    (shard.dir / "repo").rename(shard.dir / "unmounted")
+    shard.sql(PAY, [1])
+    paid = time.time()
+
+    def delay():
+        return shard.status()["archive_delay_seconds"] or 0
+
+    eventually("the archive is late", lambda: delay() > 3)
+    age = time.time() - paid
+    gone = shard.primary()
+    shard.kill(gone)
+    shard.await_state(gone, "down")
+    shard.primary()
+    assert eventually("a delay", delay) > age
 
 
 def take_over_far_away(machines, folder):

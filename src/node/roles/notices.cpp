@@ -44,7 +44,8 @@ class Notice {
       if (!witnesses_.contains(member.name)) silent.push_back(member.name);
     }
     return fail(ErrorCode::kUnavailable, "waiting for {}{}, to witness that another node may save writes; {}",
-                fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository", way_past(silent));
+                fmt::join(silent, " or "), in_repository_ ? "" : ", or for the repository",
+                way_past_witnesses(silent));
   }
 
  private:

@@ -39,7 +39,7 @@ Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
   return fail(ErrorCode::kUnavailable,
               "waiting for {}{}, since nothing else shows that etcd has not gone back in time; {}",
               fmt::join(unheard, " and "), doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "",
-              way_past(unheard));
+              way_past_doubt(record, unheard));
 }
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
