@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "pages/edit.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -74,12 +75,27 @@ Result<> list_large_value(PageCache& cache, ByteView reference, std::vector<Page
   return {};
 }
 
+// Runs of zeros are not logged.
+Result<> append_logged_page(ByteView edits, std::size_t size, Bytes& out) {
+  Decoder in(edits);
+  const std::optional<Edit> edit = Edit::decode(in);
+  std::array<char, kPageBodyBytes> body{};
+  const auto fill = [&](std::size_t offset, ByteView bytes) { store_raw(body.data() + offset, bytes); };
+  if (!edit || !edit->clears || size > kPayloadBytes || !for_each_run(*edit, fill) ||
+      kind_of(body.data()) != PageKind::kLargeValue)
+    return fail(ErrorCode::kCorrupt, "a log record lacks its page of a large value");
+  out.append(body.data() + kPayloadOffset, size);
+  return {};
+}
+
 Result<> LargeWriter::write(ByteView value, const LargeValue* earlier, Bytes& reference) {
   CHECK(!is_indirect(list_bytes(value.size())));
+  if (annotate_) earlier = nullptr;
   reference = bytes_of(static_cast<ValueSize>(value.size()));
   if (!is_indirect(value.size())) return write_pages(value, earlier, reference);
   Bytes list;
   TRY(write_pages(value, earlier, list));
+  annotate_ = nullptr;
   return write_pages(list, nullptr, reference);
 }
 
@@ -105,7 +121,7 @@ Result<PageNumber> LargeWriter::write_page(ByteView payload) {
   change.clear(page);
   change.set(page, 0, PageKind::kLargeValue);
   change.write(page, kPayloadOffset, payload);
-  change.commit();
+  change.commit(RecordKind::kPages, annotate_ ? annotate_(payload.size()) : ByteView());
   return claim.number();
 }
 

@@ -89,6 +89,9 @@ class Database {
   // task.
   void limit_log_rate(double bytes_per_second);
 
+  // On a primary: the start of a record. A commit that is logged after this returns has no notes before it.
+  [[nodiscard]] Lsn start_of_open_notes() const;
+
   // Does all the clean-up that saved and the snapshots allow now.
   [[nodiscard]] Result<> clean_up();
 

@@ -3,6 +3,7 @@
 
 #include "txn/draft.h"
 #include "txn/leaf_hints.h"
+#include "txn/notes.h"
 #include "txn/parts.h"
 #include "txn/reader.h"
 #include "txn/transaction.h"
@@ -56,6 +57,8 @@ class TransactionState {
   SharedRows::Held shared_rows;
   PagePin meta_page;  // Pinned once the catalog has been written, so that the commit cannot fail.
   SummaryBuilder summary;
+  NoteWriter notes{database.cache.log(), lane};
+  TreeId noted_tree{};  // See Transaction::note_large_values_of().
   std::uint64_t spoiled_since = kUnspoiled;
   std::uint64_t writes_since_turn = 0;
   bool has_dropped =

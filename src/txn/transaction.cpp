@@ -150,10 +150,12 @@ Savepoint TransactionState::savepoint() const {
           waiter.table_locks.size(),
           waiter.transaction_advisory.size(),
           summary.mark(),
-          shared_rows.size()};
+          shared_rows.size(),
+          notes.size()};
 }
 
 Result<> TransactionState::undo_since(const Savepoint& since) {
+  notes.truncate(since.note_bytes);
   if (reader.own.writes == since.writes) return {};
   spoil_since(since);
   TRY(PartialUndo(*this, *TRY(primary()), since.writes)
@@ -166,6 +168,7 @@ Result<> TransactionState::undo_since(const Savepoint& since) {
 }
 
 Lsn TransactionState::log_commit() {
+  if (notes.in_use()) notes.flush();
   commit_payload.clear();
   CommitPayload{wall_now(), static_cast<std::uint64_t>(lane.id()), summary.finish()}.encode(commit_payload);
   const WriteLatch status(lane.status_page());
@@ -185,6 +188,8 @@ Lsn TransactionState::log_commit() {
 }
 
 void TransactionState::end(Lsn commit_or_aborted) {
+  if (notes.in_use()) notes.end(commit_or_aborted != RecentCommits::kAborted);
+  noted_tree = {};
   if (!shared_rows.empty()) database.primary.load()->shared_rows.release(shared_rows, 0);
   if (lane.started()) {
     Lane& given_up = lane.lane();

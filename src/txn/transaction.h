@@ -71,6 +71,7 @@ struct Savepoint {
   std::size_t advisory_locks = 0;
   SummaryBuilder::Mark summary;
   std::size_t shared_rows = 0;
+  std::uint64_t note_bytes = 0;
 };
 
 struct SequenceRules {
@@ -274,6 +275,16 @@ class Transaction {
   // This session's commits will not list their writes to the tree, which follow from others, as an index's
   // do.
   void leave_out_of_summaries(TreeId tree);
+
+  // Leaves these two parts as one note (notes.h), which shares the fate of the write that it must follow.
+  [[nodiscard]] Result<> note(ByteView head, ByteView rest = {});
+  // Until the next call or the transaction's end, a value that is_large() and is written to this tree joins
+  // the notes. Its bytes are still logged only once, but it shares no page with the value that it replaces.
+  void note_large_values_of(TreeId tree);
+  [[nodiscard]] static bool is_large(ByteView value);
+  // Stores a row that is not large and is true for ever, unless its key is taken. Every snapshot sees it, no
+  // rollback removes it, and it changes no catalog version.
+  [[nodiscard]] Result<> put_fact(TreeId tree, ByteView key, ByteView value);
 
   // Space comes back once the creation is rolled back or the drop committed, and no snapshot is
   // older. Keep other writers away from a dropped tree with lock_table().

@@ -122,6 +122,10 @@ Result<> RowWriter::store_if_large(NewVersion& version) {
     return state_.append(SpaceRecord::of(RecordType::kFreeIfAborted, tree_.id(), claim.number()), &claim);
   };
   LargeWriter writer(*primary_->space, serial_of(tree_.id()), record);
+  if (tree_.id() == state_.noted_tree) {
+    state_.notes.begin_large_value(version.value->size());
+    writer.log_whole([this](std::size_t bytes) { return state_.notes.payload_for_page(bytes); });
+  }
   TRY(writer.write(*version.value, version.replaces, state_.large_reference));
   shared_pages_ = writer.take_shared_pages();
   version.value = state_.large_reference;

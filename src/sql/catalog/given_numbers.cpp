@@ -5,6 +5,7 @@
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/store.h"
 #include "sql/error.h"
+#include "txn/notes.h"
 #include "txn/sequences.h"
 
 namespace tideline::sql {
@@ -119,7 +120,7 @@ Result<> GivenNumbers::add(const Record& record) {
     unnamed_.begin_history();
   }
   TRY(unnamed_.add(record));
-  if (record.kind != RecordKind::kPages) return {};
+  if (record.kind != RecordKind::kPages || txn::NotePiece::is_one(record.payload)) return {};
   // A new name takes over what was given under the earlier ones.
   return read_spans(record.payload, [this](Oid oid, Span& span) {
     Span& all = in_history_.try_emplace(oid, kNoNumbers).first->second;

@@ -101,6 +101,7 @@ std::vector<const StoredExpr*> expressions_of(const Table& table) {
   std::vector<const StoredExpr*> all;
   for (const Column& column : table.columns) all.push_back(&column.default_value);
   for (const Check& check : table.checks) all.push_back(&check.condition);
+  for (const Membership& membership : table.memberships) all.push_back(&membership.filter);
   for (const Index& index : table.indexes) {
     all.push_back(&index.predicate);
     for (const KeyPart& part : index.parts) all.push_back(&part.expression);

@@ -54,10 +54,16 @@ void fields(auto& io, Is<ForeignKey> auto& x) {
 
 void fields(auto& io, Is<DroppedColumn> auto& x) { io(x.number, x.type, x.stored); }
 
+void fields(auto& io, Is<Membership> auto& x) {
+  io(x.oid, x.publication, x.columns, x.filter);
+  io.optional();
+}
+
 void fields(auto& io, Is<Table> auto& x) {
   io(x.oid, x.name, x.owner, x.tree, x.grants, x.comment, x.columns, x.indexes, x.checks);
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
-              x.newest_child_key);
+              x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
+              x.identity_index);
 }
 
 void fields(auto& io, Is<Sequence> auto& x) {

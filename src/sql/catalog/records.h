@@ -14,6 +14,7 @@ enum class ObjectKind : char {
   kType = 'd',
   kShard = 'i',
   kSchema = 'n',
+  kPublication = 'p',
   kRole = 'r',
   kSequence = 's',
   kTable = 't',

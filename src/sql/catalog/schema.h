@@ -130,6 +130,17 @@ struct ForeignKey {
   std::string comment;
 };
 
+// A publication lists the table: see publications.h.
+struct Membership {
+  Oid oid = 0;
+  Oid publication = 0;
+  std::vector<std::uint16_t> columns;  // Ascending. Empty for all.
+  StoredExpr filter;
+};
+
+// By the letters of pg_class.
+enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
+
 using Privileges = std::uint16_t;
 namespace privilege {
 inline constexpr Privileges kSelect = 1;
@@ -161,6 +172,9 @@ struct Table : Object {
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> children;  // The tables that have a foreign key to this one.
   Oid newest_child_key = 0;   // So that each new one changes this record, and fails writers that predate it.
+  std::vector<Membership> memberships;
+  ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
+  Oid identity_index = 0;                      // For kIndex. It may have been dropped since.
   std::vector<DroppedColumn> dropped_columns;  // By number. They are not among `columns`.
   RowCodec codec;                              // Derived: see lay_out().
   std::string
@@ -214,6 +228,7 @@ struct RelationName {
 };
 
 struct Listing;
+struct Publishing;
 struct Schema;
 struct UserType;
 struct View;
@@ -233,6 +248,7 @@ struct Catalog {
   std::map<Oid, std::shared_ptr<const Schema>> schemas;
   std::map<Oid, std::shared_ptr<const UserType>> types;
   std::map<std::pair<Oid, std::string>, Oid> schema_and_type_names;  // A schema's is under kNoSchema.
+  std::shared_ptr<Publishing> publishing;                            // Null while there is no publication.
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/publications.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/catalog/view.h"
 #include "sql/error.h"
@@ -103,6 +104,9 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       decode_record(row->value, *schema);
       catalog->schema_and_type_names[{kNoSchema, schema->name}] = schema->oid;
       catalog->schemas[schema->oid] = schema;
+    } else if (kind == ObjectKind::kPublication) {
+      if (!catalog->publishing) catalog->publishing = std::make_shared<Publishing>();
+      decode_record(row->value, catalog->publishing->publications[load<Oid>(&row->key[1])]);
     } else if (kind == ObjectKind::kRole) {
       decode_record(row->value, catalog->roles[std::string(row->key.substr(1))]);
     } else if (kind == ObjectKind::kSequence) {
@@ -135,6 +139,7 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
       if (!column.default_value) column.default_value.folded = inherited_default(*catalog, column);
     }
   }
+  if (catalog->publishing) catalog->publishing->find_tables(*catalog);
   return catalog;
 }
 

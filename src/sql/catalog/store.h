@@ -17,6 +17,7 @@ inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
 inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
 inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);
 inline constexpr TreeId kErasedColumnsTree = txn::catalog_tree(3);  // See ddl/column_eraser.h.
+inline constexpr TreeId kDescriptionTree = txn::catalog_tree(4);    // See table_description.h.
 
 // What a key of kObjectTree stands for, if that is a table's definition, or a relation's name in some schema.
 [[nodiscard]] std::optional<Oid> table_in_key(ByteView key);

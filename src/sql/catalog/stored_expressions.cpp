@@ -73,6 +73,7 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
   };
   for (Column& column : table.columns) bind(column.default_value, column.type);
   for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
+  for (Membership& membership : table.memberships) bind(membership.filter, TypeId::kBool);
   for (Index& index : table.indexes) {
     bind(index.predicate, TypeId::kBool);
     for (KeyPart& part : index.parts) bind(part.expression, part.type);

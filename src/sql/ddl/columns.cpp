@@ -2,7 +2,9 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/publications.h"
 #include "sql/ddl/namespaces.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/table_writer.h"
@@ -211,6 +213,11 @@ void TableEditor::set_not_null(std::uint16_t index, bool required) {
   if (!required && primary != nullptr && std::ranges::count(primary->parts, index, &KeyPart::column) > 0) {
     throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" is in a primary key", column.name);
   }
+  if (!required && table_.replica_identity == ReplicaIdentity::kIndex &&
+      std::ranges::count(identity_columns(table_), index) > 0) {
+    throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" is in index used as replica identity",
+                   column.name);
+  }
   if (!required && column.identity != Identity::kNone) {
     throw SqlError(sqlstate::kSyntaxError, "column \"{}\" of relation \"{}\" is an identity column",
                    column.name, table_.name);
@@ -252,6 +259,9 @@ void TableEditor::alter_identity(std::uint16_t column, NodeList options) {
 }
 
 void TableEditor::drop_what_reads(std::uint16_t column, bool cascade) {
+  const auto needs_it = [&](const Membership& each) { return names_column(each, table_, column); };
+  if (std::erase_if(table_.memberships, needs_it) > 0 && !cascade)
+    throw has_dependents(fmt::format("column {} of table {}", table_.columns[column].name, table_.name));
   drop_foreign_keys([&](const ForeignKey& key) { return std::ranges::count(key.columns, column) > 0; });
   std::erase_if(table_.checks, [&](const Check& check) { return reads(check.condition, table_, column); });
   for (const Index& index : std::vector(table_.indexes)) {
@@ -269,6 +279,7 @@ void TableEditor::renumber_after(std::uint16_t dropped) {
     for (KeyPart& part : index.parts) renumber(part.column);
     std::ranges::for_each(index.included, renumber);
   }
+  for (Membership& membership : table_.memberships) std::ranges::for_each(membership.columns, renumber);
   for (ForeignKey& key : table_.foreign_keys) {
     std::ranges::for_each(key.columns, renumber);
     std::ranges::for_each(key.cleared_on_delete, renumber);
@@ -321,6 +332,10 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   Column& column = table_.columns[index];
   if (!retyped_.insert(column.name).second) throw unsupported("altering the type of a column twice");
   require_no_views_of_column(change_, table_, index);
+  for (const Membership& membership : table_.memberships) {
+    if (names_column(membership, table_, index))
+      throw unsupported("altering the type of a column that a publication names");
+  }
   const Type old_type = column.type;
   const bool only_in_key = table_.in_key(index);
   give_type(column, *definition.type_name);

@@ -4,6 +4,7 @@
 #include "sql/catalog/view.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
+#include "sql/exec/row_notes.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -251,6 +252,8 @@ void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statemen
     }
     change.save(table);
   }
+  note_truncation(change.runtime.transaction, change.catalog(), emptied,
+                  statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE, statement.restart_seqs != 0);
   for (Sequence& sequence : restarted) {
     const SchemaChange::Round round(change);
     renew_sequence(change, sequence, std::nullopt);

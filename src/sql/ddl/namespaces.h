@@ -20,6 +20,8 @@ struct Definition {
 // What a DROP, a COMMENT, a RENAME or a change of owner or schema acts on. Undefined for other statements.
 [[nodiscard]] PgQuery__ObjectType subject_of(const Node& statement);
 
+void require_create_on_database(SchemaChange& change);
+
 // Copies to edit, which the user must own. kRead keeps out only other changes of this definition.
 [[nodiscard]] Schema lock_schema(SchemaChange& change, std::string_view name, txn::LockMode mode);
 [[nodiscard]] UserType lock_type(SchemaChange& change, NodeList name, txn::LockMode mode);

@@ -31,6 +31,7 @@ void rename_column(Table& table, const std::string& from, const std::string& to)
     if (expr) expr.text = deparse(*expr.bound, names);
   };
   for (Check& check : table.checks) write_again(check.condition);
+  for (Membership& membership : table.memberships) write_again(membership.filter);
   for (Index& index : table.indexes) {
     write_again(index.predicate);
     for (KeyPart& part : index.parts) write_again(part.expression);

@@ -4,6 +4,7 @@
 
 #include "base/scram.h"
 #include "sql/catalog/lock_numbers.h"
+#include "sql/catalog/publications.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/schema_change.h"
@@ -83,14 +84,16 @@ void require_remaining_superuser(SchemaChange& change) {
     throw SqlError(sqlstate::kInsufficientPrivilege, "one superuser that can log in must remain");
 }
 
-template <class Objects>
-void require_unused(const Objects& objects, const StoredRole& role) {
-  for (const auto& [oid, object] : objects) {
-    if (object->owner != role.oid && !object->grants.contains(role.oid)) continue;
-    throw SqlError(sqlstate::kDependentObjectsExist,
-                   "role \"{}\" cannot be dropped because some objects depend on it", role.name)
-        .with_detail(fmt::format("It owns or has privileges on {}.", object->name));
-  }
+void require_unused(const Object& object, const StoredRole& role) {
+  if (object.owner != role.oid && !object.grants.contains(role.oid)) return;
+  throw SqlError(sqlstate::kDependentObjectsExist,
+                 "role \"{}\" cannot be dropped because some objects depend on it", role.name)
+      .with_detail(fmt::format("It owns or has privileges on {}.", object.name));
+}
+
+template <class Pointer>
+void require_unused(const std::map<Oid, Pointer>& objects, const StoredRole& role) {
+  for (const auto& [oid, object] : objects) require_unused(*object, role);
 }
 
 }  // namespace
@@ -187,6 +190,8 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
     require_unused(change.catalog().views, role);
     require_unused(change.catalog().schemas, role);
     require_unused(change.catalog().types, role);
+    for (const auto& [oid, publication] : publications_of(change.catalog()))
+      require_unused(publication, role);
     change.erase(role);
     require_remaining_superuser(change);
   }

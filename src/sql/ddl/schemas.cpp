@@ -1,4 +1,5 @@
 // CREATE, ALTER and DROP SCHEMA, and moving a relation between schemas.
+#include "sql/ddl/publications.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
@@ -9,10 +10,7 @@ namespace {
 constexpr SqlState kDuplicateSchema = "42P06";
 
 void claim_name(SchemaChange& change, const std::string& name) {
-  if (!change.user().superuser && !change.user().can_create_schemas) {
-    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for database {}",
-                   change.runtime.database_name);
-  }
+  require_create_on_database(change);
   if (name.starts_with("pg_")) throw SqlError("42939", "unacceptable schema name \"{}\"", name);
   try {
     if (!find_schema(change.catalog(), name)) return (void)change.claim(kNoSchema, name);
@@ -124,6 +122,7 @@ void move(SchemaChange& change, auto object, Oid to) {
 void move_relation(SchemaChange& change, const Node& node) {
   const PgQuery__AlterObjectSchemaStmt& statement = *node.alter_object_schema_stmt;
   const QualifiedName name(change.runtime, *statement.relation);
+  hold_off_wide_publications(change);
   const auto found = change.lock(name, txn::LockMode::kExclusive);
   if (!found && statement.missing_ok != 0)
     return change.runtime.notice(kSuccess,
@@ -143,6 +142,13 @@ void move_relation(SchemaChange& change, const Node& node) {
 }
 
 }  // namespace
+
+void require_create_on_database(SchemaChange& change) {
+  if (!change.user().superuser && !change.user().can_create_schemas) {
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for database {}",
+                   change.runtime.database_name);
+  }
+}
 
 PgQuery__ObjectType subject_of(const Node& statement) {
   if (NODE_IS(statement, DROP_STMT)) return statement.drop_stmt->remove_type;

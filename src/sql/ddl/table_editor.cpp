@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/publications.h"
 #include "sql/parser/parser.h"
 
 namespace tideline::sql {
@@ -140,6 +141,10 @@ void TableEditor::bind_again(Check& check) {
 void TableEditor::bind_again() {
   bind_indexes_again();
   for (Check& check : table_.checks) bind_again(check);
+  for (Membership& membership : table_.memberships) {
+    if (StoredExpr& filter = membership.filter)
+      filter = bind_condition(ParsedExpression(filter.text).node(), "publication WHERE expressions");
+  }
 }
 
 // After they have changed their types. Of two faults, PostgreSQL names that of an index, and else that of the
@@ -299,6 +304,7 @@ void TableEditor::update_trees() {
 }
 
 void TableEditor::save() {
+  if (is_new()) hold_off_wide_publications(change_);
   if (!retyped_.empty()) {
     check_retyped();
     renew_retyped_keys();

@@ -1,6 +1,7 @@
 // CREATE TABLE, ALTER TABLE, CREATE INDEX and REINDEX.
 #include <algorithm>
 
+#include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
 
 namespace tideline::sql {
@@ -99,6 +100,8 @@ void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableC
       return editor.add_identity(require_column(table, command.name), *command.def->constraint);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions:
       return check_storage_options(NODES(*command.def->list, items), true);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+      return set_replica_identity(change, table, *command.def->replica_identity_stmt);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner:
       give_to(table, new_owner(change, *command.newowner));
       for (Sequence& sequence : change.lock_owned_sequences(table.oid)) {

@@ -32,6 +32,7 @@ void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
 
 void mark_columns_to_write(const Execution& execution, const Table& table, std::vector<bool>& columns) {
   for (const Index& index : table.secondary_indexes()) mark_indexed_columns(index, columns);
+  for (const std::uint16_t column : RowNotes::old_columns(execution, table)) columns[column] = true;
   for (const auto& listener : listeners_of(execution, table)) listener->mark_old_columns(columns);
 }
 
@@ -179,23 +180,27 @@ void TableWriter::insert_keyless_row() {
 
 void TableWriter::insert(const Value* row) {
   prepare(row, domain_columns_, true);
+  notes_.expect(action::kInsert, value_);
   insert_keyless_row();
   for (const Index& index : table_.indexes) {
     if (prepare_entry(index, row)) insert_or_fail(index);
   }
+  notes_.add({.action = action::kInsert, .key = key_, .value = value_});
   report_insertion(row);
 }
 
 bool TableWriter::insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing) {
-  const bool inserted = insert_unless_arbitrated(row, arbiters, existing);
-  if (inserted) report_insertion(row);
-  return inserted;
+  if (!insert_unless_arbitrated(row, arbiters, existing)) return false;
+  notes_.add({.action = action::kInsert, .key = key_, .value = value_});
+  report_insertion(row);
+  return true;
 }
 
 // The arbiters come first, so that of two racing insertions of one row, the later is never taken for a
 // duplicate in another index.
 bool TableWriter::insert_unless_arbitrated(const Value* row, Arbiters arbiters, txn::Row& existing) {
   prepare(row, domain_columns_, true);
+  notes_.expect(action::kInsert, value_);
   const txn::Savepoint before = transaction().savepoint();
   for (;; execution_.tick()) {
     txn::Insertion outcome = txn::Insertion::kDone;
@@ -244,11 +249,13 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
   const bool changes_keys = std::ranges::any_of(
       assigned_keys_, [&](std::uint16_t column) { return !identical(before[column], after[column]); });
   const txn::RowLock mode = changes_keys ? txn::RowLock::kUpdate : txn::RowLock::kNoKeyUpdate;
+  notes_.expect(action::kUpdate, value_);
   const txn::Outcome outcome =
       must(moves ? transaction().erase(execution_.snapshot, table_.tree, stored, key_)
                  : transaction().update(execution_.snapshot, table_.tree, stored, value_, mode));
   if (outcome != txn::Outcome::kDone) return outcome;
   if (moves) insert_or_fail(table_.indexes[0]);
+  notes_.add({action::kUpdate, moves ? key_ : stored.key, moves ? stored.key : ByteView(), value_}, before);
   for (const Index* index : updated_indexes_) {
     build_old_entry(*index, before, old_key_);
     build_entry(entry_, *index, after, moves ? key_ : old_key_);
@@ -263,6 +270,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
 txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
   const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored));
   if (outcome != txn::Outcome::kDone) return outcome;
+  notes_.add({action::kDelete, stored.key}, before);
   arena_.reset();
   entry_.present = false;
   for (const Index& index : table_.secondary_indexes()) {
@@ -308,13 +316,15 @@ bool TableWriter::can_defer_inserts() const {
 }
 
 bool TableWriter::can_defer_updates() const {
-  return !key_may_change_ && std::ranges::none_of(updated_indexes_, &Index::unique) &&
+  return !key_may_change_ && RowNotes::old_columns(execution_, table_).empty() &&
+         std::ranges::none_of(updated_indexes_, &Index::unique) &&
          std::ranges::all_of(updated_indexes_, &Index::is_valid) &&
          std::ranges::none_of(listeners_, &RowListener::needs_updates);
 }
 
 bool TableWriter::can_defer_erasures(const Execution& execution, const Table& table) {
   return std::ranges::none_of(listeners_of(execution, table), &RowListener::needs_erasures) &&
+         RowNotes::old_columns(execution, table).empty() &&
          std::ranges::all_of(table.indexes, &Index::is_valid) &&
          std::ranges::none_of(table.indexes, &Index::reads_settings);
 }
@@ -363,17 +373,21 @@ void TableWriter::defer_erase(ByteView key, const txn::RowHeader& version, const
 
 void TableWriter::flush(const WriteBuffer::Fallback& redo) {
   if (!deferred_) return;
-  deferred_->rows.flush(execution_.runtime(), execution_.snapshot, table_.tree,
-                        [&](std::size_t row, const txn::BatchWrite& write) {
-                          if (write.action != txn::BatchWrite::kInsert) deferred_->entries.withdraw(row);
-                          redo(row, write);
-                        });
+  deferred_->rows.flush(
+      execution_.runtime(), execution_.snapshot, table_.tree,
+      [&](std::size_t row, const txn::BatchWrite& write) {
+        if (write.action != txn::BatchWrite::kInsert) deferred_->entries.withdraw(row);
+        redo(row, write);
+      },
+      [this](std::span<const txn::BatchWrite> written) { notes_.add(written); });
   deferred_->entries.accept();
 }
 
 void TableWriter::insert_deferred(const txn::BatchWrite& write) {
-  if (must(transaction().insert(execution_.snapshot, table_.tree, write.key, write.value))) return;
-  fail_duplicate(table_.indexes.at(0), write.key);
+  notes_.expect(action::kInsert, write.value);
+  if (!must(transaction().insert(execution_.snapshot, table_.tree, write.key, write.value)))
+    fail_duplicate(table_.indexes.at(0), write.key);
+  notes_.add(std::span(&write, 1));
 }
 
 void TableWriter::finish_deferred() {

@@ -3,6 +3,7 @@
 
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
+#include "sql/exec/row_notes.h"
 #include "sql/exec/write_batch.h"
 
 namespace tideline::sql {
@@ -98,6 +99,7 @@ class TableWriter {
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
   bool key_may_change_ = true;
   RowListeners listeners_;
+  RowNotes notes_{execution_, table_};
 
   Bytes key_;
   Bytes old_key_;

@@ -19,9 +19,12 @@ SqlError damaged_index(const Index& index) {
 }
 
 void WriteBuffer::flush(txn::Transaction& transaction, const txn::Snapshot& snapshot, TreeId tree,
-                        const Fallback& fallback) {
+                        const Fallback& fallback, const Observer& observer) {
   for (std::size_t done = 0; done < writes_.size(); ++done) {
-    done += must(transaction.write_batch(snapshot, tree, std::span(writes_).subspan(done)));
+    const std::size_t written =
+        must(transaction.write_batch(snapshot, tree, std::span(writes_).subspan(done)));
+    if (observer) observer(std::span(writes_).subspan(done, written));
+    done += written;
     if (done < writes_.size()) fallback(done, writes_[done]);
   }
   writes_.clear();

@@ -15,6 +15,8 @@ class WriteBuffer {
  public:
   // Must make the write with this number itself, by the calls for single rows.
   using Fallback = std::function<void(std::size_t number, const txn::BatchWrite& write)>;
+  // Hears of the other writes, in their order with those.
+  using Observer = std::function<void(std::span<const txn::BatchWrite> written)>;
 
   explicit WriteBuffer(MemoryAccount* account = nullptr) : arena_(account) {}
 
@@ -30,12 +32,13 @@ class WriteBuffer {
   [[nodiscard]] std::size_t size() const { return writes_.size(); }
   [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] bool full() const { return writes_.size() >= kMaxWrites || bytes_ >= kMaxBytes; }
-  void flush(Runtime& runtime, const txn::Snapshot& snapshot, TreeId tree, const Fallback& fallback) {
+  void flush(Runtime& runtime, const txn::Snapshot& snapshot, TreeId tree, const Fallback& fallback,
+             const Observer& observer = {}) {
     runtime.check_interrupts();
-    flush(runtime.transaction, snapshot, tree, fallback);
+    flush(runtime.transaction, snapshot, tree, fallback, observer);
   }
   void flush(txn::Transaction& transaction, const txn::Snapshot& snapshot, TreeId tree,
-             const Fallback& fallback);
+             const Fallback& fallback, const Observer& observer = {});
 
  private:
   static constexpr std::size_t kMaxWrites = 512;

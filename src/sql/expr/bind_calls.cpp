@@ -94,11 +94,13 @@ std::vector<ExprPtr> NodeBinder::arguments(const PgQuery__FuncCall& node, std::s
 
 ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.over != nullptr) return binder_.scope_.window_call(node);
-  if (node.func_variadic != 0) throw unsupported("VARIADIC", node.location);
   if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
   if (node.n_args > kMaxArguments)
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
   std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
+  // Subscribers call this one so, and it has an overload for the array.
+  if (node.func_variadic != 0 && name != "pg_get_publication_tables")
+    throw unsupported("VARIADIC", node.location);
   std::vector<ExprPtr> args = arguments(node, name);
   const bool of_row = !args.empty() && function_name(*args[0]) == kRowAsJson;
   if (std::ranges::count(kInternalFunctions, name) > 0 || (name == "row_to_json" && !of_row))

@@ -21,6 +21,13 @@ bool is_star(const Node& node) {
   return NODE_IS(node, COLUMN_REF) && NODE_IS(*NODES(*node.column_ref, fields).back(), A_STAR);
 }
 
+// The call in `(f(x)).*`; else null.
+const Node* starred_call(const Node& node) {
+  if (!NODE_IS(node, A_INDIRECTION)) return nullptr;
+  const PgQuery__AIndirection& path = *node.a_indirection;
+  return NODE_IS(*path.indirection[0], A_STAR) && NODE_IS(*path.arg, FUNC_CALL) ? path.arg : nullptr;
+}
+
 // Operators are closed and destroyed by recursion too.
 void count_relation(Execution& execution) {
   constexpr std::size_t kMost = 50'000;
@@ -273,6 +280,12 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
   };
   for (const Node* node : targets) {
     const PgQuery__ResTarget& target = *node->res_target;
+    if (const Node* call = starred_call(*target.val); call != nullptr && planning.view_recorder == nullptr) {
+      const std::vector<ExprPtr> fields = fields_of(*bind(*call, clause));
+      if (fields.empty() || !clause.sets) throw unsupported("expanding this call with .*", target.location);
+      for (const ExprPtr& field : fields) add(field, std::string(function_name(*field)));
+      continue;
+    }
     if (!is_star(*target.val)) {
       const ExprPtr expr = bind(*target.val, clause);
       add(expr, *target.name != '\0' ? target.name : heading_of(*target.val, *expr));

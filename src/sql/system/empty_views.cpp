@@ -21,11 +21,6 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
      "polwithcheck"},
     {3381, "pg_statistic_ext",
      "oid: oid stxrelid stxnamespace stxowner name: stxname int2: stxstattarget _char: stxkind"},
-    {6104, "pg_publication",
-     "oid: oid pubowner name: pubname bool: puballtables pubinsert pubupdate pubdelete pubtruncate "
-     "pubviaroot char: pubgencols"},
-    {6237, "pg_publication_namespace", "oid: oid pnpubid pnnspid"},
-    {6106, "pg_publication_rel", "oid: oid prpubid prrelid text: prqual int2vector: prattrs"},
     {6100, "pg_subscription",
      "oid: oid subdbid subowner name: subname subslotname text: subconninfo subsynccommit suborigin _text: "
      "subpublications char: substream subtwophasestate bool: subenabled subbinary subdisableonerr "

@@ -5,6 +5,7 @@
 #include "sql/expr/function.h"
 #include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
+#include "sql/system/publication_views.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
 
@@ -243,17 +244,14 @@ void add_catalog_functions(FunctionTable& table) {
   table.add_record("pg_options_to_table", {array_of(kText)}, Volatility::kStable,
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});
+  add_publication_functions(table);
 
-  // There are no extended statistics, triggers, publications or partitions, and no comments on shared
+  // There are no extended statistics, triggers or partitions, and no comments on shared
   // objects.
   table.add("pg_get_statisticsobjdef_columns", {kOid}, kText, nothing).stable();
   table.add("pg_get_triggerdef", {kOid}, kText, nothing).stable();
   table.add("pg_get_triggerdef", {kOid, kBool}, kText, nothing).stable();
   table.add("shobj_description", {kOid, kName}, kText, nothing).stable();
-  table
-      .add("pg_relation_is_publishable", {kRegclass}, kBool,
-           [](const Call& /*call*/) { return Value::boolean(false); })
-      .stable();
   table.add("pg_partition_ancestors", {kRegclass}, kRegclass).stable().open = [](const Call& /*call*/) {
     return empty_set();
   };

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <mutex>
 
+#include "sql/catalog/publications.h"
 #include "sql/exec/runtime.h"
+#include "sql/system/publication_views.h"
 
 namespace tideline::sql {
 namespace {
@@ -29,6 +31,7 @@ class Lister {
     }
     describe(kPublicSchemaOid, kPgNamespaceOid, "standard public schema");
     for (const auto& [oid, schema] : catalog_.schemas) describe(oid, kPgNamespaceOid, schema->comment);
+    for (const auto& [oid, each] : publications_of(catalog_)) describe(oid, kPgPublicationOid, each.comment);
     for (const auto& [oid, type] : catalog_.types) add_type(*type);
     for (const auto& [oid, table] : catalog_.tables) add_table(*table);
     for (const auto& [oid, sequence] : catalog_.sequences) add_sequence(*sequence);

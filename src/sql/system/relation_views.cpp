@@ -41,7 +41,9 @@ SystemView pg_class() {
       .column("relnatts", kInt2, [](Relation r) { return r->attributes.size(); })
       .column("relchecks", kInt2, [](Relation r) { return r->kind == 'r' ? r->table->checks.size() : 0; })
       .column("relpersistence", kChar, 'p')
-      .column("relreplident", kChar, [](Relation r) { return r->kind == 'r' ? 'd' : 'n'; })
+      .column(
+          "relreplident", kChar,
+          [](Relation r) { return r->kind == 'r' ? std::to_underlying(r->table->replica_identity) : 'n'; })
       .column("relacl", array_of(kText),
               [](Relation r, const Reader& reader) {
                 return granted_on(reader.catalog, r->kind == 'S' ? 's' : 'r', r->object);
@@ -127,7 +129,8 @@ SystemView pg_index() {
       .column("indisprimary", kBool, [](Relation r) { return r->index->primary; })
       .column("indisvalid", kBool, [](Relation r) { return r->index->is_valid(); })
       .column("indisready", kBool, [](Relation r) { return r->index->state != IndexState::kAbandoned; })
-      .columns({"indisexclusion", "indisclustered", "indisreplident"}, kBool, false)
+      .columns({"indisexclusion", "indisclustered"}, kBool, false)
+      .column("indisreplident", kBool, [](Relation r) { return r->table->identity_index == r->oid; })
       .columns({"indimmediate", "indislive"}, kBool, true)
       .column("indkey", kInt2Vector,
               [](Relation r) {

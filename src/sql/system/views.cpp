@@ -1,5 +1,6 @@
 #include "sql/system/views.h"
 
+#include "sql/system/publication_views.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/object_names.h"
 
@@ -81,6 +82,7 @@ std::span<const SystemView> system_views() {
     add_role_views(all);
     add_relation_views(all);
     add_type_views(all);
+    add_publication_views(all);
     add_dependency_views(all);
     add_session_views(all);
     add_views_of_views(all);

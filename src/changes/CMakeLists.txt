@@ -1,0 +1,1 @@
+tideline_module(changes USES sql TEST_USES redo)

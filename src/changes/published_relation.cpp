@@ -1,0 +1,130 @@
+#include "changes/published_relation.h"
+
+#include <algorithm>
+
+#include "changes/message.h"
+
+namespace tideline::changes {
+
+namespace action = sql::action;
+
+PublishedRelation::PublishedRelation(sql::TableDescription description, const sql::FormatContext& format,
+                                     const DecoderOptions& options)
+    : description_(std::move(description)),
+      binary_(options.binary),
+      old_columns_(noted_old_columns(table_)),
+      old_row_(table_.columns.size()),
+      new_row_(table_.columns.size()) {
+  FormatContext::operator=(format);
+  if (const sql::Index* key = table_.primary_key())
+    key_decoder_ = {key->parts, std::vector<bool>(table_.columns.size(), true)};
+  bool is_first = true;
+  for (const sql::Publication& publication : description_.publications) {
+    if (std::ranges::count(options.publications, publication.name) == 0) continue;
+    const sql::Membership& share = *publication.listing_of(table_);
+    if (std::exchange(is_first, false)) columns_ = published_columns(table_, share);
+    if (columns_ != published_columns(table_, share)) {
+      throw sql::SqlError(sql::sqlstate::kFeatureNotSupported,
+                          "cannot use different column lists for table \"{}.{}\" in different publications",
+                          description_.schema, table_.name);
+    }
+    actions_ |= publication.actions;
+    if (share.filter) {
+      filters_.emplace_back(publication.actions, share.filter.folded);
+    } else {
+      unfiltered_ |= publication.actions;
+    }
+  }
+}
+
+std::vector<Bytes> PublishedRelation::introduction() const {
+  std::vector<Bytes> messages;
+  Bytes relation;
+  put_fields(relation, 'R', table_.oid, description_.schema, table_.name,
+             std::to_underlying(table_.replica_identity), static_cast<std::uint16_t>(columns_.size()));
+  const std::vector<std::uint16_t> identity = identity_columns(table_);
+  for (const std::uint16_t index : columns_) {
+    const sql::Column& column = table_.columns[index];
+    const sql::Type type = column.domain != 0 ? sql::TypeId{column.domain} : column.type;
+    put_fields(relation, static_cast<std::uint8_t>(std::ranges::binary_search(identity, index)), column.name,
+               type.oid(), type.modifier);
+    if (const auto found = description_.types.find(type.oid()); found != description_.types.end())
+      put_fields(messages.emplace_back(), 'Y', type.oid(), found->second.schema, found->second.name);
+  }
+  messages.push_back(std::move(relation));
+  return messages;
+}
+
+void PublishedRelation::write_label(sql::TypeId type, std::int64_t rank, Bytes& out) const {
+  const auto& labels = description_.types.at(std::to_underlying(type)).labels;
+  const auto found = labels.find(rank);
+  if (found == labels.end())
+    throw sql::SqlError(sql::sqlstate::kDataCorrupted, "a row of \"{}\" has an unknown label", table_.name);
+  out += found->second;
+}
+
+bool PublishedRelation::decode_old_row(const sql::RowNote& note) {
+  if (old_columns_.empty()) {
+    const ByteView key = note.action == action::kDelete ? note.key : note.old_row;
+    if (!key.empty()) key_decoder_.decode(key, old_row_.data(), arena_);
+    return !key.empty();
+  }
+  bool is_needed = note.action == action::kDelete || table_.replica_identity == sql::ReplicaIdentity::kFull;
+  Decoder in(note.old_row);
+  for (const std::uint16_t column : old_columns_) {
+    old_row_[column] = sql::unpack_value(in);
+    is_needed = is_needed || !identical(old_row_[column], new_row_[column]);
+  }
+  return is_needed;
+}
+
+bool PublishedRelation::passes(sql::Actions action, const Row& row) {
+  if ((unfiltered_ & action) != 0) return true;
+  sql::EvalContext context{this, &arena_, row.data()};
+  return std::ranges::any_of(filters_, [&](const auto& filter) {
+    return (filter.first & action) != 0 && filter.second->evaluate(context).is_true();
+  });
+}
+
+void PublishedRelation::write_tuple(char kind, const Row& row, Bytes& message) const {
+  put_fields(message, kind, static_cast<std::uint16_t>(columns_.size()));
+  const std::array<char, 5> format_and_length{binary_ ? 'b' : 't'};
+  const auto write = binary_ ? sql::write_binary : sql::write_text;
+  for (const std::uint16_t column : columns_) {
+    if (row[column].is_null()) {
+      message += 'n';
+      continue;
+    }
+    message += view_of(format_and_length);
+    const std::size_t start = message.size();
+    write(table_.columns[column].type.id, row[column], *this, message);
+    const auto length = static_cast<std::uint32_t>(message.size() - start);
+    store(&message[start - sizeof length], std::byteswap(length));
+  }
+}
+
+bool PublishedRelation::write_row(const sql::RowNote& note, Bytes& message) {
+  arena_.reset();
+  bool shows_new = note.action != action::kDelete;
+  if (shows_new) {
+    key_decoder_.decode(note.key, new_row_.data(), arena_);
+    table_.codec.decode(note.value, new_row_);
+    shows_new = passes(note.action, new_row_);
+  }
+  const bool has_old = note.action != action::kInsert && decode_old_row(note);
+  const bool shows_old = has_old && passes(note.action, old_row_);
+  if (!shows_old && !shows_new) return false;
+
+  // An update that takes a row across the filter is an insertion or a deletion to the consumer.
+  char kind = 'U';
+  if (note.action == action::kInsert || has_old != shows_old) kind = 'I';
+  if (!shows_new) kind = 'D';
+  message.clear();
+  put_fields(message, kind, table_.oid);
+  if (shows_old)
+    write_tuple(table_.replica_identity == sql::ReplicaIdentity::kFull ? 'O' : 'K', old_row_, message);
+  if (shows_new) write_tuple('N', new_row_, message);
+  return true;
+}
+
+}  // namespace tideline::changes

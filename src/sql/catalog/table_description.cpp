@@ -1,0 +1,121 @@
+#include "sql/catalog/table_description.h"
+
+#include "base/crypto.h"
+#include "sql/catalog/store.h"
+#include "sql/catalog/stored_expressions.h"
+
+namespace tideline::sql {
+
+void fields(auto& io, Is<TableDescription::ColumnType> auto& x) { io(x.schema, x.name, x.labels); }
+
+namespace {
+
+// A description takes as many rows as it needs. The last is shorter than this.
+constexpr std::size_t kPartBytes = 2000;
+
+struct StoredDescription : TableDescription {
+  Bytes table_record;
+  Casing casing = Casing::kAscii;
+};
+
+void fields(auto& io, Is<StoredDescription> auto& x) {
+  io(x.table_record, x.schema, x.publications, x.types, x.casing);
+  io.optional();
+}
+
+std::uint64_t number_of(ByteView record) { return load<std::uint64_t>(sha256(record).data()) | 1; }
+
+Bytes key_of(std::uint64_t number, std::size_t part) {
+  return Bytes(bytes_of(number)).append(bytes_of(static_cast<std::uint32_t>(part)));
+}
+
+// So a new index, a grant or a TRUNCATE makes no new description.
+Table layout_of(const Table& table) {
+  Table layout;
+  layout.oid = table.oid;
+  layout.name = table.name;
+  for (const Column& column : table.columns)
+    layout.columns.push_back({.name = column.name, .type = column.type, .domain = column.domain});
+  layout.dropped_columns = table.dropped_columns;
+  for (const Index& index : table.indexes) {
+    if (index.primary || &index == identity_index_of(table))
+      layout.indexes.push_back({.oid = index.oid, .parts = index.parts, .primary = index.primary});
+  }
+  layout.replica_identity = table.replica_identity;
+  layout.identity_index = table.identity_index;
+  return layout;
+}
+
+TableDescription::ColumnType describe_type(const Catalog& catalog, Type type) {
+  const UserType* user_type = find_user_type(catalog, type.oid());
+  if (user_type == nullptr) return {.name = std::string(info_of(type.id).name)};
+  TableDescription::ColumnType described{std::string(schema_name(catalog, user_type->schema)),
+                                         user_type->name};
+  for (const EnumLabel& label : user_type->labels) described.labels[label.rank] = label.text;
+  return described;
+}
+
+Bytes describe(const Catalog& catalog, const Table& table) {
+  StoredDescription stored;
+  Table layout = layout_of(table);
+  for (const auto& [oid, publication] : publications_of(catalog)) {
+    const std::optional<Membership> share = publication.share_of(table);
+    if (!share) continue;
+    layout.memberships.push_back(*share);
+    Publication& brief = stored.publications.emplace_back();
+    std::tie(brief.oid, brief.name, brief.actions) = std::tie(oid, publication.name, publication.actions);
+  }
+  for (const Column& column : table.columns) {
+    for (const Oid type : {column.type.oid(), column.domain}) {
+      if (type >= kFirstUserOid) stored.types[type] = describe_type(catalog, column.type);
+    }
+  }
+  stored.table_record = encode_record(layout);
+  stored.schema = schema_name(catalog, table.schema);
+  stored.casing = catalog.casing;
+  return encode_fields(stored, RecordVersion::kExtended);
+}
+
+}  // namespace
+
+std::uint64_t store_description(txn::Transaction& transaction, const Catalog& catalog,
+                                const PublishedTable& published) {
+  if (const std::uint64_t known = published.description.load()) [[likely]]
+    return known;
+  const Bytes record = describe(catalog, *published.table);
+  const std::uint64_t number = number_of(record);
+  const txn::Snapshot snapshot = must(transaction.latest_snapshot());
+  txn::Row row;
+  for (std::size_t part = 0; part * kPartBytes <= record.size(); ++part) {
+    const Bytes key = key_of(number, part);
+    // A nearly full disk would refuse even the attempt, and with it a DELETE.
+    if (must(transaction.get(snapshot, kDescriptionTree, key, row))) continue;
+    must(transaction.put_fact(kDescriptionTree, key, ByteView(record).substr(part * kPartBytes, kPartBytes)));
+  }
+  published.description.store(number);
+  return number;
+}
+
+TableDescription load_description(txn::Database& database, std::uint64_t number) {
+  txn::Transaction reader(database);
+  reader.begin();
+  const txn::Snapshot snapshot = must(reader.snapshot());
+  Bytes record;
+  txn::Row row;
+  for (std::size_t part = 0; must(reader.get(snapshot, kDescriptionTree, key_of(number, part), row)); ++part)
+    record += row.value;
+  if (number_of(record) != number)
+    throw SqlError(sqlstate::kDataCorrupted,
+                   "the log refers to a description of a table that this node lacks");
+
+  StoredDescription stored;
+  decode_fields(record, stored);
+  decode_record(stored.table_record, stored.table);
+  stored.table.lay_out();
+  Catalog rules;
+  rules.casing = stored.casing;
+  bind_expressions(stored.table, rules, IfUnbound::kKeep);
+  return std::move(static_cast<TableDescription&>(stored));
+}
+
+}  // namespace tideline::sql
