@@ -20,7 +20,7 @@ Built against ICU 78, the cases matched and the classes did not: Unicode 16 made
 
 **`COLLATE "C"` had been dropped,** as it meant nothing. Now it decides the answer. Refusing it would break dumps and `ORDER BY x COLLATE "C"`.
 So the collation travels in `Type`, which already passes through subqueries, views and unions, and `finish` derives it for each node.
-It is stored only on a shard with Unicode, so an old shard's records stay readable by 0.4.0. Two explicit collations that conflict are still not the error `42P21`; `"C"` wins.
+It is stored only on a shard with Unicode, so an old shard's records stay readable by 0.4.0. Two explicit collations that conflict are the error `42P21`. The binder tests that, not `finish`, since the planner puts a view's expressions into its reader's. `"C"` and `"POSIX"` are one collation here, and an old shard has only one, so those never conflict.
 
 **Regular expressions.** RE2's folding joins the Kelvin sign to `k`, and its classes are ASCII or follow its own tables. The pattern is now rewritten, with cases and classes spelt out.
 A whole class has some 700 ranges, and `\w{1,255}` repeats it, so we did not try that. A class gets only those members that occur in the texts seen so far,

@@ -5,6 +5,8 @@
 | `jobs JOIN items ... WHERE pg_try_advisory_lock(jobs.id)` took each lock once for each item, so one unlock did not free it | Every volatile term waited for the whole joined row | `lessen_effects` also plans with the term's tables first, and takes that if it expects fewer calls |
 | A subquery's `nextval` ran for rows that its reader's `due < clock_timestamp()` left out | A reader tests again what it passes down, so it passed down nothing volatile | A plain subquery with effects takes such a term over, and the reader drops it |
 
+## The first fix
+
 **Why not always test it on its own table,** as PostgreSQL does. A join that selects few jobs would then lock all the others, which 0.4.0 did not.
 PostgreSQL's count follows its own plan, so no rule gives that count every time. Ours rests on estimates too, and the manual says how to fix it.
 
@@ -16,11 +18,35 @@ PostgreSQL's count follows its own plan, so no rule gives that count every time.
 | The same | 1,394 | 1,773 | 1,813 |
 | Fewer | 294 | 243 | 249 |
 
-Of a sample of those with more, most read a table that cannot come first (the optional side of an outer join), or rest on an equality that PostgreSQL carries
-from one table to the other. Remembering each row's outcome, and testing only joined rows, would bound the calls under any plan. That needs an identity for the rows
-of every kind of relation, and was not built.
+## Which of those follow PostgreSQL's plan
 
-**Not moved:** a reader's volatile term stays outside a subquery that is joined to other tables, or is a set operation.
+I had guessed that all did. That was wrong. Another 2,500 joins of the same kinds counted their calls with `nextval`. Where ours made more, PostgreSQL ran the query
+in up to 108 ways: six sets of statistics (none, true ones, and four false sizes for the same rows), collapse limits of 1 and 8, and nine sets of `enable_*`.
+Our counts vary a little between runs.
+
+| Calls, against PostgreSQL 18 | Before | With 1 to 3 | With 1 to 5 |
+|---|--:|--:|--:|
+| More, and PostgreSQL's count is the same in all 108 | 151 | 45 | 29 |
+| More than in all 108, whose counts differ | 44 | 24 | 9 |
+| More, but some plan of PostgreSQL's makes at least as many | 297 | 180 | 179 |
+| The same | 1,408 | 1,371 | 1,421 |
+| Fewer | 600 | 880 | 862 |
+
+1. **An outcome is remembered.** A term is tested when its row first joins, and a slot keeps the result until that step's next row. Joins are nested loops, so rows need no identity.
+   A row that the join drops now gets no call, unless 4 applies. The cost: joins after the next one do not sort their probes when their table is on disk.
+2. A subquery that has joins takes over its reader's effect, unless the reader's joins may drop its rows.
+3. A strict volatile term turns an outer join into an inner one, so its table can come first.
+4. A term is tested ahead of a step that has effects of its own. Without this, 1 ran those for rows that the term rejects.
+5. `a = b AND b = 1` gives `a = 1` to a subquery with effects.
+
+All rows were PostgreSQL's. In 8,288 further joins with advisory locks they were too, and no returned row lacked its lock.
+
+**Open.** Most of the 29 need what PostgreSQL does before it plans: it merges a subquery's tables into the reader's join, folds a subquery of constants, or proves a side empty.
+The plainest: a subquery holds a join, and the effect is in a correlated `EXISTS`, or the subquery is inner-joined. Each makes 16 calls against 8.
+
+**Fewer calls** are left alone: they are calls for rows that are not returned, or repeats. PostgreSQL's count was the same in all 108 ways for 176 of 860 such queries.
+
+**Not moved:** a reader's volatile term stays outside a set operation, and outside a subquery whose rows a join may drop.
 
 **Which functions.** They were picked by name, in the planner. Now `Function::has_effect` says so where each is defined, and filters are built by `filter_of`.
 

@@ -15,8 +15,8 @@ no operator has converted the value, so a simple rule would refuse `amount + 1` 
 So `require_domains_grouped` refuses only a use that keeps the domain: an output, a sort key, `IS NULL`, or a `COALESCE` or `CASE` of such values.
 
 **The fix refused too much,** as the tester of the fixes found. PostgreSQL keeps the domain in `(array_agg(amount))[1]`, `(ARRAY[amount])[1]` and
-`unnest(ARRAY[amount])`, and we did not. That had also broken the dump of such a view, both ways. `domain_of` now follows these. It also follows a function in `FROM`. It does not follow an array
-out of a subquery: that stays **open**, with no test, and can be refused where 0.3.0 took it.
+`unnest(ARRAY[amount])`, and we did not. That had also broken the dump of such a view, both ways. `domain_of` now follows these. It also follows a function in `FROM`. An array that comes
+out of a subquery or a view carries `OutputColumn::element_domain`. I first let a `UNION` drop that when its sides differ, as for plain values, but for arrays PostgreSQL keeps the first side's type.
 The element lacks the scale of a domain over `numeric(12, 2)`, so the view could not replace its stub in a dump. Giving it the scale would have changed the columns of stored views,
 so a view's column now takes any value of its domain (`ViewColumn::takes`).
 
