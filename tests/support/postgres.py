@@ -21,7 +21,7 @@ def postgres_program(name):
 
 
 @contextmanager
-def running_postgres(folder):
+def running_postgres(folder, options=""):
     """Gives its conninfo. `folder` must not exist yet."""
     postgres_program("initdb")
     folder.mkdir(0o700)
@@ -45,7 +45,7 @@ def running_postgres(folder):
     run("initdb", *login, *locale, "--encoding=UTF8", "--no-sync")
     port = free_ports(1)
     settings = f"-k {folder} -p {port} -c listen_addresses=127.0.0.1 -c fsync=off -c timezone=UTC -c jit=off"
-    run("pg_ctl", "start", "-o", settings, "-l", folder / "server.txt")
+    run("pg_ctl", "start", "-o", f"{settings} {options}", "-l", folder / "server.txt")
     try:
         yield f"host=127.0.0.1 port={port} user=postgres password={password} dbname=postgres"
     finally:
