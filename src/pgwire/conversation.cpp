@@ -322,6 +322,13 @@ Result<> Conversation::data_row(ByteView body) {
   return flush_if_full();
 }
 
+void Conversation::notice(const Diagnostic& notice) {
+  if (ended_) return;
+  replies_.notice(notice);
+  owed_ = true;  // It may tell of the progress of a long function.
+  if (!flush_if_full() && session_) session_->cancel();
+}
+
 Result<> Conversation::command_complete(std::string_view tag) {
   replies_.command_complete(tag);
   return flush_if_full();

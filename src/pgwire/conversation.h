@@ -26,7 +26,7 @@ class Conversation final : public sql::Client {
   Result<> data_row(ByteView body) override;
   Result<> command_complete(std::string_view tag) override;
   Result<> empty_query() override;
-  void notice(const Diagnostic& notice) override { replies_.notice(notice); }
+  void notice(const Diagnostic& notice) override;
   void parameter_status(std::string_view name, std::string_view value) override {
     replies_.parameter_status(name, value);
   }

@@ -1,6 +1,7 @@
 #include "sql/error.h"
 
 #include "pages/access.h"
+#include "sql/client.h"
 #include "txn/writer_limit.h"
 
 namespace tideline::sql {
@@ -53,6 +54,10 @@ SqlState state_of(const Error& error) {
 }  // namespace
 
 SqlError::SqlError(const Error& error) : state(state_of(error)), message(error.message) {}
+
+Diagnostic SqlError::to_diagnostic(std::string severity) const {
+  return {std::move(severity), std::string(state), message, detail, hint, context, table, column, constraint};
+}
 
 SqlError unsupported(std::string_view what, int location) {
   return SqlError(sqlstate::kFeatureNotSupported, "{} is not supported", what).at(location);

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include <memory>
 #include "base/result.h"
 
 namespace tideline::sql {
@@ -78,6 +79,7 @@ inline constexpr SqlState kDuplicateStatement = "42P05";
 inline constexpr SqlState kDuplicateTable = "42P07";
 inline constexpr SqlState kAmbiguousParameter = "42P08";
 inline constexpr SqlState kInvalidColumnReference = "42P10";
+inline constexpr SqlState kInvalidFunctionDefinition = "42P13";
 inline constexpr SqlState kInvalidTableDefinition = "42P16";
 inline constexpr SqlState kIndeterminateDatatype = "42P18";
 inline constexpr SqlState kDiskFull = "53100";
@@ -94,6 +96,8 @@ inline constexpr SqlState kIoError = "58030";
 inline constexpr SqlState kInternalError = "XX000";
 inline constexpr SqlState kDataCorrupted = "XX001";
 }  // namespace sqlstate
+
+struct Diagnostic;
 
 struct SqlError : std::exception {
   template <class... Args>
@@ -119,6 +123,11 @@ struct SqlError : std::exception {
     return state.starts_with("22") || state.starts_with("0A") || state.starts_with("54");
   }
   [[nodiscard]] const char* what() const noexcept override { return message.c_str(); }
+  [[nodiscard]] Diagnostic to_diagnostic(std::string severity) const;
+  // For a code that a user has made up.
+  void set_own_state(std::string code) {
+    state = *(own_state = std::make_shared<std::string>(std::move(code)));
+  }
 
   SqlState state;
   std::string message;
@@ -129,6 +138,7 @@ struct SqlError : std::exception {
   std::string column;
   std::string constraint;
   int location = -1;  // A byte offset into the statement, from 0, as the parser gives it.
+  std::shared_ptr<const std::string> own_state;
 };
 
 // 0A000: "`what` is not supported".

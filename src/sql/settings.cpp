@@ -370,6 +370,16 @@ void Settings::undo(std::size_t mark) {
   derive_effects();
 }
 
+void Settings::end_override(std::size_t first_mark, std::size_t last_mark) {
+  if (undo_.size() == last_mark) return undo(first_mark);
+  for (std::size_t at = last_mark; at-- > first_mark;) {
+    const auto [index, before] = undo_[at];
+    const Choice& lasting = entries_[index].values.after_commit;
+    assign(index, lasting.text == before.after_commit.text ? before.current : lasting, true);
+  }
+  derive_effects();
+}
+
 void Settings::end_local_values() {
   for (Entry& entry : entries_) entry.values.current = entry.values.after_commit;
   undo_.clear();

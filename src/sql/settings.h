@@ -65,6 +65,9 @@ class Settings {
   void roll_back_to(std::size_t mark) {
     if (undo_.size() > mark) undo(mark);
   }
+  // Takes back the local values that were set between two marks, as a function's SET clauses are. What a
+  // plain SET has changed since then stays.
+  void end_override(std::size_t first_mark, std::size_t last_mark);
   void commit() {
     if (!undo_.empty()) end_local_values();
   }

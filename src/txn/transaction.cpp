@@ -372,6 +372,8 @@ void Transaction::set_limits(const WaitLimits& limits) {
     heeded = check_interrupt_;
 }
 
+void Transaction::set_lock_timeout(Duration timeout) { state_->waiter.limits.lock_timeout = timeout; }
+
 void Transaction::on_delay(std::function<void()> action) { state_->waiter.on_delay = std::move(action); }
 
 void Transaction::cancel() { state_->database.waits.cancel(state_->waiter); }

@@ -315,6 +315,7 @@ class Transaction {
 
   // Call at the start of each statement. Forgets an earlier cancel().
   void set_limits(const WaitLimits& limits);
+  void set_lock_timeout(Duration timeout);  // That alone.
   // Calls `action` now and then during a long wait for a lock.
   void on_delay(std::function<void()> action);
   void cancel();  // From any thread.

@@ -62,14 +62,14 @@ def test_a_dump_loads_and_reads_back_the_same(flags, folder, lone_node, postgres
         assert psql(tools, ours, command) == psql(tools, postgres, command)
 
 
-def test_a_dump_with_a_function_is_refused_by_name_and_loads_nothing(folder, lone_node, postgres):
+def test_a_dump_with_an_operator_is_refused_by_name_and_loads_nothing(folder, lone_node, postgres):
     tools, ours, dump = postgres_program("psql").parent, lone_node.conninfo(), folder / "dump.sql"
     sql(postgres, "CREATE TABLE accounts (id int PRIMARY KEY)")
-    sql(postgres, "CREATE FUNCTION first(accounts) RETURNS int LANGUAGE sql AS 'SELECT $1.id'")
+    sql(postgres, "CREATE OPERATOR === (FUNCTION = int4eq, LEFTARG = int, RIGHTARG = int)")
     run(tools / "pg_dump", "--no-owner", "-f", dump, postgres)
     flags = ["-X", "-v", "ON_ERROR_STOP=1", "-v", "VERBOSITY=verbose", "--single-transaction"]
     complaint = run(tools / "psql", *flags, "-f", dump, ours, succeeds=False)
-    assert "0A000" in complaint and "CREATE FUNCTION" in complaint.upper()
+    assert "0A000" in complaint and "OPERATOR" in complaint.upper()
     assert sql(ours, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == [(0,)]
 
 

@@ -52,7 +52,7 @@ TEST_F(MeaningTest, WhatOnlyPostgresqlRunsIsCalledUnsupported) {
   for (const char* text :
        {"CREATE RECURSIVE VIEW v (d) AS SELECT 1 UNION SELECT d FROM v", "SELECT 1; LOCK fees",
         "ALTER TABLE fees ALTER n SET DEFAULT 0", "CREATE INDEX ON fee ((n::small))",
-        "DELETE FROM fee RETURNING (SELECT old.n)", "SELECT NULL::fee", "SELECT side('debit')",
+        "DELETE FROM fee RETURNING (SELECT old.n)", "SELECT NULL::fee ORDER BY 1", "SELECT side('debit')",
         "WITH RECURSIVE r AS (WITH r AS (SELECT 1) SELECT * FROM r) SELECT * FROM r",
         "SET default_toast_compression = pglz"})
     EXPECT_EQ(sql(text), "0A000") << text;

@@ -185,7 +185,9 @@ TEST_F(SessionTest, HoldsOutputThatDependsOnAnUnsavedCommit) {
         "COPY t TO STDOUT", "BEGIN; UPDATE t SET n = 2 WHERE id IN (1, 2)",
         "BEGIN; INSERT INTO t SELECT id + 10 FROM t", "BEGIN; CREATE INDEX ON t (n)",
         "BEGIN; UPDATE t SET n = n + 1 WHERE id = 1", "BEGIN; DELETE FROM t WHERE id = 4",
-        "BEGIN; INSERT INTO t VALUES (2, 0)"}) {
+        "BEGIN; INSERT INTO t VALUES (2, 0)", "DO $$BEGIN RAISE NOTICE '%', (SELECT max(id) FROM t); END$$",
+        "DO $$BEGIN IF EXISTS (SELECT FROM t WHERE id = 4) THEN ROLLBACK; RAISE 'there'; END IF; END$$",
+        "DO $$BEGIN INSERT INTO t VALUES (4, 0); EXCEPTION WHEN unique_violation THEN NULL; END$$"}) {
     TestSession other(node);
     other(text);
     EXPECT_TRUE(is_held(other)) << text;

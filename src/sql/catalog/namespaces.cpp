@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/routine.h"
 #include "sql/expr/function.h"
 #include "sql/types/text.h"
 
@@ -14,11 +15,14 @@ constexpr auto kBuiltInSchemas =
                                                      {kCatalogSchemaOid, "pg_catalog"},
                                                      {kInformationSchemaOid, "information_schema"}});
 
-void add_type(TypeId type, std::set<Oid>& types) {
-  if (is_user_type(type)) types.insert(static_cast<Oid>(is_enum(type) ? type : info_of(type).element));
-}
-
 }  // namespace
+
+void add_definer_of(const NamedType& type, std::set<Oid>& definers) {
+  const Oid oid = type.type.oid();
+  if (oid >= kFirstUserOid)
+    definers.insert(oid >= kFirstRowType ? definer_of_row(type.type.id) : oid & ~Oid{1});
+  if (type.domain != 0) definers.insert(type.domain);
+}
 
 const EnumLabel* UserType::find_label(std::string_view text) const {
   const auto found = label_places.find(text);
@@ -62,9 +66,10 @@ const UserType* find_user_type(const Catalog& catalog, Oid schema, std::string_v
 
 std::optional<NamedType> type_with_oid(const Catalog& catalog, Oid oid) {
   if (const std::optional<TypeId> built_in = find_type(oid)) return NamedType{*built_in};
+  if (oid >= kFirstRowType && fields_of_row(catalog, TypeId{oid})) return NamedType{TypeId{oid}};
   if (const UserType* type = find_user_type(catalog, oid)) return type->meaning();
   const UserType* element = find_user_type(catalog, oid - 1);
-  if (element == nullptr || element->is_domain()) return std::nullopt;
+  if (element == nullptr || element->is_domain() || element->is_composite()) return std::nullopt;
   return NamedType{TypeId{oid}};
 }
 
@@ -90,7 +95,8 @@ void check_domain(const Catalog& catalog, Oid domain, Value value, const EvalCon
 void add_types_used_by(const StoredExpr& expr, std::set<Oid>& types) {
   if (!expr.bound) return;
   (void)any_node(*expr.bound, [&types](const Expr& node) {
-    add_type(node.type.id, types);
+    add_definer_of({node.type}, types);
+    if (calls_routine(node)) types.insert(node.index);
     if (function_name(node) == kDomainCheck)
       types.insert(static_cast<Oid>(node.args[1]->constant.get().as_integer()));
     return false;
@@ -112,18 +118,15 @@ std::vector<const StoredExpr*> expressions_of(const Table& table) {
 
 std::set<Oid> types_used_by(const Table& table) {
   std::set<Oid> types;
-  for (const Column& column : table.columns) {
-    add_type(column.type.id, types);
-    if (column.domain != 0) types.insert(column.domain);
-  }
+  for (const Column& column : table.columns) add_definer_of({column.type, column.domain}, types);
   for (const StoredExpr* expr : expressions_of(table)) add_types_used_by(*expr, types);
   return types;
 }
 
 std::set<Oid> types_used_by(const UserType& type) {
   std::set<Oid> types;
-  add_type(type.base.id, types);
-  if (type.base_domain != 0) types.insert(type.base_domain);
+  add_definer_of({type.base, type.base_domain}, types);
+  for (const CompositeField& field : type.attributes) add_definer_of({field.type, field.domain}, types);
   add_types_used_by(type.default_value, types);
   for (const Check& check : type.checks) add_types_used_by(check.condition, types);
   return types;

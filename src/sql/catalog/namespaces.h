@@ -1,4 +1,4 @@
-// Schemas, and the types that users define in them: enums and domains.
+// Schemas, and the types that users define in them: enums, domains and composite types.
 #pragma once
 
 #include <set>
@@ -25,14 +25,17 @@ struct UserType : Object {
   static constexpr ObjectKind kKind = ObjectKind::kType;
 
   [[nodiscard]] bool is_domain() const { return base.id != TypeId::kUnknown; }
+  [[nodiscard]] bool is_composite() const { return !attributes.empty(); }
   [[nodiscard]] NamedType meaning() const {
-    return is_domain() ? NamedType{base, oid} : NamedType{TypeId{oid}};
+    if (is_domain()) return {base, oid};
+    return {is_composite() ? row_type_of(oid) : TypeId{oid}};
   }
   // Null when absent.
   [[nodiscard]] const EnumLabel* find_label(std::string_view text) const;
   [[nodiscard]] const EnumLabel* find_label(std::int64_t rank) const;
 
-  std::vector<EnumLabel> labels;  // An enum's, by rank.
+  std::vector<EnumLabel> labels;           // An enum's, by rank.
+  std::vector<CompositeField> attributes;  // A composite type's.
 
   // A domain's.
   Type base;
@@ -53,10 +56,12 @@ void fields(auto& io, Is<Schema> auto& x) {
 
 void fields(auto& io, Is<EnumLabel> auto& x) { io(x.oid, x.rank, x.text); }
 
+void fields(auto& io, Is<CompositeField> auto& x) { io(x.name, x.type.id, x.type.modifier, x.domain); }
+
 void fields(auto& io, Is<UserType> auto& x) {
   io(x.oid, x.name, x.schema, x.owner, x.comment, x.labels, x.base.id, x.base.modifier, x.base_domain,
      x.not_null, x.default_value, x.checks);
-  io.optional();
+  io.optional(x.attributes);
 }
 
 // These two know the built-in schemas too.
@@ -77,7 +82,9 @@ void check_domain(const Catalog& catalog, Oid domain, Value value, const EvalCon
 // Its defaults, checks, predicates and index expressions.
 [[nodiscard]] std::vector<const StoredExpr*> expressions_of(const Table& table);
 
-// The oids of the enums and domains that it needs.
+// Adds the oid of the type, table or view that defines it or its elements, unless it is built in.
+void add_definer_of(const NamedType& type, std::set<Oid>& definers);
+// The oids of the types that it needs, and of the routines that it calls.
 [[nodiscard]] std::set<Oid> types_used_by(const Table& table);
 [[nodiscard]] std::set<Oid> types_used_by(const UserType& type);
 void add_types_used_by(const StoredExpr& expr, std::set<Oid>& types);

@@ -14,6 +14,7 @@ class DefaultSettings final : public Environment {
  public:
   explicit DefaultSettings(Environment& session) : session_(session) { memory = session.memory; }
   void check_interrupts() override { session_.check_interrupts(); }
+  Runtime& session() override { return session_.session(); }  // See StatementFrame::is_for_index.
 
  private:
   Environment& session_;

@@ -151,6 +151,7 @@ inline constexpr Privileges kTruncate = 16;
 inline constexpr Privileges kUsage = 32;
 inline constexpr Privileges kReferences = 64;
 inline constexpr Privileges kCreate = 256;
+inline constexpr Privileges kExecute = 512;
 }  // namespace privilege
 
 // What all that has an owner has in common.
@@ -179,6 +180,7 @@ struct Table : Object {
   RowCodec codec;                              // Derived: see lay_out().
   std::string
       unbound_reason;  // Derived: why one of its expressions could not be loaded. Nobody may write it.
+  bool calls_routines = false;  // Derived: whether one of its expressions does.
 
   [[nodiscard]] const Index* primary_key() const {
     return !indexes.empty() && indexes[0].primary ? indexes.data() : nullptr;
@@ -228,6 +230,7 @@ struct RelationName {
 };
 
 struct Listing;
+struct Routine;
 struct Publishing;
 struct Schema;
 struct UserType;
@@ -248,7 +251,9 @@ struct Catalog {
   std::map<Oid, std::shared_ptr<const Schema>> schemas;
   std::map<Oid, std::shared_ptr<const UserType>> types;
   std::map<std::pair<Oid, std::string>, Oid> schema_and_type_names;  // A schema's is under kNoSchema.
-  std::shared_ptr<Publishing> publishing;                            // Null while there is no publication.
+  std::map<Oid, std::shared_ptr<const Routine>> routines;
+  std::multimap<std::pair<Oid, std::string>, const Routine*> routine_names;  // By schema and name.
+  std::shared_ptr<Publishing> publishing;  // Null while there is no publication.
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 

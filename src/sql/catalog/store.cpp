@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "sql/catalog/publications.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/stored_expressions.h"
 #include "sql/catalog/view.h"
 #include "sql/error.h"
+#include "sql/expr/function.h"
 
 namespace tideline::sql {
 namespace {
@@ -41,6 +43,31 @@ void add_type(Catalog& catalog, const Catalog* previous, Oid oid, ByteView recor
   catalog.schema_and_type_names[{type->schema, type->name}] = oid;
 }
 
+void add_routine(Catalog& catalog, const Catalog* previous, Oid oid, ByteView record) {
+  std::shared_ptr<const Routine>& routine = catalog.routines[oid];
+  if (const Routine* before = previous != nullptr ? find_routine(*previous, oid) : nullptr;
+      before != nullptr && before->record == record) {
+    routine = previous->routines.at(oid);
+  } else {
+    auto loaded = std::make_shared<Routine>();
+    decode_record(record, *loaded);
+    loaded->record = record;
+    routine = std::move(loaded);
+  }
+  catalog.routine_names.emplace(std::pair(routine->schema, routine->name), routine.get());
+}
+
+// A bound call holds its routine's volatility, which ALTER FUNCTION may change.
+bool has_outdated_calls(const Catalog& catalog, const Table& table) {
+  const auto is_outdated = [&](const Expr& node) {
+    const Routine* routine = calls_routine(node) ? find_routine(catalog, node.index) : nullptr;
+    return routine != nullptr && routine->volatility != node.function->volatility;
+  };
+  return table.calls_routines && std::ranges::any_of(expressions_of(table), [&](const StoredExpr* expr) {
+           return any_node(*expr->bound, is_outdated);
+         });
+}
+
 // What its default must be, if it has none of its own.
 ExprPtr inherited_default(const Catalog& catalog, const Column& column) {
   const UserType* domain = column.domain != 0 ? find_user_type(catalog, column.domain) : nullptr;
@@ -64,7 +91,8 @@ std::shared_ptr<const Table> unchanged_table(const Catalog& catalog, const Catal
   const auto is_current = [&](const Column& column) {
     return column.default_value || column.default_value.folded == inherited_default(catalog, column);
   };
-  return std::ranges::all_of(table->columns, is_current) ? table : nullptr;
+  return std::ranges::all_of(table->columns, is_current) && !has_outdated_calls(catalog, *table) ? table
+                                                                                                 : nullptr;
 }
 
 }  // namespace
@@ -97,6 +125,8 @@ CatalogPtr load_catalog(txn::Transaction& transaction, const txn::Snapshot& snap
     } else if (kind == ObjectKind::kCasing) {
       decode_fields(row->value, catalog->casing);
       if (catalog->casing != Casing::kUnicode15) throw RecordReader::newer_catalog();
+    } else if (kind == ObjectKind::kRoutine) {
+      add_routine(*catalog, previous, load<Oid>(&row->key[1]), row->value);
     } else if (kind == ObjectKind::kType) {
       add_type(*catalog, previous, load<Oid>(&row->key[1]), row->value, if_unbound);
     } else if (kind == ObjectKind::kSchema) {

@@ -13,6 +13,10 @@ namespace tideline::sql {
 
 using CatalogPtr = std::shared_ptr<const Catalog>;
 
+[[nodiscard]] inline bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
+  return !known.owner_before(present) && !present.owner_before(known);
+}
+
 inline constexpr TreeId kObjectTree = txn::catalog_tree(0);
 inline constexpr TreeId kOidSequence = txn::catalog_tree(1);
 inline constexpr TreeId kRowNumberSequence = txn::catalog_tree(2);

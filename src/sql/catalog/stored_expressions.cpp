@@ -1,6 +1,7 @@
 #include "sql/catalog/stored_expressions.h"
 
 #include "sql/catalog/namespaces.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/store.h"
 #include "sql/expr/function.h"
 #include "sql/expr/settings_read.h"
@@ -15,6 +16,13 @@ class LoadingEnvironment : public Environment {
  public:
   explicit LoadingEnvironment(const Catalog& catalog) : catalog_(catalog) {}
   Casing casing() override { return catalog_.casing; }
+  [[nodiscard]] const Catalog& catalog() override { return catalog_; }
+
+  [[nodiscard]] std::vector<const Routine*> find_routines(std::string_view schema,
+                                                          std::string_view name) const override {
+    if (schema != kNumberedTypes) return {};
+    return {&require_routine(catalog_, parse_object_name(TypeId::kOid, name, *this))};
+  }
   [[nodiscard]] std::optional<Oid> find_relation(std::string_view name) const override {
     const RelationName* found = catalog_.find_name(kPublicSchemaOid, split_name(name).back());
     return found == nullptr ? std::nullopt : std::optional(found->oid);
@@ -49,6 +57,14 @@ ExprPtr make_unbound(const std::string& text, Type type, const std::string& reas
 
 }  // namespace
 
+ExprPtr bind_stored(std::string_view text, Type type, const Catalog& catalog) {
+  LoadingEnvironment environment(catalog);
+  Scope no_names;
+  ParameterTypes no_parameters;
+  ExprBinder binder(no_names, no_parameters, environment);
+  return binder.require_type(binder.bind(ParsedExpression(text).node()), type.id, "DEFAULT");
+}
+
 void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound) {
   constexpr std::size_t kShownBytes = 200;
   LoadingEnvironment environment(catalog);
@@ -65,6 +81,7 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
                                          clip_to_bytes(stored.text, kShownBytes), error.message);
       stored.bound = make_unbound(stored.text, type, table.unbound_reason);
     }
+    table.calls_routines = table.calls_routines || any_node(*stored.bound, calls_routine);
     try {
       stored.folded = fold_literals(stored.bound);
     } catch (const SqlError&) {

@@ -10,5 +10,7 @@ namespace tideline::sql {
 enum class IfUnbound : bool { kKeep, kThrow };
 
 void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound);
+// One that names no column.
+[[nodiscard]] ExprPtr bind_stored(std::string_view text, Type type, const Catalog& catalog);
 
 }  // namespace tideline::sql

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine.h"
 #include "sql/types/array.h"
 
 namespace tideline::sql {
@@ -33,7 +34,7 @@ const Object* find_object_with_oid(const Catalog& catalog, Oid oid) {
   const auto look_in = [&](const auto&... kinds) {
     ((found = kinds.contains(oid) ? kinds.at(oid).get() : found), ...);
   };
-  look_in(catalog.tables, catalog.sequences, catalog.views, catalog.schemas, catalog.types);
+  look_in(catalog.tables, catalog.sequences, catalog.views, catalog.schemas, catalog.routines, catalog.types);
   return found;
 }
 
@@ -48,7 +49,8 @@ std::set<Oid> types_used_by(const View& view) {
   };
   for (const ViewColumn& column : view.columns) add(column.type.id);
   for (const Mention& mention : view.mentions) {
-    if (mention.kind == Mention::Kind::kType) types.insert(mention.oid);
+    if (mention.kind == Mention::Kind::kType || mention.kind == Mention::Kind::kRoutine)
+      types.insert(mention.oid);
     if (mention.kind != Mention::Kind::kLiteral) continue;
     const TypeId type{mention.oid};
     add(type);
@@ -89,7 +91,8 @@ bool is_whole(const Catalog& catalog) {
   const auto has_holders = [&](const auto& entry) {
     return exists(entry.second->schema) && exists(entry.second->owning_table);
   };
-  return std::ranges::all_of(catalog.types, has_needs) && std::ranges::all_of(catalog.tables, has_needs) &&
+  return std::ranges::all_of(catalog.types, has_needs) && std::ranges::all_of(catalog.routines, has_needs) &&
+         std::ranges::all_of(catalog.tables, has_needs) &&
          std::ranges::all_of(catalog.tables, has_relatives) &&
          std::ranges::all_of(catalog.views, has_needs) && std::ranges::all_of(catalog.views, has_relations) &&
          std::ranges::all_of(catalog.sequences, has_holders);

@@ -15,11 +15,11 @@ struct MentionedColumn {
 };
 
 struct Mention {
-  enum class Kind : char { kRelation = 'r', kType = 't', kLiteral = 'l' };
+  enum class Kind : char { kRelation = 'r', kType = 't', kLiteral = 'l', kRoutine = 'f' };
 
   std::uint32_t at = 0;  // In the text.
   Kind kind = Kind::kRelation;
-  Oid oid = 0;                           // Of the relation or the type; for a literal, of its type.
+  Oid oid = 0;                           // Of the relation, type or routine; for a literal, of its type.
   std::string alias;                     // What the text calls the relation.
   std::vector<MentionedColumn> columns;  // Those that it had. None for one that is not a table or a view.
   OwnedValue value;
@@ -62,7 +62,7 @@ void fields(auto& io, Is<View> auto& x) {
 }
 
 [[nodiscard]] const View* find_view(const Catalog& catalog, Oid oid);  // Null when absent.
-// A table, sequence, view, schema or type. Null when absent.
+// A table, sequence, view, schema, type or routine. Null when absent.
 [[nodiscard]] const Object* find_object_with_oid(const Catalog& catalog, Oid oid);
 [[nodiscard]] std::set<Oid> types_used_by(const View& view);
 // Whether it has every schema, type and table that its objects refer to.

@@ -1,6 +1,7 @@
 #include "sql/ddl/ddl.h"
 
 #include "sql/ddl/publications.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 #include "sql/expr/function.h"
 #include "sql/plan/planner.h"
@@ -65,7 +66,7 @@ std::string renamed_kind(const PgQuery__RenameStmt& statement) {
 std::string run_ddl(Runtime& runtime, const Node& node) {
   if (const std::optional<Definition> found = view_statement(runtime, node))
     return run(runtime, found->tag, found->action, &node);
-  for (const auto find : {schema_statement, type_statement, publication_statement}) {
+  for (const auto find : {schema_statement, routine_statement, type_statement, publication_statement}) {
     if (const std::optional<Definition> found = find(node))
       return run(runtime, found->tag, found->action, &node);
   }

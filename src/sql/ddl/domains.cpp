@@ -78,11 +78,12 @@ class DomainEditor {
     ExprBinder binder(scope, no_parameters, change_.runtime);
     const ExprPtr bound = is_check ? binder.bind_condition(expression, "CHECK")
                                    : binder.assign(binder.bind(expression), domain_.base, domain_.name);
-    // The first could recurse without end. Dropping a sequence does not look for the second.
+    // The first could recurse without end. No DROP looks for the others.
     if (any_node(*bound, [](const Expr& node) {
-          return function_name(node) == kDomainCheck || node.type.id == TypeId::kRegclass;
+          return function_name(node) == kDomainCheck || node.type.id == TypeId::kRegclass ||
+                 calls_routine(node);
         }))
-      throw unsupported("a domain or a relation in a domain's expression");
+      throw unsupported("a domain, a relation or a user's function in a domain's expression");
     return to_stored(bound, holder.column_names(), change_.runtime);
   }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/catalog/view.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
 #include "sql/exec/row_notes.h"
@@ -10,19 +11,9 @@
 namespace tideline::sql {
 namespace {
 
-void add_relations(const StoredExpr& expr, std::set<Oid>& relations) {
-  if (!expr.bound) return;
-  (void)any_node(*expr.bound, [&](const Expr& node) {
-    if (node.kind == ExprKind::kConstant && node.type.id == TypeId::kRegclass &&
-        !node.constant.get().is_null())
-      relations.insert(static_cast<Oid>(node.constant.get().as_integer()));
-    return false;
-  });
-}
-
 bool mentions(const StoredExpr& expr, Oid relation) {
   std::set<Oid> relations;
-  add_relations(expr, relations);
+  add_relations_used_by(expr, relations);
   return relations.contains(relation);
 }
 
@@ -106,6 +97,7 @@ class Dropper {
     const Catalog& rest = change_.catalog();
     for (const auto& [oid, table] : rest.tables) needed.merge(relations_used_by(*table));
     for (const auto& [oid, view] : rest.views) needed.merge(std::set(view->needs()));
+    for (const auto& [oid, routine] : rest.routines) needed.merge(types_used_by(*routine));
     for (const auto& [oid, name] : dropped_) {
       const SchemaChange::Round round(change_);
       if (needed.contains(oid)) release_dependents(change_, oid, name, 0, cascade_);
@@ -166,10 +158,20 @@ SqlError has_dependents(const std::string& object) {
       .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
 }
 
+void add_relations_used_by(const StoredExpr& expr, std::set<Oid>& relations) {
+  if (!expr.bound) return;
+  (void)any_node(*expr.bound, [&](const Expr& node) {
+    if (node.kind == ExprKind::kConstant && node.type.id == TypeId::kRegclass &&
+        !node.constant.get().is_null())
+      relations.insert(static_cast<Oid>(node.constant.get().as_integer()));
+    return false;
+  });
+}
+
 std::set<Oid> relations_used_by(const Table& table) {
   std::set<Oid> relations;
-  for (const Column& column : table.columns) add_relations(column.default_value, relations);
-  for (const Check& check : table.checks) add_relations(check.condition, relations);
+  for (const Column& column : table.columns) add_relations_used_by(column.default_value, relations);
+  for (const Check& check : table.checks) add_relations_used_by(check.condition, relations);
   return relations;
 }
 

@@ -1,6 +1,7 @@
 // GRANT and REVOKE of privileges.
 #include <algorithm>
 
+#include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 
 namespace tideline::sql {
@@ -38,6 +39,24 @@ class Grant {
       } else {
         apply(lock_schema(change_, object->string->sval, txn::LockMode::kRead),
               privilege::kUsage | privilege::kCreate);
+      }
+    }
+  }
+
+  void on_routines() {
+    const PgQuery__ObjectType kind = statement_.objtype;
+    for (const Node* object : NODES(statement_, objects)) {
+      if (statement_.targtype == PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_OBJECT) {
+        apply(lock_routine(change_, *object->object_with_args, kind), privilege::kExecute);
+        continue;
+      }
+      const Oid schema = change_.require_schema(object->string->sval);
+      for (const auto& [oid, routine] : change_.catalog().routines) {
+        if (routine->schema != schema || !is_of_kind(*routine, kind)) continue;
+        const SchemaChange::Round round(change_);
+        change_.require_owner(*routine, routine->kind());
+        change_.lock(oid, txn::LockMode::kRead);
+        if (const Routine* now = find_routine(change_.catalog(), oid)) apply(*now, privilege::kExecute);
       }
     }
   }
@@ -88,6 +107,7 @@ class Grant {
                                                        {"create", privilege::kCreate},
                                                        {"truncate", privilege::kTruncate},
                                                        {"references", privilege::kReferences},
+                                                       {"execute", privilege::kExecute},
                                                        {"trigger", 0},
                                                        {"maintain", 0}};
     Privileges named = statement_.n_privileges == 0 ? possible : 0;
@@ -150,6 +170,7 @@ void grant_privileges(SchemaChange& change, const PgQuery__GrantStmt& statement)
   Grant grant(change, statement);
   const std::string type = enum_name(pg_query__object_type__descriptor, statement.objtype);
   if (type == "TABLE" || type == "SEQUENCE") return grant.on_relations(type == "SEQUENCE");
+  if (names_routines(statement.objtype)) return grant.on_routines();
   if (type == "SCHEMA") return grant.on_schemas();
   if (type == "DATABASE") return grant.on_database();
   throw unsupported("a privilege on a " + type);

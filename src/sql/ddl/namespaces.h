@@ -28,6 +28,7 @@ void require_create_on_database(SchemaChange& change);
 
 // Gives it an oid, and takes its name.
 [[nodiscard]] UserType new_type(SchemaChange& change, NodeList name);
+[[nodiscard]] UserType new_type(SchemaChange& change, const QualifiedName& written);
 // They must be locked. Throws unless nothing else needs them.
 void drop_types(SchemaChange& change, const std::vector<UserType>& types, bool cascade);
 

@@ -86,6 +86,7 @@ StoredExpr bind_filter(Runtime& runtime, const Table& table, const Node& conditi
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, runtime);
   const ExprPtr bound = binder.require_type(binder.bind(condition), TypeId::kBool, "PUBLICATION WHERE");
+  if (any_node(*bound, calls_routine)) throw unsupported("a user's function in a publication's WHERE");
   // It is evaluated long afterwards, without a catalog.
   const auto needs_catalog = [&](const Expr& node) {
     return is_user_type(node.type.id) || is_oid(node.type.id) || function_name(node) == kDomainCheck ||

@@ -5,6 +5,7 @@
 #include "base/scram.h"
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
+#include "sql/catalog/routine.h"
 #include "sql/catalog/view.h"
 #include "sql/ddl/ddl.h"
 #include "sql/ddl/schema_change.h"
@@ -190,6 +191,7 @@ void drop_roles(SchemaChange& change, const PgQuery__DropRoleStmt& statement) {
     require_unused(change.catalog().views, role);
     require_unused(change.catalog().schemas, role);
     require_unused(change.catalog().types, role);
+    require_unused(change.catalog().routines, role);
     for (const auto& [oid, publication] : publications_of(change.catalog()))
       require_unused(publication, role);
     change.erase(role);

@@ -184,8 +184,8 @@ void SchemaChange::rely_on(Oid schema_or_type) {
   if (schema_or_type < kFirstUserOid || !relied_on_.insert(schema_or_type).second) return;
   acquire(schema_or_type, txn::LockMode::kRead);
   const UserType* type = find_user_type(catalog(), schema_or_type);
-  if (type == nullptr && !catalog().schemas.contains(schema_or_type))
-    throw SqlError(sqlstate::kUndefinedObject, "a schema or a type that this needs was dropped concurrently");
+  if (find_object_with_oid(catalog(), schema_or_type) == nullptr && !catalog().name_of(schema_or_type))
+    throw SqlError(sqlstate::kUndefinedObject, "an object that this needs was dropped concurrently");
   if (type != nullptr) rely_on(type->base_domain);
 }
 

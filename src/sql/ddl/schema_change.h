@@ -25,6 +25,7 @@ enum class NameOf : std::uint8_t { kRelation, kConstraint, kKey };
 
 // Those that its defaults and checks name.
 [[nodiscard]] std::set<Oid> relations_used_by(const Table& table);
+void add_relations_used_by(const StoredExpr& expr, std::set<Oid>& relations);
 
 class SchemaChange {
  public:

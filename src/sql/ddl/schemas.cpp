@@ -1,5 +1,6 @@
 // CREATE, ALTER and DROP SCHEMA, and moving a relation between schemas.
 #include "sql/ddl/publications.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
@@ -75,6 +76,9 @@ void drop(SchemaChange& change, const Node& node) {
           .with_hint("Use DROP ... CASCADE to drop the dependent objects too.");
     }
     drop_relations_in(change, schema);
+    release_routines_if(
+        change, [in = oid](const Routine& routine) { return routine.schema == in; }, "schema " + schema.name,
+        cascade);
   }
   std::vector<UserType> types;
   for (const auto& [oid, type] : change.catalog().types) {

@@ -1,6 +1,8 @@
-// Enums, and what they have in common with domains.
+// Enums and composite types, and what they have in common with domains.
 #include <algorithm>
 
+#include "sql/ddl/release_gate.h"
+#include "sql/ddl/routines.h"
 #include "sql/ddl/views.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/text.h"
@@ -45,6 +47,28 @@ void create_enum(SchemaChange& change, const Node& node) {
   change.save(type);
 }
 
+void create_composite(SchemaChange& change, const Node& node) {
+  require_upgraded_shard(change.runtime, "CREATE TYPE ... AS");
+  const NodeList columns = NODES(*node.composite_type_stmt, coldeflist);
+  if (columns.empty()) throw unsupported("a composite type without attributes");
+  if (columns.size() > kMaxColumns)
+    throw SqlError(sqlstate::kTooManyColumns, "types can have at most {} attributes", kMaxColumns);
+  UserType type = new_type(change, {change.runtime, *node.composite_type_stmt->typevar});
+  for (const Node* item : columns) {
+    const PgQuery__ColumnDef& column = *item->column_def;
+    refuse_other_fields(column.base, {"colname", "type_name", "is_local"});
+    if (std::ranges::count(type.attributes, column.colname, &CompositeField::name) > 0)
+      throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", column.colname);
+    const auto [base, domain] = bind_type(*column.type_name, change.runtime);
+    if (base.id == TypeId::kRecord || base.id == kRecordArray || base.id == TypeId::kUnknown ||
+        info_of(base.id).category == 'P')
+      throw SqlError(sqlstate::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column.colname,
+                     type_name(base));
+    type.attributes.push_back({column.colname, base, domain});
+  }
+  change.save(type);
+}
+
 std::size_t place_of(const UserType& type, std::string_view text) {
   const auto found = type.label_places.find(text);
   if (found != type.label_places.end()) return found->second;
@@ -64,7 +88,8 @@ std::int64_t rank_at(const std::vector<EnumLabel>& labels, std::size_t place) {
 void alter_enum(SchemaChange& change, const Node& node) {
   const PgQuery__AlterEnumStmt& statement = *node.alter_enum_stmt;
   UserType type = lock_type(change, NODES(statement, type_name), txn::LockMode::kRead);
-  if (type.is_domain()) throw SqlError(sqlstate::kWrongObjectType, "{} is not an enum", type.name);
+  if (type.is_domain() || type.is_composite())
+    throw SqlError(sqlstate::kWrongObjectType, "{} is not an enum", type.name);
   check_label(statement.new_val);
   const bool renames = *statement.old_val != '\0';
   if (renames) (void)place_of(type, statement.old_val);
@@ -159,7 +184,10 @@ void rename_or_move(SchemaChange& change, const Node& node) {
 }  // namespace
 
 UserType new_type(SchemaChange& change, NodeList name) {
-  const QualifiedName written(strings_of(name));
+  return new_type(change, QualifiedName(strings_of(name)));
+}
+
+UserType new_type(SchemaChange& change, const QualifiedName& written) {
   UserType type;
   type.schema = change.schema_to_create_in(written.schema);
   type.name = written.name;
@@ -204,9 +232,10 @@ void drop_types(SchemaChange& change, const std::vector<UserType>& types, bool c
         std::ranges::any_of(types_used_by(*view), [&](Oid used) { return dropped.contains(used); }))
       drop_view(change, oid);
   }
+  for (const UserType& type : types) release_routines(change, type.oid, "type " + type.name, cascade);
   require_unused_by(change.catalog().views, "view");
   require_unused_by(change.catalog().tables, "table");
-  require_unused_by(change.catalog().types, "domain");
+  require_unused_by(change.catalog().types, "type");
   for (const UserType& type : types) {
     change.release(type.schema, type.name);
     change.erase(type);
@@ -215,6 +244,7 @@ void drop_types(SchemaChange& change, const std::vector<UserType>& types, bool c
 
 std::optional<Definition> type_statement(const Node& statement) {
   if (NODE_IS(statement, CREATE_ENUM_STMT)) return {{"CREATE TYPE", create_enum}};
+  if (NODE_IS(statement, COMPOSITE_TYPE_STMT)) return {{"CREATE TYPE", create_composite}};
   if (NODE_IS(statement, ALTER_ENUM_STMT)) return {{"ALTER TYPE", alter_enum}};
   if (NODE_IS(statement, CREATE_DOMAIN_STMT)) return {{"CREATE DOMAIN", create_domain}};
   if (NODE_IS(statement, ALTER_DOMAIN_STMT)) return {{"ALTER DOMAIN", alter_domain}};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/ddl/routines.h"
 #include "sql/plan/view_recorder.h"
 #include "sql/plan/view_text.h"
 #include "sql/types/text.h"
@@ -44,6 +45,7 @@ void name_columns(Runtime& runtime, View& view, const std::vector<OutputColumn>&
     if (i == view.columns.size()) {
       if (std::ranges::count(view.columns, name, &ViewColumn::name) > 0)
         throw SqlError(sqlstate::kDuplicateColumn, "column \"{}\" specified more than once", name);
+      if (holds_composites(given[i].type.id)) throw unsupported("a row as a column of a view");
       view.columns.push_back({name, given[i].type});
     } else if (view.columns[i].name != name ||
                !view.columns[i].takes(
@@ -314,6 +316,7 @@ void drop_view(SchemaChange& change, Oid view) {
 void release_views(SchemaChange& change, Oid relation_or_key, const std::string& name, bool cascade) {
   release_views_if(
       change, [&](const View& view) { return view.needs().contains(relation_or_key); }, name, cascade);
+  release_routines(change, relation_or_key, name, cascade);
 }
 
 void release_views_of_column(SchemaChange& change, const Table& table, std::uint16_t column, bool cascade) {

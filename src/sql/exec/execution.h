@@ -133,6 +133,7 @@ struct Execution {
   std::unique_ptr<Assumptions> assumptions;           // Null if there are none.
   std::string_view write_action;  // Such as "INSERT". Empty if it may run in a read-only transaction.
   bool is_volatile = false;
+  bool is_immutable = true;  // It calls nothing that is not.
   // Its expressions may use a StatementRunner. It then writes row by row, and has no helpers.
   bool runs_statements = false;
   bool has_inner_writes = false;  // In a WITH.

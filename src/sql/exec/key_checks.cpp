@@ -116,6 +116,7 @@ Reference* KeyChecks::find(const KeyEvent::Head& head) {
 
 void KeyChecks::run(const KeyEvent& event) {
   runtime_.check_interrupts();
+  const Override busy(runtime_.frame().bars_writes, true);
   // As for a statement, the snapshot follows the lock on the other table, and decides the catalog.
   for (Reference* reference = find(event.head);; reference = find(event.head)) {
     const KeyAction action =

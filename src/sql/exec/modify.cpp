@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include "sql/exec/gather.h"
 #include "sql/exec/table_writer.h"
 
@@ -20,6 +21,7 @@ class TargetOperator : public Operator {
 
   void open() override {
     input_values_.clear();
+    nested_writes_ = runtime().nested_writes;
     input().open();
   }
 
@@ -34,6 +36,8 @@ class TargetOperator : public Operator {
 
   void close() noexcept override {
     release_large_buffers(row_);
+    if (!visited_.empty()) visited_ = Hashes();
+    visited_memory_.release();
     Operator::close();
   }
 
@@ -66,7 +70,23 @@ class TargetOperator : public Operator {
         outcome = RowOutcome::kGone;  // As in PostgreSQL, the reason for passing over it must last.
       }
     }
+    if (execution().runs_statements) [[unlikely]]
+      require_not_overtaken(outcome);
     return outcome == RowOutcome::kDone;
+  }
+
+  // A join may bring a row again, which is then passed over. To pass over one that a function has changed
+  // would lose this statement's change.
+  void require_not_overtaken(RowOutcome outcome) {
+    if (target_.scan == nullptr && (outcome == RowOutcome::kDone || outcome == RowOutcome::kOwnWrite)) {
+      if (!visited_.insert(std::hash<ByteView>()(slots()[target_.source.key.value_or(0)].as_bytes())).second)
+        return;
+      visited_memory_.resize(visited_.bucket_count() * (sizeof(std::size_t) + 1));
+    }
+    if (outcome == RowOutcome::kOwnWrite && runtime().nested_writes != nested_writes_)
+      throw SqlError(
+          "27000",
+          "tuple to be changed was already modified by an operation triggered by the current command");
   }
 
   txn::Row& read_input_row() {
@@ -90,6 +110,10 @@ class TargetOperator : public Operator {
   RowDecoder decoder_;
   txn::Row row_;
   std::vector<Value> input_values_;
+  using Hashes = boost::unordered_flat_set<std::size_t>;
+  Hashes visited_;  // Of keys.
+  MemoryCharge visited_memory_{memory()};
+  std::uint64_t nested_writes_ = 0;
   Arena arena_{memory()};
 };
 

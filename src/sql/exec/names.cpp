@@ -80,9 +80,19 @@ const UserType* Runtime::resolve_type(const Catalog& in, std::string_view schema
 
 std::optional<NamedType> Runtime::find_user_type(std::string_view schema, std::string_view name) const {
   const Catalog& catalog = *frame_->view_.catalog;
-  if (const UserType* type = resolve_type(catalog, schema, name)) return type->meaning();
-  const UserType* element = name.starts_with('_') ? resolve_type(catalog, schema, name.substr(1)) : nullptr;
-  return element == nullptr ? std::nullopt : type_with_oid(catalog, element->oid + 1);
+  const auto find = [&](std::string_view own) -> std::optional<NamedType> {
+    if (schema.empty() && find_type(own)) return std::nullopt;  // A built-in one hides it.
+    for (const Oid each : schemas_meant(catalog, schema)) {
+      if (const UserType* type = sql::find_user_type(catalog, each, own)) return type->meaning();
+      const RelationName* found = catalog.find_name(each, own);
+      if (found != nullptr && (found->kind == RelationKind::kTable || found->kind == RelationKind::kView))
+        return NamedType{row_type_of(found->oid)};
+    }
+    return std::nullopt;
+  };
+  if (const std::optional<NamedType> type = find(name)) return type;
+  const std::optional<NamedType> element = name.starts_with('_') ? find(name.substr(1)) : std::nullopt;
+  return element ? type_with_oid(catalog, element->oid() + 1) : std::nullopt;
 }
 
 std::optional<Oid> Runtime::find_relation(std::string_view name) const {
@@ -104,6 +114,7 @@ std::optional<std::string> Runtime::relation_name(Oid relation) const {
 
 std::optional<Oid> Runtime::find_object(TypeId kind, std::string_view name) const {
   if (kind == TypeId::kRegtype) return parse_type(name, *this);
+  if (kind == TypeId::kRegproc || kind == TypeId::kRegprocedure) return parse_routine_name(kind, name);
   const std::vector<std::string> parts = split_name(name);
   if (parts.size() != 1) throw SqlError(sqlstate::kInvalidName, "invalid name syntax");
   if (kind == TypeId::kRegnamespace) return find_schema(*frame_->view_.catalog, parts[0]);
@@ -113,12 +124,16 @@ std::optional<Oid> Runtime::find_object(TypeId kind, std::string_view name) cons
 
 std::optional<std::string> Runtime::name_of_object(TypeId kind, Oid object) const {
   const Catalog& catalog = *frame_->view_.catalog;
+  if (kind == TypeId::kRegproc || kind == TypeId::kRegprocedure) return routine_name(kind, object);
   if (kind == TypeId::kRegtype) {
-    if (const UserType* type = sql::find_user_type(catalog, object)) {
+    const bool is_row = object >= kFirstRowType && is_composite(TypeId{object});
+    const Oid definer = is_row ? definer_of_row(TypeId{object}) : object;
+    if (const UserType* type = sql::find_user_type(catalog, definer)) {
       return resolve_type(catalog, "", type->name) == type
                  ? quote_identifier(type->name)
                  : qualified_name(catalog, type->schema, type->name);
     }
+    if (is_row) return relation_name(definer);
     const std::optional<NamedType> named = type_with_oid(catalog, object);
     return named ? std::optional(type_name(named->type, this)) : std::nullopt;
   }

@@ -47,6 +47,17 @@ Runtime::Runtime(Services& shared, Client& its_client, std::uint32_t session, st
   transaction.on_delay([this] { client.send_overdue(statement_started); });
 }
 
+void Runtime::require_nestable() const {
+  // It could miss the writes that its caller has put off, and disturb that one's helpers.
+  if (runner == nullptr || (frame_->execution != nullptr && !frame_->execution->runs_statements))
+    throw SqlError(sqlstate::kInternalError, "a statement that was not planned to run others has tried to");
+}
+
+void Runtime::require_not_for_index() const {
+  if (!frame_->is_for_index) return;
+  throw unsupported("in an index, a function that reads a table or uses anything that is not immutable");
+}
+
 void Runtime::enter(StatementFrame& inner) {
   const StatementFrame& caller = *frame_;
   const char* const here = static_cast<const char*>(__builtin_frame_address(0));
@@ -55,7 +66,16 @@ void Runtime::enter(StatementFrame& inner) {
   if (inner.stack_start == nullptr) inner.stack_start = here;
   if (inner.depth_ > InFrame::kMaxDepth || inner.stack_start - here > kMostStackBytes)
     throw SqlError(sqlstate::kStatementTooComplex, "statements run one another too many levels deep");
-  if (!inner.view_.catalog) inner.view_ = caller.view_;  // Mostly that of its own snapshot too.
+  if (!inner.view_.catalog) {  // They are mostly those of its own snapshot too.
+    inner.view_ = caller.view_;
+    inner.newer_rights_ = caller.newer_rights_;
+    inner.label_catalogs_ = caller.label_catalogs_;
+    inner.newer_labels_.store(caller.newer_labels_, std::memory_order_relaxed);
+  }
+  inner.callers_snapshot =
+      caller.execution != nullptr ? &caller.execution->snapshot : caller.callers_snapshot;
+  inner.bars_writes = caller.bars_writes;
+  inner.is_for_index = caller.is_for_index;
   frame_ = &inner;
 }
 
@@ -63,6 +83,8 @@ bool Runtime::is_current(const CatalogView& view, std::uint64_t version) const {
   return view.catalog && view.catalog->version == version &&
          view.edits == (transaction.changed_catalog() ? catalog_edits_ : 0);
 }
+
+bool Runtime::has_newest_catalog() { return is_current(frame_->view_, must(transaction.catalog_version())); }
 
 void Runtime::refresh(CatalogView& view, const txn::Snapshot& snapshot) {
   if (transaction.changed_catalog()) {
@@ -321,6 +343,10 @@ std::optional<Settings::Shown> Runtime::show(std::string_view name) const {
 
 std::optional<std::string> Runtime::setting(std::string_view name) {
   if (name == "database") return database_name;
+  if (name == "current_user") {
+    const StoredRole* user = shared_catalog() ? rights(catalog()).find_role(user_oid) : nullptr;
+    return user != nullptr ? user->name : setting("session_authorization");
+  }
   const auto shown = show(name);
   return shown ? std::optional(shown->value) : std::nullopt;
 }

@@ -23,6 +23,12 @@ class Engine;
 class StatementRunner;
 struct SystemView;
 
+namespace routine {
+struct Program;
+class Programs;
+[[nodiscard]] std::shared_ptr<Programs> make_programs(MemoryBudget& budget);
+}  // namespace routine
+
 // What all sessions of an engine share.
 struct Services {
   Engine& engine;
@@ -31,6 +37,7 @@ struct Services {
   Workspace workspace;
   std::vector<RowListenerSource> row_listeners;   // Fixed before any statement is planned.
   std::atomic<bool> has_dropped_columns = false;  // Or had. Until then, ColumnEraser need not look.
+  std::shared_ptr<routine::Programs> programs = routine::make_programs(workspace.budget);
 };
 
 // What BEGIN and SET TRANSACTION choose.
@@ -87,6 +94,24 @@ class Runtime final : public Environment {
    private:
     StatementFrame& frame_;
   };
+  // While it lives, the functions that an expression calls outside any plan see a new snapshot.
+  class SeenByCallees {
+   public:
+    explicit SeenByCallees(Runtime& runtime)
+        : snapshot_(runtime.take_snapshot()), seen_(runtime.frame().callers_snapshot, &snapshot_) {}
+
+   private:
+    txn::Snapshot snapshot_;
+    Override<const txn::Snapshot*> seen_;
+  };
+  // Throws unless the present statement may run another inside itself.
+  void require_nestable() const;
+  // Before a function does what is not immutable.
+  void require_not_for_index() const;
+  // Whether a new snapshot would have the same catalog().
+  [[nodiscard]] bool has_newest_catalog();
+  // After a SET in the middle of a client's statement.
+  void heed_lock_timeout() { transaction.set_lock_timeout(settings.effects().lock_timeout); }
   [[nodiscard]] const CatalogPtr& shared_catalog() const { return frame_->view_.catalog; }
   const Catalog& catalog() override { return *frame_->view_.catalog; }
   Casing casing() override { return (shared_catalog() ? shared_catalog() : latest_catalog())->casing; }
@@ -137,6 +162,13 @@ class Runtime final : public Environment {
                                                       std::string_view name) const;
   [[nodiscard]] const UserType* resolve_type(const Catalog& in, std::string_view schema,
                                              std::string_view name) const;
+  // As Environment::find_routines().
+  [[nodiscard]] std::vector<const Routine*> resolve_routines(const Catalog& in, std::string_view schema,
+                                                             std::string_view name) const;
+  [[nodiscard]] bool is_visible(const Routine& routine) const;  // Without its schema.
+  // For %ROWTYPE and %TYPE. They throw if there is none.
+  [[nodiscard]] TypeId row_type_named(std::span<const std::string> names) const;
+  [[nodiscard]] NamedType type_of_column(std::span<const std::string> names) const;
 
   void notice(SqlState state, std::string message);
   void warn(SqlState state, std::string message) override;
@@ -150,6 +182,12 @@ class Runtime final : public Environment {
   [[nodiscard]] std::optional<std::string> name_of_object(TypeId kind, Oid object) const override;
   [[nodiscard]] std::optional<NamedType> find_user_type(std::string_view schema,
                                                         std::string_view name) const override;
+  [[nodiscard]] std::vector<const Routine*> find_routines(std::string_view schema,
+                                                          std::string_view name) const override {
+    return resolve_routines(*shared_catalog(), schema, name);
+  }
+  [[nodiscard]] std::vector<CompositeField> fields_of_type(TypeId type) const override;
+  void check_domain(Oid domain, Value value, Arena& arena) override;
   [[nodiscard]] std::int64_t read_label(TypeId type, std::string_view label) const override;
   void write_label(TypeId type, std::int64_t rank, Bytes& out) const override;
   void check_interrupts() override;
@@ -176,18 +214,25 @@ class Runtime final : public Environment {
   Client& client;
   const std::string database_name;
   Oid role_oid = 0;
+  Oid user_oid = 0;  // CURRENT_USER. The same, except under an ActingRole.
   txn::Transaction transaction;
   TransactionMode mode;
   Settings settings;
   KeyChecks key_checks{*this};
   std::function<bool(Oid table)> has_cursor_on;
   StatementRunner* runner = nullptr;
-  Instant statement_started;  // The client's. Those inside it share its time, and its timeout.
+  std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>
+      recent_programs;              // See routine/programs.h.
+  std::uint32_t routine_steps = 0;  // At all levels, to check for interrupts now and then.
+  std::uint64_t nested_writes = 0;  // Counts the statements.
+  Instant statement_started;        // The client's. Those inside it share its time, and its timeout.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
   bool claims_leadership = false;  // It has answered for an advisory lock, which only the true primary may.
 
  private:
   void enter(StatementFrame& inner);
+  [[nodiscard]] std::optional<Oid> parse_routine_name(TypeId kind, std::string_view text) const;
+  [[nodiscard]] std::optional<std::string> routine_name(TypeId kind, Oid oid) const;
   [[nodiscard]] bool is_current(const CatalogView& view, std::uint64_t version) const;
   void refresh(CatalogView& view, const txn::Snapshot& snapshot);
   void take_labels_of(const CatalogPtr& newer);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include <utility>
 #include "sql/catalog/store.h"
 #include "sql/exec/key_events.h"
 
@@ -14,6 +15,20 @@ struct Execution;
 // that is recursion. The rest of 8 MiB is for one query level, whose syntax and expressions have limits of
 // their own.
 inline constexpr std::ptrdiff_t kMostStackBytes = 5 * kMiB;
+
+// Gives a variable another value for as long as it lives.
+template <class T>
+class Override {
+ public:
+  Override(T& variable, T value) : variable_(variable), own_(std::exchange(variable, value)) {}
+  Override(const Override&) = delete;
+  Override& operator=(const Override&) = delete;
+  ~Override() { variable_ = own_; }
+
+ private:
+  T& variable_;
+  T own_;
+};
 
 struct CatalogView {
   CatalogPtr catalog;
@@ -28,6 +43,15 @@ class StatementFrame {
   std::string_view text;              // In which its locations lie. Only for one that has no plan.
   Execution* execution = nullptr;     // While its operators run.
   const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
+  // These three pass on to the frames inside it.
+  const txn::Snapshot* callers_snapshot =
+      nullptr;  // What a STABLE function sees, if there is no `execution`.
+  bool bars_writes =
+      false;  // While DDL or a foreign key's action, which cannot be entered again, calls functions.
+  // A function computes an index entry. If it gave another one later, the first would outlive its row. So it
+  // is not taken at its word that it is immutable.
+  bool is_for_index = false;
+
   // What its writes have left for KeyChecks to do at its end.
   KeyEvents key_events;
   KeyEvents running_key_events;

@@ -5,7 +5,9 @@
 //   const std::uint64_t updated = inner->finish();
 #pragma once
 
+#include <functional>
 #include "sql/exec/execution.h"
+#include "sql/expr/variables.h"
 
 namespace tideline::sql {
 
@@ -18,6 +20,7 @@ struct NestedRequest {
   // As in a STABLE function: it must be a plain query, and sees just what the calling statement sees.
   // Otherwise it sees all that the transaction has written, and under READ COMMITTED the newest commits.
   bool is_stable = false;
+  VariableUses variables;  // Without any, the parameters go by their numbers.
 };
 
 // Errors are thrown, and leave the transaction for the session to roll back. It must end before its caller
@@ -27,6 +30,8 @@ class NestedStatement {
   virtual ~NestedStatement() = default;
 
   [[nodiscard]] virtual std::span<const OutputColumn> columns() const = 0;
+  [[nodiscard]] virtual bool returns_rows() const = 0;
+  [[nodiscard]] virtual bool writes() const = 0;  // It is an INSERT, an UPDATE or a DELETE.
   // Before the first row, if the caller will run other statements before the last. A write then runs to its
   // end.
   virtual void expect_steps() = 0;
@@ -35,6 +40,12 @@ class NestedStatement {
   // Runs a write to its end, with its key checks; a query just stops. Gives the rows that were written or
   // read.
   virtual std::uint64_t finish() = 0;
+  // The same, but a query too runs to its end.
+  std::uint64_t run_to_end() {
+    while (next() != nullptr) {
+    }
+    return finish();
+  }
 };
 
 class StatementRunner {
@@ -43,6 +54,14 @@ class StatementRunner {
 
   // Copies the values. An operator may call it only if its plan has Execution::runs_statements.
   [[nodiscard]] virtual std::unique_ptr<NestedStatement> start(const NestedRequest& request) = 0;
+  // Only plans it.
+  [[nodiscard]] virtual std::vector<OutputColumn> describe(const NestedRequest& request) = 0;
+  // Runs `body` under a savepoint. If it throws an error that `catches` accepts, rolls back to there, and
+  // gives the error.
+  [[nodiscard]] virtual std::optional<SqlError> attempt(
+      const std::function<void()>& body, const std::function<bool(const SqlError&)>& catches) = 0;
+  // For a procedure that no plan has called. Begins the next transaction. Open queries keep their rows.
+  virtual void end_transaction(bool commits) = 0;
   // Whether one that has not ended has yet to read or write the table.
   [[nodiscard]] virtual bool is_using(Oid table) const = 0;
 };

@@ -43,6 +43,7 @@ TableWriter::TableWriter(Execution& execution, const Table& table)
                    table.unbound_reason)
         .with_hint("Drop the default, constraint or index that has this expression.");
   }
+  if (table.calls_routines) execution.runs_statements = true;
   for (std::size_t i = 0; i < table.columns.size(); ++i) {
     if (table.columns[i].not_null) required_columns_.push_back(static_cast<std::uint16_t>(i));
     if (table.columns[i].domain != 0) domain_columns_.push_back(static_cast<std::uint16_t>(i));

@@ -63,22 +63,26 @@ ExprPtr NodeBinder::keyword_value(const PgQuery__SQLValueFunction& node) {
   return rounded ? explicit_cast(value, {value->type.id, std::min(node.typmod, 6)}, node.location) : value;
 }
 
-std::vector<ExprPtr> NodeBinder::arguments(const PgQuery__FuncCall& node, std::string_view name) {
+std::vector<ExprPtr> NodeBinder::arguments(const PgQuery__FuncCall& node, std::string_view name,
+                                           std::span<const ExprPtr> bound) {
   const std::span<const Function> overloads = FunctionTable::built_in().overloads(name);
   std::vector<ExprPtr> args;
   std::set<std::string_view> names;
-  for (const Node* written : NODES(node, args)) {
+  for (std::size_t i = 0; i < node.n_args; ++i) {
+    const Node* written = node.args[i];
+    const auto value_of = [&](const Node& value) { return bound.empty() ? binder_.bind(value) : bound[i]; };
     if (NODE_IS(*written, NAMED_ARG_EXPR)) {
       const PgQuery__NamedArgExpr& named = *written->named_arg_expr;
       if (!names.insert(named.name).second)
         throw SqlError(sqlstate::kSyntaxError, "argument name \"{}\" used more than once", named.name);
-      place_by_name(overloads, named, binder_.bind(*named.arg), args);
+      place_by_name(overloads, named, value_of(*named.arg), args);
       continue;
     }
     if (!names.empty())
       throw SqlError(sqlstate::kSyntaxError, "positional argument cannot follow named argument");
-    const ExprPtr row = !overloads.empty() && overloads[0].takes_rows ? row_as_json(*written) : nullptr;
-    args.push_back(row ? row : binder_.bind(*written));
+    const ExprPtr row =
+        bound.empty() && !overloads.empty() && overloads[0].takes_rows ? row_as_json(*written) : nullptr;
+    args.push_back(row ? row : value_of(*written));
   }
   for (std::size_t i = 0; i < args.size(); ++i) {
     if (args[i]) continue;
@@ -97,13 +101,20 @@ ExprPtr NodeBinder::call(const PgQuery__FuncCall& node) {
   if (node.agg_within_group != 0) throw unsupported("WITHIN GROUP", node.location);
   if (node.n_args > kMaxArguments)
     throw SqlError("54023", "cannot pass more than {} arguments to a function", kMaxArguments);
+  const std::vector<const Routine*> routines = routines_meant(node);
+  return routines.empty() ? built_in_call(node, {}) : routine_call(node, routines, false);
+}
+
+ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const ExprPtr> bound) {
   std::string_view name = node.funcname[node.n_funcname - 1]->string->sval;
   // Subscribers call this one so, and it has an overload for the array.
   if (node.func_variadic != 0 && name != "pg_get_publication_tables")
     throw unsupported("VARIADIC", node.location);
-  std::vector<ExprPtr> args = arguments(node, name);
+  std::vector<ExprPtr> args = arguments(node, name, bound);
+  const bool of_row_value = name == "row_to_json" && !args.empty() && is_composite(args[0]->type.id);
+  if (of_row_value) args[0] = binder_.bind_function("to_json", {args[0]});
   const bool of_row = !args.empty() && function_name(*args[0]) == kRowAsJson;
-  if (std::ranges::count(kInternalFunctions, name) > 0 || (name == "row_to_json" && !of_row))
+  if (std::ranges::count(kInternalFunctions, name) > 0 || (name == "row_to_json" && !of_row && !of_row_value))
     throw SqlError(sqlstate::kUndefinedFunction, "function {} does not exist for these arguments", name)
         .at(node.location);
   if (node.agg_distinct != 0 &&

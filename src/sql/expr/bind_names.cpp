@@ -62,7 +62,7 @@ NamedType find_named_type(const PgQuery__TypeName& written, const Environment& e
   (void)built_in_name({written.names, written.n_names}, environment, written.location);
   if (environment.find_relation(schema.empty() ? quote_identifier(name)
                                                : quote_identifier(schema) + "." + quote_identifier(name)))
-    throw unsupported("a table's row as a type", written.location);
+    throw unsupported("this relation's row as a type", written.location);
   throw_unknown_type(name, written.location);
 }
 
@@ -97,8 +97,12 @@ Heading heading_of(const PgQuery__Node& node) {
       return last_name({node.column_ref->fields, node.column_ref->n_fields});
     case PG_QUERY__NODE__NODE_FUNC_CALL:
       return last_name({node.func_call->funcname, node.func_call->n_funcname});
-    case PG_QUERY__NODE__NODE_A_INDIRECTION:
-      return heading_of(*node.a_indirection->arg);
+    case PG_QUERY__NODE__NODE_A_INDIRECTION: {
+      const Heading field = last_name({node.a_indirection->indirection, node.a_indirection->n_indirection});
+      return field.firm ? field : heading_of(*node.a_indirection->arg);
+    }
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return {"row", true};
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       return heading_of(*node.collate_clause->arg);
     case PG_QUERY__NODE__NODE_A_EXPR:
@@ -158,16 +162,19 @@ NamedType bind_type(const PgQuery__TypeName& name, const Environment& environmen
 
 std::string column_heading(const PgQuery__Node& node) { return heading_of(node).name; }
 
-std::optional<Oid> parse_type(std::string_view text, const Environment& environment) {
+NamedType bind_type(std::string_view text, const Environment& environment) {
   const Script script(fmt::format("SELECT CAST(NULL AS {}\n)", text));
   const PgQuery__SelectStmt& select = *script.statements()[0]->select_stmt;
   const Node* cast = select.n_target_list == 1 ? select.target_list[0]->res_target->val : nullptr;
   if (cast == nullptr || script.statements().size() > 1 || !NODE_IS(*cast, TYPE_CAST) ||
       !NODE_IS(*cast->type_cast->arg, A_CONST))
     throw SqlError(sqlstate::kSyntaxError, "invalid type name \"{}\"", text);
+  return bind_type(*cast->type_cast->type_name, environment);
+}
+
+std::optional<Oid> parse_type(std::string_view text, const Environment& environment) {
   try {
-    const NamedType named = bind_type(*cast->type_cast->type_name, environment);
-    return named.domain != 0 ? named.domain : named.type.oid();
+    return bind_type(text, environment).oid();
   } catch (const SqlError& error) {
     if (error.state != sqlstate::kUndefinedObject) throw;
     return std::nullopt;

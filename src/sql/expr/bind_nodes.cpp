@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 #include "sql/types/numeric.h"
@@ -60,8 +61,7 @@ ExprPtr without_domain(const ExprPtr& value) {
     throw SqlError(sqlstate::kSyntaxError, "DEFAULT is not allowed in this context")
         .at(node.set_to_default->location);
   }
-  if (node.node_case == PG_QUERY__NODE__NODE_ROW_EXPR)
-    throw unsupported("a row value here", node.row_expr->location);
+
   const ProtobufCMessageDescriptor& fields = *node.base.descriptor;
   const std::span all(fields.fields, fields.n_fields);
   const auto field =
@@ -134,14 +134,10 @@ ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
       return cast(*node.type_cast);
     case PG_QUERY__NODE__NODE_BOOL_EXPR:
       return logic(*node.bool_expr);
-    case PG_QUERY__NODE__NODE_NULL_TEST: {
-      const PgQuery__NullTest& test = *node.null_test;
-      return finish({.kind = test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL ? ExprKind::kIsNull
-                                                                                    : ExprKind::kIsNotNull,
-                     .type = kBool,
-                     .location = test.location,
-                     .args = {binder_.bind(*test.arg)}});
-    }
+    case PG_QUERY__NODE__NODE_NULL_TEST:
+      return null_test(*node.null_test);
+    case PG_QUERY__NODE__NODE_ROW_EXPR:
+      return row_value(*node.row_expr);
     case PG_QUERY__NODE__NODE_BOOLEAN_TEST: {
       const PgQuery__BooleanTest& test = *node.boolean_test;
       return finish(
@@ -165,7 +161,8 @@ ExprPtr NodeBinder::bind(const PgQuery__Node& node) {
     case PG_QUERY__NODE__NODE_A_ARRAY_EXPR:
       return array(*node.a_array_expr, std::nullopt);
     case PG_QUERY__NODE__NODE_A_INDIRECTION:
-      return subscript(*node.a_indirection);
+      return indirection(binder_.bind(*node.a_indirection->arg),
+                         {node.a_indirection->indirection, node.a_indirection->n_indirection});
     case PG_QUERY__NODE__NODE_COLLATE_CLAUSE:
       return collate(*node.collate_clause);
     case PG_QUERY__NODE__NODE_SQLVALUE_FUNCTION:
@@ -187,7 +184,20 @@ ExprPtr NodeBinder::constant(const PgQuery__Node& node) {
   return make_parameter(type, index, node.a_const->location);
 }
 
+ExprPtr NodeBinder::null_test(const PgQuery__NullTest& test) {
+  const bool for_null = test.nulltesttype == PG_QUERY__NULL_TEST_TYPE__IS_NULL;
+  const ExprPtr value = binder_.bind(*test.arg);
+  if (is_composite(value->type.id)) return test_all_fields(value, for_null);
+  return finish({.kind = for_null ? ExprKind::kIsNull : ExprKind::kIsNotNull,
+                 .type = kBool,
+                 .location = test.location,
+                 .args = {value}});
+}
+
 ExprPtr NodeBinder::column(const PgQuery__ColumnRef& node) {
+  if (ExprPtr variable = binder_.bind_variable(node)) return variable;
+  if (const std::optional<RowFields> row = binder_.scope_.whole_row(node))
+    return make_row(row->type, *row, node.location);
   std::array<std::string_view, 3> names;
   if (node.n_fields > names.size())
     throw unsupported("a column name that includes its database", node.location);
@@ -201,6 +211,9 @@ ExprPtr NodeBinder::column(const PgQuery__ColumnRef& node) {
 
 ExprPtr NodeBinder::parameter(const PgQuery__ParamRef& node) {
   std::vector<TypeId>& types = binder_.parameters_.types;
+  if (const auto found = binder_.parameters_.variables.find(&node);
+      found != binder_.parameters_.variables.end())
+    return make_parameter(types[found->second], found->second, node.location);
   if (node.number < 1 || node.number > (binder_.parameters_.may_grow ? kMaxParameters : std::ssize(types))) {
     throw SqlError(sqlstate::kUndefinedParameter, "there is no parameter ${}", node.number).at(node.location);
   }
@@ -315,8 +328,6 @@ ExprPtr NodeBinder::slice(const ExprPtr& array, const PgQuery__AIndices& bounds)
 ExprPtr NodeBinder::jsonb_part(const ExprPtr& whole, ParsedNodes steps) {
   std::vector<ExprPtr> path;
   for (const PgQuery__Node* step : steps) {
-    if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES)
-      throw unsupported("selecting a field", whole->location);
     ExprPtr key = step->a_indices->is_slice != 0
                       ? nullptr
                       : binder_.resolve_unknown(binder_.bind(*step->a_indices->uidx));
@@ -331,14 +342,28 @@ ExprPtr NodeBinder::jsonb_part(const ExprPtr& whole, ParsedNodes steps) {
       whole->location);
 }
 
-ExprPtr NodeBinder::subscript(const PgQuery__AIndirection& node) {
-  const ExprPtr whole = binder_.bind(*node.arg);
-  const PgQuery__Node& step = *node.indirection[0];
-  if (whole->type.id == kJsonb) return jsonb_part(whole, {node.indirection, node.n_indirection});
-  if (node.n_indirection != 1 || step.node_case != PG_QUERY__NODE__NODE_A_INDICES ||
-      (step.a_indices->is_slice != 0 && (whole->type.id == kName || whole->type.id == kInt2Vector))) {
-    throw unsupported("selecting a field, this slice or a nested element", whole->location);
+ExprPtr NodeBinder::indirection(ExprPtr whole, ParsedNodes steps) {
+  const auto is_subscript = [](const PgQuery__Node* step) {
+    return step->node_case == PG_QUERY__NODE__NODE_A_INDICES;
+  };
+  while (!steps.empty()) {
+    if (steps[0]->node_case == PG_QUERY__NODE__NODE_A_STAR)
+      throw unsupported("expanding a row here", whole->location);
+    const std::size_t subscripts = std::ranges::find_if_not(steps, is_subscript) - steps.begin();
+    whole = subscripts > 0 ? subscript(whole, steps.first(subscripts))
+                           : select_field(whole, steps[0]->string->sval, binder_.environment_);
+    steps = steps.subspan(std::max<std::size_t>(subscripts, 1));
   }
+  return whole;
+}
+
+ExprPtr NodeBinder::subscript(const ExprPtr& whole, ParsedNodes steps) {
+  const PgQuery__Node& step = *steps[0];
+  if (whole->type.id == kJsonb) return jsonb_part(whole, steps);
+  const bool is_vector =
+      whole->type.id == kName || whole->type.id == kInt2Vector || whole->type.id == kOidVector;
+  if (steps.size() != 1 || (step.a_indices->is_slice != 0 && is_vector))
+    throw unsupported("this slice, or a nested element,", whole->location);
   if (whole->type.id == kName)
     return binder_.bind_function("pg_name_byte", {whole, binder_.bind(*step.a_indices->uidx)});
   if (!is_array(whole->type.id)) {

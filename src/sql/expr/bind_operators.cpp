@@ -80,8 +80,8 @@ ExprPtr NodeBinder::binary(std::string_view name, const PgQuery__Node& left, con
 
 ExprPtr NodeBinder::compare_rows(std::string_view name, const PgQuery__RowExpr& left,
                                  const PgQuery__RowExpr& right, int location) {
-  const std::vector<ExprPtr> lefts = bind_all({left.args, left.n_args});
-  const std::vector<ExprPtr> rights = bind_all({right.args, right.n_args});
+  const std::vector<ExprPtr> lefts = row_items(left);
+  const std::vector<ExprPtr> rights = row_items(right);
   if (lefts.size() != rights.size())
     throw SqlError(sqlstate::kSyntaxError, "unequal number of entries in row expressions").at(location);
   if (lefts.empty() || lefts.size() > kMaxRowFields)

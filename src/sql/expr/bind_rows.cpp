@@ -1,6 +1,7 @@
-// Rows as arguments. There is no type for a row, so the functions that turn one into JSON get its fields.
+// Rows as values. The functions that turn one into JSON get its fields instead, which spares building it.
 #include <algorithm>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 #include "sql/expr/node_binder.h"
 #include "sql/parser/nodes.h"
@@ -9,18 +10,69 @@
 namespace tideline::sql {
 
 std::optional<RowFields> NodeBinder::row_fields(const Node& node) {
-  if (NODE_IS(node, COLUMN_REF)) return binder_.scope_.whole_row(*node.column_ref);
+  if (NODE_IS(node, COLUMN_REF) && !binder_.bind_variable(*node.column_ref))
+    return binder_.scope_.whole_row(*node.column_ref);
   if (!NODE_IS(node, ROW_EXPR)) return std::nullopt;
+  if (std::ranges::any_of(NODES(*node.row_expr, args), [](const Node* item) { return ends_in_star(*item); }))
+    return std::nullopt;
   RowFields row;
   for (const Node* item : NODES(*node.row_expr, args)) {
     ExprPtr value = row_as_json(*item);
-    // ROW(t.*) would stand for the fields of t.
-    const bool is_star =
-        NODE_IS(*item, COLUMN_REF) && NODE_IS(*NODES(*item->column_ref, fields).back(), A_STAR);
-    if (!value || is_star) value = binder_.resolve_unknown(binder_.bind(*item));
+    if (!value) value = binder_.resolve_unknown(binder_.bind(*item));
     row.fields.emplace_back(fmt::format("f{}", row.fields.size() + 1), std::move(value));
   }
   return row;
+}
+
+std::optional<RowFields> ExprBinder::bind_all_fields(const Node& node) {
+  if (!ends_in_star(node)) return std::nullopt;
+  if (NODE_IS(node, A_INDIRECTION)) {
+    const NodeList steps = NODES(*node.a_indirection, indirection);
+    return expand_fields(
+        NodeBinder(*this).indirection(bind(*node.a_indirection->arg), steps.first(steps.size() - 1)),
+        environment_);
+  }
+  const ExprPtr variable = bind_variable(*node.column_ref);
+  return variable ? std::optional(expand_fields(variable, environment_)) : std::nullopt;
+}
+
+std::vector<ExprPtr> NodeBinder::row_items(const PgQuery__RowExpr& node) {
+  std::vector<ExprPtr> items;
+  for (const Node* item : NODES(node, args)) {
+    std::optional<RowFields> starred = binder_.bind_all_fields(*item);
+    if (!starred && ends_in_star(*item)) starred = binder_.scope_.whole_row(*item->column_ref);
+    if (starred) {
+      for (const auto& [name, value] : starred->fields) items.push_back(value);
+    } else {
+      items.push_back(binder_.bind(*item));
+    }
+  }
+  return items;
+}
+
+ExprPtr NodeBinder::row_value(const PgQuery__RowExpr& node) {
+  RowFields row;
+  for (const ExprPtr& item : row_items(node))
+    row.fields.emplace_back(fmt::format("f{}", row.fields.size() + 1), item);
+  return make_row(TypeId::kRecord, row, node.location);
+}
+
+ExprPtr ExprBinder::coerce_fields(const Expr& row, TypeId type, Coercion coercion) {
+  const std::vector<CompositeField> fields = environment_.fields_of_type(type);
+  RowFields coerced;
+  for (std::size_t i = 0; i < std::max(fields.size(), row.args.size() / 2); ++i) {
+    ExprPtr value = 2 * fields.size() == row.args.size()
+                        ? try_coerce(row.args[2 * i + 1], fields[i].type, coercion)
+                        : nullptr;
+    if (!value)
+      throw SqlError(sqlstate::kCannotCoerce, "cannot cast type record to {}", name_of(type))
+          .at(row.location);
+    if (fields[i].domain != 0)
+      value =
+          bind_function(kDomainCheck, {value, make_constant(TypeId::kOid, Value::integer(fields[i].domain))});
+    coerced.fields.emplace_back(fields[i].name, std::move(value));
+  }
+  return make_row(type, coerced, row.location);
 }
 
 ExprPtr NodeBinder::row_as_json(const Node& node) {

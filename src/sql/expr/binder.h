@@ -11,6 +11,7 @@
 #include "sql/expr/casts.h"
 #include "sql/expr/context.h"
 #include "sql/expr/expr.h"
+#include "sql/expr/variables.h"
 
 // NOLINTBEGIN(bugprone-reserved-identifier): libpg_query's names.
 struct PgQuery__Node;
@@ -35,6 +36,10 @@ struct ParameterTypes {
     return types == other.types && domains == other.domains;
   }
 
+  // A literal such as 'now' is read when its statement is prepared, so nobody else may have that statement.
+  [[nodiscard]] bool names_the_present() const;
+  void name_variables(const PgQuery__Node& statement, const VariableUses& named);
+
   std::vector<TypeId> types;  // kUnknown where the client gave none; binding fills those in.
   bool may_grow = false;      // True for a Parse message; otherwise a $n past the end is 42P02.
   std::map<std::size_t, NamedType> domains;  // Of those whose type is a domain's base.
@@ -49,6 +54,9 @@ struct ParameterTypes {
   };
   std::map<const PgQuery__Node*, Lifted> lifted;
   std::vector<ExprPtr>* folded = nullptr;  // If set, it gets each expression before and after folding.
+  // In a function: the parameter that each ColumnRef or ParamRef of a variable stands for.
+  std::map<const void*, std::uint32_t> variables;
+  NameConflict conflict = NameConflict::kError;
 };
 
 struct BoundSubquery {
@@ -60,6 +68,7 @@ struct BoundSubquery {
 struct RowFields {
   std::vector<std::pair<std::string, ExprPtr>> fields;
   ExprPtr exists;  // False where an outer join found no row. Null if there always is one.
+  TypeId type = TypeId::kRecord;
 };
 
 // What names mean at one place in a statement. The defaults refuse.
@@ -68,6 +77,8 @@ class Scope {
   virtual ~Scope() = default;
   // `names` is {column}, {table, column} or {schema, table, column}. See make_column().
   virtual ExprPtr column(std::span<const std::string_view> names, int location);
+  // Whether column() or whole_row() would find it.
+  [[nodiscard]] virtual bool has_column(const PgQuery__ColumnRef& /*name*/) const { return false; }
   // Nothing if the name stands for something else.
   virtual std::optional<RowFields> whole_row(const PgQuery__ColumnRef& /*name*/) { return std::nullopt; }
   virtual BoundSubquery subquery(const PgQuery__Node& select, int location);
@@ -78,6 +89,9 @@ class Scope {
   virtual void allow_set_call(int location);
   virtual void allow_record_call(const PgQuery__FuncCall& call);  // Likewise, of one with `packed_fields`.
   virtual ExprPtr window_call(const PgQuery__FuncCall& call);
+  // In a view, the routine that a call was bound to, or 0 if it is of a built-in function.
+  [[nodiscard]] virtual std::optional<Oid> fixed_routine(int /*location*/) const { return std::nullopt; }
+  virtual void record_routine(const PgQuery__FuncCall& /*call*/, Oid /*routine*/) {}
 };
 
 // Cheap to make. Everything throws SqlError. Literals are read at once, in the session's time zone.
@@ -88,6 +102,11 @@ class ExprBinder {
 
   // A bare literal, NULL or parameter is still kUnknown: pass it to one of the functions below.
   ExprPtr bind(const PgQuery__Node& node);
+  // Null unless the name means a function's variable. Throws 42702 if it could as well mean a column.
+  ExprPtr bind_variable(const PgQuery__ColumnRef& name);
+  // What `variable.*` or `(value).*` stands for. Nothing for any other node.
+  std::optional<RowFields> bind_all_fields(const PgQuery__Node& node);
+  ExprPtr bind_procedure_call(const PgQuery__FuncCall& call);
   // For a select list or a sort key: kUnknown becomes text.
   ExprPtr resolve_unknown(ExprPtr expr);
   // "argument of `construct` must be type boolean"; bigint for LIMIT.
@@ -114,6 +133,7 @@ class ExprBinder {
   // Throws 42P08 if another use has settled on something else since this one was bound.
   ExprPtr infer_parameter(const Expr& expr, NamedType target);
   ExprPtr coerce_unknown(const Expr& expr, Type type);
+  ExprPtr coerce_fields(const Expr& row, TypeId type, Coercion coercion);
   // Coerces the arguments to the function's parameters, and builds its node.
   ExprPtr apply(const Function& function, std::vector<ExprPtr> args, int location);
   ExprPtr comparison_operand(const ExprPtr& expr, TypeId type);
@@ -141,6 +161,7 @@ class ExprBinder {
 [[nodiscard]] Type bind_type(const PgQuery__TypeName& name);  // Only a built-in one.
 // Throws 42P21 if COLLATE has given them different ones.
 void require_one_collation(std::span<const ExprPtr> operands);
+[[nodiscard]] NamedType bind_type(std::string_view text, const Environment& environment);
 // What COLLATE gives a value of this type. Throws if it has no collations, or the name is not one of ours.
 Collation named_collation(TypeId type, std::string_view name, int location = -1);
 // The heading of a select-list item without AS: a name, or "?column?".

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/context.h"
 #include "sql/types/array.h"
 #include "sql/types/datetime.h"
@@ -79,7 +80,7 @@ Value through_text(Value value, TypeId from, TypeId to, EvalContext& context) {
 // Through text, these depend on the session or the catalog.
 Volatility text_volatility(TypeId type) {
   const bool stable = time_rank(type) != 0 || type == kInterval || is_enum(type) || is_array(type) ||
-                      (is_oid(type) && type != kOid);
+                      is_composite(type) || (is_oid(type) && type != kOid);
   return stable ? Volatility::kStable : Volatility::kImmutable;
 }
 
@@ -168,6 +169,8 @@ std::optional<Cast> find_cast(TypeId from, TypeId to) {
                 from == kTimestampTz || to == kTimestampTz ? Volatility::kStable : Volatility::kImmutable};
   }
   if (is_oid(from) || is_oid(to)) return oid_cast(from, to);
+  if (is_composite(from) && to == kRecord) return Cast{kImplicit};
+  if (from == kRecord && is_composite(to)) return Cast{kImplicit, convert_record, Volatility::kStable};
   if (from == kBool && to == kInt4) return Cast{kExplicit};
   if (from == kInt4 && to == kBool) return Cast{kExplicit, to_boolean};
   if (from == kJson && to == kJsonb) return Cast{kAssignment, through_text};
@@ -175,7 +178,7 @@ std::optional<Cast> find_cast(TypeId from, TypeId to) {
   if (from == kJsonb && (to == kBool || number_rank(to) != 0)) return Cast{kExplicit, from_jsonb_scalar};
   if ((from == kBytea && is_integer(to)) || (is_integer(from) && to == kBytea))
     return Cast{kExplicit, convert_integer_bytes};
-  if (!is_array(from) || !is_array(to) || to == kInt2Vector) return std::nullopt;
+  if (!is_array(from) || !is_array(to) || to == kInt2Vector || to == kOidVector) return std::nullopt;
   std::optional<Cast> cast = find_cast(info_of(from).element, info_of(to).element);
   if (cast && cast->convert != nullptr) cast->convert = convert_elements;
   return cast;

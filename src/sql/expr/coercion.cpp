@@ -1,8 +1,11 @@
 // The half of ExprBinder that fits types together: casts, common types and calls.
 #include <algorithm>
 
+#include <ranges>
 #include "sql/expr/binder.h"
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
+#include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
@@ -68,8 +71,17 @@ void check_untyped_use(const ParameterTypes& parameters, const Expr& use) {
 
 }  // namespace
 
+bool ParameterTypes::names_the_present() const {
+  return literals && std::ranges::any_of(std::views::keys(*literals), [](const auto& literal) {
+           const std::string text = lowercase(literal.second);
+           // An array's element may hide any of these words behind backslashes.
+           return text.contains("now") || text.contains("today") || text.contains("tomorrow") ||
+                  text.contains("yesterday") || text.contains('\\');
+         });
+}
+
 bool depends_on_settings(TypeId type) {
-  return info_of(is_array(type) ? info_of(type).element : type).category == 'D';
+  return info_of(is_array(type) ? info_of(type).element : type).category == 'D' || holds_composites(type);
 }
 
 std::optional<TypeId> common_type(std::span<const ExprPtr> exprs, std::string_view construct,
@@ -156,6 +168,8 @@ ExprPtr ExprBinder::try_coerce(const ExprPtr& expr, Type type, Coercion coercion
   if (source->type == type || (source->type.id == type.id && type.modifier < 0 && !is_explicit))
     return source;
   if (!can_cast(source->type.id, type.id, coercion)) return nullptr;
+  if (function_name(*source) == kMakeRow && is_composite(type.id) && type.id != kRecord)
+    return coerce_fields(*source, type.id, coercion);
   return finish({.kind = ExprKind::kCast,
                  .explicit_cast = is_explicit,
                  .type = type,
@@ -261,6 +275,17 @@ ExprPtr ExprBinder::bind_operator(std::string_view name, ExprPtr left, ExprPtr r
 }
 
 ExprPtr ExprBinder::bind_function(std::string_view name, std::vector<ExprPtr> args, int location) {
+  if (const Function* of_rows =
+          args.size() == 2 ? composite_comparison(name, args[0]->type.id, args[1]->type.id) : nullptr) {
+    // Literals take their types from the other side.
+    for (const std::size_t i : {0U, 1U}) {
+      const TypeId other = args[1 - i]->type.id;
+      if (args[i]->type.id == kUnknown ||
+          (args[i]->type.id == kRecord && function_name(*args[i]) == kMakeRow))
+        args[i] = try_coerce(args[i], other, Coercion::kImplicit);
+    }
+    return apply(*of_rows, std::move(args), location);
+  }
   const Function& function = resolve_function(name, types_of(args), location, &environment_);
   return apply(function, std::move(args), location);
 }

@@ -21,6 +21,9 @@ void Environment::set_setting(std::string_view /*name*/, std::string_view /*valu
 bool Environment::in_recovery() { return false; }
 std::int32_t Environment::backend_id() { return 0; }
 const Catalog& Environment::catalog() { throw unsupported("reading the catalog here"); }
+void Environment::check_domain(Oid /*domain*/, Value /*value*/, Arena& /*arena*/) {
+  throw unsupported("a domain here");
+}
 Runtime& Environment::session() { throw unsupported("using the session here"); }
 
 }  // namespace tideline::sql

@@ -14,6 +14,7 @@
 namespace tideline::sql {
 
 struct Catalog;
+struct Routine;
 class Runtime;
 
 // What the name of a type stands for.
@@ -22,6 +23,7 @@ struct NamedType {
   Oid domain = 0;  // Whose base type that is.
 
   bool operator==(const NamedType&) const = default;
+  [[nodiscard]] Oid oid() const { return domain != 0 ? domain : type.oid(); }
 };
 
 // Whom long work answers to.
@@ -62,6 +64,14 @@ class Environment : public FormatContext, public Overseer {
                                                                 std::string_view /*name*/) const {
     return {};
   }
+  // Likewise, in the order of the path. Null stands for the built-in functions. Empty if no user has made
+  // one.
+  [[nodiscard]] virtual std::vector<const Routine*> find_routines(std::string_view /*schema*/,
+                                                                  std::string_view /*name*/) const {
+    return {};
+  }
+  // Throws 23502 or 23514 unless the domain allows the value.
+  virtual void check_domain(Oid domain, Value value, Arena& arena);
   virtual Runtime& session();  // For the functions and views of sql/system.
 
   std::int64_t statement_time = 0;

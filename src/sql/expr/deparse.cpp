@@ -2,7 +2,9 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
+#include "sql/types/object_names.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -81,7 +83,9 @@ class Deparser {
 
   [[nodiscard]] std::string list(const Expr& node) const {
     std::string joined;
-    for (const ExprPtr& arg : node.args) joined += (joined.empty() ? "" : ", ") + text(*arg);
+    for (const ExprPtr& arg : node.args)
+      joined.append(joined.empty() ? "" : ", ")
+          .append(node.variadic && &arg == &node.args.back() ? "VARIADIC " : "") += text(*arg);
     return joined;
   }
 
@@ -111,6 +115,12 @@ class Deparser {
       if (node.args.size() == 1) return fmt::format("{} {}", name, operand(node, 0));
       return fmt::format("{} {} {}", operand(node, 0), name, operand(node, 1));
     }
+    if (name == kRoutineCall) {
+      if (names_ == nullptr) return fmt::format("{}.\"{}\"({})", kNumberedTypes, node.index, list(node));
+      return fmt::format("{}({})", object_name(TypeId::kRegproc, node.index, *names_), list(node));
+    }
+    if (name == kSelectField) return fmt::format("({}).f{}", text(*node.args[0]), node.index + 1);
+    if (name == kMakeRow) return "ROW(...)";
     if (name == kUnboundExpression) return std::string(node.args[0]->constant.get().as_bytes());
     if (name == kDomainCheck && names_ != nullptr) {
       return fmt::format("({})::{}", text(*node.args[0]),
@@ -143,6 +153,7 @@ class Deparser {
 
   [[nodiscard]] std::string bare(const Expr& node) const {
     constexpr std::array<std::string_view, 3> kTruths = {"TRUE", "FALSE", "UNKNOWN"};
+    if (!leaf_name && holds_composites(node.type.id)) throw unsupported("a row in a stored expression");
     if (leaf_name && (node.kind == kColumn || node.kind == kSubquery)) return leaf_name(node);
     switch (node.kind) {
       case kConstant:

@@ -77,9 +77,10 @@ struct Expr {
   Volatility volatility = Volatility::kImmutable;  // Of the whole subtree.
   bool distinct = false;                           // kAggregate
   bool explicit_cast = false;                      // kCast
-  bool saturating = false;         // kCast between dates and times for a comparison, which cannot overflow.
-  bool without_domain = false;     // It was cast to its own type, which takes only a domain away.
-  bool collated = false;           // COLLATE was written after it, and gave its type's collation.
+  bool variadic = false;        // A call of a routine whose last parameter is so. That argument is an array.
+  bool saturating = false;      // kCast between dates and times for a comparison, which cannot overflow.
+  bool without_domain = false;  // It was cast to its own type, which takes only a domain away.
+  bool collated = false;        // COLLATE was written after it, and gave its type's collation.
   Casing casing = Casing::kAscii;  // kCall of a function that reads case.
   std::uint16_t levels_up = 0;
   std::uint16_t depth = 1;  // Of the whole subtree.
@@ -142,6 +143,9 @@ void split_and(const ExprPtr& condition, std::vector<ExprPtr>& terms);
 [[nodiscard]] ExprPtr fold_literals(const ExprPtr& root);
 
 [[nodiscard]] std::string_view function_name(const Expr& call);
+// The name of any call of a user's function or procedure. Its `index` is that routine's oid.
+inline constexpr std::string_view kRoutineCall = "ROUTINE";
+[[nodiscard]] inline bool calls_routine(const Expr& node) { return function_name(node) == kRoutineCall; }
 // SQL that binds to the same tree again, as pg_get_expr() writes it; for DEFAULT, CHECK and index
 // predicates. `columns` are names by index. Without `names`, a relation is written as its oid.
 [[nodiscard]] std::string deparse(const Expr& root, std::span<const std::string> columns, bool pretty = false,

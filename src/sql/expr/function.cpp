@@ -119,6 +119,8 @@ SqlError refusal(std::string_view name, Arguments arguments, int location) {
       location);
 }
 
+}  // namespace
+
 SqlError no_single_match(std::string_view name, Arguments arguments, bool ambiguous,
                          const FormatContext* names) {
   const SqlState state = ambiguous ? sqlstate::kAmbiguousFunction : sqlstate::kUndefinedFunction;
@@ -129,8 +131,8 @@ SqlError no_single_match(std::string_view name, Arguments arguments, bool ambigu
       .with_hint("You might need to add explicit type casts.");
 }
 
-const Function& choose(std::string_view name, std::span<const Function> overloads, Arguments arguments,
-                       int location, const FormatContext* names) {
+const Function& choose_overload(std::string_view name, std::span<const Function> overloads,
+                                Arguments arguments, int location, const FormatContext* names) {
   if (const Function* exact = exact_match(overloads, arguments, is_operator_name(name))) return *exact;
   Candidates candidates;
   for (const Function& function : overloads) {
@@ -147,8 +149,6 @@ const Function& choose(std::string_view name, std::span<const Function> overload
   if (candidates.size() != 1) throw no_single_match(name, arguments, !candidates.empty(), names).at(location);
   return *candidates[0];
 }
-
-}  // namespace
 
 bool Function::is_operator() const { return is_operator_name(name); }
 
@@ -171,7 +171,7 @@ const FunctionTable& FunctionTable::built_in() {
                                  add_time_arithmetic,     add_text_formatting,
                                  add_character_functions, add_regex_functions,
                                  add_window_functions,    add_math_functions,
-                                 add_privilege_functions}) {
+                                 add_privilege_functions, add_routine_descriptions}) {
       add_group(all);
     }
     return all;
@@ -251,7 +251,9 @@ const Function& resolve_function(std::string_view name, std::span<const TypeId> 
                                  const FormatContext* names) {
   const std::span<const Function> overloads = FunctionTable::built_in().overloads(name);
   if (overloads.empty() && postgres_has_function(name)) throw refusal(name, arguments, location);
-  const Function& chosen = choose(name, overloads, arguments, location, names);
+  if (is_operator_name(name) && std::ranges::all_of(arguments, is_composite))
+    throw refusal(name, arguments, location);
+  const Function& chosen = choose_overload(name, overloads, arguments, location, names);
   if (chosen.result == TypeId::kUnknown) throw refusal(name, arguments, location);
   return chosen;
 }

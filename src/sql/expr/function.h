@@ -170,6 +170,12 @@ class FunctionTable {
 [[nodiscard]] const Function& resolve_function(std::string_view name, std::span<const TypeId> arguments,
                                                int location, const FormatContext* names = nullptr);
 
+// The same among any overloads.
+[[nodiscard]] const Function& choose_overload(std::string_view name, std::span<const Function> overloads,
+                                              std::span<const TypeId> arguments, int location,
+                                              const FormatContext* names);
+[[nodiscard]] SqlError no_single_match(std::string_view name, std::span<const TypeId> arguments,
+                                       bool ambiguous, const FormatContext* names);
 // Whether `next` takes the place of `common` as the common type of values of one category.
 [[nodiscard]] bool outranks(TypeId next, TypeId common);
 // The type that its kCompatible parameters stand for. Nothing if the arguments have none in common.
@@ -226,5 +232,6 @@ void add_privilege_functions(FunctionTable& table);
 void add_user_type_functions(FunctionTable& table);
 void add_activity_functions(FunctionTable& table);
 void add_advisory_locks(FunctionTable& table);
+void add_routine_descriptions(FunctionTable& table);
 
 }  // namespace tideline::sql

@@ -22,6 +22,13 @@ class NodeBinder {
   explicit NodeBinder(ExprBinder& binder) : binder_(binder) {}
   ExprPtr bind(const PgQuery__Node& node);
 
+  // bind_routines.cpp. The first gives what Environment::find_routines() does.
+  std::vector<const Routine*> routines_meant(const PgQuery__FuncCall& node);
+  ExprPtr routine_call(const PgQuery__FuncCall& node, std::span<const Routine* const> routines,
+                       bool of_procedure);
+  // bind_nodes.cpp. Applies subscripts, and selects fields.
+  ExprPtr indirection(ExprPtr whole, ParsedNodes steps);
+
  private:
   std::vector<ExprPtr> bind_all(ParsedNodes nodes);
 
@@ -35,7 +42,8 @@ class NodeBinder {
   ExprPtr case_when(const PgQuery__CaseExpr& node);
   ExprPtr variadic(ExprKind kind, ParsedNodes nodes, std::string_view construct, int location);
   ExprPtr array(const PgQuery__AArrayExpr& node, std::optional<Type> element);
-  ExprPtr subscript(const PgQuery__AIndirection& node);
+  ExprPtr subscript(const ExprPtr& whole, ParsedNodes steps);
+  ExprPtr null_test(const PgQuery__NullTest& test);
   ExprPtr slice(const ExprPtr& array, const PgQuery__AIndices& bounds);
   ExprPtr jsonb_part(const ExprPtr& whole, ParsedNodes steps);
   ExprPtr collate(const PgQuery__CollateClause& node);
@@ -43,12 +51,17 @@ class NodeBinder {
   // bind_calls.cpp
   ExprPtr keyword_value(const PgQuery__SQLValueFunction& node);
   ExprPtr call(const PgQuery__FuncCall& node);
+  // `bound` has the arguments as they are written, if they have been bound already.
+  ExprPtr built_in_call(const PgQuery__FuncCall& node, std::span<const ExprPtr> bound);
   ExprPtr aggregate(const PgQuery__FuncCall& node, Expr call);
-  std::vector<ExprPtr> arguments(const PgQuery__FuncCall& node, std::string_view name);
+  std::vector<ExprPtr> arguments(const PgQuery__FuncCall& node, std::string_view name,
+                                 std::span<const ExprPtr> bound);
 
-  // bind_rows.cpp. Both give nothing if it is no row.
+  // bind_rows.cpp. The first two give nothing if it is no row.
   std::optional<RowFields> row_fields(const PgQuery__Node& node);
   ExprPtr row_as_json(const PgQuery__Node& node);
+  std::vector<ExprPtr> row_items(const PgQuery__RowExpr& node);  // With each star expanded.
+  ExprPtr row_value(const PgQuery__RowExpr& node);
 
   // bind_operators.cpp
   ExprPtr operation(const PgQuery__AExpr& node);

@@ -128,6 +128,16 @@ void for_each_node(const ProtobufCMessage& tree, const std::function<void(const 
   }
 }
 
+bool ends_in_star(const Node& node) {
+  return (NODE_IS(node, COLUMN_REF) && NODE_IS(*NODES(*node.column_ref, fields).back(), A_STAR)) ||
+         (NODE_IS(node, A_INDIRECTION) && NODE_IS(*NODES(*node.a_indirection, indirection).back(), A_STAR));
+}
+
+std::vector<std::string> names_before_star(const PgQuery__ColumnRef& name) {
+  const NodeList parts = NODES(name, fields);
+  return strings_of(parts.first(parts.size() - (NODE_IS(*parts.back(), A_STAR) ? 1 : 0)));
+}
+
 std::vector<std::string> strings_of(NodeList nodes) {
   std::vector<std::string> strings;
   for (const Node* node : nodes) {

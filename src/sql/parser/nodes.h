@@ -30,6 +30,10 @@ void refuse_other_fields(const ProtobufCMessage& message, std::initializer_list<
 // Every node inside `tree`, parents first.
 void for_each_node(const ProtobufCMessage& tree, const std::function<void(const Node&)>& visit);
 
+// Such as `t.*` or `(f(x)).*`.
+[[nodiscard]] bool ends_in_star(const Node& node);
+// The parts of a dotted name, without a last star.
+[[nodiscard]] std::vector<std::string> names_before_star(const PgQuery__ColumnRef& name);
 // The text of each String node.
 [[nodiscard]] std::vector<std::string> strings_of(NodeList nodes);
 

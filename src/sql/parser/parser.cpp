@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstring>
 
+#include <algorithm>
 #include "base/bytes.h"
 #include "runtime/task.h"
 #include "sql/error.h"
@@ -15,6 +16,7 @@ extern "C" {
 extern __thread std::sig_atomic_t pg_query_initialized;
 void MemoryContextInit();
 void SetDatabaseEncoding(int encoding);
+int plpgsql_recognize_err_condition(const char* name, bool allow_sqlstate);
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -34,6 +36,8 @@ struct ParserThread {
   ParserThread& operator=(const ParserThread&) = delete;
   ~ParserThread() { pg_query_exit(); }
 };
+
+void prepare_thread() { thread_local const ParserThread parser_thread; }
 
 // Copies a tree out of the library's memory. Serializing and parsing it again, which is what the
 // library offers, takes longer than the grammar does and is quadratic in the depth.
@@ -140,8 +144,26 @@ Script::Script(std::string_view text, MemoryAccount* account) : charge_(account)
   text_.size() <= kAlwaysAllowedBytes ? charge_.force(held) : charge_.resize(held);
 }
 
+std::optional<std::string> sqlstate_named(std::string_view condition) {
+  const std::string name(condition);
+  if (name.size() > kMaxNameBytes ||
+      !std::ranges::all_of(name, [](char c) { return is_letter(c) || c == '_'; }))
+    return std::nullopt;
+  prepare_thread();
+  // Only the library's own entry points catch the error that an unknown name raises.
+  const PgQueryPlpgsqlParseResult trial =
+      pg_query_parse_plpgsql(fmt::format("DO 'BEGIN RAISE \"{}\"; END'", name).c_str());
+  const bool is_known = trial.error == nullptr;
+  pg_query_free_plpgsql_parse_result(trial);
+  if (!is_known) return std::nullopt;
+  std::string state;
+  for (int bits = plpgsql_recognize_err_condition(name.c_str(), false); state.size() < 5; bits >>= 6)
+    state += static_cast<char>('0' + (bits & 0x3F));
+  return state;
+}
+
 std::optional<SqlError> Script::parse() {
-  thread_local const ParserThread parser_thread;
+  prepare_thread();
   TreeCopier copier(memory_);
   current_copier = &copier;
   const PgQueryProtobufParseResult result = pg_query_parse_protobuf(text_.c_str());

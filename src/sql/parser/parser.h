@@ -51,6 +51,9 @@ class ParsedExpression {
   Script script_;
 };
 
+// Of a condition such as "unique_violation", from PostgreSQL's own list.
+[[nodiscard]] std::optional<std::string> sqlstate_named(std::string_view condition);
+
 // Throws 54001 unless the parser can be trusted with `text` on a thread's stack. Gives the number
 // of its tokens, or 0 for a short text.
 std::size_t check_complexity(std::string_view text);

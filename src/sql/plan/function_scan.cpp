@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine.h"
+#include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 
 namespace tideline::sql {
@@ -31,8 +33,9 @@ std::vector<ExprPtr> bind_calls(QueryScope& scope, const Node& written) {
   return calls;
 }
 
-// Those after AS, as in json_to_record(...) AS (id bigint).
-void add_listed_columns(QueryScope& scope, NodeList list, const Function& field, const ExprPtr& record,
+// Those after AS, as in json_to_record(...) AS (id bigint). Without a `field`, the record is a composite
+// value.
+void add_listed_columns(QueryScope& scope, NodeList list, const Function* field, const ExprPtr& record,
                         std::vector<ExprPtr>& values, std::vector<OutputColumn>& columns) {
   check_target_count(list.size());
   for (const Node* node : list) {
@@ -44,12 +47,28 @@ void add_listed_columns(QueryScope& scope, NodeList list, const Function& field,
     const auto [type, domain] = bind_type(*column.type_name, scope.planning.execution.runtime());
     if (domain != 0 || (is_user_type(type.id) && scope.planning.view_recorder != nullptr))
       throw unsupported("this type in a column definition list", column.location);
-    values.push_back(finish({.kind = ExprKind::kCall,
-                             .type = type,
-                             .args = {record, make_constant(TypeId::kText, Value::bytes(column.colname))},
-                             .function = &field}));
+    if (field == nullptr) {
+      values.push_back(select_field(record, {column.colname, type}, columns.size(), list.size()));
+    } else {
+      values.push_back(finish({.kind = ExprKind::kCall,
+                               .type = type,
+                               .args = {record, make_constant(TypeId::kText, Value::bytes(column.colname))},
+                               .function = field}));
+    }
     columns.push_back({column.colname, type});
   }
+}
+
+// The name of the one column of a call that gives no record.
+std::string lone_heading(const Expr& call, const Catalog& catalog, const std::string& alias) {
+  if (calls_routine(call)) {
+    for (const RoutineParameter& parameter : require_routine(catalog, call.index).parameters) {
+      if (parameter.is_output() && !parameter.name.empty()) return parameter.name;
+    }
+  }
+  return call.function != nullptr && !call.function->column_name.empty()
+             ? std::string(call.function->column_name)
+             : alias;
 }
 
 }  // namespace
@@ -61,7 +80,13 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
   const Function* function = calls[0]->function;
   const std::span<const Function> packed =
       function != nullptr ? function->packed_fields : std::span<const Function>();
-  const bool needs_list = !packed.empty() && packed[0].name.empty();
+  const bool gives_rows =
+      std::ranges::any_of(calls, [](const ExprPtr& call) { return is_composite(call->type.id); });
+  if (gives_rows && calls.size() > 1) throw unsupported("unnest() of an array of rows beside other arrays");
+  const auto shape = gives_rows ? known_fields(*calls[0], scope.planning.execution.runtime()) : std::nullopt;
+  const bool needs_list = gives_rows ? !shape : !packed.empty() && packed[0].name.empty();
+  const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
+  const std::string lone = lone_heading(*calls[0], *scope.planning.execution.catalog, name);
   if (needs_list != (item.n_coldeflist > 0) || (needs_list && item.ordinality != 0)) {
     throw SqlError(sqlstate::kSyntaxError, "a column definition list is {} here",
                    item.n_coldeflist == 0 ? "required" : "not allowed");
@@ -69,13 +94,18 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
   for (ExprPtr& call : calls) call = scope.fold(call);
   if (std::vector<ExprPtr> fields = fields_of(*calls[0]); !fields.empty()) calls = std::move(fields);
 
-  const std::string name = item.alias != nullptr ? item.alias->aliasname : column_heading(written);
   Slots& slots = scope.slots();
   std::vector<OutputColumn> columns;
   std::vector<ExprPtr> unpacked;
-  const ExprPtr record = packed.empty() ? nullptr : make_column(calls[0]->type, slots.add());
+  const ExprPtr record = packed.empty() && !gives_rows ? nullptr : make_column(calls[0]->type, slots.add());
   if (needs_list) {
-    add_listed_columns(scope, NODES(item, coldeflist), packed[0], record, unpacked, columns);
+    add_listed_columns(scope, NODES(item, coldeflist), gives_rows ? nullptr : packed.data(), record, unpacked,
+                       columns);
+  } else if (shape) {
+    for (const CompositeField& field : *shape) {
+      unpacked.push_back(select_field(record, field, columns.size(), shape->size()));
+      columns.push_back({.name = field.name, .type = field.type, .domain = field.domain});
+    }
   } else if (record) {
     for (const Function& field : packed) {
       unpacked.push_back(
@@ -83,8 +113,6 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
       columns.push_back({std::string(field.name), field.result});
     }
   } else {
-    const std::string_view lone =
-        function != nullptr && !function->column_name.empty() ? function->column_name : name;
     for (const ExprPtr& call : calls) {
       columns.push_back({.name = std::string(calls.size() == 1 ? lone : function_name(*call)),
                          .type = call->type,

@@ -4,6 +4,7 @@
 
 #include "sql/expr/function.h"
 #include "sql/plan/view_recorder.h"
+#include "sql/plan/view_text.h"
 #include "sql/plan/window.h"
 
 namespace tideline::sql {
@@ -19,13 +20,6 @@ constexpr std::ptrdiff_t kColumnBytes = 64;
 
 bool is_star(const Node& node) {
   return NODE_IS(node, COLUMN_REF) && NODE_IS(*NODES(*node.column_ref, fields).back(), A_STAR);
-}
-
-// The call in `(f(x)).*`; else null.
-const Node* starred_call(const Node& node) {
-  if (!NODE_IS(node, A_INDIRECTION)) return nullptr;
-  const PgQuery__AIndirection& path = *node.a_indirection;
-  return NODE_IS(*path.indirection[0], A_STAR) && NODE_IS(*path.arg, FUNC_CALL) ? path.arg : nullptr;
 }
 
 // Operators are closed and destroyed by recursion too.
@@ -139,7 +133,23 @@ void QueryScope::make_target(Relation& relation) const { relation.key = slots().
 
 ExprPtr QueryScope::bind(const Node& node, Clause clause) {
   clause_ = clause;
-  ExprPtr bound = binder.bind(node);
+  return noted(binder.bind(node));
+}
+
+std::optional<RowFields> QueryScope::bind_all_fields(const Node& node, Clause clause) {
+  clause_ = clause;
+  std::optional<RowFields> row = binder.bind_all_fields(node);
+  if (row && !row->fields.empty()) noted(row->fields[0].second);
+  return row;
+}
+
+ExprPtr QueryScope::noted(ExprPtr bound) {
+  // A view keeps the names that columns had when it was made, and a row would have the new ones.
+  if (planning.view_recorder != nullptr &&
+      any_node(*bound, [](const Expr& node) { return node.type.oid() >= kFirstRowType; }))
+    throw unsupported("in a view, a value of a composite type or of a table's row type", bound->location);
+
+  if (bound->volatility != Volatility::kImmutable) planning.execution.is_immutable = false;
   record_enum_operands(*bound);
   if (bound->volatility == Volatility::kVolatile) {
     planning.execution.is_volatile = true;
@@ -280,10 +290,8 @@ void QueryScope::bind_select_list(NodeList targets, Clause clause, std::vector<E
   };
   for (const Node* node : targets) {
     const PgQuery__ResTarget& target = *node->res_target;
-    if (const Node* call = starred_call(*target.val); call != nullptr && planning.view_recorder == nullptr) {
-      const std::vector<ExprPtr> fields = fields_of(*bind(*call, clause));
-      if (fields.empty() || !clause.sets) throw unsupported("expanding this call with .*", target.location);
-      for (const ExprPtr& field : fields) add(field, std::string(function_name(*field)));
+    if (const std::optional<RowFields> row = bind_all_fields(*target.val, clause)) {
+      for (const auto& [name, value] : row->fields) add(value, name);
       continue;
     }
     if (!is_star(*target.val)) {
@@ -431,6 +439,7 @@ std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
     if (planning.view_recorder != nullptr && relation->location >= 0)
       throw unsupported("in a view, the whole row of a table or a view", name.location);
     RowFields row{.exists = row_exists(*relation, levels_up, name.location)};
+    if (relation->table != nullptr) row.type = row_type_of(relation->table->oid);
     for (std::size_t i = 0; i < relation->columns.size(); ++i)
       row.fields.emplace_back(relation->columns[i].name,
                               reference({relation, i, {}}, levels_up, name.location));
@@ -438,6 +447,31 @@ std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
   }
   if (starred) throw missing_relation(written.back(), name.location);
   return std::nullopt;
+}
+
+bool QueryScope::has_column(const PgQuery__ColumnRef& name) const {
+  const std::vector<std::string> written = names_before_star(name);
+  const bool starred = written.size() < name.n_fields;
+  const std::vector<std::string_view> qualifier(written.begin(),
+                                                written.end() - (starred || written.size() == 1 ? 0 : 1));
+  for (const QueryScope* scope = this; scope != nullptr; scope = scope->parent_) {
+    if (name.n_fields == 1 && scope->find_column(written[0], name.location) != nullptr) return true;
+    if (const Relation* relation = scope->find_relation(qualifier))
+      return qualifier.size() == written.size() ||
+             std::ranges::count(relation->columns, written.back(), &OutputColumn::name) > 0;
+  }
+  return false;
+}
+
+std::optional<Oid> QueryScope::fixed_routine(int location) const {
+  if (planning.view == nullptr) return std::nullopt;
+  const auto found = planning.view->relations.find(location);
+  return found != planning.view->relations.end() ? found->second->oid : 0;
+}
+
+void QueryScope::record_routine(const PgQuery__FuncCall& call, Oid routine) {
+  planning.execution.runs_statements = true;
+  if (planning.view_recorder != nullptr) planning.view_recorder->record_routine(call, routine);
 }
 
 BoundSubquery QueryScope::subquery(const Node& select, int /*location*/) {

@@ -95,6 +95,7 @@ class QueryScope final : public Scope {
 
   // The clause lasts until the next call.
   ExprPtr bind(const Node& node, Clause clause);
+  std::optional<RowFields> bind_all_fields(const Node& node, Clause clause);  // As in ExprBinder.
   [[nodiscard]] ExprPtr fold(const ExprPtr& expr) const {
     ExprPtr folded = fold_constants(expr, planning.execution.runtime());
     if (folded && planning.parameters.folded != nullptr)
@@ -134,6 +135,9 @@ class QueryScope final : public Scope {
 
   ExprPtr column(std::span<const std::string_view> parts, int location) override;
   std::optional<RowFields> whole_row(const PgQuery__ColumnRef& name) override;
+  [[nodiscard]] bool has_column(const PgQuery__ColumnRef& name) const override;
+  [[nodiscard]] std::optional<Oid> fixed_routine(int location) const override;
+  void record_routine(const PgQuery__FuncCall& call, Oid routine) override;
   BoundSubquery subquery(const Node& select, int location) override;
   void record_literal(const Expr& constant, std::string_view written) override;
   void allow_aggregate(int location) override;
@@ -157,6 +161,7 @@ class QueryScope final : public Scope {
   [[nodiscard]] Relation* find_relation(std::span<const std::string_view> qualifier) const;
   [[nodiscard]] SqlError missing_relation(std::string_view name, int location) const;
   ExprPtr reference(const VisibleColumn& column, std::uint16_t levels_up, int location);
+  ExprPtr noted(ExprPtr bound);
   ExprPtr row_exists(Relation& relation, std::uint16_t levels_up, int location);
   [[nodiscard]] std::string heading_of(const Node& written, const Expr& bound) const;
   // The columns, and how many levels out they are.

@@ -51,7 +51,7 @@ Sizes& Sizes::of(Execution& execution) {
 
 bool Sizes::is_known(const ExprPtr& expr) {
   const auto needs_row = [](const Expr& node) {
-    return node.kind == ExprKind::kColumn || node.kind == ExprKind::kSubquery;
+    return node.kind == ExprKind::kColumn || node.kind == ExprKind::kSubquery || calls_routine(node);
   };
   if (expr->volatility == Volatility::kVolatile || any_node(*expr, needs_row)) return false;
   if (execution_.parameters != nullptr || !contains(*expr, ExprKind::kParameter)) return true;

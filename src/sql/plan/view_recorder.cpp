@@ -168,6 +168,12 @@ void ViewRecorder::record_literal(const Expr& constant, std::string_view written
   literal.values[constant.type.id] = constant.constant;
 }
 
+void ViewRecorder::record_routine(const PgQuery__FuncCall& call, Oid routine) {
+  record_binding(call.location, {.relation = routine});
+  replace(call.location, dotted_tokens(call.n_funcname)).mention = {.kind = Mention::Kind::kRoutine,
+                                                                    .oid = routine};
+}
+
 void ViewRecorder::record_enum_operand(const Expr& operand) {
   if (operand.kind != ExprKind::kColumn || operand.location < 0 || stars_.contains(operand.location)) {
     throw unsupported("in a view, using this value of a domain as its enum", operand.location)
@@ -242,7 +248,7 @@ void ViewRecorder::cast_column(int location, TypeId type) {
 
 // A dump is loaded without a search path, and PostgreSQL has an extension's functions in "public".
 void ViewRecorder::fix_function(const Node& node) {
-  if (!NODE_IS(node, FUNC_CALL)) return;
+  if (!NODE_IS(node, FUNC_CALL) || edits_.contains(node.func_call->location)) return;
   const std::vector<std::string> names = strings_of(NODES(*node.func_call, funcname));
   if (!extension_of(names.back()).empty())
     replace(node.func_call->location, dotted_tokens(names.size())).text = "public." + names.back();

@@ -19,6 +19,7 @@ class ViewRecorder {
   void record_use(const VisibleColumn& column, std::uint16_t levels_up, int location);
   void record_star(const PgQuery__ColumnRef& star, std::span<const VisibleColumn> columns);
   void record_literal(const Expr& constant, std::string_view written);
+  void record_routine(const PgQuery__FuncCall& call, Oid routine);
   // A value of a domain over an enum, where PostgreSQL needs the enum. A column gets a cast; all else is
   // refused.
   void record_enum_operand(const Expr& operand);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/routine.h"
 #include "sql/system/objects.h"
 #include "sql/types/text.h"
 
@@ -30,6 +31,10 @@ std::string fill_gaps(const View& view, Runtime& runtime,
     const std::string_view rest = std::string_view(view.text).substr(copied);
     if (mention.kind == Mention::Kind::kRelation) {
       relations[append_apart(text, relation_text(mention), rest)] = &mention;
+    } else if (mention.kind == Mention::Kind::kRoutine) {
+      const Routine& routine = require_routine(runtime.catalog(), mention.oid);
+      relations[append_apart(text, qualified_name(runtime.catalog(), routine.schema, routine.name), rest)] =
+          &mention;
     } else if (mention.kind == Mention::Kind::kLiteral) {
       append_apart(text, quote_literal(to_text(TypeId{mention.oid}, mention.value.get(), runtime)), rest);
     } else {

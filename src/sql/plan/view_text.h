@@ -9,7 +9,7 @@ namespace tideline::sql {
 
 // A view's query, in which names mean what they did when it was made.
 struct BoundView {
-  std::map<int, const Mention*> relations;  // By location.
+  std::map<int, const Mention*> relations;  // By location. Routines too.
   std::optional<Script> script;
 };
 

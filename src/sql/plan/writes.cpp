@@ -278,15 +278,20 @@ class InsertPlanner {
   }
 
   OperatorPtr plan_values(NodeList lists) {
-    match_width(lists[0]->list->n_items);
     std::vector<std::vector<ExprPtr>> rows(lists.size());
     for (std::size_t row = 0; row < lists.size(); ++row) {
-      const NodeList items = NODES(*lists[row]->list, items);
-      if (items.size() != columns_.size())
+      rows[row].reserve(lists[row]->list->n_items);
+      for (const Node* item : NODES(*lists[row]->list, items)) {
+        if (const std::optional<RowFields> starred = scope_.bind_all_fields(*item, {"VALUES"})) {
+          for (const auto& [name, value] : starred->fields) rows[row].push_back(value);
+        } else {
+          rows[row].push_back(write_.bind_value(*item, {"VALUES"}));
+        }
+      }
+      if (row == 0) match_width(rows[0].size());
+      if (rows[row].size() != columns_.size())
         throw SqlError(sqlstate::kSyntaxError, "VALUES lists must all be the same length");
-      rows[row].reserve(items.size());
-      for (const Node* item : items) rows[row].push_back(write_.bind_value(*item, {"VALUES"}));
-      for (std::size_t i = 0; i < items.size(); ++i) {
+      for (std::size_t i = 0; i < columns_.size(); ++i) {
         const Column& column = table_.columns[columns_[i]];
         rows[row][i] = rows[row][i] ? given_value(rows[row][i], column) : default_of(column);
       }

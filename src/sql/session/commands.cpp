@@ -4,6 +4,7 @@
 
 #include "sql/ddl/ddl.h"
 #include "sql/exec/operators.h"
+#include "sql/routine/calls.h"
 #include "sql/types/interval.h"
 #include "sql/types/text.h"
 
@@ -166,6 +167,8 @@ void Commands::describe(Prepared& prepared, Locks locks) {
     std::shared_ptr<Prepared>& named = find_statement(node->execute_stmt->name);
     if (named->provisional) renew(named);
     prepared.columns = named->columns;
+  } else if (node != nullptr && NODE_IS(*node, CALL_STMT)) {
+    (void)bind_call(prepared);
   } else if (node != nullptr) {
     plan = plan_session_query(*node);
   }
@@ -241,6 +244,8 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
     portal.bind();
     described->require_same_result(portal.plan());
     portal.start();
+  } else if (NODE_IS(node, CALL_STMT)) {
+    return call(portal, among_others);
   } else if (std::unique_ptr<Plan> plan = plan_session_query(node)) {
     portal.prepared->require_same_result(*plan);
     portal.start(std::move(plan));
@@ -250,11 +255,46 @@ std::optional<std::string> Commands::start(Portal& portal, bool among_others) {
   return std::nullopt;
 }
 
+bool Commands::is_in_block(bool among_others) const {
+  return among_others || block_.state() == TransactionBlock::State::kExplicit || block_.has_run_statement();
+}
+
+ExprPtr Commands::bind_call(Prepared& prepared) {
+  (void)runtime_.take_snapshot();
+  Scope no_names;
+  ExprPtr bound = ExprBinder(no_names, prepared.parameters, runtime_)
+                      .bind_procedure_call(*prepared.node->call_stmt->funccall);
+  Prepared present(prepared.script, prepared.node);
+  for (const CompositeField& output : require_routine(runtime_.catalog(), bound->index).outputs()) {
+    if (!present.columns) present.columns.emplace();
+    present.columns->push_back({output.name, output.type});
+  }
+  if (prepared.described && !prepared.has_result_of(present)) throw ResultChanged();
+  prepared.columns = std::move(present.columns);
+  return bound;
+}
+
+std::optional<std::string> Commands::call(Portal& portal, bool among_others) {
+  const ExprPtr bound = bind_call(*portal.prepared);
+  EvalContext context{&runtime_, &portal.arena, nullptr, portal.parameters.data()};
+  const Value result = call_procedure(*bound, context, !is_in_block(among_others));
+  if (!portal.prepared->columns) return "CALL";
+  if (result.is_null()) throw SqlError(sqlstate::kNullValueNotAllowed, "procedure returned null record");
+  std::vector<ExprPtr> row;
+  for (CompositeReader fields(result); !fields.done();) {
+    const FieldValue field = fields.next();
+    row.push_back(make_constant(field.type, field.value));
+  }
+  std::unique_ptr<Plan> plan = plan_for_columns(runtime_, *portal.prepared->columns, "CALL");
+  plan->statement.query->root = make_values(plan->statement.query->slots, 0, {row});
+  portal.start(std::move(plan));
+  return std::nullopt;
+}
+
 std::string Commands::run(Portal& portal, bool among_others) {
   const Node& node = *portal.prepared->node;
   runtime_.frame().text = portal.prepared->script->text();
-  const bool in_block =
-      among_others || block_.state() == TransactionBlock::State::kExplicit || block_.has_run_statement();
+  const bool in_block = is_in_block(among_others);
   // Such a statement is a transaction of its own, even at the start of a pipeline.
   const auto run_alone = [&](std::string_view what, const auto& body) {
     if (in_block)
@@ -266,6 +306,9 @@ std::string Commands::run(Portal& portal, bool among_others) {
   switch (node.node_case) {
     case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
       return set(*node.variable_set_stmt, in_block);
+    case PG_QUERY__NODE__NODE_DO_STMT:
+      run_do_block(runtime_, *node.do_stmt, !in_block);
+      return "DO";
     case PG_QUERY__NODE__NODE_PREPARE_STMT:
       prepare(portal, *node.prepare_stmt);
       return "PREPARE";
@@ -318,6 +361,7 @@ std::string Commands::run(Portal& portal, bool among_others) {
     default:
       break;
   }
+  const Override busy(runtime_.frame().bars_writes, true);
   const std::string_view concurrent = concurrent_command(node);
   if (concurrent.empty()) return run_ddl(runtime_, node);
   return run_alone(concurrent, [&] { return run_concurrent_ddl(runtime_, node, control_of(block_)); });

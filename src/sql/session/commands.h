@@ -49,6 +49,10 @@ class Commands {
   std::unique_ptr<Plan> plan_to_describe(Prepared& prepared, Locks locks);
   void compare_with_newest(Prepared& prepared, ParameterTypes given);
   std::string run(Portal& portal, bool among_others);
+  [[nodiscard]] bool is_in_block(bool among_others) const;
+  // Also sets its columns.
+  ExprPtr bind_call(Prepared& prepared);
+  std::optional<std::string> call(Portal& portal, bool among_others);
   std::string set(const PgQuery__VariableSetStmt& statement, bool in_block);
   void prepare(const Portal& portal, const PgQuery__PrepareStmt& statement);
   void bind_arguments(Portal& portal, const PgQuery__ExecuteStmt& statement);

@@ -24,7 +24,7 @@ Instant deadline_after(Instant start, Duration timeout) {
 
 void set_tag(std::string_view command, std::uint64_t rows, std::string& tag) {
   tag = command;
-  if (command == "SHOW" || command == "EXPLAIN") return;
+  if (command == "SHOW" || command == "CALL" || command == "EXPLAIN") return;
   const fmt::format_int count(rows);
   tag.append(1, ' ').append(count.data(), count.size());
 }
@@ -45,7 +45,7 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
       block_(runtime_, portals_, gate_, killed_.get_token()),
       commands_(runtime_, portals_, block_),
       shared_(statements),
-      nested_(runtime_, commands_, shared_),
+      nested_(runtime_, block_, commands_, shared_),
       slow_log_(slow_log),
       shown_(id, login) {}
 
@@ -75,11 +75,7 @@ auto Connection::guarded(Body body) -> Outcome<decltype(body())> {
 }
 
 Diagnostic Connection::handle_failure(const SqlError& error, std::string_view routine) {
-  Diagnostic diagnostic{"ERROR",         std::string(error.state),
-                        error.message,   error.detail,
-                        error.hint,      error.context,
-                        error.table,     error.column,
-                        error.constraint};
+  Diagnostic diagnostic = error.to_diagnostic("ERROR");
   diagnostic.routine = routine;
   if (error.location >= 0 && std::cmp_less_equal(error.location, error_text_.size()) &&
       !error_text_.empty()) {
@@ -117,7 +113,7 @@ Outcome<> Connection::log_in(const Login& login) {
     if (role == nullptr || !role->can_login) {
       throw SqlError(sqlstate::kInvalidAuthorization, "role \"{}\" is not permitted to log in", login.user);
     }
-    runtime_.role_oid = role->oid;
+    runtime_.role_oid = runtime_.user_oid = role->oid;
     settings.force("session_authorization", role->name);
     settings.force("is_superuser", role->superuser ? "on" : "off");
     for (const auto& [name, value] : role->settings) settings.set(name, value, false);

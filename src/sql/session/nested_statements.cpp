@@ -28,22 +28,45 @@ class NestedStatements::Running final : public NestedStatement {
         memory_(runtime_.memory, sizeof(Running)),
         frame_(runtime_.services.workspace, runtime_.account),
         portal_(runtime_) {
-    owner.open_.push_back(&portal_);
+    owner.open_.push_back(this);
   }
   Running(const Running&) = delete;
   Running& operator=(const Running&) = delete;
-  ~Running() override { std::erase(owner_.open_, &portal_); }
+  ~Running() override { std::erase(owner_.open_, this); }
 
   void start(const NestedRequest& request) {
-    const Execution* caller = runtime_.frame().execution;
     const Runtime::InFrame entered(runtime_, frame_);
     runtime_.check_interrupts();
+    runtime_.heed_lock_timeout();
     std::optional<Runtime::AsOf> as_caller;
-    if (request.is_stable && caller != nullptr)
-      as_caller.emplace(runtime_, runtime_.transaction.share(runtime_.transaction, caller->snapshot));
+    if (request.is_stable && frame_.callers_snapshot != nullptr)
+      as_caller.emplace(runtime_, runtime_.transaction.share(runtime_.transaction, *frame_.callers_snapshot));
     while (!bind(request)) portal_.clear();
     if (request.is_stable && !portal_.plan().execution.write_action.empty()) throw not_stable();
+    if (!portal_.prepared->plannable || portal_.plan().may_write()) {
+      if (frame_.bars_writes)
+        throw unsupported("a write by a function that a schema change or a foreign key's action has called");
+      runtime_.require_not_for_index();
+      ++runtime_.nested_writes;
+    } else if (const Execution& query = portal_.plan().execution;
+               !query.is_immutable || query.is_volatile || !query.tables.empty()) {
+      runtime_.require_not_for_index();
+    }
     if (owner_.commands_.start(portal_, true)) portal_.finish();
+  }
+
+  // Before its transaction ends.
+  void hold() {
+    if (!is_running() || portal_.is_held()) return;
+    const Runtime::InFrame entered(runtime_, frame_);
+    portal_.hold();
+  }
+
+  [[nodiscard]] bool is_reading(Oid table) const { return portal_.is_reading(table); }
+  [[nodiscard]] bool returns_rows() const override { return portal_.prepared->columns.has_value(); }
+  [[nodiscard]] bool writes() const override {
+    const Node& node = *portal_.prepared->node;
+    return NODE_IS(node, INSERT_STMT) || NODE_IS(node, UPDATE_STMT) || NODE_IS(node, DELETE_STMT);
   }
 
   [[nodiscard]] std::span<const OutputColumn> columns() const override {
@@ -102,21 +125,56 @@ class NestedStatements::Running final : public NestedStatement {
 
 std::unique_ptr<NestedStatement> NestedStatements::start(const NestedRequest& request) {
   CHECK(request.types.size() == request.values.size());
-  // It could miss the writes that its caller has put off, and disturb that one's helpers.
-  if (const Execution* caller = runtime_.frame().execution; caller != nullptr && !caller->runs_statements)
-    throw SqlError(sqlstate::kInternalError, "a statement that was not planned to run others has tried to");
+  runtime_.require_nestable();
   auto running = std::make_unique<Running>(*this);
   running->start(request);
   return running;
 }
 
+std::vector<OutputColumn> NestedStatements::describe(const NestedRequest& request) {
+  NestedRequest any = request;
+  any.is_stable = false;
+  return prepare(any)->columns.value_or(std::vector<OutputColumn>());
+}
+
+std::optional<SqlError> NestedStatements::attempt(const std::function<void()>& body,
+                                                  const std::function<bool(const SqlError&)>& catches) {
+  const TransactionBlock::Savepoint start = block_.savepoint();
+  const Override inside(runtime_.mode.in_savepoint, true);
+  std::optional<SqlError> caught;
+  try {
+    body();
+  } catch (const SqlError& error) {
+    if (!catches(error)) throw;
+    caught = error;
+  }
+  if (caught) block_.roll_back_to(start);
+  runtime_.mode.read_only = start.read_only;
+  return caught;
+}
+
+void NestedStatements::end_transaction(bool commits) {
+  if (std::ranges::any_of(open_, &Running::writes))
+    throw SqlError(sqlstate::kNotInPrerequisiteState,
+                   "cannot end a transaction inside a loop that is not read-only");
+  for (Running* statement : std::vector(open_)) statement->hold();
+  runtime_.check_interrupts();
+  commits ? block_.end_implicit() : block_.fail();
+  block_.admit(nullptr);
+}
+
 bool NestedStatements::is_using(Oid table) const {
-  return std::ranges::any_of(open_, [&](const Portal* portal) { return portal->is_reading(table); });
+  return std::ranges::any_of(open_, [&](const Running* statement) { return statement->is_reading(table); });
 }
 
 std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request) {
   Bytes key;
   SharedStatements::key_of_parse(runtime_, request.text, request.types, key);
+  if (const std::span uses = request.variables.uses; !uses.empty() && !key.empty()) {
+    key.append(1, '\0').append(bytes_of(request.variables.conflict));  // No text has a zero byte.
+    key.append(reinterpret_cast<const char*>(uses.data()), uses.size_bytes());
+    key[0] = 'V';
+  }
   std::shared_ptr<Prepared> prepared = shared_.find(key);
   if (prepared) (void)runtime_.take_snapshot();
   if (!prepared || !prepared->was_described_as_for(runtime_)) {
@@ -126,6 +184,7 @@ std::shared_ptr<Prepared> NestedStatements::prepare(const NestedRequest& request
     prepared = std::make_shared<Prepared>(script, script->statements()[0]);
     require_nestable(*prepared->node);
     commands_.declare_parameters(*prepared, request.types);
+    prepared->parameters.name_variables(*prepared->node, request.variables);
     commands_.describe(*prepared);
     if (prepared->plannable) shared_.offer(key, prepared, *script, false);
   }

@@ -9,8 +9,8 @@ namespace tideline::sql {
 
 class NestedStatements final : public StatementRunner {
  public:
-  NestedStatements(Runtime& runtime, Commands& commands, SharedStatements& shared)
-      : runtime_(runtime), commands_(commands), shared_(shared) {
+  NestedStatements(Runtime& runtime, TransactionBlock& block, Commands& commands, SharedStatements& shared)
+      : runtime_(runtime), block_(block), commands_(commands), shared_(shared) {
     runtime.runner = this;
   }
   NestedStatements(const NestedStatements&) = delete;
@@ -18,6 +18,10 @@ class NestedStatements final : public StatementRunner {
   ~NestedStatements() override { runtime_.runner = nullptr; }
 
   std::unique_ptr<NestedStatement> start(const NestedRequest& request) override;
+  std::vector<OutputColumn> describe(const NestedRequest& request) override;
+  std::optional<SqlError> attempt(const std::function<void()>& body,
+                                  const std::function<bool(const SqlError&)>& catches) override;
+  void end_transaction(bool commits) override;
   [[nodiscard]] bool is_using(Oid table) const override;
 
  private:
@@ -26,9 +30,10 @@ class NestedStatements final : public StatementRunner {
   std::shared_ptr<Prepared> prepare(const NestedRequest& request);
 
   Runtime& runtime_;
+  TransactionBlock& block_;
   Commands& commands_;
   SharedStatements& shared_;
-  std::vector<const Portal*> open_;
+  std::vector<Running*> open_;
 };
 
 }  // namespace tideline::sql

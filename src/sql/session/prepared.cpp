@@ -37,10 +37,6 @@ bool are_same_result(std::span<const OutputColumn> told, std::span<const OutputC
   });
 }
 
-bool is_same(const std::weak_ptr<const Catalog>& known, const CatalogPtr& present) {
-  return !known.owner_before(present) && !present.owner_before(known);
-}
-
 }  // namespace
 
 void take_locks(std::span<const RelationLock> locks, Runtime& runtime) {

@@ -13,17 +13,6 @@ constexpr std::size_t kMaxTextBytes = 16 * kKiB;
 constexpr std::size_t kMaxUnnamed = 256;
 constexpr std::size_t kShapePlaces = 4096;
 
-// A literal such as 'now' is read when its statement is prepared, so nobody else may have that statement.
-bool names_the_present(const ParameterTypes& parameters) {
-  return parameters.literals &&
-         std::ranges::any_of(std::views::keys(*parameters.literals), [](const auto& literal) {
-           const std::string text = lowercase(literal.second);
-           // An array's element may hide any of these words behind backslashes.
-           return text.contains("now") || text.contains("today") || text.contains("tomorrow") ||
-                  text.contains("yesterday") || text.contains('\\');
-         });
-}
-
 // These two keep more of their session than a plan may.
 bool is_fit(const Prepared& prepared) {
   const Node* node = prepared.node;
@@ -99,7 +88,7 @@ void SharedStatements::offer_shape(const std::shared_ptr<Shape>& shape, Script* 
 }
 
 bool SharedStatements::share(ByteView key, Prepared& prepared, Script& its_script) {
-  if (!is_fit(prepared) || names_the_present(prepared.parameters) || !prepared.share(key, memory_))
+  if (!is_fit(prepared) || prepared.parameters.names_the_present() || !prepared.share(key, memory_))
     return false;
   its_script.charge_to(memory_.account);
   return true;

@@ -40,6 +40,13 @@ void TransactionBlock::roll_back() noexcept {
   state_ = State::kNone;
 }
 
+TransactionBlock::Savepoint TransactionBlock::savepoint(std::string name) const {
+  return {std::move(name),           runtime_.transaction.savepoint(),
+          runtime_.settings.mark(),  portals_.next_serial(),
+          runtime_.mode.read_only,   {runtime_.memory, 2 * sizeof(Savepoint)},
+          runtime_.key_checks.mark()};
+}
+
 void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   portals_.close_since(savepoint.portals);
   if (runtime_.transaction.changed_catalog()) runtime_.catalog_changed();
@@ -126,13 +133,7 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
       return end(false);
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
       require_explicit("SAVEPOINT");
-      savepoints_.push_back({statement.savepoint_name,
-                             runtime_.transaction.savepoint(),
-                             runtime_.settings.mark(),
-                             portals_.next_serial(),
-                             runtime_.mode.read_only,
-                             {runtime_.memory, 2 * sizeof(Savepoint)},
-                             runtime_.key_checks.mark()});
+      savepoints_.push_back(savepoint(statement.savepoint_name));
       runtime_.mode.in_savepoint = true;
       return "SAVEPOINT";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE: {

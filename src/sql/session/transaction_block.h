@@ -41,7 +41,6 @@ class TransactionBlock {
   // After any error. Releases at once the locks that the failed part took.
   void fail() noexcept;
 
- private:
   struct Savepoint {
     std::string name;
     txn::Savepoint writes;
@@ -51,12 +50,14 @@ class TransactionBlock {
     MemoryCharge memory;
     KeyChecks::Mark key_checks;
   };
+  [[nodiscard]] Savepoint savepoint(std::string name = {}) const;
+  void roll_back_to(const Savepoint& savepoint);
 
+ private:
   void begin();
   void commit();
   void roll_back() noexcept;
   std::string_view end(bool commits);
-  void roll_back_to(const Savepoint& savepoint);
   [[nodiscard]] std::size_t find_savepoint(std::string_view name) const;
   static void require_exit(const Node* statement);
 

@@ -149,7 +149,8 @@ std::string index_definition(const Table& table, const Index& index, Spelling sp
 Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<Oid, Privileges>& grants,
                   Arena& arena) {
   static const std::map<char, std::string_view> kOfOwner = {{'r', "arwdDxtm"}, {'s', "rwU"}, {'n', "UC"},
-                                                            {'T', "U"},        {'f', "X"},   {'d', "CTc"}};
+                                                            {'T', "U"},        {'f', "X"},   {'F', "X"},
+                                                            {'l', "U"},        {'d', "CTc"}};
   const auto own = kOfOwner.find(kind);
   if (own == kOfOwner.end())
     throw unsupported(fmt::format("the privileges of an object of kind \"{}\"", kind));
@@ -158,7 +159,9 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
     list.add(Value::bytes(fmt::format("{}={}/{}", name_in_access_list(catalog, grantee), letters,
                                       name_in_access_list(catalog, owner))));
   };
-  if (kind == 'T' || kind == 'f' || kind == 'd') add(kEveryRole, kind == 'd' ? "Tc" : own->second);
+  // A stored function is 'F': PUBLIC's right is among its grants.
+  if (kind == 'T' || kind == 'l' || kind == 'f' || kind == 'd')
+    add(kEveryRole, kind == 'd' ? "Tc" : own->second);
   add(owner, own->second);
   for (const auto& [grantee, held] : grants) {
     using namespace privilege;  // NOLINT(google-build-using-namespace)
@@ -170,7 +173,8 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                                       {kTruncate, 'D'},
                                       {kReferences, 'x'},
                                       {kUsage, 'U'},
-                                      {kCreate, 'C'}}) {
+                                      {kCreate, 'C'},
+                                      {kExecute, 'X'}}) {
       if ((held & one) != 0) letters += letter;
     }
     if (grantee != owner) add(grantee, letters);

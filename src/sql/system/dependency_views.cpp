@@ -1,9 +1,11 @@
 // What depends on what. pg_dump orders its output by this.
 #include <algorithm>
 
+#include "sql/catalog/routine.h"
 #include "sql/expr/function.h"
 #include "sql/parser/tokens.h"
 #include "sql/system/view_builder.h"
+#include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
@@ -27,11 +29,13 @@ struct Dependency {
 class Dependencies {
  public:
   static std::vector<Dependency> list(const Catalog& catalog, Environment& /*environment*/) {
-    Dependencies found;
-    for (const auto& [oid, type] : catalog.types) {
-      found.add({kPgTypeOid, oid}, {kPgNamespaceOid, type->schema});
-      for (const Oid used : types_used_by(*type)) found.add({kPgTypeOid, oid}, {kPgTypeOid, used});
-    }
+    Dependencies found(catalog);
+    const auto add_needs = [&found](Address self, const auto& object) {
+      found.add(self, {kPgNamespaceOid, object.schema});
+      for (const Oid used : types_used_by(object)) found.add(self, found.address_of(used));
+    };
+    for (const auto& [oid, type] : catalog.types) add_needs(found.address_of(oid), *type);
+    for (const auto& [oid, routine] : catalog.routines) add_needs({kPgProcOid, oid}, *routine);
     for (const auto& [oid, relation] : listing_of(catalog).relations) found.add_relation(relation);
     for (const auto& [oid, constraint] : listing_of(catalog).constraints) found.add_constraint(constraint);
     for (const auto& [oid, view] : catalog.views) found.add_view(*view);
@@ -39,13 +43,21 @@ class Dependencies {
   }
 
  private:
+  explicit Dependencies(const Catalog& catalog) : catalog_(catalog) {}
+
+  // Of what types_used_by() gives.
+  [[nodiscard]] Address address_of(Oid used) const {
+    if (const UserType* type = find_user_type(catalog_, used)) return {kPgTypeOid, type->meaning().oid()};
+    return {catalog_.routines.contains(used) ? kPgProcOid : kPgClassOid, used};
+  }
+
   void add(Address dependent, Address on, char kind = 'n') { all_.push_back({dependent, on, kind}); }
 
   void add_expression(Address dependent, const StoredExpr& expr) {
     if (!expr) return;
     std::set<Oid> types;
     add_types_used_by(expr, types);
-    for (const Oid type : types) add(dependent, {kPgTypeOid, type});
+    for (const Oid type : types) add(dependent, address_of(type));
     (void)any_node(*expr.bound, [&](const Expr& node) {
       if (node.kind == ExprKind::kConstant && node.type.id == kRegclass && !node.constant.get().is_null())
         add(dependent, {kPgClassOid, static_cast<Oid>(node.constant.get().as_integer())});
@@ -77,7 +89,7 @@ class Dependencies {
   void add_view(const View& view) {
     const Address rule{kPgRewriteOid, view.rule_oid};
     add(rule, {kPgClassOid, view.oid}, 'i');
-    for (const Oid type : types_used_by(view)) add(rule, {kPgTypeOid, type});
+    for (const Oid type : types_used_by(view)) add(rule, address_of(type));
     for (const Oid needed : view.needs())
       add(rule,
           {std::ranges::count(view.grouping_keys, needed) > 0 ? kPgConstraintOid : kPgClassOid, needed});
@@ -95,6 +107,7 @@ class Dependencies {
     if (constraint.check != nullptr) add_expression(self, constraint.check->condition);
   }
 
+  const Catalog& catalog_;
   std::vector<Dependency> all_;
 };
 
@@ -135,6 +148,14 @@ std::vector<Extension> extensions_in_use(const Catalog& catalog, Environment& /*
     for (std::string_view token = tokens.next(), before; !token.empty();
          before = std::exchange(token, tokens.next())) {
       if (before == ".") used.insert(extension_of(token));
+    }
+  }
+  for (const auto& [oid, routine] : catalog.routines) {
+    Tokens tokens(routine->body);
+    for (std::string_view token = tokens.next(), before; !token.empty();
+         before = std::exchange(token, tokens.next())) {
+      if (token == "(" && !catalog.routine_names.contains({kPublicSchemaOid, lowercase(before)}))
+        used.insert(extension_of(lowercase(before)));
     }
   }
   std::vector<Extension> all = {{UINT32_MAX, kPgcrypto, "1.4"}, {UINT32_MAX - 1, kUuidOssp, "1.1"}};

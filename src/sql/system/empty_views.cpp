@@ -36,9 +36,7 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {826, "pg_default_acl", "oid: oid defaclrole defaclnamespace char: defaclobjtype _text: defaclacl"},
     {2605, "pg_cast", "oid: oid castsource casttarget castfunc char: castcontext castmethod"},
     {3576, "pg_transform", "oid: oid trftype trflang regproc: trffromsql trftosql"},
-    {2612, "pg_language",
-     "oid: oid lanowner lanplcallfoid laninline lanvalidator name: lanname bool: lanispl lanpltrusted _text: "
-     "lanacl"},
+
     {2617, "pg_operator",
      "oid: oid oprnamespace oprowner oprleft oprright name: oprname char: oprkind regproc: oprcode"},
     {2753, "pg_opfamily", "oid: oid opfmethod opfnamespace opfowner name: opfname"},
@@ -61,10 +59,7 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {6243, "pg_parameter_acl", "oid: oid text: parname _text: paracl"},
     {12006, "pg_seclabels", "oid: objoid classoid int4: objsubid text: provider label"},
     {12007, "pg_matviews", "name: schemaname matviewname matviewowner text: definition"},
-    {13050, "routines",
-     "name: specific_schema specific_name routine_catalog routine_schema routine_name varchar: routine_type "
-     "data_type routine_definition",
-     kInformationSchemaOid},
+
     {13051, "triggers",
      "name: trigger_catalog trigger_schema trigger_name event_object_schema event_object_table varchar: "
      "event_manipulation action_statement action_timing",

@@ -84,7 +84,7 @@ Value object_description(const Call& call) {
     const SystemView* catalog = find_system_view(kCatalogSchemaOid, call.text(1));
     return catalog == nullptr ? Value() : description(call, catalog->oid, 0);
   }
-  for (const Oid catalog : {kPgClassOid, kPgConstraintOid, kPgTypeOid, kPgNamespaceOid}) {
+  for (const Oid catalog : {kPgClassOid, kPgConstraintOid, kPgTypeOid, kPgProcOid, kPgNamespaceOid}) {
     if (const Value text = description(call, catalog, 0); !text.is_null()) return text;
   }
   return {};
@@ -93,6 +93,9 @@ Value object_description(const Call& call) {
 Value table_is_visible(const Call& call) {
   const ListedRelation* relation = relation_with_oid(catalog_of(call), call.oid(0));
   if (relation == nullptr) return {};
+  if (relation->kind == 'c')
+    return Value::boolean(call.environment().find_user_type("", relation->name) ==
+                          NamedType{row_type_of(relation->oid)});
   return Value::boolean(call.environment().find_relation(quote_identifier(relation->name)) == relation->oid);
 }
 
@@ -208,10 +211,7 @@ void add_catalog_functions(FunctionTable& table) {
       .add("pg_opclass_is_visible", {kOid}, kBool,
            [](const Call& c) { return built_in_is_visible(c, "pg_opclass"); })
       .stable();
-  table
-      .add("pg_function_is_visible", {kOid}, kBool,
-           [](const Call& c) { return built_in_is_visible(c, "pg_proc"); })
-      .stable();
+
   table.add_record("pg_get_keywords", {}, Volatility::kStable,
                    {{.name = "word", .result = kText, .open = keyword_column},
                     {.name = "catcode", .result = kChar, .open = keyword_column},
@@ -230,6 +230,8 @@ void add_catalog_functions(FunctionTable& table) {
   });
   table.add("to_regclass", {kText}, kRegclass, find_by_name).stable();
   table.add("to_regtype", {kText}, kRegtype, find_by_name).stable();
+  table.add("to_regproc", {kText}, kRegproc, find_by_name).stable();
+  table.add("to_regprocedure", {kText}, kRegprocedure, find_by_name).stable();
   table.add("to_regnamespace", {kText}, kRegnamespace, find_by_name).stable();
   table.add("to_regrole", {kText}, kRegrole, find_by_name).stable();
   table

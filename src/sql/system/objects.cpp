@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "sql/catalog/publications.h"
+#include "sql/catalog/routine.h"
 #include "sql/exec/runtime.h"
 #include "sql/system/publication_views.h"
 
@@ -33,6 +34,7 @@ class Lister {
     for (const auto& [oid, schema] : catalog_.schemas) describe(oid, kPgNamespaceOid, schema->comment);
     for (const auto& [oid, each] : publications_of(catalog_)) describe(oid, kPgPublicationOid, each.comment);
     for (const auto& [oid, type] : catalog_.types) add_type(*type);
+    for (const auto& [oid, routine] : catalog_.routines) describe(oid, kPgProcOid, routine->comment);
     for (const auto& [oid, table] : catalog_.tables) add_table(*table);
     for (const auto& [oid, sequence] : catalog_.sequences) add_sequence(*sequence);
     for (const auto& [oid, view] : catalog_.views) add_view(*view);
@@ -82,7 +84,13 @@ class Lister {
   }
 
   void add_type(const UserType& type) {
-    describe(type.oid, kPgTypeOid, type.comment);
+    describe(type.meaning().oid(), kPgTypeOid, type.comment);
+    if (type.is_composite()) {
+      ListedRelation& relation =
+          all_.relations[type.oid] = {type.oid, type.name, 'c', type.schema, type.owner};
+      for (const CompositeField& field : type.attributes)
+        add_attribute(relation, field.name, field.type).domain = field.domain;
+    }
     if (type.not_null.oid != 0)
       add({.oid = type.not_null.oid, .name = type.not_null.name, .kind = 'n', .domain = &type});
     for (const Check& check : type.checks)

@@ -5,11 +5,13 @@
 #include <vector>
 
 #include "sql/catalog/view.h"
+#include "sql/expr/context.h"
 #include "sql/system/views.h"
 
 namespace tideline::sql {
 
 inline constexpr Oid kPgTypeOid = 1247;
+inline constexpr Oid kPgProcOid = 1255;
 inline constexpr Oid kPgClassOid = 1259;
 inline constexpr Oid kPgAttrdefOid = 2604;
 inline constexpr Oid kPgConstraintOid = 2606;
@@ -22,7 +24,7 @@ inline constexpr int kUtf8Encoding = 6;
 // A row of pg_attribute.
 struct Attribute {
   [[nodiscard]] Oid type_oid() const {
-    return column != nullptr && column->domain != 0 ? column->domain : type.oid();
+    return NamedType{type, column != nullptr ? column->domain : domain}.oid();
   }
   [[nodiscard]] Identity identity() const { return column != nullptr ? column->identity : Identity::kNone; }
 
@@ -31,10 +33,13 @@ struct Attribute {
   Type type;                       // kUnknown once it is dropped.
   const Column* column = nullptr;  // A table's.
   Oid default_oid = 0;
+  Oid domain = 0;  // In a composite type.
 };
 
 // A row of pg_class.
 struct ListedRelation {
+  [[nodiscard]] bool has_row_type() const { return oid >= kFirstUserOid && kind != 'i' && kind != 'S'; }
+
   Oid oid = 0;
   std::string_view name;
   char kind = 'r';

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "sql/catalog/routine.h"
 #include "sql/exec/execution.h"
 #include "sql/expr/function.h"
 #include "sql/system/objects.h"
@@ -161,6 +162,19 @@ Value on_schema(const Call& call) {
   });
 }
 
+Value on_function(const Call& call) {
+  static constexpr auto kRights = std::to_array<Right>({{"execute", may::kExecute}});
+  const Question question(call, kRights);
+  const Oid oid = question.is_by_name() ? parse_object_name(kRegprocedure, question.name(), question.runtime)
+                                        : question.oid();
+  const Privileges wanted = question.wanted();
+  const Routine* routine = find_routine(question.catalog, oid);
+  if (routine == nullptr && oid >= kFirstUserOid) return {};
+  return question.answer([&] {
+    return routine == nullptr ? wanted != kOfOwner : question.runtime.may(question.catalog, *routine, wanted);
+  });
+}
+
 // Any name stands for the one database.
 Value on_database(const Call& call) {
   const Question question(call, kDatabaseRights);
@@ -189,6 +203,7 @@ void add_privilege_functions(FunctionTable& table) {
     add("has_any_column_privilege", {object, kText}, on_any_column);
     add("has_sequence_privilege", {object, kText}, on_sequence);
     add("has_schema_privilege", {object, kText}, on_schema);
+    add("has_function_privilege", {object, kText}, on_function);
     add("has_database_privilege", {object, kText}, on_database);
     for (const TypeId column : {kText, kInt2})
       add("has_column_privilege", {object, column, kText}, on_column);

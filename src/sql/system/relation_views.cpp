@@ -26,7 +26,7 @@ bool has_triggers(Relation r) {
 }
 
 SystemView pg_class() {
-  return ViewBuilder<Relation>(kPgClassOid, "pg_class", relations_of_kind<'r', 'i', 'S', 'v'>)
+  return ViewBuilder<Relation>(kPgClassOid, "pg_class", relations_of_kind<'r', 'i', 'S', 'v', 'c'>)
       .column("oid", kOid, &ListedRelation::oid)
       .column("relname", kName, &ListedRelation::name)
       .column("relnamespace", kOid, &ListedRelation::schema)
@@ -50,8 +50,9 @@ SystemView pg_class() {
               })
       .column("reltuples", kFloat4, Value::real(-1))  // Never counted.
       .columns({"relpages", "relallvisible", "relallfrozen"}, kInt4, 0)
-      .columns({"reltype", "reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid,
-               0)
+      .column("reltype", kOid,
+              [](Relation r) { return r->has_row_type() ? static_cast<Oid>(row_type_of(r->oid)) : 0; })
+      .columns({"reloftype", "reltablespace", "reltoastrelid", "relfrozenxid", "relminmxid"}, kOid, 0)
       .columns({"relisshared", "relhassubclass", "relrowsecurity", "relforcerowsecurity", "relispartition"},
                kBool, false)
       .column("relispopulated", kBool, true)

@@ -26,20 +26,31 @@ struct ListedType {
   [[nodiscard]] char kind() const {
     if (is_domain()) return 'd';
     if (is_enum(info.id)) return 'e';
-    return info.id == kVoid || info.id == kUnknown ? 'p' : 'b';
+    if (is_composite(info.id) && info.id != kRecord) return 'c';
+    return info.category == 'P' || info.id == kRecord || info.id == kRecordArray || info.id == kUnknown ? 'p'
+                                                                                                        : 'b';
   }
 
   Oid oid;
   std::string name;
-  TypeInfo info;                   // For a domain, its base type's.
-  const UserType* user = nullptr;  // Also for its array.
+  TypeInfo info;                             // For a domain, its base type's.
+  const UserType* user = nullptr;            // Also for its array.
+  const ListedRelation* relation = nullptr;  // Likewise, of a row type.
 };
 
 std::vector<ListedType> list_types(const Catalog& catalog, Environment& /*environment*/) {
   std::vector<ListedType> all;
   for (const TypeInfo& type : all_types())
     all.push_back({static_cast<Oid>(type.id), std::string(type.name), type});
+  for (const auto& [oid, relation] : listing_of(catalog).relations) {
+    if (!relation.has_row_type()) continue;
+    const TypeInfo row = info_of(row_type_of(oid));
+    all.push_back({static_cast<Oid>(row.id), std::string(relation.name), row, nullptr, &relation});
+    all.push_back({static_cast<Oid>(row.array), fmt::format("_{}", relation.name), info_of(row.array),
+                   nullptr, &relation});
+  }
   for (const auto& [oid, type] : catalog.types) {
+    if (type->is_composite()) continue;
     all.push_back({oid, type->name, info_of(type->meaning().type.id), type.get()});
     if (!type->is_domain()) all.push_back({oid + 1, "_" + type->name, info_of(TypeId{oid + 1}), type.get()});
   }
@@ -54,14 +65,19 @@ SystemView pg_type() {
       .column("oid", kOid, &ListedType::oid)
       .column("typname", kName, &ListedType::name)
       .column("typnamespace", kOid,
-              [](R r) { return r.user != nullptr ? r.user->schema : kCatalogSchemaOid; })
+              [](R r) {
+                if (r.relation != nullptr) return r.relation->schema;
+                return r.user != nullptr ? r.user->schema : kCatalogSchemaOid;
+              })
       .column("typowner", kOid,
               [](R r, const Reader& reader) {
+                if (r.relation != nullptr) return r.relation->owner;
                 return r.user != nullptr ? r.user->owner : listing_of(reader.catalog).system_owner;
               })
       .column("typlen", kInt2, [](R r) { return declared_length(r.info.id); })
       .column("typtype", kChar, &ListedType::kind)
-      .column("typcategory", kChar, [](R r) { return r.info.category; })
+      .column("typcategory", kChar,
+              [](R r) { return r.info.id == kRecord || r.info.id == kRecordArray ? 'P' : r.info.category; })
       .column("typispreferred", kBool, [](R r) { return r.user == nullptr && r.info.preferred; })
       .column("typisdefined", kBool, true)
       .column("typdelim", kChar, ',')
@@ -71,7 +87,7 @@ SystemView pg_type() {
               [](R r) { return r.name.starts_with('_') && is_array(r.info.id) ? kArrayInputOid : 0; })
       .column("typstorage", kChar, [](R r) { return storage_of(r.info.id); })
       .column("typnotnull", kBool, [](R r) { return r.is_domain() && r.user->not_null.oid != 0; })
-      .column("typrelid", kOid, 0)
+      .column("typrelid", kOid, [](R r) { return r.kind() == 'c' ? r.relation->oid : 0; })
       .column("typbasetype", kOid,
               [](R r) {
                 if (!r.is_domain()) return Oid{0};
@@ -112,41 +128,6 @@ SystemView pg_enum() {
       .column("enumtypid", kOid, &Row::type)
       .column("enumsortorder", kFloat4, [](const Row& r) { return Value::real(r.order); })
       .column("enumlabel", kName, [](const Row& r) { return r.label.text; })
-      .build();
-}
-
-SystemView pg_proc() {
-  using Row = std::pair<Oid, const Function*>;
-  const auto functions = [](const Catalog&, Environment&) {
-    constexpr Oid kFirstFunctionOid = 7000;
-    std::vector<Row> all;
-    for (const Function* function : FunctionTable::built_in().all()) {
-      if (function->result != kUnknown && function->name[0] >= 'a' && !function->is_operator())
-        all.emplace_back(kFirstFunctionOid + static_cast<Oid>(all.size()), function);
-    }
-    return all;
-  };
-  return ViewBuilder<Row>(1255, "pg_proc", functions)
-      .column("oid", kOid, &Row::first)
-      .column("proname", kName, [](const Row& r) { return r.second->name; })
-      .column("pronamespace", kOid, kCatalogSchemaOid)
-      .column("proowner", kOid,
-              [](const Row&, const Reader& reader) { return listing_of(reader.catalog).system_owner; })
-      .column("prolang", kOid, 12)  // "internal"
-      .column("prokind", kChar,
-              [](const Row& r) {
-                if (r.second->window != WindowFunction::kNone) return 'w';
-                return r.second->accumulate != nullptr ? 'a' : 'f';
-              })
-      .column("proretset", kBool, [](const Row& r) { return r.second->open != nullptr; })
-      .column("pronargs", kInt2, [](const Row& r) { return r.second->parameters.size(); })
-      .column("prorettype", kOid, [](const Row& r) { return static_cast<Oid>(r.second->result); })
-      .column("proargtypes", array_of(kOid),
-              [](const Row& r) {
-                return ViewValue::integers(
-                    r.second->parameters, [](TypeId type) { return static_cast<Oid>(type); }, 0);
-              })
-      .column("proacl", array_of(kText), Value())
       .build();
 }
 
@@ -210,8 +191,7 @@ Oid operator_class_oid(std::string_view name) {
 }
 
 void add_type_views(std::vector<SystemView>& views) {
-  for (const auto view : {pg_type, pg_enum, pg_proc, pg_am, pg_opclass, pg_collation})
-    views.push_back(view());
+  for (const auto view : {pg_type, pg_enum, pg_am, pg_opclass, pg_collation}) views.push_back(view());
 }
 
 }  // namespace tideline::sql

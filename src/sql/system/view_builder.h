@@ -133,6 +133,7 @@ struct RelationAttribute {
 void add_role_views(std::vector<SystemView>& views);
 void add_relation_views(std::vector<SystemView>& views);
 void add_type_views(std::vector<SystemView>& views);
+void add_routine_views(std::vector<SystemView>& views);
 void add_dependency_views(std::vector<SystemView>& views);
 void add_session_views(std::vector<SystemView>& views);
 void add_views_of_views(std::vector<SystemView>& views);

@@ -82,6 +82,7 @@ std::span<const SystemView> system_views() {
     add_role_views(all);
     add_relation_views(all);
     add_type_views(all);
+    add_routine_views(all);
     add_publication_views(all);
     add_dependency_views(all);
     add_session_views(all);

@@ -81,10 +81,10 @@ void write_uuid(ByteView bytes, Bytes& out) {
   }
 }
 
-Value parse_vector(std::string_view text, Arena& arena) {
+Value parse_vector(TypeId element, std::string_view text, Arena& arena) {
   ArrayBuilder numbers(0);
   for (const auto word : std::views::split(text, ' ')) {
-    if (!word.empty()) numbers.add(Value::integer(parse_integer(kInt2, {word.begin(), word.end()})));
+    if (!word.empty()) numbers.add(parse_text(element, {word.begin(), word.end()}, FormatContext(), arena));
   }
   return numbers.finish(arena);
 }
@@ -136,8 +136,12 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
     case kVoid:
       return Value::bytes({});
     case kInt2Vector:
-      return parse_vector(text, arena);
+    case kOidVector:
+      return parse_vector(info_of(type.id).element, text, arena);
+    case kTrigger:
+      throw unsupported("a value of type trigger");
     default:
+      if (is_composite(type.id)) return parse_composite_text(type.id, text, context, arena);
       if (is_enum(type.id)) return Value::integer(context.read_label(type.id, text));
       if (is_oid(type.id)) return Value::integer(parse_object_name(type.id, text, context));
       if (is_array(type.id)) return parse_array_text(info_of(type.id).element, text, context, arena);
@@ -179,6 +183,7 @@ Value read_binary(TypeId type, BinaryReader& in, const FormatContext& context, A
       return Interval{in.get<std::int64_t>(), in.get<std::int32_t>(), in.get<std::int32_t>()}.to_value(arena);
     default: {
       if (is_oid(type)) return Value::integer(in.get<Oid>());
+      if (is_composite(type)) return parse_composite_binary(type, in.take_rest(), context, arena);
       if (is_array(type)) return parse_array_binary(info_of(type).element, in.take_rest(), context, arena);
       if (type == kJsonb && in.get<char>() != kJsonbVersion) {
         throw SqlError(sqlstate::kInvalidBinaryRepresentation, "unsupported jsonb version number");
@@ -216,6 +221,10 @@ std::int64_t FormatContext::read_label(TypeId /*type*/, std::string_view label) 
 
 void FormatContext::write_label(TypeId /*type*/, std::int64_t rank, Bytes& out) const {
   write_integer(rank, out);
+}
+
+std::vector<CompositeField> FormatContext::fields_of_type(TypeId /*type*/) const {
+  throw unsupported("a composite type here");
 }
 
 Value parse_hex(std::string_view text, Arena& arena) {
@@ -283,8 +292,10 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
       out += value.as_bytes();
       return;
     case kInt2Vector:
+    case kOidVector:
       return write_vector(value, out);
     default:
+      if (is_composite(type)) return write_composite_text(value, context, out);
       if (is_enum(type)) return context.write_label(type, value.as_integer(), out);
       if (is_array(type)) return write_array_text(info_of(type).element, value, context, out);
       if (is_oid(type)) {
@@ -315,6 +326,8 @@ void write_binary(TypeId type, Value value, const FormatContext& context, Bytes&
     }
     case Representation::kArray:
       return write_array_binary(info.element, value, context, out);
+    case Representation::kComposite:
+      return write_composite_binary(value, context, out);
     default:
       if (type == kJsonb) out += kJsonbVersion;
       out += value.as_bytes();

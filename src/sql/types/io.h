@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "sql/types/composite.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/value.h"
 
@@ -32,6 +33,8 @@ class FormatContext {
   // Between an enum's labels and their ranks. Without a catalog, a label is its rank in digits.
   [[nodiscard]] virtual std::int64_t read_label(TypeId type, std::string_view label) const;
   virtual void write_label(TypeId type, std::int64_t rank, Bytes& out) const;
+  // Of a row type. Throws if it is not known.
+  [[nodiscard]] virtual std::vector<CompositeField> fields_of_type(TypeId type) const;
 
   TimeZone time_zone;
   DateField first_in_date = DateField::kMonth;  // Where the text leaves that open, as in 01/02/03.

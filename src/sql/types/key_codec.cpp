@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "sql/error.h"
 #include "sql/types/array.h"
 #include "sql/types/big_endian.h"
 #include "sql/types/interval.h"
@@ -221,6 +222,8 @@ void append_key(TypeId type, Value value, KeyOrder order, Bytes& out) {
     case Representation::kInterval:
       append_interval(Interval::of(value), out);
       break;
+    case Representation::kComposite:
+      throw unsupported("a whole row as a key");
     case Representation::kJsonb:
       append_bytes(jsonb_sort_key(value.as_bytes()), out);
       break;

@@ -9,11 +9,12 @@ namespace tideline::sql {
 namespace {
 
 constexpr std::string_view kOtherPostgresTypes =
-    " aclitem bit box cid cidr circle cstring datemultirange daterange inet int4multirange "
+    " aclitem any anyarray anycompatible anycompatiblearray anyelement anyenum anynonarray anyrange "
+    "event_trigger internal bit box cid cidr circle cstring datemultirange daterange inet int4multirange "
     "int4range"
-    " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange oidvector "
+    " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange "
     "path"
-    " pg_lsn pg_snapshot point polygon record refcursor regcollation regconfig regdictionary regoper "
+    " pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper "
     "regoperator"
     " tid time timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
     " txid_snapshot varbit xid xid8 xml ";
@@ -41,7 +42,8 @@ Oid parse_object_name(TypeId type, std::string_view text, const FormatContext& c
     std::string_view name = text;
     if (name.starts_with("pg_catalog.")) name.remove_prefix(name.find('.') + 1);
     if (name == object_name(type, kArrayInputOid, context)) return kArrayInputOid;
-    throw unsupported(fmt::format("\"{}\" as a {}", text, type_name(type)));
+    if (const std::optional<Oid> found = context.find_object(type, text)) return *found;
+    throw SqlError(sqlstate::kUndefinedFunction, "function \"{}\" does not exist", text);
   }
   if (const auto found =
           type == TypeId::kRegclass ? context.find_relation(text) : context.find_object(type, text))

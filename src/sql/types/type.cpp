@@ -51,6 +51,8 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kRegclass, "regclass", "regclass", 4, 'N', false, R::kInteger, 2210},
     {kRegtype, "regtype", "regtype", 4, 'N', false, R::kInteger, 2211},
     {kVoid, "void", "void", 4, 'P', false, R::kBytes, 0},
+    {kRecord, "record", "record", -1, 'C', false, R::kComposite, static_cast<Oid>(kRecordArray)},
+    {kTrigger, "trigger", "trigger", 4, 'P', false, R::kBytes, 0},
     {kUuid, "uuid", "uuid", 16, 'U', false, R::kUuid, 2951},
     {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kJsonb, 3807},
     {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
@@ -72,6 +74,7 @@ struct TypeTable {
       add({array, name, sql_name, -1, 'A', false, R::kArray, type.id, kUnknown});
     }
     add({kInt2Vector, "int2vector", "int2vector", -1, 'A', false, R::kArray, kInt2, kUnknown});
+    add({kOidVector, "oidvector", "oidvector", -1, 'A', false, R::kArray, kOid, kUnknown});
   }
   void add(const TypeInfo& info) {
     types.push_back(info);
@@ -113,8 +116,8 @@ std::optional<TypeId> find_type(std::string_view name) {
 
 std::string type_name(Type type, const FormatContext* names) {
   const TypeInfo& info = info_of(type.id);
-  if (is_user_type(type.id)) {
-    if (!is_enum(type.id)) return type_name(info.element, names) + "[]";
+  if (type.oid() >= kFirstUserOid) {
+    if (is_array(type.id)) return type_name(info.element, names) + "[]";
     const auto name = names != nullptr ? names->name_of_object(kRegtype, type.oid()) : std::nullopt;
     return name.value_or(fmt::format("{}.\"{}\"", kNumberedTypes, type.oid()));
   }
@@ -139,6 +142,12 @@ std::string type_name(Type type, const FormatContext* names) {
   }
 }
 
+TypeId row_type_of(Oid definer) {
+  if (definer >= kFirstRowType / 2)
+    throw SqlError(sqlstate::kLimitExceeded, "the database has used up its identifiers for row types");
+  return TypeId{kFirstRowType + 2 * definer};
+}
+
 TypeId array_of(TypeId element) {
   const TypeInfo& info = info_of(element);
   if (info.element != kUnknown) throw unsupported("an array of more than one dimension");
@@ -150,19 +159,20 @@ TypeId array_of(TypeId element) {
 
 bool is_comparable(TypeId type) {
   if (is_array(type)) return is_comparable(info_of(type).element);
-  return type != kJson && type != kVoid;
+  return type != kJson && type != kVoid && type != kTrigger && !is_composite(type);
 }
 
 void require_comparable(TypeId type, std::string_view operation, int location) {
   if (is_comparable(type)) return;
+  if (holds_composites(type)) throw unsupported("sorting, grouping or searching by a whole row", location);
   throw SqlError(sqlstate::kUndefinedFunction, "could not identify an {} operator for type {}", operation,
                  type_name(type))
       .at(location);
 }
 
 bool is_storable(TypeId type) {
-  return !is_array(type) && !is_oid(type) && type != kUnknown && type != kVoid && type != kChar &&
-         type != kName;
+  return !is_array(type) && !is_oid(type) && !is_composite(type) && type != kTrigger && type != kUnknown &&
+         type != kVoid && type != kChar && type != kName;
 }
 
 }  // namespace tideline::sql

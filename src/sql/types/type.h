@@ -25,6 +25,7 @@ enum class TypeId : Oid {
   kRegproc = 24,
   kText = 25,
   kOid = 26,
+  kOidVector = 30,  // As kInt2Vector.
   kJson = 114,
   kFloat4 = 700,
   kFloat8 = 701,
@@ -39,7 +40,9 @@ enum class TypeId : Oid {
   kRegprocedure = 2202,
   kRegclass = 2205,
   kRegtype = 2206,
+  kRecord = 2249,  // See composite.h.
   kVoid = 2278,
+  kTrigger = 2279,
   kUuid = 2950,
   kJsonb = 3802,
   kRegnamespace = 4089,
@@ -48,9 +51,28 @@ enum class TypeId : Oid {
 
 inline constexpr Oid kFirstUserOid = 16384;
 
+// The row of a table, a view or a composite type has a number in the upper half, which follows from the oid
+// of that definer. Its array has the next.
+inline constexpr Oid kFirstRowType = Oid{1} << 31;
+[[nodiscard]] TypeId row_type_of(Oid definer);
+[[nodiscard]] constexpr Oid definer_of_row(TypeId type) {
+  return (static_cast<Oid>(type) - kFirstRowType) / 2;
+}
+inline constexpr TypeId kRecordArray{2287};
+// Whether it is a record, such a row, or an array of either.
+[[nodiscard]] constexpr bool holds_composites(TypeId type) {
+  return static_cast<Oid>(type) >= kFirstRowType || type == TypeId::kRecord || type == kRecordArray;
+}
+[[nodiscard]] constexpr bool is_composite(TypeId type) {
+  return type == TypeId::kRecord ||
+         (static_cast<Oid>(type) >= kFirstRowType && static_cast<Oid>(type) % 2 == 0);
+}
+
 // A user's type has an even oid, and its array the next. So all but an enum's name and labels follows from
 // its number. A domain is never a value's type: the value has the domain's base type.
-[[nodiscard]] constexpr bool is_user_type(TypeId type) { return static_cast<Oid>(type) >= kFirstUserOid; }
+[[nodiscard]] constexpr bool is_user_type(TypeId type) {
+  return static_cast<Oid>(type) >= kFirstUserOid && static_cast<Oid>(type) < kFirstRowType;
+}
 [[nodiscard]] constexpr bool is_enum(TypeId type) {
   return is_user_type(type) && static_cast<Oid>(type) % 2 == 0;
 }
@@ -92,6 +114,7 @@ enum class Representation : std::uint8_t {
   kInterval,
   kJsonb,  // Its output text. Its key cannot be read back, so it is in no index.
   kArray,
+  kComposite,  // It has no key at all.
 };
 
 struct TypeInfo {
@@ -108,9 +131,11 @@ struct TypeInfo {
 
 [[nodiscard]] const TypeInfo& built_in_info(TypeId type);
 [[nodiscard]] inline TypeInfo info_of(TypeId type) {
-  if (!is_user_type(type)) [[likely]]
+  if (static_cast<Oid>(type) < kFirstUserOid) [[likely]]
     return built_in_info(type);
   const auto twin = TypeId{static_cast<Oid>(type) ^ 1};
+  if (is_composite(type))
+    return {type, "record", "record", -1, 'C', false, Representation::kComposite, TypeId::kUnknown, twin};
   if (is_enum(type))
     return {type, "enum", "enum", 8, 'E', false, Representation::kInteger, TypeId::kUnknown, twin};
   return {type, "_enum", "enum[]", -1, 'A', false, Representation::kArray, twin, TypeId::kUnknown};

@@ -5,6 +5,7 @@
 
 #include "sql/error.h"
 #include "sql/types/array.h"
+#include "sql/types/composite.h"
 #include "sql/types/interval.h"
 #include "sql/types/json_items.h"
 #include "sql/types/numeric.h"
@@ -79,6 +80,8 @@ Comparator comparator_for(TypeId type) {
       return alone_or_in_array<compare_padded>(array);
     case Representation::kInterval:
       return alone_or_in_array<compare_intervals>(array);
+    case Representation::kComposite:
+      return alone_or_in_array<compare_composites>(array);
     case Representation::kJsonb:
       return alone_or_in_array<compare_jsonb>(array);
     default:

@@ -86,7 +86,8 @@ class Gathered final : public Placeable<Gathered<SkipsNulls>> {
         is_jsonb_(call.type.id == kJsonb),
         key_type_(call.args[0]->type.id),
         value_type_(call.args[is_object_ ? 1 : 0]->type.id),
-        on_lines_(!is_object_ && (is_array(value_type_) || call.function->name == kRowsAsJson)) {}
+        on_lines_(!is_object_ && (is_array(value_type_) || is_composite(value_type_) ||
+                                  call.function->name == kRowsAsJson)) {}
 
   void add(std::span<const Value> args, const FormatContext& context) override {
     const Value value = args[is_object_ ? 1 : 0];

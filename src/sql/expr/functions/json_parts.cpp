@@ -83,6 +83,13 @@ void append_json(TypeId type, Value value, const FormatContext& context, std::st
     write_text(type, value, context, out);
   } else if (type == kText || type == kVarchar || type == kUnknown) {
     append_quoted_json(value.as_bytes(), out);
+  } else if (is_composite(type)) {
+    JsonBuilder object(JsonKind::kObject, JsonBuilder::kTight);
+    for (CompositeReader fields(value); !fields.done();) {
+      const FieldValue field = fields.next();
+      append_json(field.type, field.value, context, object.next(quote_json(field.name)));
+    }
+    out += object.close();
   } else if (is_array(type)) {
     JsonBuilder array(JsonKind::kArray, JsonBuilder::kTight);
     for (ArrayReader items(value); !items.done();)
@@ -99,7 +106,7 @@ void append_json(TypeId type, Value value, const FormatContext& context, std::st
 }
 
 void append_json_key(TypeId type, Value key, const FormatContext& context, std::string& out) {
-  if (type == kJson || type == kJsonb || is_array(type))
+  if (type == kJson || type == kJsonb || is_array(type) || is_composite(type))
     throw invalid_argument("key value must be scalar, not array, composite, or json");
   const std::size_t start = out.size();
   append_json(type, key, context, out);

@@ -41,8 +41,9 @@ Value set_sequence(const Call& call) {
 }  // namespace
 
 void add_session_functions(FunctionTable& table) {
-  for (const std::string_view name :
-       {"CURRENT_USER", "CURRENT_ROLE", "SESSION_USER", "USER", "current_user", "session_user"}) {
+  for (const std::string_view name : {"CURRENT_USER", "CURRENT_ROLE", "USER", "current_user"})
+    table.add(name, {}, kName, [](const Call& c) { return setting(c, "current_user"); }).stable();
+  for (const std::string_view name : {"SESSION_USER", "session_user"}) {
     table.add(name, {}, kName, [](const Call& c) { return setting(c, "session_authorization"); }).stable();
   }
   for (const std::string_view name : {"CURRENT_CATALOG", "current_database"}) {

@@ -1,0 +1,265 @@
+// Finding, altering and dropping functions and procedures.
+#include "sql/ddl/routines.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include "sql/ddl/table_editor.h"
+#include "sql/ddl/views.h"
+#include "sql/parser/tokens.h"
+#include "sql/types/text.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kDuplicateFunction = "42723";
+
+// Among the names of its schema's relations. None of those is so long.
+std::string claimed_name(const Routine& routine) {
+  return fmt::format("{:{}}{}({})", "", kMaxNameBytes, routine.name, fmt::join(routine.signature(), ","));
+}
+
+std::string word_for(PgQuery__ObjectType kind) { return enum_name(pg_query__object_type__descriptor, kind); }
+
+const Routine& find_named(SchemaChange& change, const PgQuery__ObjectWithArgs& written,
+                          PgQuery__ObjectType kind) {
+  const QualifiedName name(strings_of(NODES(written, objname)));
+  if (!name.schema.empty()) (void)change.require_schema(name.schema);
+  std::vector<Oid> types;
+  for (const Node* type : NODES(written, objargs))
+    types.push_back(parameter_type(change.runtime, *type->type_name).oid());
+  std::vector<const Routine*> found =
+      change.runtime.resolve_routines(change.catalog(), name.schema, name.name);
+  std::erase_if(found, [&](const Routine* routine) {
+    if (routine == nullptr) return true;
+    if (written.args_unspecified != 0) return !is_of_kind(*routine, kind);
+    // A procedure may be named by all its parameters, as it is called.
+    const auto type_of = [](const RoutineParameter* parameter) { return parameter->type.oid(); };
+    return routine->signature() != types && !std::ranges::equal(routine->arguments(), types, {}, type_of);
+  });
+  if (found.empty()) {
+    throw SqlError(sqlstate::kUndefinedFunction, "{} {}{} does not exist", lowercase(word_for(kind)),
+                   name.name, signature_text(types, change.runtime));
+  }
+  if (std::ranges::any_of(
+          found, [&](const Routine* other) { return other->signature() != found[0]->signature(); })) {
+    throw SqlError(sqlstate::kAmbiguousFunction, "{} name \"{}\" is not unique", lowercase(word_for(kind)),
+                   name.name)
+        .with_hint("Specify the argument list.");
+  }
+  if (!is_of_kind(*found[0], kind)) throw wrong_kind(name.name, lowercase(word_for(kind)));
+  return *found[0];
+}
+
+bool has_word(std::string_view body, const std::string& name) {
+  Tokens tokens(body);
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    if (lowercase(token) == name || token == '"' + name + '"') return true;
+  }
+  return false;
+}
+
+// Itself, and those that may call it, directly or not.
+std::set<Oid> callers_of(Runtime& runtime, const Catalog& catalog, const Routine& routine) {
+  std::set<Oid> all{routine.oid};
+  for (std::vector<const Routine*> next{&routine}; !next.empty();) {
+    const std::string& name = next.back()->name;
+    next.pop_back();
+    for (const auto& [oid, other] : catalog.routines) {
+      runtime.check_interrupts();
+      if (has_word(other->body, name) && all.insert(oid).second) next.push_back(other.get());
+    }
+  }
+  return all;
+}
+
+void release_table(SchemaChange& change, Oid oid, Oid routine) {
+  const SchemaChange::Round round(change);
+  change.lock(oid, txn::LockMode::kExclusive);
+  const Table* before = change.catalog().find_table(oid);
+  if (before == nullptr) return;
+  const auto calls_it = [routine](const Expr& root) {
+    return any_node(root,
+                    [routine](const Expr& node) { return calls_routine(node) && node.index == routine; });
+  };
+  Table table = *before;
+  for (Column& column : table.columns) {
+    if (column.default_value.bound && calls_it(*column.default_value.bound)) column.default_value = {};
+  }
+  std::erase_if(table.checks, [&](const Check& check) { return calls_it(*check.condition.bound); });
+  TableEditor editor(change, table, "ALTER TABLE");
+  for (const Index& index : before->indexes) {
+    if (index.any_expression(calls_it)) editor.drop_index(index.name, true);
+  }
+  editor.save();
+}
+
+void drop_routine(SchemaChange& change, Oid oid, bool cascade) {
+  const SchemaChange::Round round(change);
+  change.lock(oid, txn::LockMode::kExclusive);
+  const Catalog& catalog = change.catalog();
+  const Routine* routine = find_routine(catalog, oid);
+  if (routine == nullptr) return;
+  const std::string name = fmt::format("{} {}", routine->kind(), routine->name);
+  const auto must_go = [&](const auto& user) {
+    if (!types_used_by(user).contains(oid)) return false;
+    if (!cascade) throw has_dependents(name).with_detail(fmt::format("{} uses it.", user.name));
+    return true;
+  };
+  for (const auto& [other, view] : catalog.views) {
+    if (must_go(*view)) drop_view(change, other);
+  }
+  for (const auto& [other, table] : catalog.tables) {
+    if (must_go(*table)) release_table(change, other, oid);
+  }
+  if (find_routine(change.catalog(), oid) == nullptr) return;  // It returned the rows of one of those views.
+  change.release(routine->schema, claimed_name(*routine));
+  change.erase(*routine);
+  release_routines(change, oid, name, cascade);
+}
+
+void drop(SchemaChange& change, const Node& node) {
+  const PgQuery__DropStmt& statement = *node.drop_stmt;
+  std::set<Oid, std::greater<>> doomed;  // One whose default calls another is mostly the newer.
+  for (const Node* object : NODES(statement, objects)) {
+    std::string absent;
+    try {
+      doomed.insert(
+          lock_routine(change, *object->object_with_args, statement.remove_type, txn::LockMode::kExclusive)
+              .oid);
+    } catch (const SqlError& error) {
+      const bool is_missing = error.state == sqlstate::kUndefinedFunction ||
+                              error.state == sqlstate::kUndefinedObject ||
+                              error.state == sqlstate::kInvalidSchemaName;
+      if (!is_missing || statement.missing_ok == 0) throw;
+      absent = error.message;
+    }
+    if (!absent.empty()) change.runtime.notice(kSuccess, absent + ", skipping");
+  }
+  for (const Oid oid : doomed)
+    drop_routine(change, oid, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+}
+
+void alter(SchemaChange& change, const Node& node) {
+  const PgQuery__AlterFunctionStmt& statement = *node.alter_function_stmt;
+  Routine routine = lock_routine(change, *statement.func, statement.objtype);
+  const Routine before = routine;
+  apply_routine_options(change, routine, NODES(statement, actions));
+  require_same_entries(change, before, routine);
+  change.save(routine);
+}
+
+void comment(SchemaChange& change, const Node& node) {
+  Routine routine = lock_routine(change, *node.comment_stmt->object->object_with_args, subject_of(node));
+  routine.comment = node.comment_stmt->comment;
+  change.save(routine);
+}
+
+void set_owner(SchemaChange& change, const Node& node) {
+  Routine routine = lock_routine(change, *node.alter_owner_stmt->object->object_with_args, subject_of(node));
+  give_to(routine, new_owner(change, *node.alter_owner_stmt->newowner));
+  change.save(routine);
+}
+
+void rename_or_move(SchemaChange& change, const Node& node) {
+  const bool renames = NODE_IS(node, RENAME_STMT);
+  const Node& object = renames ? *node.rename_stmt->object : *node.alter_object_schema_stmt->object;
+  Routine routine =
+      lock_routine(change, *object.object_with_args, subject_of(node), txn::LockMode::kExclusive);
+  change.release(routine.schema, claimed_name(routine));
+  if (renames) {
+    // A column or a relation in its query may go by the function's name.
+    for (const auto& [oid, view] : change.catalog().views) {
+      if (types_used_by(*view).contains(routine.oid))
+        throw unsupported(fmt::format("renaming a function that view {} calls", view->name));
+    }
+    routine.name = node.rename_stmt->newname;
+    (void)change.may_create_in(routine.schema, {}, false);
+  } else {
+    routine.schema = change.schema_to_create_in(node.alter_object_schema_stmt->newschema);
+  }
+  claim_signature(change, routine);
+  change.save(routine);
+}
+
+}  // namespace
+
+void claim_signature(SchemaChange& change, const Routine& routine) try {
+  (void)change.claim(routine.schema, claimed_name(routine));
+} catch (const SqlError& error) {
+  if (error.state != sqlstate::kDuplicateTable) throw;
+  throw SqlError(kDuplicateFunction, "function \"{}\" already exists with same argument types", routine.name);
+}
+
+void require_same_entries(SchemaChange& change, const Routine& before, const Routine& after) {
+  const auto meaning = [](const Routine& of) {
+    return std::tie(of.language, of.body, of.strict, of.settings, of.volatility);
+  };
+  if (before.volatility != Volatility::kImmutable || meaning(before) == meaning(after)) return;
+  change.lock(before.oid, txn::LockMode::kExclusive);
+  const std::set<Oid> callers = callers_of(change.runtime, change.catalog(), before);
+  const auto calls_one = [&](const Expr& root) {
+    return any_node(root,
+                    [&](const Expr& node) { return calls_routine(node) && callers.contains(node.index); });
+  };
+  for (const auto& [oid, table] : change.catalog().tables) {
+    for (const Index& index : table->indexes) {
+      if (!index.any_expression(calls_one)) continue;
+      throw unsupported(fmt::format("changing a function that index {} uses", index.name))
+          .with_hint("Drop the index first, and make it again afterwards.");
+    }
+  }
+}
+
+bool names_routines(PgQuery__ObjectType kind) {
+  return kind == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION || kind == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ||
+         kind == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE;
+}
+
+bool is_of_kind(const Routine& routine, PgQuery__ObjectType kind) {
+  return kind != (routine.is_procedure ? PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION
+                                       : PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
+}
+
+Routine lock_routine(SchemaChange& change, const PgQuery__ObjectWithArgs& name, PgQuery__ObjectType kind,
+                     txn::LockMode mode) {
+  // While it waits, the name may come to mean another routine.
+  for (Oid locked = 0;; change.lock(locked, mode)) {
+    const Routine& routine = find_named(change, name, kind);
+    change.require_owner(routine, routine.kind());
+    if (std::exchange(locked, routine.oid) == routine.oid) return routine;
+  }
+}
+
+void release_routines_if(SchemaChange& change, const std::function<bool(const Routine&)>& depends,
+                         const std::string& object, bool cascade) {
+  for (const auto& [oid, routine] : change.catalog().routines) {
+    if (!depends(*routine)) continue;
+    const std::string name = fmt::format("{} {}", routine->kind(), routine->name);
+    if (!cascade) throw has_dependents(object).with_detail(fmt::format("The {} uses it.", name));
+    change.runtime.notice(kSuccess, "drop cascades to " + name);
+    drop_routine(change, oid, true);
+  }
+}
+
+void release_routines(SchemaChange& change, Oid type_or_relation, const std::string& object, bool cascade) {
+  const auto needs_it = [&](const Routine& routine) {
+    return types_used_by(routine).contains(type_or_relation);
+  };
+  release_routines_if(change, needs_it, object, cascade);
+}
+
+std::optional<Definition> routine_statement(const Node& statement) {
+  if (NODE_IS(statement, CREATE_FUNCTION_STMT))
+    return {{statement.create_function_stmt->is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+             create_routine}};
+  if (NODE_IS(statement, ALTER_FUNCTION_STMT))
+    return {{"ALTER " + word_for(statement.alter_function_stmt->objtype), alter}};
+  if (!names_routines(subject_of(statement))) return std::nullopt;
+  const std::string word = word_for(subject_of(statement));
+  if (NODE_IS(statement, COMMENT_STMT)) return {{"COMMENT", comment}};
+  if (NODE_IS(statement, DROP_STMT)) return {{"DROP " + word, drop}};
+  return {{"ALTER " + word, NODE_IS(statement, ALTER_OWNER_STMT) ? set_owner : rename_or_move}};
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,225 @@
+// Calls of the functions and procedures that users define, and the names of their variables.
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include "sql/catalog/routine.h"
+#include "sql/catalog/stored_expressions.h"
+#include "sql/expr/function.h"
+#include "sql/expr/node_binder.h"
+#include "sql/parser/nodes.h"
+#include "sql/routine/calls.h"
+
+namespace tideline::sql {
+namespace {
+
+// One way to read a call.
+struct Candidate {
+  const Routine* routine = nullptr;  // Null for a built-in function.
+  std::vector<std::size_t> places;   // For each argument, among Routine::arguments().
+  bool spreads = false;              // The last arguments are the elements of a VARIADIC array.
+  bool ambiguous = false;
+};
+
+std::vector<std::string_view> argument_names(const PgQuery__FuncCall& call) {
+  std::vector<std::string_view> names;
+  for (const Node* written : NODES(call, args)) {
+    const std::string_view name = NODE_IS(*written, NAMED_ARG_EXPR) ? written->named_arg_expr->name : "";
+    if (name.empty() && !names.empty() && !names.back().empty())
+      throw SqlError(sqlstate::kSyntaxError, "positional argument cannot follow named argument");
+    if (!name.empty() && std::ranges::count(names, name) > 0)
+      throw SqlError(sqlstate::kSyntaxError, "argument name \"{}\" used more than once", name);
+    names.push_back(name);
+  }
+  return names;
+}
+
+// Those with the call's name, each with the types that it wants in the places of the call's arguments.
+class Overloads {
+ public:
+  Overloads(const PgQuery__FuncCall& call, std::string_view name)
+      : name_(name), names_(argument_names(call)), passes_array_(call.func_variadic != 0) {}
+
+  // In the order of the search path.
+  void add(const Routine& routine) {
+    const std::vector<const RoutineParameter*> parameters = routine.arguments();
+    const bool variadic = !parameters.empty() && parameters.back()->mode == ParameterMode::kVariadic;
+    if (variadic && has_names() && !passes_array_) return;
+    Candidate candidate{.routine = &routine,
+                        .spreads = variadic && !passes_array_ && names_.size() >= parameters.size()};
+    Function signature{.name = name_, .result = routine.result.type.id};
+    for (const std::string_view name : names_) {
+      std::size_t place = candidate.places.size();
+      if (candidate.spreads) place = std::min(place, parameters.size() - 1);
+      if (!name.empty())
+        place = std::ranges::find(parameters, name, &RoutineParameter::name) - parameters.begin();
+      if (place >= parameters.size() || (!name.empty() && std::ranges::count(candidate.places, place) > 0))
+        return;
+      const TypeId type = parameters[place]->type.type.id;
+      const bool is_element = candidate.spreads && place + 1 == parameters.size();
+      signature.parameters.push_back(is_element ? info_of(type).element : type);
+      candidate.places.push_back(place);
+    }
+    for (std::size_t place = 0; place < parameters.size(); ++place) {
+      if (parameters[place]->default_text.empty() && std::ranges::count(candidate.places, place) == 0) return;
+    }
+    offer(std::move(signature), std::move(candidate));
+  }
+
+  void add_built_in(bool of_extensions) {
+    for (const Function& function : FunctionTable::built_in().overloads(name_)) {
+      if (function.extension.empty() != of_extensions && !passes_array_ &&
+          (!has_names() || !function.parameter_names.empty()))
+        offer(function, {});
+    }
+  }
+
+  [[nodiscard]] const Candidate& choose(std::span<const ExprPtr> args, int location,
+                                        const FormatContext& names) const {
+    std::vector<TypeId> types;
+    for (const ExprPtr& arg : args) types.push_back(arg->type.id);
+    const Candidate& chosen =
+        candidates_[&choose_overload(name_, signatures_, types, location, &names) - signatures_.data()];
+    if (chosen.ambiguous) throw no_single_match(name_, types, true, &names).at(location);
+    return chosen;
+  }
+
+ private:
+  [[nodiscard]] bool has_names() const { return !names_.empty() && !names_.back().empty(); }
+
+  // Of two that want the same types, the one in the earlier schema wins, and then the one that is not
+  // VARIADIC.
+  void offer(Function signature, Candidate candidate) {
+    const auto same = std::ranges::find(signatures_, signature.parameters, &Function::parameters);
+    if (same == signatures_.end()) {
+      signatures_.push_back(std::move(signature));
+      candidates_.push_back(std::move(candidate));
+      return;
+    }
+    Candidate& earlier = candidates_[same - signatures_.begin()];
+    if (earlier.routine == nullptr || candidate.routine == nullptr ||
+        earlier.routine->schema != candidate.routine->schema)
+      return;
+    if (earlier.spreads == candidate.spreads) {
+      earlier.ambiguous = true;
+    } else if (earlier.spreads) {
+      earlier = std::move(candidate);
+    }
+  }
+
+  std::string_view name_;
+  std::vector<std::string_view> names_;
+  bool passes_array_;
+  std::vector<Function> signatures_;
+  std::vector<Candidate> candidates_;
+};
+
+// One for each of Routine::arguments().
+std::vector<ExprPtr> place_arguments(ExprBinder& binder, const Candidate& chosen,
+                                     std::span<const ExprPtr> given, const Catalog& catalog) {
+  const std::vector<const RoutineParameter*> parameters = chosen.routine->arguments();
+  std::vector<ExprPtr> args(parameters.size());
+  std::vector<ExprPtr> elements;
+  for (std::size_t i = 0; i < given.size(); ++i) {
+    const std::size_t place = chosen.places[i];
+    const Type type = parameters[place]->type.type;
+    if (chosen.spreads && place + 1 == args.size()) {
+      elements.push_back(binder.try_coerce(given[i], info_of(type.id).element, Coercion::kImplicit));
+    } else {
+      args[place] = binder.try_coerce(given[i], type, Coercion::kImplicit);
+    }
+  }
+  if (chosen.spreads)
+    args.back() =
+        finish({.kind = ExprKind::kArray, .type = parameters.back()->type.type, .args = std::move(elements)});
+  for (std::size_t i = 0; i < args.size(); ++i) {
+    if (!args[i]) args[i] = bind_stored(parameters[i]->default_text, parameters[i]->type.type, catalog);
+  }
+  return args;
+}
+
+}  // namespace
+
+ExprPtr NodeBinder::routine_call(const PgQuery__FuncCall& node, std::span<const Routine* const> routines,
+                                 bool of_procedure) {
+  const std::string_view name = NODES(node, funcname).back()->string->sval;
+  Environment& environment = binder_.environment_;
+  Overloads overloads(node, name);
+  for (const Routine* routine : routines)
+    routine != nullptr ? overloads.add(*routine) : overloads.add_built_in(false);
+  overloads.add_built_in(true);
+  std::vector<ExprPtr> given;
+  for (const Node* written : NODES(node, args))
+    given.push_back(
+        binder_.bind(NODE_IS(*written, NAMED_ARG_EXPR) ? *written->named_arg_expr->arg : *written));
+
+  const Candidate& chosen = overloads.choose(given, node.location, environment);
+  if (of_procedure != (chosen.routine != nullptr && chosen.routine->is_procedure)) {
+    throw SqlError(sqlstate::kWrongObjectType, "{} is {}a procedure", name, of_procedure ? "not " : "")
+        .with_hint(of_procedure ? "To call a function, use SELECT." : "To call a procedure, use CALL.")
+        .at(node.location);
+  }
+  if (chosen.routine == nullptr) return built_in_call(node, given);
+  if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0)
+    throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
+  const Routine& routine = *chosen.routine;
+  if (routine.result.type.id == TypeId::kTrigger)
+    throw SqlError(sqlstate::kFeatureNotSupported, "trigger functions can only be called as triggers");
+  if (routine.returns_set) binder_.scope_.allow_set_call(node.location);
+  binder_.scope_.record_routine(node, routine.oid);
+  return finish({.kind = routine.returns_set ? ExprKind::kSetCall : ExprKind::kCall,
+                 .variadic = std::ranges::count(routine.parameters, ParameterMode::kVariadic,
+                                                &RoutineParameter::mode) > 0,
+                 .index = routine.oid,
+                 .type = routine.result.type,
+                 .location = node.location,
+                 .args = place_arguments(binder_, chosen, given, environment.catalog()),
+                 .function = &routine_caller(routine.volatility)});
+}
+
+std::vector<const Routine*> NodeBinder::routines_meant(const PgQuery__FuncCall& node) {
+  if (const std::optional<Oid> fixed = binder_.scope_.fixed_routine(node.location)) {
+    if (*fixed == 0) return {};
+    return {&require_routine(binder_.environment_.catalog(), *fixed)};
+  }
+  const NodeList names = NODES(node, funcname);
+  std::vector<const Routine*> found = binder_.environment_.find_routines(
+      names.size() > 1 ? names[names.size() - 2]->string->sval : "", names.back()->string->sval);
+  if (!found.empty() && names.size() > 2)
+    throw unsupported("a name qualified by its database", node.location);
+  return found;
+}
+
+ExprPtr ExprBinder::bind_procedure_call(const PgQuery__FuncCall& call) {
+  NodeBinder binder(*this);
+  return binder.routine_call(call, binder.routines_meant(call), true);
+}
+
+ExprPtr ExprBinder::bind_variable(const PgQuery__ColumnRef& name) {
+  const auto found = parameters_.variables.find(&name);
+  if (found == parameters_.variables.end()) return nullptr;
+  const TypeId type = parameters_.types[found->second];
+  const bool is_missing = type == TypeId::kVoid;
+  const auto written = [&] { return fmt::format("{}", fmt::join(names_before_star(name), ".")); };
+  if ((parameters_.conflict != NameConflict::kUseVariable || is_missing) && scope_.has_column(name)) {
+    if (parameters_.conflict == NameConflict::kUseColumn || is_missing) return nullptr;
+    throw SqlError(sqlstate::kAmbiguousColumn, "column reference \"{}\" is ambiguous", written())
+        .with_detail("It could refer to either a PL/pgSQL variable or a table column.");
+  }
+  if (is_missing) throw SqlError(sqlstate::kUndefinedColumn, "the record has no field \"{}\"", written());
+  return make_parameter(type, found->second, name.location);
+}
+
+void ParameterTypes::name_variables(const PgQuery__Node& statement, const VariableUses& named) {
+  if (named.uses.empty()) return;
+  conflict = named.conflict;
+  const auto add_use = [&](const auto* name) {
+    const auto use = std::ranges::lower_bound(named.uses, name->location, {}, &VariableUse::location);
+    if (use != named.uses.end() && use->location == name->location) variables[name] = use->parameter;
+  };
+  for_each_node(statement.base, [&](const Node& node) {
+    if (NODE_IS(node, COLUMN_REF)) add_use(node.column_ref);
+    if (NODE_IS(node, PARAM_REF)) add_use(node.param_ref);
+  });
+}
+
+}  // namespace tideline::sql

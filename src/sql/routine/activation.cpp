@@ -1,0 +1,337 @@
+#include "sql/routine/activation.h"
+
+#include "sql/expr/composites.h"
+#include "sql/parser/parser.h"
+#include "sql/routine/compiler.h"
+#include "sql/routine/programs.h"
+
+namespace tideline::sql::routine {
+namespace {
+
+// So much is not worth counting, at each of a thousand levels.
+constexpr std::size_t kUnchargedBytes = kKiB;
+
+struct NeedsStatement : std::exception {};
+
+class FormulaScope final : public Scope {
+ public:
+  ExprPtr column(std::span<const std::string_view> /*names*/, int /*location*/) override {
+    throw NeedsStatement();
+  }
+  void allow_aggregate(int /*location*/) override { throw NeedsStatement(); }
+  void allow_set_call(int /*location*/) override { throw NeedsStatement(); }
+  ExprPtr window_call(const PgQuery__FuncCall& /*call*/) override { throw NeedsStatement(); }
+};
+
+SqlError not_assigned(const Variable& record) {
+  return {sqlstate::kNotInPrerequisiteState, "record \"{}\" is not assigned yet", record.name};
+}
+
+const std::vector<CompositeField>* shape_of(const Variable& row) {
+  return row.type.type.id == TypeId::kRecord ? nullptr : &row.fields;
+}
+
+}  // namespace
+
+Activation::Activation(Runtime& runtime, const Program& program, RowStore* rows, bool may_commit)
+    : runtime_(runtime),
+      program_(program),
+      rows_(rows),
+      may_commit_(may_commit),
+      memory_(runtime.memory),
+      held_bytes_(program.variables.size() * sizeof(Cell)),
+      arena_(runtime.memory),
+      must_catch_up_(runtime.transaction.changed_catalog()) {
+  if (held_bytes_ > kUnchargedBytes) memory_.resize(held_bytes_);
+  cells_.resize(program.variables.size());
+}
+
+Value Activation::run(std::span<const Value> arguments) try {
+  CHECK(arguments.size() == program_.arguments.size());
+  const std::vector<RoutineParameter>& parameters = program_.routine.parameters;
+  for (std::size_t i = 0; i < arguments.size(); ++i) {
+    const VariableId variable = program_.arguments[i];
+    cells_[variable].value = arguments[i];
+    if (const Oid domain = program_.variables[variable].type.domain;
+        domain != 0 && parameters[variable].is_input())
+      runtime_.check_domain(domain, arguments[i], arena_);
+  }
+  set_found(false);
+  const Flow flow = run(program_.steps);
+  if (rows_ != nullptr) return {};
+  if (program_.result.type.id == TypeId::kVoid)
+    return program_.routine.language == Language::kSql ? Value() : Value::bytes({});
+  if (flow == Flow::kReturn) return result_;
+  if (!program_.outputs.empty()) return outputs();
+  throw SqlError("2F005", "control reached end of function without RETURN");
+} catch (SqlError& error) {
+  add_context(error);
+  throw;
+}
+
+// --- Variables
+
+FieldValue Activation::read(const Place& place) const {
+  const Variable& variable = program_.variables[place.variable];
+  const Value value = cells_[place.variable].value;
+  if (place.field.empty()) return {variable.name, variable.type.type.id, value};
+  const FieldValue missing{place.field, TypeId::kVoid, {}};
+  if (!value.is_null()) return find_field(value, place.field).value_or(missing);
+  if (shape_of(variable) == nullptr) throw not_assigned(variable);
+  const auto field = std::ranges::find(variable.fields, place.field, &CompositeField::name);
+  return field == variable.fields.end() ? missing : FieldValue{place.field, field->type.id, {}};
+}
+
+void Activation::store(VariableId variable, Value value) {
+  Cell& cell = cells_[variable];
+  if (value.is_null() && program_.variables[variable].not_null) {
+    throw SqlError(sqlstate::kNullValueNotAllowed,
+                   "null value cannot be assigned to variable \"{}\" declared NOT NULL",
+                   program_.variables[variable].name);
+  }
+  if (!value.has_bytes()) {
+    cell.value = value;
+    return;
+  }
+  if (const std::size_t capacity = cell.bytes.capacity(); value.as_bytes().size() > capacity) {
+    const std::size_t held = held_bytes_ + std::max(value.as_bytes().size() - capacity, capacity);
+    if (held > memory_.bytes() + kUnchargedBytes) memory_.resize(held);
+    held_bytes_ = held;
+  }
+  cell.value = Value::bytes(cell.bytes.assign(value.as_bytes()));
+}
+
+Activation::Fields Activation::fields_in(Value row) {
+  Fields all;
+  if (row.is_null()) return all;
+  for (CompositeReader fields(row); !fields.done();) all.push_back(fields.next());
+  return all;
+}
+
+Activation::Fields Activation::fields_in(std::span<const OutputColumn> columns, const Value* values) {
+  Fields all;
+  for (const OutputColumn& column : columns)
+    all.push_back({column.name, column.type.id, values != nullptr ? values[all.size()] : Value()});
+  return all;
+}
+
+Value Activation::make_row(const std::vector<CompositeField>* shape, const Fields& given) {
+  CompositeBuilder row;
+  if (shape == nullptr) {
+    for (const FieldValue& field : given) row.add(field);
+    return row.finish(arena_);
+  }
+  for (std::size_t i = 0; i < shape->size(); ++i) {
+    const CompositeField& field = (*shape)[i];
+    const FieldValue from = i < given.size() ? given[i] : FieldValue{{}, field.type.id, {}};
+    row.add({field.name, field.type.id,
+             assign_value(from.value, from.type, {field.type, field.domain}, context_)});
+  }
+  return row.finish(arena_);
+}
+
+TypeId Activation::type_wanted_by(const Place& target) const {
+  const TypeId type = read(target).type;
+  if (type != TypeId::kVoid) return type;
+  throw SqlError(sqlstate::kUndefinedColumn, R"(record "{}" has no field "{}")",
+                 program_.variables[target.variable].name, target.field);
+}
+
+void Activation::assign(const Place& target, const FieldValue& given) {
+  const Variable& variable = program_.variables[target.variable];
+  const TypeId type = variable.type.type.id;
+  if (target.field.empty()) {
+    if (given.type != type && is_composite(given.type) && is_composite(type) && !given.value.is_null())
+      return store(target.variable, make_row(shape_of(variable), fields_in(given.value)));
+    return store(target.variable, assign_value(given.value, given.type, variable.type, context_));
+  }
+  NamedType wanted{type_wanted_by(target)};
+  Fields row = fields_in(cells_[target.variable].value);
+  const bool was_null = row.empty();
+  for (const CompositeField& field : variable.fields) {
+    if (was_null) row.push_back({field.name, field.type.id, {}});
+    if (field.name == target.field) wanted = {field.type, field.domain};
+  }
+  *std::ranges::find(row, target.field, &FieldValue::name) = {
+      target.field, wanted.type.id, assign_value(given.value, given.type, wanted, context_)};
+  store(target.variable, make_row(nullptr, row));
+}
+
+void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
+  const Variable& first = program_.variables[targets[0].variable];
+  if (targets.size() == 1 && targets[0].field.empty() && is_composite(first.type.type.id))
+    return store(targets[0].variable, make_row(shape_of(first), row));
+  for (std::size_t i = 0; i < targets.size(); ++i)
+    assign(targets[i], i < row.size() ? row[i] : FieldValue{{}, TypeId::kUnknown, {}});
+}
+
+// --- Expressions
+
+void Activation::catch_up() {
+  if (!std::exchange(must_catch_up_, false)) return;
+  if (is_volatile() && !runtime_.has_newest_catalog()) (void)runtime_.take_snapshot();
+  if ((own_meaning_ ? *own_meaning_ : program_.meaning).holds_for(runtime_)) return;
+  own_meaning_.emplace(runtime_);
+  own_formulas_.clear();
+}
+
+void Activation::gather(const Fragment& fragment) {
+  types_.clear();
+  values_.clear();
+  for (const Place& place : fragment.parameters) {
+    const FieldValue held = read(place);
+    types_.push_back(static_cast<Oid>(held.type));
+    values_.push_back(held.value);
+  }
+  context_.parameters = values_.data();
+}
+
+const Formula* Activation::formula_of(const Fragment& fragment, TypeId wanted) {
+  if (!fragment.is_formula && !fragment.is_call) return nullptr;
+  catch_up();
+  gather(fragment);
+  const auto fits = [&](const Formula* formula) {
+    return formula != nullptr && formula->wanted == wanted && std::ranges::equal(formula->types, types_);
+  };
+  const auto if_bound = [](const Formula& formula) { return formula.expr ? &formula : nullptr; };
+  for (std::size_t i = 0; !own_meaning_ && i < fragment.formulas.size(); ++i) {
+    if (const Formula* shared = fragment.formulas[i].load(std::memory_order_acquire); fits(shared))
+      return if_bound(*shared);
+  }
+  const auto own = own_formulas_.find(&fragment);
+  return if_bound(own != own_formulas_.end() && fits(own->second.get()) ? *own->second
+                                                                        : bind(fragment, wanted));
+}
+
+const Formula& Activation::bind(const Fragment& gathered, TypeId wanted) {
+  const Script script(gathered.text, runtime_.memory);
+  const Node& statement = *script.statements()[0];
+  ParameterTypes parameters;
+  for (const Oid type : types_) parameters.types.push_back(TypeId{type});
+  parameters.literals.emplace();
+  parameters.name_variables(statement, {gathered.uses, program_.conflict});
+  FormulaScope scope;
+  ExprBinder binder(scope, parameters, runtime_);
+  auto formula = std::make_unique<Formula>();
+  formula->types.assign(types_.begin(), types_.end());
+  formula->wanted = wanted;
+  try {
+    if (gathered.is_call) {
+      formula->expr = binder.bind_procedure_call(*statement.call_stmt->funccall);
+    } else {
+      const PgQuery__ResTarget& target = *statement.select_stmt->target_list[0]->res_target;
+      ExprPtr value = binder.bind(*target.val);
+      if (wanted != TypeId::kUnknown && !is_composite(value->type.id)) {
+        if (ExprPtr cast = binder.try_coerce(value, wanted, Coercion::kAssignment)) value = std::move(cast);
+      }
+      formula->expr = fold_constants(binder.resolve_unknown(value), runtime_);
+      formula->heading = *target.name != '\0' ? target.name : column_heading(*target.val);
+    }
+    formula->calls_routines = any_node(*formula->expr, calls_routine);
+  } catch (const NeedsStatement&) {
+    formula->expr = nullptr;
+  }
+  formula->memory = runtime_.take_plan_memory();
+
+  Programs& programs = *runtime_.services.programs;
+  if (!own_meaning_ && program_.routine.oid != 0 && !parameters.names_the_present() && !programs.is_full()) {
+    formula->memory.move_to(&programs.account);
+    for (std::atomic<const Formula*>& place : gathered.formulas) {
+      if (const Formula* none = nullptr; place.compare_exchange_strong(none, formula.get()))
+        return *formula.release();
+    }
+  }
+  return *(own_formulas_[&gathered] = std::move(formula));
+}
+
+FieldValue Activation::compute(const Formula& gathered) {
+  const Expr& expr = *gathered.expr;
+  if (expr.volatility != Volatility::kImmutable) runtime_.require_not_for_index();
+  must_catch_up_ = expr.volatility == Volatility::kVolatile;
+  Value value;
+  if (gathered.calls_routines && is_volatile()) {
+    const Runtime::SeenByCallees present(runtime_);
+    must_catch_up_ = true;
+    value = expr.evaluate(context_);
+  } else {
+    value = expr.evaluate(context_);
+  }
+  // It may point into a formula that the next catch_up() drops.
+  return {gathered.heading, expr.type.id, own_formulas_.empty() ? value : value.copy_to(arena_)};
+}
+
+FieldValue Activation::evaluate(const Fragment& expression, TypeId wanted) {
+  if (const Formula* formula = formula_of(expression, wanted)) return compute(*formula);
+  const std::unique_ptr<NestedStatement> query = start({&expression});
+  if (query->columns().size() != 1)
+    throw SqlError(sqlstate::kSyntaxError, "query returned {} columns", query->columns().size());
+  FieldValue result{{}, query->columns()[0].type.id, {}};
+  if (const Value* row = query->next()) {
+    result.value = row->copy_to(arena_);
+    if (query->next() != nullptr)
+      throw SqlError(sqlstate::kCardinalityViolation, "query returned more than one row");
+  }
+  catch_up();
+  return result;
+}
+
+Value Activation::evaluate_as(const Fragment& expression, TypeId type) {
+  const FieldValue given = evaluate(expression, type);
+  return given.type == type ? given.value : assign_value(given.value, given.type, {type}, context_);
+}
+
+// --- Statements
+
+NestedRequest Activation::request_for(const Fragment& gathered) const {
+  return {.text = gathered.text,
+          .types = {types_.data(), types_.size()},
+          .values = {values_.data(), values_.size()},
+          .is_stable = !is_volatile(),
+          .variables = {gathered.uses, program_.conflict}};
+}
+
+std::unique_ptr<NestedStatement> Activation::start(const Source& source) {
+  std::unique_ptr<NestedStatement> statement;
+  if (source.is_dynamic) {
+    const Value text = evaluate_as(*source.sql, TypeId::kText);
+    if (text.is_null())
+      throw SqlError(sqlstate::kNullValueNotAllowed, "query string argument of EXECUTE is null");
+    std::vector<Oid> types;
+    std::vector<Value> values;
+    for (const Fragment* argument : source.arguments) {
+      const FieldValue given = evaluate(*argument);
+      types.push_back(static_cast<Oid>(given.type));
+      values.push_back(given.value);
+    }
+    for (const std::string_view each : split_statements(text.as_bytes())) {
+      if (statement) std::exchange(statement, nullptr)->run_to_end();
+      statement = runtime_.runner->start({each, types, values, !is_volatile()});
+    }
+  } else {
+    gather(*source.sql);
+    statement = runtime_.runner->start(request_for(*source.sql));
+  }
+  // Its values may be of a type that is newer than this frame's catalog.
+  must_catch_up_ = true;
+  catch_up();
+  must_catch_up_ = true;
+  return statement;
+}
+
+std::unique_ptr<NestedStatement> Activation::start_query(const Source& source) {
+  std::unique_ptr<NestedStatement> query = start(source);
+  if (!query || !query->returns_rows()) throw SqlError("42P11", "the statement does not return rows");
+  return query;
+}
+
+void Activation::check_statements() {
+  for (const Fragment& fragment : program_.fragments) {
+    gather(fragment);
+    std::vector<OutputColumn> columns;
+    if (fragment.sets_found) columns = runtime_.runner->describe(request_for(fragment));
+    if (&fragment == &program_.fragments.back() && program_.result.type.id != TypeId::kVoid)
+      require_result_types(fields_in(columns, nullptr));
+  }
+}
+
+}  // namespace tideline::sql::routine

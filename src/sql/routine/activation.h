@@ -1,0 +1,130 @@
+// One run of a program: its variables, and where it stands.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "sql/exec/statement_runner.h"
+#include "sql/routine/program.h"
+#include "sql/spill/row_store.h"
+
+namespace tideline::sql::routine {
+
+class Activation {
+ public:
+  // The routine's own frame must have been entered. A set goes into `rows`.
+  Activation(Runtime& runtime, const Program& program, RowStore* rows, bool may_commit);
+
+  // The arguments must outlive this object, and the result does not.
+  Value run(std::span<const Value> arguments);
+  // Plans the statements of a function in SQL, and runs none.
+  void check_statements();
+
+ private:
+  template <class T>
+  using Few = boost::container::small_vector<T, 12>;
+  using Fields = Few<FieldValue>;
+  enum class Flow : std::uint8_t { kOn, kExit, kContinue, kReturn };
+
+  struct Cell {
+    Value value;
+    Bytes bytes;  // Unless it is an argument that has not been assigned to.
+  };
+
+  // activation.cpp: variables, expressions and statements. What they give lasts until the next step begins.
+  [[nodiscard]] FieldValue read(const Place& place) const;
+  void store(VariableId variable, Value value);
+  void assign(const Place& target, const FieldValue& given);
+  void assign_row(std::span<const Place> targets, const Fields& row);
+  [[nodiscard]] TypeId type_wanted_by(const Place& target) const;
+  // With no `shape`, the fields stay as they are. Otherwise those that are missing are NULL.
+  Value make_row(const std::vector<CompositeField>* shape, const Fields& given);
+  [[nodiscard]] static Fields fields_in(Value row);
+  // Without values, all are NULL.
+  [[nodiscard]] static Fields fields_in(std::span<const OutputColumn> columns, const Value* values);
+
+  void gather(const Fragment& fragment);
+  [[nodiscard]] NestedRequest request_for(const Fragment& gathered) const;
+  // Null if it needs a statement. Gathers its parameters.
+  const Formula* formula_of(const Fragment& fragment, TypeId wanted);
+  const Formula& bind(const Fragment& gathered, TypeId wanted);
+  FieldValue compute(const Formula& gathered);
+  // `wanted` is only advice.
+  FieldValue evaluate(const Fragment& expression, TypeId wanted = TypeId::kUnknown);
+  Value evaluate_as(const Fragment& expression, TypeId type);
+  bool holds(const Fragment* condition) {
+    return condition == nullptr || evaluate_as(*condition, TypeId::kBool).is_true();
+  }
+  // Of a text with several statements, the last. Null if it has none.
+  std::unique_ptr<NestedStatement> start(const Source& source);
+  std::unique_ptr<NestedStatement> start_query(const Source& source);
+  // After anything that may have changed the catalog or the settings.
+  void catch_up();
+  [[nodiscard]] bool is_volatile() const { return program_.routine.volatility == Volatility::kVolatile; }
+  void set_found(bool found) { cells_[program_.found].value = Value::boolean(found); }
+
+  // steps.cpp
+  void begin_step();
+  Flow run(const Steps& steps);
+  // Runs the body while `advance` gives true. FOUND then tells whether it ever did, if `sets_found`.
+  template <class Advance>
+  Flow repeat(const Repeated& loop, bool sets_found, Advance advance);
+  Flow perform(const Block& block);
+  Flow perform(const Assign& step);
+  Flow perform(const Choice& choice);
+  Flow perform(const While& loop);
+  Flow perform(const ForRange& loop);
+  Flow perform(const ForRows& loop);
+  Flow perform(const ForElements& loop);
+  Flow perform(const Jump& jump);
+  Flow perform(const RunSql& step);
+  Flow perform(const CallProcedure& step);
+  Flow perform(const EndTransaction& step);
+  void assign_element(const Assign& step);
+  void select_into(const RunSql& step, NestedStatement& statement);
+
+  // results.cpp
+  Flow perform(const Return& step);
+  Flow perform(const ReturnRows& step);
+  [[nodiscard]] const std::vector<CompositeField>* result_shape() const;
+  // Whether the one column is the whole result, and not its first field.
+  [[nodiscard]] bool is_whole_result(const Fields& columns) const;
+  void require_result_types(const Fields& columns) const;
+  Value result_of(const FieldValue& given);
+  Value result_of(const Fields& row);
+  Value outputs();
+  void add_to_set(Value value);
+
+  // errors.cpp
+  Flow run_with_handlers(const Block& block);
+  Flow perform(const Raise& step);
+  Flow perform(const Assert& step);
+  Flow perform(const GetDiagnostics& step);
+  [[nodiscard]] SqlError error_of(const Raise& step);
+  void add_context(SqlError& error) const;
+
+  Runtime& runtime_;
+  const Program& program_;
+  RowStore* rows_;
+  bool may_commit_;
+  MemoryCharge memory_;
+  std::size_t held_bytes_ = 0;
+  Few<Cell> cells_;
+  Arena arena_;
+  EvalContext context_{&runtime_, &arena_};
+  // The parameters of the fragment that was gathered last.
+  Few<Oid> types_;
+  Few<Value> values_;
+  // Set once the program's own meaning no longer holds. Its shared formulas are then of no use.
+  std::optional<Meaning> own_meaning_;
+  std::map<const Fragment*, std::unique_ptr<Formula>> own_formulas_;
+  bool must_catch_up_;
+
+  int line_ = 0;
+  LabelId jump_to_ = 0;
+  Value result_;
+  std::uint64_t row_count_ = 0;
+  const SqlError* handled_ = nullptr;
+  Bytes packed_;
+};
+
+}  // namespace tideline::sql::routine

@@ -1,0 +1,247 @@
+#include "sql/routine/calls.h"
+
+#include "sql/catalog/namespaces.h"
+#include "sql/routine/activation.h"
+#include "sql/routine/programs.h"
+#include "sql/types/array.h"
+
+namespace tideline::sql {
+namespace {
+
+using routine::Activation;
+using routine::Program;
+using Arguments = boost::container::small_vector<Value, 8>;
+
+// The frame and the role under which a routine runs.
+class Surroundings {
+ public:
+  explicit Surroundings(Runtime& runtime)
+      : runtime_((runtime.require_nestable(), runtime)),
+        frame_(runtime.services.workspace, runtime.account),
+        entered_(runtime, frame_),
+        caller_(runtime.user_oid),
+        acting_(runtime, caller_) {}  // Not as the owner of a view that is being planned.
+  Surroundings(const Surroundings&) = delete;
+  Surroundings& operator=(const Surroundings&) = delete;
+  ~Surroundings() { runtime_.user_oid = caller_; }
+
+  void become(Oid role) { runtime_.user_oid = runtime_.role_oid = role; }
+
+ private:
+  Runtime& runtime_;
+  StatementFrame frame_;
+  Runtime::InFrame entered_;
+  Oid caller_;
+  ActingRole acting_;
+};
+
+// The SET clauses of a routine. After an error, the rollback undoes them.
+class OwnSettings {
+ public:
+  OwnSettings(Runtime& runtime, const Routine& routine)
+      : runtime_(runtime), before_(runtime.settings.mark()) {
+    for (const std::string_view setting : routine.settings) {
+      const std::size_t equals = setting.find('=');
+      runtime.settings.set(setting.substr(0, equals), setting.substr(equals + 1), true);
+    }
+    after_ = runtime.settings.mark();
+  }
+
+  void restore() {
+    if (after_ == before_) return;
+    runtime_.settings.end_override(before_, after_);
+    runtime_.heed_lock_timeout();
+  }
+
+ private:
+  Runtime& runtime_;
+  std::size_t before_;
+  std::size_t after_ = 0;
+};
+
+// A position in a body means nothing in the client's text.
+template <class Body>
+auto without_location(Body body) try {
+  return body();
+} catch (SqlError& error) {
+  error.location = -1;
+  throw;
+}
+
+struct Invocation {
+  std::span<const Value> arguments;
+  RowStore* rows = nullptr;  // For a set.
+  bool may_commit = false;
+  Oid trigger_table = 0;
+  bool is_for_index = false;
+};
+
+Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
+  const Catalog& catalog = runtime.catalog();  // The caller's frame keeps it.
+  const Routine& routine = require_routine(catalog, oid);
+  if (call.trigger_table == 0 && !runtime.may(catalog, routine, privilege::kExecute))
+    throw SqlError(sqlstate::kInsufficientPrivilege, "permission denied for {} {}", routine.kind(),
+                   routine.name);
+  if (routine.strict && std::ranges::any_of(call.arguments, &Value::is_null) && call.trigger_table == 0)
+    return {};
+
+  const Oid definer = routine.security_definer ? runtime.owner_of(catalog, routine) : 0;
+  Surroundings surroundings(runtime);
+  if (definer != 0) surroundings.become(definer);
+  if (call.is_for_index) runtime.frame().is_for_index = true;
+  OwnSettings settings(runtime, routine);
+  const Value result = without_location([&] {
+    const std::shared_ptr<const Program> program =
+        runtime.services.programs->get(runtime, routine, call.trigger_table);
+    const bool may_commit = call.may_commit && definer == 0 && routine.settings.empty();
+    return Activation(runtime, *program, call.rows, may_commit).run(call.arguments).copy_to(arena);
+  });
+  settings.restore();
+  return result;
+}
+
+Arguments arguments_of(const Expr& call, EvalContext& context) {
+  Arguments values;
+  for (const ExprPtr& argument : call.args) values.push_back(argument->evaluate(context));
+  return values;
+}
+
+Value call_function(const Expr& call, EvalContext& context) {
+  const Arguments values = arguments_of(call, context);
+  Runtime& runtime = context.environment->session();
+  // Only an index's expressions are evaluated in an environment of their own.
+  return invoke(
+      runtime, call.index,
+      {.arguments = {values.data(), values.size()}, .is_for_index = context.environment != &runtime},
+      *context.arena);
+}
+
+// As in PostgreSQL, the function runs to its end before the first row is read.
+class ReturnedRows final : public ValueSet {
+ public:
+  explicit ReturnedRows(Runtime& runtime) : store(runtime.services.workspace, runtime) {}
+
+  std::optional<Value> next(Arena& /*arena*/) override {
+    const std::optional<ByteView> record = reader_.next();
+    if (!record) return std::nullopt;
+    Decoder in(*record);
+    return unpack_value(in);
+  }
+
+  RowStore store;
+
+ private:
+  RowStore::Reader reader_{store};
+};
+
+std::unique_ptr<ValueSet> open_function(const Call& call) {
+  Runtime& runtime = call.environment().session();
+  auto rows = std::make_unique<ReturnedRows>(runtime);
+  invoke(runtime, call.expr.index, {call.args, &rows->store}, call.arena());
+  return rows;
+}
+
+Value row_of(const Table& table, const Value* values, Arena& arena) {
+  if (values == nullptr) return {};
+  CompositeBuilder row;
+  for (const Column& column : table.columns) row.add({column.name, column.type.id, *values++});
+  return row.finish(arena);
+}
+
+}  // namespace
+
+const Function& routine_caller(Volatility volatility) {
+  const auto with = [](Volatility own) {
+    return Function{.name = kRoutineCall,
+                    .result = kAnyType,
+                    .evaluator = call_function,
+                    .open = open_function,
+                    .volatility = own,
+                    .strict = false,
+                    .has_effect = own == Volatility::kVolatile};
+  };
+  static const std::array all = {with(Volatility::kImmutable), with(Volatility::kStable),
+                                 with(Volatility::kVolatile)};
+  return all.at(std::to_underlying(volatility));
+}
+
+Value call_procedure(const Expr& call, EvalContext& context, bool may_commit) {
+  Runtime& runtime = context.environment->session();
+  const std::vector<RoutineParameter>& parameters = require_routine(runtime.catalog(), call.index).parameters;
+  std::vector<Value> values(parameters.size());
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    if (parameters[i].is_input()) values[i] = call.args[i]->evaluate(context);
+  }
+  return invoke(runtime, call.index, {.arguments = values, .may_commit = may_commit}, *context.arena);
+}
+
+void run_do_block(Runtime& runtime, const PgQuery__DoStmt& statement, bool may_commit) {
+  Routine block;
+  block.name = "inline_code_block";
+  block.result = {TypeId::kVoid};
+  block.language = Language::kPlpgsql;
+  std::set<std::string_view> given;
+  for (const Node* node : NODES(statement, args)) {
+    const std::string_view option = node->def_elem->defname;
+    if (!given.insert(option).second)
+      throw SqlError(sqlstate::kSyntaxError, "conflicting or redundant options");
+    if (option == "as") {
+      block.body = option_text(*node->def_elem);
+    } else if (language_named(option_text(*node->def_elem)) != Language::kPlpgsql) {
+      throw unsupported("DO in the language sql");
+    }
+  }
+  (void)runtime.take_snapshot();
+  const Surroundings surroundings(runtime);
+  without_location([&] {
+    const std::unique_ptr<Program> program = routine::compile(runtime, block);
+    Activation(runtime, *program, nullptr, may_commit).run(std::span<const Value>());
+  });
+}
+
+std::optional<std::vector<Value>> call_trigger(Runtime& runtime, Oid function, const TriggerEvent& event,
+                                               Arena& arena) {
+  const Table& table = event.table;
+  ArrayBuilder texts(0);
+  for (const std::string& argument : event.arguments) texts.add(Value::bytes(argument));
+  const bool is_for_row = event.old_row != nullptr || event.new_row != nullptr;
+  // In the order of trigger_variables().
+  const std::array variables = {row_of(table, event.new_row, arena),
+                                row_of(table, event.old_row, arena),
+                                Value::bytes(event.name),
+                                Value::bytes(event.when),
+                                Value::bytes(is_for_row ? "ROW" : "STATEMENT"),
+                                Value::bytes(event.operation),
+                                Value::integer(table.oid),
+                                Value::bytes(table.name),
+                                Value::bytes(table.name),
+                                Value::bytes(schema_name(runtime.catalog(), table.schema)),
+                                Value::integer(texts.size()),
+                                event.arguments.empty() ? Value() : texts.finish(arena)};
+  const Value returned =
+      invoke(runtime, function, {.arguments = variables, .trigger_table = table.oid}, arena);
+  if (returned.is_null()) return std::nullopt;
+  std::vector<Value> row;
+  for (CompositeReader fields(returned); !fields.done();) row.push_back(fields.next().value);
+  return row;
+}
+
+void check_body(Runtime& runtime, const Routine& routine) {
+  Surroundings surroundings(runtime);
+  OwnSettings settings(runtime, routine);
+  (void)runtime.take_snapshot();
+  without_location([&] {
+    const std::unique_ptr<Program> program = routine::compile(runtime, routine);
+    if (routine.language == Language::kSql) Activation(runtime, *program, nullptr, false).check_statements();
+  });
+  settings.restore();
+}
+
+Language language_named(std::string_view name) {
+  if (name == "sql") return Language::kSql;
+  if (name == "plpgsql") return Language::kPlpgsql;
+  if (name == "c" || name == "internal") throw unsupported(fmt::format("the language {}", name));
+  throw SqlError(sqlstate::kUndefinedObject, "language \"{}\" does not exist", name);
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,32 @@
+"""Functions, procedures and composite types, as psql and pg_dump see them."""
+
+from pathlib import Path
+
+from harness import sql
+from postgres import postgres_program
+from test_postgres_tools import psql, run
+
+SCHEMA = Path(__file__).with_name("routines.sql")
+QUESTIONS = [
+    r"\df",
+    r"\df util.*",
+    r"\sf apply",
+    r"\sf widest",
+    r"\dT leg",
+    r"\d leg",
+    r"\d purses",
+    "SELECT obj_description(oid, 'pg_proc'), proacl IS NULL FROM pg_proc WHERE proname = 'apply'",
+    "SELECT (about(p)).* FROM purses p",
+    "SELECT * FROM apply(ARRAY[('p1', 0, 'open', '')::leg])",
+]
+
+
+def test_they_pass_through_dumps_in_both_directions(folder, lone_node, postgres):
+    tools, ours, dump = postgres_program("psql").parent, lone_node.conninfo(), folder / "dump.sql"
+    psql(tools, postgres, file=SCHEMA)
+    expected = psql(tools, postgres, *QUESTIONS)
+    sql(postgres, "CREATE DATABASE again")
+    for source, target in ((postgres, ours), (ours, f"{postgres} dbname=again")):
+        run(tools / "pg_dump", "--no-owner", "-f", dump, source)
+        psql(tools, target, file=dump)
+        assert psql(tools, target, *QUESTIONS) == expected

@@ -1,0 +1,192 @@
+// What tests/differential cannot show of functions: limits, rights, other sessions, and the call for
+// triggers.
+#include "sql/engine_fixture.h"
+#include "sql/routine/calls.h"
+#include "sql/session/connection.h"
+
+namespace tideline::sql_test {
+namespace {
+
+class RoutineTest : public EngineTest {
+ protected:
+  explicit RoutineTest(EngineOptions options = {}) : EngineTest(std::move(options)) {
+    given(
+        "CREATE TABLE account (id int PRIMARY KEY, cents bigint); INSERT INTO account VALUES (1, 10), (2, "
+        "20)");
+  }
+};
+
+TEST_F(RoutineTest, NoHandlerCatchesACancelOrATimeout) {
+  const std::string_view endless =
+      "DO $$BEGIN RAISE NOTICE 'begun'; LOOP BEGIN LOOP END LOOP; EXCEPTION WHEN OTHERS THEN NULL; END; END "
+      "LOOP; END$$";
+  sql.on_notice = [&] { sql.session->cancel(); };
+  expect({{endless, "57014"}});
+  sql.on_notice = nullptr;
+  expect({{"DO 'BEGIN EXCEPTION WHEN query_canceled THEN NULL; END'", "0A000"},
+          {fmt::format("SET statement_timeout = 20; {}", endless), "57014"}});
+}
+
+TEST_F(RoutineTest, RecursionEndsBeforeTheStackDoes) {
+  std::string deep = "RETURN nested(n + 1)";
+  for (int i = 0; i < 400; ++i) deep += " + 1";
+  deep += ';';
+  for (int i = 0; i < 190; ++i) deep = fmt::format("BEGIN {} END;", deep);
+  given(fmt::format("CREATE FUNCTION nested(n int) RETURNS int LANGUAGE plpgsql AS '{}'", deep));
+  given(
+      "CREATE FUNCTION by_query(n int) RETURNS SETOF int LANGUAGE sql AS 'SELECT * FROM by_query(n + 1)';"
+      "CREATE FUNCTION folded() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';"
+      "SET check_function_bodies = off;"
+      "CREATE OR REPLACE FUNCTION folded() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT folded()'");
+  for (int i = 0; i < 20; ++i) deep = fmt::format("BEGIN {} END;", deep);
+  expect({{"SELECT nested(1)", "54001"},
+          {"SELECT by_query(1)", "54001"},
+          {"SELECT folded()", "54001"},
+          {fmt::format("DO '{}'", deep), "54001"},
+          {"DO 'DECLARE r record := ROW(1); BEGIN LOOP r := ROW(ARRAY[r]); END LOOP; END'", "54001"}});
+}
+
+TEST_F(RoutineTest, OnlyASecurityDefinerLendsItsOwnersRights) {
+  given(
+      "CREATE USER teller;"
+      "CREATE FUNCTION who() RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT current_user || session_user';"
+      "CREATE VIEW asker AS SELECT who(); GRANT SELECT ON asker TO teller;"
+      "CREATE FUNCTION total(n int) RETURNS text LANGUAGE sql AS 'SELECT who() || sum(cents)::int / n FROM "
+      "account'");
+  TestSession teller(node, "teller");
+  EXPECT_EQ(sql("SELECT total(1)"), "adminadmin30");
+  EXPECT_EQ(teller("SELECT total(1)"), "42501");
+  EXPECT_EQ(teller("SELECT * FROM asker"), "tellerteller");
+  given("ALTER FUNCTION total SECURITY DEFINER; ALTER FUNCTION who STABLE");
+  EXPECT_EQ(teller("SELECT total(1), who()"), "adminteller30|tellerteller");
+  EXPECT_EQ(teller("SELECT total(0)"), "22012");
+  EXPECT_EQ(teller("DO 'BEGIN PERFORM total(0); EXCEPTION WHEN OTHERS THEN DELETE FROM account; END'"),
+            "42501");
+  EXPECT_EQ(teller("DROP FUNCTION total"), "42501");
+  EXPECT_EQ(teller("CREATE FUNCTION mine() RETURNS int LANGUAGE sql AS 'SELECT 1'"), "42501");
+  EXPECT_EQ(teller("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT total(1)"), "adminteller30");
+  given("REVOKE EXECUTE ON FUNCTION total FROM PUBLIC");
+  EXPECT_EQ(teller("SELECT total(1)"), "42501");
+}
+
+TEST_F(RoutineTest, OnlyAVolatileFunctionSeesWhatOthersCommitMeanwhile) {
+  given(
+      "CREATE FUNCTION total() RETURNS numeric LANGUAGE plpgsql AS "
+      "$$BEGIN RAISE NOTICE 'now'; RETURN sum(cents) FROM account; END$$");
+  TestSession other(node);
+  sql.on_notice = [&] { other("UPDATE account SET cents = cents + 1 WHERE id = 1"); };
+  expect({{"SELECT total()", "31"},
+          {"ALTER FUNCTION total STABLE", "ALTER FUNCTION"},
+          {"SELECT total()", "31"}});
+}
+
+TEST_F(RoutineTest, PreparedCallsFollowANewBodyAndNewColumns) {
+  given(
+      "CREATE FUNCTION first() RETURNS text LANGUAGE plpgsql AS "
+      "'DECLARE a account; BEGIN SELECT * INTO a FROM account WHERE id = 1; RETURN a; END';"
+      "CREATE PROCEDURE doubled(INOUT n int) LANGUAGE sql AS 'SELECT 2 * n'");
+  TestSession other(node);
+  ASSERT_TRUE(other.session->parse("first", "SELECT first()", {}));
+  ASSERT_TRUE(other.session->parse("call", "CALL doubled($1)", {}));
+  EXPECT_EQ(other.execute("first"), "(1,10)");
+  EXPECT_EQ(other.execute("call", {"4"}), "8");
+  EXPECT_EQ(other.tag, "CALL");
+  ASSERT_TRUE(other.session->sync());
+  given(
+      "ALTER TABLE account ADD memo text DEFAULT 'x';"
+      "CREATE OR REPLACE PROCEDURE doubled(INOUT n int) LANGUAGE sql AS 'SELECT 3 * n'");
+  EXPECT_EQ(other.execute("first"), "(1,10,x)");
+  EXPECT_EQ(other.execute("call", {"4"}), "12");
+}
+
+TEST_F(RoutineTest, ALockTimeoutThatABodySetsHolds) {
+  TestSession other(node);
+  other("BEGIN; DELETE FROM account");
+  expect({{"DO 'BEGIN SET LOCAL lock_timeout = 1; DELETE FROM account; END'", "55P03"}});
+}
+
+TEST_F(RoutineTest, ADropWaitsForWhoeverIsAboutToNeedIt) {
+  given("CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'");
+  given("BEGIN; CREATE TABLE numbered (n int DEFAULT one())");
+  TestSession other(node);
+  auto dropped = blocked(other, "DROP FUNCTION one");
+  given("COMMIT");
+  EXPECT_EQ(dropped.get(), "2BP01");
+}
+
+TEST_F(RoutineTest, AnIndexsFunctionCannotComeToGiveAnotherEntry) {
+  given(
+      "CREATE FUNCTION inner_(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT -n';"
+      "CREATE FUNCTION outer_(n bigint) RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN CASE n "
+      "WHEN 1 THEN RETURN to_timestamp(n); WHEN 2 THEN RETURN count(*) FROM account; WHEN 3 THEN RETURN "
+      "max(random()); "
+      "ELSE RETURN inner_(n); END CASE; END$$;"
+      "CREATE INDEX ON account (outer_(cents))");
+  expect(
+      {{"INSERT INTO account VALUES (3, 1)", "0A000"},
+       {"INSERT INTO account VALUES (3, 2)", "0A000"},
+       {"INSERT INTO account VALUES (3, 3)", "0A000"},
+       {"ALTER FUNCTION outer_ STRICT", "0A000"},
+       {"CREATE OR REPLACE FUNCTION inner_(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT n'",
+        "0A000"},
+       {"CREATE OR REPLACE FUNCTION inner_(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT -n'",
+        "CREATE FUNCTION"},
+       {"UPDATE account SET cents = cents + 10; SELECT id FROM account WHERE outer_(cents) = '-20'", "1"}});
+}
+
+TEST_F(RoutineTest, WhatIsNotBuiltIsRefused) {
+  given("CREATE FUNCTION wiped() RETURNS int LANGUAGE sql AS 'DELETE FROM account RETURNING 1'");
+  for (const std::string_view text :
+       {"CREATE FUNCTION f(anyelement) RETURNS int LANGUAGE sql AS 'SELECT 1'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE c AS 'f'",
+        "CREATE FUNCTION f() RETURNS int LANGUAGE sql WINDOW AS 'SELECT 1'",
+        "DO 'DECLARE c CURSOR FOR SELECT 1; BEGIN END'", "DO 'DECLARE c refcursor; BEGIN END'",
+        "CREATE DOMAIN d AS int CHECK (wiped() > 0)", "CREATE TABLE holder (a account)",
+        "ALTER TABLE account ADD n int DEFAULT wiped()", "SELECT a FROM account a ORDER BY 1",
+        "SELECT DISTINCT a FROM account a", "SELECT 1 FROM account a WHERE a IN (SELECT b FROM account b)"})
+    EXPECT_EQ(sql(text), "0A000") << text;
+}
+
+TEST_F(RoutineTest, ATriggerFunctionGetsItsEventAndGivesARow) {
+  given(
+      "CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN "
+      "RAISE NOTICE '% % % % %.% % % %', TG_NAME, TG_WHEN, TG_LEVEL, TG_OP, TG_TABLE_SCHEMA, TG_TABLE_NAME, "
+      "TG_ARGV[0], OLD, to_json(NEW); "
+      "IF TG_OP <> 'DELETE' THEN NEW.cents := NEW.cents + coalesce(OLD.cents, 0.6); END IF; RETURN NEW; "
+      "END$$");
+  const auto function = static_cast<Oid>(std::stoul(sql("BEGIN; SELECT 'audit'::regproc::oid")));
+  Runtime& runtime = dynamic_cast<Connection&>(*sql.session).runtime();
+  const Table& table = *runtime.catalog().tables.begin()->second;
+  const std::array row = {Value::integer(1), Value::integer(5)};
+  const std::vector<std::string> arguments = {"x"};
+  Arena arena;
+  const auto cents_after = [&](std::string_view operation, const Value* old_row, const Value* new_row) {
+    const auto result = call_trigger(runtime, function,
+                                     {table, "t", "BEFORE", operation, arguments, old_row, new_row}, arena);
+    return result ? result->at(1).as_integer() : -1;
+  };
+  EXPECT_EQ(cents_after("INSERT", nullptr, row.data()), 6);
+  EXPECT_EQ(cents_after("DELETE", row.data(), nullptr), -1);
+  EXPECT_EQ(cents_after("UPDATE", row.data(), row.data()), 10);
+  EXPECT_EQ(sql.notices.back(), R"(t BEFORE ROW UPDATE public.account x (1,5) {"id":1,"cents":5})");
+}
+
+class RoutineMemoryTest : public RoutineTest {
+ protected:
+  RoutineMemoryTest() : RoutineTest({.query_memory_bytes = 32 * kMiB}) {}
+};
+
+TEST_F(RoutineMemoryTest, VariablesCountAndSetsSpill) {
+  given(
+      "CREATE FUNCTION hoard(n int) RETURNS int LANGUAGE plpgsql AS "
+      "$$DECLARE t text := repeat('x', 500000 + n); BEGIN IF n > 0 THEN RETURN hoard(n - 1); END IF; RETURN "
+      "0; END$$;"
+      "CREATE FUNCTION many() RETURNS SETOF text LANGUAGE plpgsql AS "
+      "$$BEGIN FOR i IN 1..20000 LOOP RETURN NEXT repeat('x', 3000); END LOOP; END$$");
+  expect(
+      {{"SELECT hoard(200)", "53200"}, {"SELECT hoard(3)", "0"}, {"SELECT count(*) FROM many()", "20000"}});
+}
+
+}  // namespace
+}  // namespace tideline::sql_test
