@@ -1,6 +1,8 @@
 #include "log/record.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "base/checksum.h"
 
@@ -42,6 +44,27 @@ std::optional<Record> parse(ByteView bytes, Lsn start) {
       in.get_raw(header.payload_size == kLongPayload ? in.get<std::uint32_t>() : header.payload_size);
   if (!in.ok() || kind < RecordKind::kPages || kind > RecordKind::kRestorePoint) return std::nullopt;
   return Record{kind, start, start + size, payload, in.rest()};
+}
+
+// Calls `accept` with each record of pages that ends with `bytes`, shortest first, until it gives true.
+template <class Accept>
+bool search_backwards(ByteView bytes, Accept accept) {
+  constexpr std::size_t kHighAt = sizeof(RecordHeader::crc) + 1;
+  constexpr char kPagesMark = std::to_underlying(RecordKind::kPages) << 3;
+  const std::size_t most = std::min(bytes.size(), kMostValueRecordBytes);
+  const char* const end = bytes.data() + bytes.size();
+  // The size's second byte is the same for 256 places in a row, so the library's search finds those to try.
+  for (std::size_t high = 0; high * 256 <= most && most >= sizeof(RecordHeader); ++high) {
+    const char* const first = end - std::min(most, high * 256 + 255) + kHighAt;
+    const char* at = end - std::max(sizeof(RecordHeader), high * 256) + kHighAt + 1;
+    while ((at = static_cast<const char*>(memrchr(first, static_cast<int>(high), at - first))) != nullptr) {
+      const auto size = static_cast<std::size_t>(end - at) + kHighAt;
+      if (at[-1] == static_cast<char>(size) && (at[1] & 0x3F) == kPagesMark &&
+          accept(bytes.substr(bytes.size() - size)))
+        return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -108,6 +131,22 @@ std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history) {
     length += whole.size();
   }
   return length;
+}
+
+std::optional<Record> record_ending_at(ByteView bytes, Lsn end, const History& history) {
+  std::optional<Record> found;
+  search_backwards(bytes, [&](ByteView whole) {
+    if (whole.size() > end.offset()) return false;
+    const Lsn start(end.offset() - whole.size());
+    if (load<std::uint32_t>(whole.data()) == checksum_of(whole, start, history.timeline_until(end)))
+      found = parse(whole, start);
+    return found.has_value();
+  });
+  return found;
+}
+
+bool may_end_with_record(ByteView bytes) {
+  return search_backwards(bytes, [](ByteView whole) { return parse(whole, Lsn()).has_value(); });
 }
 
 }  // namespace tideline

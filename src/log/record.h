@@ -65,4 +65,12 @@ std::size_t whole_prefix(ByteView records);
 // The length of the longest prefix of `bytes` that is whole, intact records of `history`.
 std::size_t intact_prefix(ByteView bytes, Lsn start, const History& history);
 
+// A record of at most this size can be found by its end alone, and so can stand for a large value's page.
+inline constexpr std::size_t kMostValueRecordBytes = 8704;
+// The shortest intact record of `history` with which `bytes` end. They end at `end`.
+std::optional<Record> record_ending_at(ByteView bytes, Lsn end, const History& history);
+// Whether `bytes` end with what is a record but for its checksum. A client could forge that in a value, and
+// record_ending_at() would then give the forgery.
+bool may_end_with_record(ByteView bytes);
+
 }  // namespace tideline
