@@ -22,6 +22,8 @@ import tools
 from screen import Result, Screen
 
 SPARE_MEMORY = 2**30
+SIZE = "accounts=2000000"
+FOLDER = f"tideline-rig-{os.getpid()}"
 # For the last line: each figure's place in the result.
 MAIN_FIGURES = {
     "top": "top.tps",
@@ -119,15 +121,19 @@ def last_line(result: Result) -> str:
     return " ".join([*words, "passed" if drill.passed(result) else f"FAILED: {'; '.join(reasons)[:300]}"])
 
 
-def main() -> int:
-    parser = drill.make_parser(__doc__)
-    parser.add_argument("rig", choices=["memory", "disk"])
-    name = f"tideline-rig-{os.getpid()}"
-    parser.add_argument("--disk-dir", type=Path, default=tools.SCRATCH / name, help="a new folder for n1")
-    parser.set_defaults(system="tideline", dir=Path("/dev/shm", name), cache_mb=1024, clients=64)
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = drill.make_parser(description)
+    parser.set_defaults(system="tideline", dir=Path("/dev/shm", FOLDER), cache_mb=1024, clients=64)
     parser.set_defaults(load_flags="-b8 --scram-iterations=1", warm_s=8, seconds=12, limit=90)
+    return parser
+
+
+def main() -> int:
+    parser = make_parser(__doc__)
+    parser.add_argument("rig", choices=["memory", "disk"])
+    parser.add_argument("--disk-dir", type=Path, default=tools.SCRATCH / FOLDER, help="a new folder for n1")
     args = parser.parse_args()
-    args.var = args.var or ["accounts=2000000"]
+    args.var = args.var or [SIZE]
     folders = [args.disk_dir] if args.rig == "disk" else []
     args.set += [f"n1.data_dir={folder.resolve() / 'n1'}" for folder in folders]
 
