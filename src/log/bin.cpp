@@ -42,13 +42,21 @@ Result<> Bin::empty(std::uint64_t bytes) {
   return {};
 }
 
-// The oldest is left, since empty() may be shortening it.
 std::optional<Path> Bin::take(std::uint64_t least_bytes) {
+  return take_best([&](std::uint64_t size) { return size > least_bytes ? 1 : 0; });
+}
+
+std::optional<Path> Bin::take_within(std::uint64_t most_bytes) {
+  return take_best([&](std::uint64_t size) { return size <= most_bytes ? size : 0; });
+}
+
+// The oldest is left, since empty() may be shortening it.
+std::optional<Path> Bin::take_best(const std::function<std::uint64_t(std::uint64_t)>& merit) {
   std::unique_lock lock(mutex_);
   if (items_.size() < 2) return std::nullopt;
-  const auto found = std::find_if(items_.begin() + 1, items_.end(),
-                                  [&](const Item& item) { return item.size > least_bytes; });
-  if (found == items_.end()) return std::nullopt;
+  const auto found = std::ranges::max_element(items_.begin() + 1, items_.end(), {},
+                                              [&](const Item& item) { return merit(item.size); });
+  if (merit(found->size) == 0) return std::nullopt;
   const Item item = std::move(*found);
   items_.erase(found);
   bytes_ -= item.size;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -24,6 +25,8 @@ class Bin {
   [[nodiscard]] Result<> empty(std::uint64_t bytes);
   // Gives a file back for reuse, if it has one of more than this size.
   [[nodiscard]] std::optional<Path> take(std::uint64_t least_bytes);
+  // The same for the largest file of at most this size.
+  [[nodiscard]] std::optional<Path> take_within(std::uint64_t most_bytes);
   [[nodiscard]] std::uint64_t bytes() const;
 
  private:
@@ -32,6 +35,8 @@ class Bin {
     std::uint64_t size;
   };
 
+  // The first of those whose size has the most merit, unless that is zero.
+  std::optional<Path> take_best(const std::function<std::uint64_t(std::uint64_t size)>& merit);
   Result<> sync_renames();
   Result<> shorten(const Item& item);
 

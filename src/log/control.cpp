@@ -15,6 +15,7 @@
 #include "base/logging.h"
 #include "base/memory.h"
 #include "log/data_folder.h"
+#include "log/kept_log.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/clock.h"
 #include "runtime/fault.h"
@@ -237,9 +238,11 @@ class ControlFile final : public Control {
         lock_(std::move(lock)),
         own_(std::move(own)),
         twin_(std::move(twin)),
-        slot_(std::move(slot)) {}
+        slot_(std::move(slot)),
+        kept_(KeptLog::create(*this)) {}
 
   const Path& data_dir() const override { return data_dir_; }
+  KeptLog& kept() const override { return *kept_; }
 
   ControlState state() const override {
     const std::lock_guard lock(state_mutex_);
@@ -263,6 +266,7 @@ class ControlFile final : public Control {
     if (written) written = (twin_ ? *twin_ : own_).write_once_there_is_room(sealed);
     // The disk may now hold either state, and only a restart finds out which.
     if (!written) panic(written.error().message);
+    if (next.state.history != slot_.state.history) kept_->set_history(next.state.history);
     const std::lock_guard lock(state_mutex_);
     slot_ = std::move(next);
     return {};
@@ -276,6 +280,7 @@ class ControlFile final : public Control {
   Mutex update_mutex_;
   mutable Mutex state_mutex_;  // Never held across I/O.
   Slot slot_;                  // Changed under both mutexes.
+  const std::unique_ptr<KeptLog> kept_;
 };
 
 // Takes `lock` only if it succeeds.

@@ -12,6 +12,8 @@
 
 namespace tideline {
 
+class KeptLog;
+
 enum class Condition : std::uint8_t { kSound, kRewinding, kResyncing, kUnusable };
 
 // A file of patches to the page files; see pages/patches.h.
@@ -81,6 +83,7 @@ class Control {
   [[nodiscard]] virtual ControlState state() const = 0;
   // Atomic, durable on return, and possible on a full disk.
   [[nodiscard]] virtual Result<> update(const std::function<void(ControlState&)>& change) = 0;
+  [[nodiscard]] virtual KeptLog& kept() const = 0;
 };
 
 [[nodiscard]] inline Result<> drop_resync_mark(Control& control) {

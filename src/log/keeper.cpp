@@ -94,10 +94,15 @@ Result<LogKeeper::Space> LogKeeper::space() const {
   return disk;
 }
 
-std::uint64_t LogKeeper::segment_bytes() const {
-  std::uint64_t size = std::min(planned_bytes() / 8, options_.largest_segment_bytes);
+std::uint64_t LogKeeper::segment_bytes_near(std::uint64_t wanted) const {
+  std::uint64_t size = std::min(wanted, options_.largest_segment_bytes);
   if (options_.limit_bytes != 0) size = std::min(size, options_.limit_bytes / 16);
   return std::bit_floor(std::max({size, options_.smallest_segment_bytes, kDirectAlignment}));
+}
+
+// Segments may be kept for good, so a slow log must not leave a million small ones.
+std::uint64_t LogKeeper::segment_bytes() const {
+  return std::max(segment_bytes_for_rate(), segment_bytes_near(control_.kept().files().bytes() / 512));
 }
 
 std::uint64_t LogKeeper::wanted_ahead() const {
@@ -138,6 +143,7 @@ void LogKeeper::note_flushed(Lsn flushed) {
 }
 
 void LogKeeper::restart_at(Lsn start) {
+  collector_.reset();
   start_ = start;
   retention_.restart_at(start);
   measured_ = start;
@@ -169,6 +175,8 @@ Result<bool> LogKeeper::step() {
   measure_rate(flushed);
   const Space found = TRY(space());
   update_admission(flushed, found);
+  if (!collector_ && control_.kept().files().bytes() > 0)
+    collector_.emplace(control_.kept(), segments_.bin(), options_);
   TRY(empty_bin(found));
   TRY(record_reach());
   // Retiring comes first, as it may yield the very segment that is wanted.
@@ -236,7 +244,7 @@ Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
   if (segments_.extent().end >= until)
     return segments_.drop_spare(flushed + most_ahead(space) * 5 / 4 + size);
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
-  const bool zeroed = size <= kLargestZeroedBytes;
+  const bool zeroed = segment_bytes_for_rate() <= kLargestZeroedBytes;
   // Where taking space means clearing it, one thread is slower than a standby that catches up.
   const bool hurried =
       !zeroed && demanded_bytes_ >= 4 * size && slack_bytes(space) >= Segments::kMostAtOnce * size;

@@ -11,6 +11,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "log/kept/collector.h"
 #include "log/log.h"
 #include "log/page_growth.h"
 #include "log/segments.h"
@@ -100,6 +101,10 @@ class LogKeeper {
   [[nodiscard]] bool busy() const { return recent_bytes_ > kMiB; }
   // Space that the log may hold without needing it.
   [[nodiscard]] std::uint64_t slack_bytes(Space space) const;
+  [[nodiscard]] std::uint64_t segment_bytes_near(std::uint64_t wanted) const;
+  [[nodiscard]] std::uint64_t segment_bytes_for_rate() const {
+    return segment_bytes_near(planned_bytes() / 8);
+  }
   [[nodiscard]] std::uint64_t segment_bytes() const;
   [[nodiscard]] std::uint64_t wanted_ahead() const;
   [[nodiscard]] std::uint64_t most_ahead(Space space) const;
@@ -122,7 +127,7 @@ class LogKeeper {
   std::atomic<Lsn> wake_at_ = Lsn::max();
 
   Mutex positions_mutex_;         // Held from choosing a position until the control file has it.
-  Mutex step_mutex_;              // Guards the next eight.
+  Mutex step_mutex_;              // Guards the next nine.
   std::uint64_t peak_bytes_ = 0;  // The highest recent_bytes_, fading slowly.
   Instant busy_at_ = now();       // A node that has just started is about to be busy.
   Instant bin_emptied_at_ = now();
@@ -131,6 +136,7 @@ class LogKeeper {
   Instant measured_at_ = now();
   Lsn reach_recorded_;
   Instant reach_recorded_at_ = now();
+  std::optional<Collector> collector_;  // Once a file is kept.
 
   Mutex wake_mutex_;
   CondVar wake_;

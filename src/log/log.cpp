@@ -442,7 +442,7 @@ class SegmentedLog final : public Log {
 
 Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& options) {
   const ControlState state = control.state();
-  auto segments = TRY(Segments::open(control.data_dir(), state.log_start));
+  auto segments = TRY(Segments::open(control.kept().files(), state.log_start));
   const Lsn end = TRY(find_end(*segments, state));
   // A resync has given its old log up. Otherwise the control file knows nothing of these files.
   if (segments->foreign() && state.condition != Condition::kResyncing) {
@@ -459,7 +459,7 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
     if (mark.durable > segments->extent().end) return files_end_early(*segments, mark.durable);
     segments->note_written(mark.durable);
   }
-  TRY(segments->remove_strays());
+  TRY(segments->remove_strays(state.log_start));
   auto log = std::make_unique<SegmentedLog>(control, std::move(segments), end, options);
   TRY(log->begin());
   return log;
@@ -468,7 +468,7 @@ Result<std::unique_ptr<Log>> Log::open(Control& control, const LogOptions& optio
 Result<> Log::restart_closed(Control& control, Lsn start, const History& history) {
   TRY(record_restart(control, start, history));
   TRY(fault_point("log.restart.before_removal"));
-  return TRY(Segments::open(control.data_dir(), start))->restart_at(start);
+  return TRY(Segments::open(control.kept().files(), start))->restart_at(start);
 }
 
 }  // namespace tideline

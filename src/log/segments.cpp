@@ -8,6 +8,7 @@
 #include "base/checksum.h"
 #include "base/memory.h"
 #include "log/data_folder.h"
+#include "log/kept/files.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/device.h"
 #include "runtime/fault.h"
@@ -17,7 +18,6 @@ namespace tideline {
 namespace {
 
 constexpr Format kFormat{"TIDELSEG", 1};
-constexpr std::size_t kHeaderBytes = kDirectAlignment;
 constexpr Format kMarkFormat{"TLFLMARK", 1};
 // In the header's own sector, so that it is written whole, and cannot be wiped out unnoticed.
 constexpr std::size_t kMarkOffset = 256;
@@ -26,20 +26,12 @@ constexpr std::array<std::string_view, Segments::kMostAtOnce> kUnfinishedNames{"
                                                                                "next-3.new", "next-4.new"};
 
 struct alignas(kDirectAlignment) HeaderBlock {
-  std::array<char, kHeaderBytes> bytes{};
+  std::array<char, Segments::kHeaderBytes> bytes{};
 };
 
 void fill_header(HeaderBlock& header, Segments::Extent segment, const std::optional<FlushMark>& mark) {
   store_raw(header.bytes.data(), kFormat.seal(bytes_of(segment)));
   if (mark) store_raw(header.bytes.data() + kMarkOffset, kMarkFormat.seal(bytes_of(*mark)));
-}
-
-std::string name_of(Lsn start) { return fmt::format("{:016x}.log", start.offset()); }
-
-std::optional<Lsn> start_in(const std::string& name) {
-  std::uint64_t offset = 0;
-  std::from_chars(name.data(), name.data() + name.size(), offset, 16);
-  return name == name_of(Lsn(offset)) ? std::optional(Lsn(offset)) : std::nullopt;
 }
 
 Result<std::size_t> read_piece(const File& file, std::uint64_t offset, ByteSpan into) {
@@ -71,7 +63,7 @@ Result<FlushMark> read_flush_mark(const Path& data_dir, Lsn from) {
   const std::vector<std::string> names = TRY(list_directory(folder));
   FlushMark latest;
   for (const std::string& name : names | std::views::reverse) {
-    const std::optional<Lsn> start = start_in(name);
+    const std::optional<Lsn> start = Segments::start_in(name);
     if (!start) continue;
     const Result<FlushMark> mark = mark_in(folder / name);
     if (!mark && mark.error().code != ErrorCode::kNotFound) return mark;  // An open log may retire it.
@@ -81,8 +73,18 @@ Result<FlushMark> read_flush_mark(const Path& data_dir, Lsn from) {
   return latest;
 }
 
-Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_start) {
-  std::unique_ptr<Segments> segments(new Segments(data_dir / data_folder::kLog));
+std::string Segments::name_of(Lsn start) { return fmt::format("{:016x}.log", start.offset()); }
+
+std::optional<Lsn> Segments::start_in(const std::string& name) {
+  std::uint64_t offset = 0;
+  std::from_chars(name.data(), name.data() + name.size(), offset, 16);
+  return name == name_of(Lsn(offset)) ? std::optional(Lsn(offset)) : std::nullopt;
+}
+
+Segments::Segments(KeptFiles& kept) : kept_(kept), folder_(kept.folder()), bin_(folder_) {}
+
+Result<std::unique_ptr<Segments>> Segments::open(KeptFiles& kept, Lsn log_start) {
+  std::unique_ptr<Segments> segments(new Segments(kept));
   TRY(make_directories(segments->folder_));
   segments->held_ = TRY(HeldFolder::hold(segments->folder_));
   TRY(sync_directory(segments->folder_));  // A crash may have left a rename unsynced.
@@ -101,8 +103,9 @@ Result<std::unique_ptr<Segments>> Segments::open(const Path& data_dir, Lsn log_s
   return segments;
 }
 
-Result<> Segments::remove_strays() {
+Result<> Segments::remove_strays(Lsn log_start) {
   const std::lock_guard growing(growth_mutex_);
+  TRY(kept_.fit_to_log(log_start, extent(), bin_));
   const std::vector<std::string> names = TRY(list_directory(folder_));
   for (const std::string& name : names | std::views::reverse) {
     const std::optional<Lsn> start = start_in(name);
@@ -124,7 +127,7 @@ Result<> Segments::restart_at(Lsn log_start) {
   }
   current_ = {};
   current_file_ = {};
-  return remove_strays();
+  return remove_strays(log_start);
 }
 
 Path Segments::path_of(Lsn start) const { return folder_ / name_of(start); }
@@ -249,6 +252,7 @@ Result<> Segments::join_chain(const File& file, std::uint64_t size) {
   TRY(fault_point("log.segment.before_rename"));
   TRY(rename_file(file.path(), path_of(start)));
   TRY(sync_directory(folder_));
+  kept_.note_segment(segment);
   const std::lock_guard lock(mutex_);
   chain_[start] = {segment.end, true};
   end_ = segment.end;
@@ -295,10 +299,12 @@ Result<> Segments::retire_oldest(bool recycle) {
   const std::optional<Extent> segment = oldest();
   CHECK(segment.has_value());
   const Path path = path_of(segment->start);
+  const bool kept = TRY(kept_.offer(*segment));
   {
     const std::lock_guard lock(mutex_);
     chain_.erase(segment->start);
   }
+  if (kept) return sync_directory(folder_);
   if (recycle) {
     const std::lock_guard growing(growth_mutex_);
     const auto file = File::open(path, {.write = true, .direct = true});

@@ -19,6 +19,8 @@
 
 namespace tideline {
 
+class KeptFiles;
+
 constexpr Lsn block_start(Lsn position) {
   return Lsn(position.offset() / kDirectAlignment * kDirectAlignment);
 }
@@ -33,12 +35,16 @@ class Segments {
     [[nodiscard]] std::uint64_t size() const { return end.bytes_since(start); }
   };
 
-  // Takes the chain that holds `log_start`. Changes no file.
-  static Result<std::unique_ptr<Segments>> open(const Path& data_dir, Lsn log_start);
+  static constexpr std::size_t kHeaderBytes = kDirectAlignment;
+  [[nodiscard]] static std::string name_of(Lsn start);
+  [[nodiscard]] static std::optional<Lsn> start_in(const std::string& name);
+
+  // Takes the chain that holds `log_start`. Changes no file. No segment goes before `kept` has passed it up.
+  static Result<std::unique_ptr<Segments>> open(KeptFiles& kept, Lsn log_start);
   // Where files began, on opening, that lie past `log_start` and that no chain from there leads to.
   [[nodiscard]] std::optional<Lsn> foreign() const { return foreign_; }
   // Deletes the segments outside the chain, which a crash left behind.
-  [[nodiscard]] Result<> remove_strays();
+  [[nodiscard]] Result<> remove_strays(Lsn log_start);
   // Deletes every segment; the chain will begin at `log_start`. No write may be under way.
   [[nodiscard]] Result<> restart_at(Lsn log_start);
 
@@ -71,7 +77,7 @@ class Segments {
   [[nodiscard]] Bin& bin() { return bin_; }
 
  private:
-  explicit Segments(Path folder) : folder_(std::move(folder)), bin_(folder_) {}
+  explicit Segments(KeptFiles& kept);
   [[nodiscard]] Path path_of(Lsn start) const;
   [[nodiscard]] std::optional<Extent> find(Lsn position) const;
   [[nodiscard]] Result<File> open_checked(Extent segment, bool write) const;
@@ -83,6 +89,7 @@ class Segments {
     mutable bool header_checked = false;
   };
 
+  KeptFiles& kept_;
   Path folder_;
   std::unique_ptr<HeldFolder> held_;
   Bin bin_;

@@ -4,6 +4,7 @@
 #include "log/bin.h"
 #include "log/fixture.h"
 #include "log/keeper.h"
+#include "log/kept/files.h"
 #include "runtime/fault.h"
 
 namespace tideline {
@@ -92,7 +93,8 @@ TEST(Space, SegmentsGrowWhenMakingThemHoldsAStandbyUp) {
 TEST(Space, SegmentsThatAreMadeAtOnceJoinTheChainOrLeaveNothing) {
   const ScratchDir dir;
   constexpr std::uint64_t kSize = 64 * kKiB;
-  const auto segments = must(Segments::open(dir.path(), Lsn()));
+  KeptFiles kept(dir.path());
+  const auto segments = must(Segments::open(kept, Lsn()));
   const auto extend = [&] { return segments->extend(Lsn::max(), kSize, false, Segments::kMostAtOnce); };
   const auto expect_chain_of = [&](std::size_t count) {
     EXPECT_EQ(segments->extent().end, Lsn(count * kSize));
@@ -111,9 +113,9 @@ TEST(Space, SegmentsThatAreMadeAtOnceJoinTheChainOrLeaveNothing) {
   expect_chain_of(6);
 
   must(replace_file(dir.path() / "log/next-4.new", "as a crash left it"));
-  must(segments->remove_strays());
+  must(segments->remove_strays(Lsn()));
   must(extend());
-  EXPECT_EQ(must(Segments::open(dir.path(), Lsn()))->extent().end, Lsn(10 * kSize));
+  EXPECT_EQ(must(Segments::open(kept, Lsn()))->extent().end, Lsn(10 * kSize));
 }
 
 TEST(Space, RecycledSegmentsNeverReadAsLog) {

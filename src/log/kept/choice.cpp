@@ -1,0 +1,66 @@
+#include "log/kept/choice.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "log/kept/pack.h"
+
+namespace tideline {
+namespace {
+
+// More space means fewer moves; journal/collecting-kept-log.md has the curve.
+constexpr std::uint64_t kBytesForRecord = 13 * kKiB;
+constexpr std::uint64_t kBytesForRecordWhileCatchingUp = 20 * kKiB;
+constexpr std::uint64_t kMostChosenRecords = 1 << 22;  // Their ends take 32 MiB.
+
+double density(FileUse use) { return static_cast<double>(use.records) / static_cast<double>(use.bytes + 1); }
+
+// At least, since the records' sizes are not known.
+std::uint64_t gain(FileUse use) {
+  return use.bytes - std::min(use.bytes, PackWriter::most_bytes(use.records));
+}
+
+}  // namespace
+
+std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up) {
+  const std::uint64_t room = all.bytes + disk.free_bytes;
+  return std::min(all.records * (catching_up ? kBytesForRecordWhileCatchingUp : kBytesForRecord),
+                  room - std::min(room, 4 * disk.reserve_bytes + all.bytes / 32));
+}
+
+std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,
+                                 std::uint64_t pack_records) {
+  std::vector<std::size_t> order(files.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return density(files[index]); });
+  std::vector<bool> taken(files.size());
+  std::vector<FileRun> runs;
+  std::uint64_t freed = 0;
+  std::uint64_t records = 0;
+  for (const std::size_t seed : order) {
+    if (freed >= wanted_bytes || records >= kMostChosenRecords) break;
+    FileUse use = files[seed];
+    if (taken[seed] || gain(use) <= use.bytes / 16 || use.records > PackWriter::kMostRecords) continue;
+    taken[seed] = true;
+    // A neighbour that is about as empty would be next anyway. A small one joins so that files stay few.
+    const auto take = [&](std::size_t index) {
+      const FileUse joined{use.bytes + files[index].bytes, use.records + files[index].records};
+      if (taken[index] || joined.records > pack_records || gain(joined) <= joined.bytes / 16) return false;
+      if (density(files[index]) > density(files[seed]) * 1.15 &&
+          files[index].records > files[seed].records / 4)
+        return false;
+      taken[index] = true;
+      use = joined;
+      return true;
+    };
+    FileRun run{seed, seed + 1};
+    while (run.first > 0 && take(run.first - 1)) --run.first;
+    while (run.end < files.size() && take(run.end)) ++run.end;
+    runs.push_back(run);
+    freed += gain(use);
+    records += use.records;
+  }
+  return runs;
+}
+
+}  // namespace tideline

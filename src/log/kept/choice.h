@@ -1,0 +1,31 @@
+// Which kept files to collect: arithmetic alone. Internal to the log.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "log/tightest_disk.h"
+
+namespace tideline {
+
+struct FileUse {
+  std::uint64_t bytes = 0;
+  std::uint64_t records = 0;  // That are needed.
+};
+
+// Neighbouring files, whose needed records make one pack.
+struct FileRun {
+  std::size_t first;
+  std::size_t end;
+  bool operator==(const FileRun&) const = default;
+};
+
+// What the files may take. It falls to their least as the disk fills.
+[[nodiscard]] std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up);
+
+// The emptiest runs, in that order, that together free `wanted_bytes`, as far as that is worth the copying.
+[[nodiscard]] std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,
+                                               std::uint64_t pack_records);
+
+}  // namespace tideline

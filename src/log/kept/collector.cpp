@@ -1,0 +1,213 @@
+#include "log/kept/collector.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/logging.h"
+#include "log/kept/pack.h"
+#include "runtime/fault.h"
+
+namespace tideline {
+namespace {
+
+constexpr Duration kTick = 200ms;
+constexpr Duration kOpenTime = 10s;
+constexpr Duration kRetryPause = 1s;
+// A census costs by the size of the database. So one is taken when this share of it may have become garbage,
+constexpr std::uint64_t kUncountedShare = 64;
+// or for less once that takes no more than this share of a processor.
+constexpr int kLeisurelyShare = 1000;
+constexpr int kShareWhenShort = 20;
+constexpr Duration kLeisurelyPause = 5s;
+
+Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_t>(records) * 10ns + 5ms; }
+
+// Finds a position among many stretches without a search, since a census does so for every record.
+class StretchFinder {
+ public:
+  explicit StretchFinder(std::span<const Segments::Extent> stretches)
+      : stretches_(stretches),
+        base_(stretches.front().start),
+        shift_(std::bit_width(stretches.back().end.bytes_since(base_) / (64 * stretches.size()))) {
+    for (std::uint32_t index = 0; index < stretches.size(); ++index)
+      before_.resize((stretches[index].start.bytes_since(base_) >> shift_) + 1, index);
+    before_.push_back(stretches.size());
+  }
+
+  // How many of them start before `position`.
+  [[nodiscard]] std::size_t count_before(Lsn position) const {
+    std::size_t count = before_[std::min(position.bytes_since(base_) >> shift_, before_.size() - 1)];
+    while (count < stretches_.size() && stretches_[count].start < position) ++count;
+    return count;
+  }
+
+ private:
+  std::span<const Segments::Extent> stretches_;
+  Lsn base_;
+  int shift_;
+  std::vector<std::uint32_t> before_;
+};
+
+ByteView stored_bytes(const Record& record) {
+  const std::size_t size = record.end.bytes_since(record.start);
+  return {record.edits.data() + record.edits.size() - size, size};
+}
+
+}  // namespace
+
+Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options)
+    : kept_(kept),
+      files_(kept.files()),
+      bin_(bin),
+      options_(options),
+      unfinished_(files_.folder() / KeptFiles::kUnfinishedPack),
+      census_time_(census_time_for(files_.bytes() / kMostValueRecordBytes)),
+      thread_(start_task("log-collector", [this](const std::stop_token& stop) { run(stop); })) {}
+
+Result<ReservedDisk> Collector::disk() const {
+  return with_reserve(TRY(disk_space(files_.folder())), options_.reserve_bytes);
+}
+
+bool Collector::is_due(Duration since_last) const {
+  const std::uint64_t uncounted = files_.uncounted_bytes();
+  if (uncounted > files_.bytes() / kUncountedShare) return true;
+  // Others may fill the disk too.
+  const Result<ReservedDisk> found = disk();
+  const bool is_short = found && found->free_bytes < 4 * found->reserve_bytes;
+  if (uncounted > 0 && is_short) return since_last >= kShareWhenShort * census_time_;
+  return (uncounted > 0 || is_short) &&
+         since_last >= std::max(kLeisurelyShare * census_time_, kLeisurelyPause);
+}
+
+void Collector::run(const std::stop_token& stop) {
+  std::string last_trouble;
+  ++files_.uncounted_bytes();  // What an earlier run left.
+  Instant closed = now();
+  for (Instant last = now(); sleep_for(kTick, stop);) {
+    if (now() >= closed + kOpenTime) {
+      files_.close_all();
+      closed = now();
+    }
+    if (!is_due(now() - last)) continue;
+    const std::uint64_t uncounted = files_.uncounted_bytes().exchange(0);
+    const Result<> done = collect(stop);
+    last = now();
+    const std::string trouble = done || done.error().code == ErrorCode::kStopped ? "" : done.error().message;
+    if (!trouble.empty() && trouble != last_trouble) report_warning("log.collection_failed", "{}", trouble);
+    last_trouble = trouble;
+    if (done) continue;
+    files_.uncounted_bytes() += uncounted;
+    sleep_for(kRetryPause, stop);
+  }
+}
+
+template <class Visit>
+Result<std::uint64_t> Collector::census(std::span<const Extent> stretches, const std::stop_token& stop,
+                                        Visit visit) {
+  const StretchFinder finder(stretches);
+  std::uint64_t records = 0;
+  const auto sort_in = [&](std::span<const Lsn> ends) {
+    records += ends.size();
+    for (const Lsn end : ends) {
+      for (std::size_t count = finder.count_before(end);
+           count > 0 && end < stretches[count - 1].end + kMostValueRecordBytes; --count)
+        visit(count - 1, end);
+    }
+  };
+  const Instant began = now();
+  TRY(kept_.owner().list_needed(sort_in, stop));
+  // The first one reads from the disk, and any may have lost its processor.
+  census_time_ = std::min<Duration>(now() - began, census_time_for(records));
+  return records;
+}
+
+Result<> Collector::collect(const std::stop_token& stop) {
+  // Listed first: a census is final only for files that had left the log when it began.
+  const std::vector<SharedRecordFile> listed = files_.list_kept();
+  if (listed.empty()) return {};
+  std::vector<Extent> stretches;
+  stretches.reserve(listed.size());
+  for (const SharedRecordFile& file : listed) stretches.push_back({file->start, file->end});
+  std::vector<std::uint64_t> counts(listed.size());
+  files_.note_count(TRY(census(stretches, stop, [&](std::size_t index, Lsn) { ++counts[index]; })));
+  TRY(fault_point("log.kept.counted"));
+
+  FileUse all;
+  std::vector<FileUse> uses;
+  stretches.clear();
+  for (std::size_t index = 0; index < listed.size(); ++index) {
+    if (counts[index] == 0) {
+      TRY(files_.give_up(listed[index], bin_));
+      continue;
+    }
+    uses.push_back({listed[index]->bytes, counts[index]});
+    stretches.push_back({listed[index]->start, listed[index]->end});
+    all.bytes += listed[index]->bytes;
+    all.records += counts[index];
+  }
+
+  ReservedDisk room = TRY(disk());
+  const std::uint64_t pack_bytes = std::min(options_.largest_segment_bytes, room.free_bytes / 8);
+  room.free_bytes += bin_.bytes();
+  const std::uint64_t budget = kept_budget(all, room, kept_.owner().is_catching_up());
+  if (all.bytes <= budget) return {};
+  const std::vector<FileRun> runs = choose_runs(uses, all.bytes - budget, pack_bytes / (8 * kKiB));
+  if (runs.empty()) return {};
+  // Giving way to clients must not let the files grow without bound.
+  set_disk_urgency(all.bytes > budget + budget / 16 ? Urgency::kCatchingUp : Urgency::kBulk);
+
+  std::vector<Extent> chosen;
+  chosen.reserve(runs.size());
+  for (const FileRun& run : runs) chosen.push_back({stretches[run.first].start, stretches[run.end - 1].end});
+  TRY(pack_each(chosen, stop));
+  files_.uncounted_bytes() += files_.bytes() - std::min(files_.bytes(), budget);  // A round is bounded.
+  return {};
+}
+
+Result<> Collector::pack_each(std::span<const Extent> chosen, const std::stop_token& stop) {
+  std::vector<Extent> ordered(chosen.begin(), chosen.end());
+  std::ranges::sort(ordered, {}, &Extent::start);
+  std::vector<std::vector<Lsn>> survivors(ordered.size());
+  TRY(census(ordered, stop, [&](std::size_t index, Lsn end) { survivors[index].push_back(end); }));
+  for (const Extent& stretch : chosen) {
+    const auto place = std::ranges::lower_bound(ordered, stretch.start, {}, &Extent::start);
+    TRY(pack(stretch, std::move(survivors[place - ordered.begin()]), stop));
+  }
+  return {};
+}
+
+Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const std::stop_token& stop) {
+  std::ranges::sort(ends);
+  ends.erase(std::ranges::unique(ends).begin(), ends.end());
+  RecordFile pack{stretch.start, stretch.end, files_.next_pack_number()};
+  const Result<std::uint64_t> bytes = write_pack(pack, ends, stop);
+  pack.bytes = bytes.value_or(0);
+  const Result<> installed = bytes ? files_.install(pack, unfinished_, bin_) : fail(bytes.error());
+  if (!installed) (void)bin_.discard(unfinished_);
+  return installed;
+}
+
+// A record that does not verify is left out, and so stays as unreadable as it was.
+Result<std::uint64_t> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+                                            const std::stop_token& stop) {
+  constexpr std::size_t kBatchRecords = 128;
+  if (const std::optional<Path> spare = bin_.take_within(PackWriter::most_bytes(ends.size()) / 8 * 7)) {
+    if (!rename_file(*spare, unfinished_)) TRY(bin_.discard(*spare));
+  }
+  PackWriter writer(TRY(File::open(unfinished_, {.create = true, .direct = true})), pack.pack, ends.size());
+  std::array<Bytes, kBatchRecords> records;
+  for (std::size_t first = 0; first < ends.size(); first += kBatchRecords) {
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the collection was stopped");
+    const auto batch = ends.subspan(first, std::min(kBatchRecords, ends.size() - first));
+    TRY(kept_.read(batch, Urgency::kBulk, [&](std::size_t index, const Record& record) {
+      if (record.start < pack.end) records.at(index) = stored_bytes(record);
+    }));
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (!records.at(index).empty()) TRY(writer.add(batch[index], records.at(index)));
+      records.at(index).clear();
+    }
+  }
+  return writer.finish();
+}
+
+}  // namespace tideline

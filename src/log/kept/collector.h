@@ -1,0 +1,40 @@
+// Gives the space of kept files back, on a thread of its own. Internal to the log.
+#pragma once
+
+#include "log/kept/choice.h"
+#include "log/kept/files.h"
+#include "log/log.h"
+#include "runtime/task.h"
+
+namespace tideline {
+
+class Collector {
+ public:
+  Collector(KeptLog& kept, Bin& bin, const LogOptions& options);
+
+ private:
+  using Extent = Segments::Extent;
+
+  void run(const std::stop_token& stop);
+  [[nodiscard]] bool is_due(Duration since_last) const;
+  Result<> collect(const std::stop_token& stop);
+  // Calls `visit` for each needed record and each of these ordered stretches that it may touch. Gives how
+  // many records there are.
+  template <class Visit>
+  Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
+  Result<> pack_each(std::span<const Extent> chosen, const std::stop_token& stop);
+  Result<> pack(Extent stretch, std::vector<Lsn> ends, const std::stop_token& stop);
+  Result<std::uint64_t> write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+                                   const std::stop_token& stop);
+  [[nodiscard]] Result<ReservedDisk> disk() const;
+
+  KeptLog& kept_;
+  KeptFiles& files_;
+  Bin& bin_;
+  const LogOptions options_;
+  const Path unfinished_;
+  Duration census_time_;
+  Task thread_;
+};
+
+}  // namespace tideline

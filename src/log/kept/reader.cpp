@@ -1,0 +1,131 @@
+#include "log/kept/reader.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "runtime/bad_sectors.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kBatchRecords = 128;
+// Reading across such a gap costs a disk less than another transfer.
+constexpr std::uint64_t kGapBytes = 8 * kKiB;
+constexpr std::uint64_t kMostTransferBytes = 256 * kKiB;
+
+// The bytes of some pieces. Neighbours share a transfer.
+class PieceBuffer {
+ public:
+  Result<> read(std::span<const KeptReader::Piece> pieces) {
+    std::vector<Transfer> transfers;
+    std::vector<iovec> parts;
+    std::size_t total = 0;
+    for (const KeptReader::Piece& piece : pieces) {
+      const std::uint64_t first = piece.offset / kDirectAlignment * kDirectAlignment;
+      if (transfers.empty() || transfers.back().file != piece.file.get() || first < transfers.back().offset ||
+          first > transfers.back().offset + std::min(parts.back().iov_len + kGapBytes, kMostTransferBytes)) {
+        transfers.push_back({piece.file.get(), first, {}});
+        parts.push_back({});
+      }
+      std::size_t& length = parts.back().iov_len;
+      const std::size_t begins = total - length;
+      const std::size_t within = piece.offset - transfers.back().offset;
+      length = std::max(length, round_up_to_block(within + piece.size));
+      total = begins + length;
+      places_.push_back(begins + within);
+    }
+    blocks_ = std::make_unique_for_overwrite<Block[]>(total / sizeof(Block));  // NOLINT(*-c-arrays)
+    for (std::size_t index = 0, at = 0; index < parts.size(); at += parts[index++].iov_len) {
+      parts[index].iov_base = data() + at;
+      transfers[index].parts = {&parts[index], 1};
+    }
+    if (read_all(transfers)) return {};
+    for (const auto& [file, offset, part] : transfers) {
+      const ByteSpan into(static_cast<char*>(part[0].iov_base), part[0].iov_len);
+      std::ranges::fill(into.subspan(TRY(read_past_bad_blocks(*file, offset, into))), 0);
+    }
+    return {};
+  }
+  [[nodiscard]] const char* piece(std::size_t index) const { return data() + places_[index]; }
+
+ private:
+  struct alignas(kDirectAlignment) Block {
+    std::array<char, kDirectAlignment> bytes;
+  };
+  [[nodiscard]] char* data() const { return reinterpret_cast<char*>(blocks_.get()); }
+
+  std::unique_ptr<Block[]> blocks_;  // NOLINT(*-c-arrays)
+  std::vector<std::size_t> places_;
+};
+
+}  // namespace
+
+// In a segment only a record's end is known, so this takes all the bytes that it can have. Those may reach
+// into earlier files. If the record itself reaches into a pack, that pack has all of it.
+Result<> KeptReader::locate(std::size_t record, Lsn end, Urgency urgency, std::vector<Piece>& pieces) {
+  const auto first = std::ssize(pieces);
+  const Lsn earliest(end.bytes_since(Lsn(kMostValueRecordBytes)));
+  for (Lsn until = end; until > earliest;) {
+    const SharedRecordFile file = files_.ending_at(until);
+    if (!file) break;
+    const auto opened = files_.open(file, urgency);
+    if (!opened && opened.error().code == ErrorCode::kNotFound) break;
+    if (!opened) return fail(opened.error());
+    if (file->is_pack()) {
+      if (const std::optional<PackEntry> entry = TRY(indexes_.find(**opened, file->pack, end))) {
+        pieces.resize(first);
+        pieces.push_back({record, *opened, entry->offset, entry->size});
+      }
+      break;
+    }
+    const Lsn from = std::max(earliest, file->start);
+    pieces.insert(pieces.begin() + first, {record, *opened, file->offset_of(from), until.bytes_since(from)});
+    until = from;
+  }
+  return {};
+}
+
+Result<std::vector<std::size_t>> KeptReader::try_to_read(std::span<const std::size_t> wanted,
+                                                         std::span<const Lsn> ends, const History& history,
+                                                         Urgency urgency, const KeptLog::Found& found) {
+  std::vector<Piece> pieces;
+  for (const std::size_t index : wanted) TRY(locate(index, ends[index], urgency, pieces));
+  PieceBuffer buffer;
+  TRY(buffer.read(pieces));
+  std::vector<std::size_t> missing;
+  Bytes joined;
+  std::size_t next = 0;
+  for (const std::size_t index : wanted) {
+    ByteView bytes;
+    for (; next < pieces.size() && pieces[next].record == index; ++next) {
+      const ByteView piece(buffer.piece(next), pieces[next].size);
+      if (!bytes.empty()) joined = Bytes(bytes).append(piece);
+      bytes = bytes.empty() ? piece : ByteView(joined);
+    }
+    if (const std::optional<Record> record = record_ending_at(bytes, ends[index], history)) {
+      found(index, *record);
+    } else {
+      missing.push_back(index);
+    }
+  }
+  return missing;
+}
+
+Result<> KeptReader::read(std::span<const Lsn> ends, const History& history, Urgency urgency,
+                          const KeptLog::Found& found) {
+  TRY(files_.load());
+  std::vector<std::size_t> order(ends.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t index) { return ends[index]; });
+  for (std::size_t first = 0; first < order.size(); first += kBatchRecords) {
+    const auto batch = std::span(order).subspan(first, std::min(kBatchRecords, order.size() - first));
+    const std::vector<std::size_t> missing = TRY(try_to_read(batch, ends, history, urgency, found));
+    if (missing.empty()) continue;
+    // Their file may have been renamed or reused under the read.
+    const auto still = files_.hold_still();
+    TRY(try_to_read(missing, ends, history, urgency, found));
+  }
+  return {};
+}
+
+}  // namespace tideline
