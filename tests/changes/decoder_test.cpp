@@ -85,12 +85,35 @@ TEST_F(DecoderTest, PublishingWaitsForWritersThatLeftNoNotes) {
            {"INSERT INTO u VALUES (1)", "ALTER PUBLICATION a ADD TABLE u"},
            {"ALTER TABLE u SET SCHEMA s", "CREATE PUBLICATION b FOR TABLES IN SCHEMA s"},
            {"INSERT INTO t VALUES (3)", "ALTER PUBLICATION b ADD TABLES IN SCHEMA public"},
+           {"TRUNCATE t", "CREATE PUBLICATION d FOR ALL TABLES"},
            {"CREATE TABLE v (id int)", "CREATE PUBLICATION c FOR ALL TABLES"}}) {
     other("BEGIN; " + write);
     auto published = blocked(sql, publish);
     EXPECT_EQ(other("COMMIT"), "COMMIT");
     EXPECT_THAT(published.get(), testing::EndsWith("PUBLICATION"));
   }
+}
+
+// With a lock for each table, writers that begin in different tables would defeat it in turn.
+TEST_F(DecoderTest, PublishingSucceedsAmongWritersOfEveryOrder) {
+  constexpr int kTables = 8;
+  for (int table = 0; table < kTables; ++table) given(fmt::format("CREATE TABLE t{} (n int)", table));
+  std::atomic<int> started = 0;
+  std::vector<std::jthread> writers;
+  writers.reserve(kTables);
+  for (int first = 0; first < kTables; ++first) {
+    writers.emplace_back([&, first](const std::stop_token& stop) {
+      TestSession session(node);
+      for (++started; !stop.stop_requested();) {
+        session(fmt::format("BEGIN; INSERT INTO t{} VALUES (1); SELECT pg_sleep(0.005)", first));
+        EXPECT_EQ(session(fmt::format("INSERT INTO t{} VALUES (1); COMMIT", kTables - 1 - first)), "COMMIT");
+      }
+    });
+  }
+  while (started < kTables) std::this_thread::yield();
+  expect({{"CREATE PUBLICATION p FOR ALL TABLES WITH (publish = '')", "CREATE PUBLICATION"},
+          {"ALTER PUBLICATION p SET (publish = 'insert')", "ALTER PUBLICATION"},
+          {"CREATE PUBLICATION q FOR TABLE t0, t1, t2, t3, t4, t5, t6, t7", "CREATE PUBLICATION"}});
 }
 
 TEST_F(DecoderTest, ASnapshotOlderThanThePublicationStillLeavesNotes) {

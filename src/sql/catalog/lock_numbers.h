@@ -10,7 +10,7 @@ inline constexpr std::uint64_t kDefinitionLock = std::uint64_t{1} << 32;
 // Alone, for whatever changes which roles there are, or which of them are superusers that can log in.
 inline constexpr std::uint64_t kRolesLock = std::uint64_t{2} << 32;
 inline constexpr std::uint64_t kLongWorkLock = std::uint64_t{3} << 32;
-// Alone. Held weakly to put a table in a schema, and strongly to publish all that a schema has.
-inline constexpr std::uint64_t kNewTablesLock = std::uint64_t{6} << 32;
+// Alone. Held weakly to change rows or to put a table in a schema, and strongly to publish many tables.
+inline constexpr std::uint64_t kAllWritersLock = std::uint64_t{6} << 32;
 
 }  // namespace tideline::sql

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/catalog/view.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
@@ -227,6 +228,7 @@ void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
 }
 
 void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement) {
+  hold_off_wide_publications(change);
   std::vector<Oid> emptied;
   for (const Node* name : NODES(statement, relations)) {
     const Oid oid = change.lock_table({change.runtime, *name->range_var}, txn::LockMode::kExclusive).oid;

@@ -1,6 +1,7 @@
 #include "sql/ddl/publications.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "sql/catalog/lock_numbers.h"
 #include "sql/catalog/publications.h"
@@ -134,7 +135,7 @@ struct Objects {
 
   void add_table(SchemaChange& change, const PgQuery__PublicationTable& written) {
     const QualifiedName name(change.runtime, *written.relation);
-    const auto found = change.lock(name, txn::LockMode::kBlockWrites);
+    const auto found = change.lock(name, txn::LockMode::kRead);
     if (!found) throw change.missing_relation(name);
     if (found->kind != RelationKind::kTable)
       throw SqlError(sqlstate::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
@@ -162,8 +163,26 @@ void add_schema(SchemaChange& change, Publication& publication, Oid schema) {
                  publication.name);
 }
 
+// Writers that take several tables in different orders can defeat a lock for each in turn. One lock for all
+// writers is sure to be had, but only a superuser may hold up those of others' tables.
+void await_writers(SchemaChange& change, const std::vector<Oid>& tables, bool of_any_table) {
+  if (of_any_table || (tables.size() > 1 && change.user().superuser))
+    return change.acquire(kAllWritersLock, txn::LockMode::kExclusive);
+  for (const Oid table : tables) change.acquire(table, txn::LockMode::kBlockWrites);
+}
+
+void await_writers(SchemaChange& change, const Publication& publication) {
+  std::vector<Oid> listed;
+  for (const auto& [oid, table] : change.catalog().tables) {
+    if (publication.listing_of(*table) != nullptr) listed.push_back(oid);
+  }
+  await_writers(change, listed, publication.all_tables || !publication.schemas.empty());
+}
+
 void add_objects(SchemaChange& change, Publication& publication, const Objects& objects) {
   for (const Oid schema : objects.schemas) add_schema(change, publication, schema);
+  const auto oids = std::views::keys(objects.tables);
+  await_writers(change, {oids.begin(), oids.end()}, !objects.schemas.empty());
   for (const auto& [oid, written] : objects.tables) {
     const SchemaChange::Round round(change);
     const Table& before = *change.catalog().find_table(oid);
@@ -221,17 +240,6 @@ void drop_all_objects(SchemaChange& change, Publication& publication) {
   }
 }
 
-void await_writers(SchemaChange& change, const Publication& publication, const Publication& before) {
-  const bool adds_actions = (publication.actions & ~before.actions) != 0;
-  if (publication.all_tables || !publication.schemas.empty())
-    change.acquire(kNewTablesLock, txn::LockMode::kExclusive);
-  for (const auto& [oid, table] : change.catalog().tables) {
-    if (adds_actions ? publication.share_of(*table).has_value()
-                     : publication.covers_whole(*table) && !before.covers_whole(*table))
-      change.acquire(oid, txn::LockMode::kBlockWrites);
-  }
-}
-
 void create(SchemaChange& change, const Node& node) {
   const PgQuery__CreatePublicationStmt& statement = *node.create_publication_stmt;
   require_upgraded_shard(change.runtime, "CREATE PUBLICATION");
@@ -243,8 +251,8 @@ void create(SchemaChange& change, const Node& node) {
   publication.oid = change.new_oid();
   publication.owner = change.user().oid;
   apply_options(publication, NODES(statement, options));
+  if (publication.all_tables) await_writers(change, publication);
   add_objects(change, publication, Objects(change, NODES(statement, pubobjects)));
-  await_writers(change, publication, {});
   change.save(publication);
 }
 
@@ -258,15 +266,16 @@ void alter(SchemaChange& change, const Node& node) {
     throw SqlError(sqlstate::kNotInPrerequisiteState, "publication \"{}\" is defined as FOR ALL TABLES",
                    publication.name);
   }
+  const bool drops = statement.action == PG_QUERY__ALTER_PUBLICATION_ACTION__AP_DropObjects;
+  if ((publication.actions & ~before.actions) != 0) await_writers(change, publication);
   const Objects objects(change, NODES(statement, pubobjects));
   if (statement.action == PG_QUERY__ALTER_PUBLICATION_ACTION__AP_SetObjects)
     drop_all_objects(change, publication);
-  if (statement.action == PG_QUERY__ALTER_PUBLICATION_ACTION__AP_DropObjects) {
+  if (drops) {
     drop_objects(change, publication, objects);
   } else {
     add_objects(change, publication, objects);
   }
-  await_writers(change, publication, before);
   change.save(publication);
 }
 
@@ -289,9 +298,7 @@ void rename(SchemaChange& change, const Node& node) {
   Publication publication = lock_publication(change, node.rename_stmt->object->string->sval);
   claim_name(change, node.rename_stmt->newname);
   change.release(kPublicationNames, std::exchange(publication.name, node.rename_stmt->newname));
-  Publication silent;
-  silent.actions = 0;
-  await_writers(change, publication, silent);
+  await_writers(change, publication);
   change.save(publication);
 }
 
@@ -340,7 +347,7 @@ std::optional<Definition> publication_statement(const Node& statement) {
 }
 
 void hold_off_wide_publications(SchemaChange& change) {
-  change.acquire(kNewTablesLock, txn::LockMode::kRead);
+  change.acquire(kAllWritersLock, txn::LockMode::kRead);
 }
 
 void set_replica_identity(SchemaChange& change, Table& table, const PgQuery__ReplicaIdentityStmt& statement) {

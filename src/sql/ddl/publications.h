@@ -11,7 +11,7 @@ namespace tideline::sql {
 // Nothing for a statement on another kind of object.
 [[nodiscard]] std::optional<Definition> publication_statement(const Node& statement);
 
-// Before a table enters a schema, where a publication that cannot see it yet might cover it.
+// As a writer of rows does. For emptying a table, or putting one in a schema.
 void hold_off_wide_publications(SchemaChange& change);
 void set_replica_identity(SchemaChange& change, Table& table, const PgQuery__ReplicaIdentityStmt& statement);
 // Whether its list or its filter names the column.

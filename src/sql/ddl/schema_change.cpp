@@ -39,7 +39,7 @@ void undo_since(const txn::Savepoint& start, Runtime& runtime) {
 }
 
 bool bars_statements(std::uint64_t number, txn::LockMode mode) {
-  return txn::is_strong(mode) && number < kDefinitionLock;
+  return txn::is_strong(mode) && (number < kDefinitionLock || number == kAllWritersLock);
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "sql/catalog/lock_numbers.h"
+
 namespace tideline::sql {
 namespace {
 
@@ -40,7 +42,11 @@ bool are_same_result(std::span<const OutputColumn> told, std::span<const OutputC
 }  // namespace
 
 void take_locks(std::span<const RelationLock> locks, Runtime& runtime) {
-  for (const auto& [relation, mode] : locks) must(runtime.transaction.lock_table(relation, mode));
+  for (const auto& [relation, mode] : locks) {
+    if (mode == txn::LockMode::kWrite)
+      must(runtime.transaction.lock_table(kAllWritersLock, txn::LockMode::kRead));
+    must(runtime.transaction.lock_table(relation, mode));
+  }
 }
 
 void require_writable_as_seen(std::span<const RelationLock> locks, const Catalog& seen, Runtime& runtime) {
