@@ -21,3 +21,4 @@ CREATE UNIQUE INDEX ON digested (digest(body, 'sha256'))
 INSERT INTO digested (body) VALUES ('a'), ('a')
 SELECT extname, extversion FROM pg_extension WHERE extname <> 'plpgsql' ORDER BY 1
 DROP TABLE digested
+SELECT int2send((-2)::int2), int4send(1::int2), int8send(258), uuid_send('00112233-4455-6677-8899-aabbccddeeff')

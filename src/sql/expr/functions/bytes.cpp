@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "sql/expr/function.h"
+#include "sql/types/io.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -132,6 +133,14 @@ Value hex_of(const Call& call, ByteView bytes) {
 }
 
 void add_byte_functions(FunctionTable& table) {
+  const auto binary_form = [](const Call& c) {
+    Bytes bytes;
+    write_binary(c.type_of(0), c[0], c.environment(), bytes);
+    return c.keep(bytes);
+  };
+  for (const auto& [name, type] :
+       {std::pair("int2send", kInt2), {"int4send", kInt4}, {"int8send", kInt8}, {"uuid_send", kUuid}})
+    table.add(name, {type}, kBytea, binary_form);
   table.add("encode", {kBytea, kText}, kText, recode<true>);
   table.add("decode", {kText, kText}, kBytea, recode<false>);
   table.add("convert_to", {kText, kName}, kBytea, convert_utf8).stable();
