@@ -172,12 +172,7 @@ Value subscript(const Expr& node, EvalContext& context) {
   const Value whole = argument(node, 0, context);
   const Value position = argument(node, 1, context);
   if (whole.is_null() || position.is_null()) return {};
-  ArrayReader elements(whole);
-  for (std::int64_t at = elements.lower_bound(); !elements.done(); ++at) {
-    const Value element = elements.next();
-    if (at == position.as_integer()) return element;
-  }
-  return {};
+  return element_at(node.type.id, whole, position.as_integer());
 }
 
 Value cast(const Expr& node, EvalContext& context) {

@@ -82,6 +82,11 @@ FieldValue Activation::read(const Place& place) const {
   return field == variable.fields.end() ? missing : FieldValue{place.field, field->type.id, {}};
 }
 
+void Activation::charge(std::size_t more_bytes) {
+  if (held_bytes_ + more_bytes > memory_.bytes() + kUnchargedBytes) memory_.resize(held_bytes_ + more_bytes);
+  held_bytes_ += more_bytes;
+}
+
 void Activation::store(VariableId variable, Value value) {
   Cell& cell = cells_[variable];
   if (value.is_null() && program_.variables[variable].not_null) {
@@ -93,11 +98,8 @@ void Activation::store(VariableId variable, Value value) {
     cell.value = value;
     return;
   }
-  if (const std::size_t capacity = cell.bytes.capacity(); value.as_bytes().size() > capacity) {
-    const std::size_t held = held_bytes_ + std::max(value.as_bytes().size() - capacity, capacity);
-    if (held > memory_.bytes() + kUnchargedBytes) memory_.resize(held);
-    held_bytes_ = held;
-  }
+  if (const std::size_t capacity = cell.bytes.capacity(); value.as_bytes().size() > capacity)
+    charge(std::max(value.as_bytes().size() - capacity, capacity));
   cell.value = Value::bytes(cell.bytes.assign(value.as_bytes()));
 }
 

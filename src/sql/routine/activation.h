@@ -33,6 +33,7 @@ class Activation {
   // activation.cpp: variables, expressions and statements. What they give lasts until the next step begins.
   [[nodiscard]] FieldValue read(const Place& place) const;
   void store(VariableId variable, Value value);
+  void charge(std::size_t more_bytes);
   void assign(const Place& target, const FieldValue& given);
   void assign_row(std::span<const Place> targets, const Fields& row);
   [[nodiscard]] TypeId type_wanted_by(const Place& target) const;

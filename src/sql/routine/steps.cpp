@@ -12,6 +12,44 @@ const Expr& without_casts(const Expr& expr) {
   return expr.kind == ExprKind::kCast && !expr.explicit_cast ? without_casts(*expr.args[0]) : expr;
 }
 
+// Reads as far ahead as PostgreSQL does. That shows in which rows get locked, and in what the query's
+// functions see of the loop's writes.
+class RowsAhead {
+ public:
+  RowsAhead(NestedStatement& query, MemoryAccount* account, bool one_by_one)
+      : query_(query), arena_(account), batch_(one_by_one ? 1 : kFirstBatch) {}
+
+  // Null at the end. Valid until the next call.
+  const Value* next() {
+    if (batch_ == 1 || query_.columns().empty()) return query_.next();
+    if (taken_ == values_.size()) fill();
+    return values_.empty() ? nullptr : &values_[std::exchange(taken_, taken_ + query_.columns().size())];
+  }
+
+ private:
+  static constexpr std::size_t kFirstBatch = 10;
+  static constexpr std::size_t kLaterBatch = 50;
+
+  void fill() {
+    values_.clear();
+    arena_.reset();
+    taken_ = 0;
+    for (std::size_t left = std::exchange(batch_, kLaterBatch); left > 0 && arena_.reserved_bytes() < kMiB;
+         --left) {
+      const Value* row = query_.next();
+      if (row == nullptr) return;
+      for (const Value value : std::span(row, query_.columns().size()))
+        values_.push_back(value.copy_to(arena_));
+    }
+  }
+
+  NestedStatement& query_;
+  Arena arena_;
+  std::size_t batch_;
+  std::vector<Value> values_;
+  std::size_t taken_ = 0;
+};
+
 }  // namespace
 
 void Activation::begin_step() {
@@ -62,6 +100,15 @@ void Activation::assign_element(const Assign& step) {
     throw SqlError(sqlstate::kNullValueNotAllowed, "array subscript in assignment must not be null");
   const Value element = evaluate_as(*step.value, info_of(type).element);
   const Value held = read(step.target).value;
+  const NamedType& declared = program_.variables[step.target.variable].type;
+  if (Cell& cell = cells_[step.target.variable];
+      declared == NamedType{type} && held.has_bytes() && held.as_bytes().data() == cell.bytes.data()) {
+    const std::size_t capacity = cell.bytes.capacity();
+    if (set_in_place(info_of(type).element, cell.bytes, subscript.as_integer(), element)) {
+      cell.value = Value::bytes(cell.bytes);
+      return charge(cell.bytes.capacity() - capacity);
+    }
+  }
   ArrayReader old(held.is_null() ? make_array({}, arena_) : held);
   const std::int64_t at = subscript.as_integer();
   const std::int64_t first = old.size() == 0 ? at : old.lower_bound();
@@ -131,9 +178,10 @@ Activation::Flow Activation::perform(const ForRange& loop) {
 Activation::Flow Activation::perform(const ForRows& loop) {
   const std::unique_ptr<NestedStatement> query = start_query(loop.source);
   query->expect_steps();
+  RowsAhead rows(*query, runtime_.memory, may_commit_);
   bool is_first = true;
   return repeat(loop, true, [&] {
-    const Value* row = query->next();
+    const Value* row = rows.next();
     must_catch_up_ = true;
     if (std::exchange(is_first, false) || row != nullptr)
       assign_row(loop.targets, fields_in(query->columns(), row));
@@ -225,6 +273,9 @@ Activation::Flow Activation::perform(const CallProcedure& step) {
     if (variable.constant) throw SqlError("22005", "variable \"{}\" is declared CONSTANT", variable.name);
   }
   must_catch_up_ = true;
+  // Functions among its arguments must see the present. Where it may commit, nothing holds an older snapshot.
+  std::optional<Runtime::SeenByCallees> present;
+  if (!may_commit_) present.emplace(runtime_);
   const Value result = call_procedure(call, context_, may_commit_);
   const Fields given = fields_in(targets.empty() ? Value() : result);
   for (std::size_t i = 0; i < given.size(); ++i) assign(*targets[i], given[i]);

@@ -53,7 +53,7 @@ class Unfolded {
   }
 
   std::vector<ExprPtr> exprs;
-  bool decides = false;  // One of them would have cut a branch off.
+  bool decides = false;  // One of them would have cut a branch off, or a user's function would run twice.
   bool in_volatile = false;
   bool in_call_on_row = false;
 
@@ -75,7 +75,7 @@ class Unfolded {
   void walk(const ExprPtr& expr) {
     if (expr->kind == kParameter) return;
     if (is_foldable(*expr)) {
-      decides = decides || expr->type.id == TypeId::kBool;
+      decides = decides || expr->type.id == TypeId::kBool || any_node(*expr, calls_routine);
       if (std::ranges::none_of(exprs, [&](const ExprPtr& known) { return same_expr(*known, *expr); }))
         exprs.push_back(expr);
       return;

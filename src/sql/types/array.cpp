@@ -121,6 +121,49 @@ Value make_array(std::span<const Value> elements, Arena& arena, std::int32_t low
   return array.finish(arena);
 }
 
+namespace {
+
+constexpr std::size_t kBoundsBytes = 8;
+constexpr std::size_t kPackedWordBytes = 9;
+
+// An element of these types is a word or NULL, and NULL is shorter.
+bool has_only_words(TypeId element, Value array) {
+  const Representation form = info_of(element).representation;
+  return (form == Representation::kInteger || form == Representation::kFloat) &&
+         array.as_bytes().size() == kBoundsBytes + ArrayReader(array).size() * kPackedWordBytes;
+}
+
+}  // namespace
+
+Value element_at(TypeId element, Value array, std::int64_t subscript) {
+  ArrayReader elements(array);
+  const auto place = static_cast<std::uint64_t>(subscript - elements.lower_bound());
+  if (place >= elements.size()) return {};
+  if (has_only_words(element, array)) {
+    Decoder in(array.as_bytes().substr(kBoundsBytes + place * kPackedWordBytes));
+    return unpack_value(in);
+  }
+  for (std::uint64_t i = 0; i < place; ++i) elements.next();
+  return elements.next();
+}
+
+bool set_in_place(TypeId element, Bytes& array, std::int64_t subscript, Value value) {
+  const ArrayReader elements(Value::bytes(array));
+  const auto place = static_cast<std::uint64_t>(subscript - elements.lower_bound());
+  Bytes packed;
+  pack_value(value, packed);
+  if (place == elements.size()) {
+    check_value_size(array.size() + packed.size());
+    store(array.append(packed).data(), elements.size() + 1);
+    return true;
+  }
+  if (place > elements.size() || packed.size() != kPackedWordBytes ||
+      !has_only_words(element, Value::bytes(array)))
+    return false;
+  array.replace(kBoundsBytes + place * kPackedWordBytes, kPackedWordBytes, packed);
+  return true;
+}
+
 std::vector<Value> array_elements(Value array) {
   ArrayReader reader(array);
   std::vector<Value> elements;

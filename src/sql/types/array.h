@@ -43,6 +43,11 @@ class ArrayReader {
 };
 
 [[nodiscard]] std::vector<Value> array_elements(Value array);
+// NULL outside its bounds. It takes constant time if all elements are words.
+[[nodiscard]] Value element_at(TypeId element, Value array, std::int64_t subscript);
+// Changes the bytes of an array, if that takes constant time: it adds a last element, or replaces one of only
+// words.
+[[nodiscard]] bool set_in_place(TypeId element, Bytes& array, std::int64_t subscript, Value value);
 
 // What io.h does for an array of `element`.
 [[nodiscard]] Value parse_array_text(Type element, std::string_view text, const FormatContext& context,

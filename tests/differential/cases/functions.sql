@@ -86,6 +86,7 @@ SELECT (1, 2)::leg
 SELECT (now(), 2, 3)::leg
 SELECT ((1, 2, 3)::leg).absent
 SELECT array_agg((id, cents, holder)::leg ORDER BY id) = ARRAY[(1, 100, 'ann')::leg] FROM purse WHERE id = 1
+SELECT (SELECT count(*) FROM information_schema.columns WHERE table_name = 'leg'), count(*) FROM information_schema.tables WHERE table_name = 'leg'
 CREATE TYPE twice AS (a int, a int)
 CREATE FUNCTION net(VARIADIC legs leg[]) RETURNS numeric LANGUAGE sql AS 'SELECT sum(amount) FROM unnest(legs)'
 SELECT net((1, 5, ''), (2, -3, ''))

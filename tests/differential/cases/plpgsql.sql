@@ -67,6 +67,8 @@ SELECT try($$BEGIN CASE 1 WHEN 2 THEN NULL; END CASE; END$$)
 SELECT try($$DECLARE r record; a int; b int; s text := ''; BEGIN FOR r IN SELECT * FROM till ORDER BY id LOOP UPDATE till SET cents = cents + 1; s := s || r.cents; END LOOP; FOR a, b IN EXECUTE 'SELECT id, cents FROM till WHERE id < $1 ORDER BY 1' USING 3 LOOP s := s || a + b; END LOOP; FOR a IN UPDATE till SET cents = cents - 3 RETURNING 1 LOOP EXIT; END LOOP; RETURN s || FOUND || r.id || (SELECT sum(cents) FROM till); END$$)
 SELECT try($$DECLARE a text; b int; s text := ''; BEGIN FOREACH a IN ARRAY ARRAY[1, NULL, 3] LOOP s := s || coalesce(a, '-'); END LOOP; FOREACH b, a IN ARRAY ARRAY[(1, 'p'::text), (2, 'q'::text)] LOOP s := s || a || b; END LOOP; RETURN s; END$$)
 SELECT try($$DECLARE a int; BEGIN FOREACH a IN ARRAY NULL::int[] LOOP END LOOP; END$$)
+SELECT try($$DECLARE r record; s text := ''; BEGIN FOR r IN SELECT id FROM till ORDER BY id FOR UPDATE LOOP UPDATE till SET cents = cents; s := s || r.id; END LOOP; RETURN s; END$$)
+SELECT try($$DECLARE a int[] := '{}'; b int[]; t text[]; n int := 2; BEGIN FOR i IN 1..4 LOOP a[i] := i; t[i] := repeat('x', i); END LOOP; b := a; a[2] := -a[4]; a[3] := NULL; a[4] := a[2] + 1; a[3] := 0; t[5] := t[1]; t[2] := 'abcd'; RETURN concat(a, b, t, a[0], a[5], ARRAY(SELECT id FROM till GROUP BY id, n ORDER BY n, id DESC LIMIT n)); END$$)
 -- Errors
 SELECT try($$BEGIN RAISE 'plain'; END$$)
 SELECT try($$BEGIN RAISE check_violation; END$$)
