@@ -57,12 +57,15 @@ class NestedStatements::Running final : public NestedStatement {
 
   // Before its transaction ends.
   void hold() {
+    looped_over_.clear();
     if (!is_running() || portal_.is_held()) return;
     const Runtime::InFrame entered(runtime_, frame_);
     portal_.hold();
   }
 
-  [[nodiscard]] bool is_reading(Oid table) const { return portal_.is_reading(table); }
+  [[nodiscard]] bool is_reading(Oid table) const {
+    return portal_.is_reading(table) || std::ranges::count(looped_over_, table, &RelationLock::relation) > 0;
+  }
   [[nodiscard]] bool returns_rows() const override { return portal_.prepared->columns.has_value(); }
   [[nodiscard]] bool writes() const override {
     const Node& node = *portal_.prepared->node;
@@ -78,6 +81,7 @@ class NestedStatements::Running final : public NestedStatement {
     if (!is_running() || !portal_.plan().statement.returns_rows) return;
     const Runtime::InFrame entered(runtime_, frame_);
     portal_.expect_steps();
+    if (!portal_.plan().may_write()) looped_over_ = portal_.plan().locks;
   }
 
   const Value* next() override {
@@ -121,6 +125,7 @@ class NestedStatements::Running final : public NestedStatement {
   StatementFrame frame_;
   Portal portal_;
   std::uint64_t rows_ = 0;
+  std::vector<RelationLock> looped_over_;  // They stay in use after the last row has been read.
 };
 
 std::unique_ptr<NestedStatement> NestedStatements::start(const NestedRequest& request) {
