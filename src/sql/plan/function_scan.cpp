@@ -122,6 +122,8 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
   if (item.ordinality != 0) columns.push_back({"ordinality", TypeId::kInt8});
   Relation& relation = scope.add_relation(name, std::move(columns));
   relation.kind = "Function Scan";
+  if (gives_rows && item.ordinality == 0 && (item.alias == nullptr || item.alias->n_colnames == 0))
+    relation.row_type = calls[0]->type.id;
   relation.is_scalar = !record && relation.columns.size() == 1;
   for (const ExprPtr& call : calls) {
     relation.needs |= scope.references(*call);

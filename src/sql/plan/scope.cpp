@@ -439,7 +439,7 @@ std::optional<RowFields> QueryScope::whole_row(const PgQuery__ColumnRef& name) {
     if (planning.view_recorder != nullptr && relation->location >= 0)
       throw unsupported("in a view, the whole row of a table or a view", name.location);
     RowFields row{.exists = row_exists(*relation, levels_up, name.location)};
-    if (relation->table != nullptr) row.type = row_type_of(relation->table->oid);
+    row.type = relation->table != nullptr ? row_type_of(relation->table->oid) : relation->row_type;
     for (std::size_t i = 0; i < relation->columns.size(); ++i)
       row.fields.emplace_back(relation->columns[i].name,
                               reference({relation, i, {}}, levels_up, name.location));

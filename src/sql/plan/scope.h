@@ -53,6 +53,7 @@ struct Relation {
   bool renames_stored_columns = false;
   bool is_scalar = false;  // A function that gives no record, so that its name stands for its one column.
   bool is_working_table = false;
+  TypeId row_type = TypeId::kRecord;
   int location = -1;            // Of its name, in the text of a new view.
   bool is_system_view = false;  // It has only some of the columns that PostgreSQL's has.
 

@@ -199,6 +199,10 @@ std::vector<std::string_view> split_statements(std::string_view text) {
     is_open = token != ";";
     if (is_open) all.back() = {all.back().data(), token.data() + token.size()};
   }
+  // Only the parser refuses a comment that is never closed.
+  const std::string_view rest =
+      all.empty() ? text : text.substr(all.back().data() + all.back().size() - text.data());
+  if (rest.contains("/*")) (void)Script(rest).statements();
   return all;
 }
 

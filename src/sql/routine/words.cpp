@@ -26,7 +26,7 @@ Words::Words(std::string_view body, MemoryAccount* account)
     }
     if (tokens_.size() == kMaxTokens)
       throw SqlError(sqlstate::kStatementTooComplex, "a body may have {} tokens at most", kMaxTokens);
-    if (tokens_.size() == tokens_.capacity()) memory_.resize(2 * tokens_.size() * sizeof token);
+    if (tokens_.size() == tokens_.capacity()) memory_.resize(2 * tokens_.size() * sizeof(std::string_view));
     tokens_.push_back(token);
   }
 }

@@ -57,6 +57,7 @@ CREATE FUNCTION richer(cents bigint) RETURNS SETOF purse LANGUAGE sql STABLE AS 
 SELECT * FROM richer(10)
 SELECT richer(-1)::text
 SELECT (richer(10)).holder
+SELECT (array_agg(r))[1].holder FROM richer(10) r
 SELECT (richer(10)).*
 SELECT p.id, r.id, r.n FROM purse p LEFT JOIN LATERAL richer(p.cents) WITH ORDINALITY r (id, h, c, n) ON true ORDER BY 1, 2
 SELECT to_jsonb(r), row_to_json(richer(60))::text FROM richer(60) r
