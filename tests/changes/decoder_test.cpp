@@ -165,6 +165,21 @@ TEST_F(DecoderTest, ABatchNotesARowThatItHadToWriteAgainOnce) {
   EXPECT_EQ(consumer.read(), "B; R t id|n; U t 50|10; D t 51|NULL; C; B; U t 49|1; U t 50|11; U t 52|1; C");
 }
 
+TEST_F(DecoderTest, AFunctionsWritesComeBetweenItsCallersAndAreUndoneWithItsBlock) {
+  given(R"(
+    CREATE TABLE t (id int PRIMARY KEY, v text); CREATE TABLE u (v text); CREATE PUBLICATION p FOR TABLE t;
+    CREATE FUNCTION f(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+      INSERT INTO t VALUES (-n, repeat('i', 3000));
+      INSERT INTO u VALUES (repeat('u', 3000));
+      RETURN repeat('o', 3000 / (2 - n));
+    EXCEPTION WHEN division_by_zero THEN RETURN 'caught';
+    END $$)");
+  Consumer consumer(node, from_now());
+  given("INSERT INTO t SELECT n, f(n) FROM generate_series(1, 2) n");
+  EXPECT_EQ(consumer.read(), fmt::format("B; R t id|v; I t -1|{}; I t 1|{}; I t 2|caught; C",
+                                         std::string(3000, 'i'), std::string(3000, 'o')));
+}
+
 TEST_F(DecoderTest, AStandbyDecodesAndItsPromotionEndsOpenTransactions) {
   TestNode standby;
   standby.storage.follow(node.storage);

@@ -172,7 +172,10 @@ class Model : public testing::TestWithParam<int> {
     changes::DecoderOptions slot{.publications = {"p"}, .restart = start, .confirmed = start};
     for (const Lsn last = end(); slot.confirmed < last;) ASSERT_NO_FATAL_FAILURE(connect_once(slot));
     check_commits(Lsn::max());
-    EXPECT_EQ(slot.restart, slot.confirmed);
+    // No transaction is open, so nothing holds the restart back.
+    Consumer idle(node_, slot);
+    EXPECT_EQ(idle.read(), "");
+    EXPECT_EQ(idle.decoder().restart_for(Lsn::max()), idle.decoder().position());
     EXPECT_GT(positions_.size(), 100);
   }
 

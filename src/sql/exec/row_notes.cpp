@@ -62,7 +62,7 @@ void RowNotes::add(const Catalog& catalog, RowNote note, const Value* before) {
   if (published == nullptr) return;
   require_identity(*published, note.action);
   if (note.action != action::kInsert && !published->old_columns.empty()) {
-    if (!has_old_values_) {
+    if (!has_old_values_ || before == nullptr) {
       throw SqlError(sqlstate::kSerializationFailure,
                      "could not serialize access, because \"{}\" was published concurrently", table_.name);
     }
