@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Open.** Those nodes resync, where a rewind would read less. A restore leaves free pages blank, so a rewound node would differ from the restored one. Backups would have to keep those pages' positions. Not tried.
+**Since then,** the nodes of a running shard [rewind](../rollback-as-a-rewind.md). They still resync from a restored folder.

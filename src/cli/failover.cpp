@@ -27,7 +27,7 @@ Result<const NodeView*> choose_successor(const Survey& survey) {
 bool all_predate_rollback(const Survey& survey) {
   return survey.record && std::ranges::none_of(survey.nodes, [&](const NodeView& node) {
            return node.answers() &&
-                  node.status.value("timeline", std::uint64_t{0}) >= survey.record->restored_timeline;
+                  node.status.value("timeline", std::uint64_t{0}) >= survey.record->last_rollback();
          });
 }
 

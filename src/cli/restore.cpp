@@ -37,30 +37,6 @@ std::span<const History::Entry> replayed_timelines(const repo::RestorePlan& plan
   return entries;
 }
 
-std::string describe(const repo::RestorePlan& plan) {
-  std::string text;
-  const auto line = [&](std::string_view label, std::string_view value) {
-    text += fmt::format("  {:<12} {}\n", label, value);
-  };
-  if (plan.backups.empty()) line("Backup", "none: the archive goes back to the shard's beginning");
-  for (const repo::BackupInfo& backup : plan.backups) {
-    line("Backup",
-         fmt::format("{} ({}, {}, end mark {})", backup.id, backup.parent.empty() ? "full" : "incremental",
-                     format_size(backup.bytes), backup.end));
-  }
-  for (const auto& [timeline, start] : replayed_timelines(plan)) {
-    line("Timeline", fmt::format("{} from {}", timeline.number, std::max(start, plan.replay_start)));
-  }
-  line("Target", fmt::format("{}, after replaying {} of log", plan.target,
-                             format_size(plan.target.bytes_since(plan.replay_start))));
-  const auto& commit = plan.last_commit;
-  line("Last commit", commit ? fmt::format("transaction {} at {}, {}", commit->transaction, commit->position,
-                                           format_time(commit->time))
-                             : "none near the target");
-  for (const std::string& warning : plan.warnings) line("Warning", printable(warning));
-  return "Restore plan\n" + text;
-}
-
 Json json_of(const repo::RestorePlan& plan) {
   Json json = {{"backup", plan.backups.empty() ? Json() : Json(plan.backups.back().id)},
                {"backups", Json::array()},
@@ -172,6 +148,32 @@ Result<> create_restore_point(const ShardChoice& shard, const std::string& name,
 }
 
 }  // namespace
+
+std::string describe(const repo::RestorePlan& plan) {
+  std::string text;
+  const auto line = [&](std::string_view label, std::string_view value) {
+    text += fmt::format("  {:<12} {}\n", label, value);
+  };
+  if (plan.backups.empty()) line("Backup", "none: the archive goes back to the shard's beginning");
+  for (const repo::BackupInfo& backup : plan.backups) {
+    line("Backup",
+         fmt::format("{} ({}, {}, end mark {})", backup.id, backup.parent.empty() ? "full" : "incremental",
+                     format_size(backup.bytes), backup.end));
+  }
+  for (const auto& [timeline, start] : replayed_timelines(plan)) {
+    line("Timeline", fmt::format("{} from {}", timeline.number, std::max(start, plan.replay_start)));
+  }
+  line("Target", fmt::format("{}, after replaying {} of log", plan.target,
+                             format_size(plan.target.bytes_since(plan.replay_start))));
+  const auto& commit = plan.last_commit;
+  line("Last commit", commit ? fmt::format("transaction {} at {}, {}", commit->transaction, commit->position,
+                                           format_time(commit->time))
+                             : "none near the target");
+  for (const std::string& warning : plan.warnings) line("Warning", printable(warning));
+  return "Restore plan\n" + text;
+}
+
+bool TargetFlags::given() const { return lsn || time || !name.empty() || before_commit || !timeline.empty(); }
 
 Result<repo::RestoreTarget> TargetFlags::target() const {
   return repo::RestoreTarget{lsn,           time,   name.empty() ? std::nullopt : std::optional(name),

@@ -1,4 +1,4 @@
-// What `restore`, `backup verify` and `cluster up --from-repo` share.
+// What `restore`, `rollback`, `backup verify` and `cluster up --from-repo` share.
 #pragma once
 
 #include <functional>
@@ -16,6 +16,7 @@ struct TargetFlags {
   std::string backup;
   std::string timeline;
 
+  [[nodiscard]] bool given() const;
   [[nodiscard]] Result<repo::RestoreTarget> target() const;
 };
 [[nodiscard]] Result<repo::TimelineChoice> parse_timeline(const std::string& text);
@@ -34,6 +35,8 @@ struct RepoChoice {
 [[nodiscard]] Result<std::shared_ptr<repo::Repository>> open_repository(const Config& config,
                                                                         Urgency urgency = Urgency::kBulk);
 [[nodiscard]] repo::RestoreOptions restore_options(const Config& config);
+
+[[nodiscard]] std::string describe(const repo::RestorePlan& plan);
 
 // Runs `work` while a progress line follows it.
 [[nodiscard]] Result<> with_progress(std::string_view phase,

@@ -1,14 +1,16 @@
-// `tideline rollback`: makes a restored folder the shard's state. It leaves the shard as a forced failover to
-// that node would, except that the other nodes resync, and the repository keeps both histories.
+// `tideline rollback`: has a running shard go back to a target, or makes a restored folder the state of a
+// stopped one. Either leaves the shard as a forced failover would, and the repository keeps both histories.
 #include <algorithm>
 
 #include "cli/commands.h"
-#include "cli/given_up.h"
 #include "cli/output.h"
+#include "cli/restore.h"
 #include "cli/shard_link.h"
 #include "log/log.h"
+#include "node/admin/routes.h"
 #include "node/config/repo_settings.h"
 #include "node/config/settings.h"
+#include "node/config/units.h"
 #include "node/parts/settings_keeper.h"
 #include "node/repository/home.h"
 #include "node/roles/archived_log.h"
@@ -18,6 +20,8 @@
 #include "repo/archive/claim.h"
 #include "repo/restore/abandoned.h"
 #include "runtime/fault.h"
+#include "runtime/task.h"
+#include "shard/rollback.h"
 
 namespace tideline::cli {
 namespace {
@@ -25,7 +29,9 @@ namespace {
 struct RollbackFlags {
   ShardChoice shard;
   std::string node;
+  TargetFlags target;
   Losses losses;
+  bool dry_run = false;
   bool accept_data_loss = false;
   bool yes = false;
 };
@@ -56,45 +62,84 @@ Result<History> start_timeline(Control& control, const Config& config, Timeline 
 }
 
 // A member that runs on unheard would go on serving the history that is given up.
-Result<> require_all_stopped(const Survey& survey, const RollbackFlags& flags) {
+Result<> require_all_heard(const Survey& survey, const RollbackFlags& flags) {
   Names unheard;
   for (const NodeView& node : survey.nodes) {
-    if (node.answers() || node.mistrust) {
-      return fail(ErrorCode::kConflict, "{} is running; stop every node first, and leave etcd up",
-                  node.member.name);
-    }
-    if (!node.stopped) unheard.push_back(node.member.name);
+    if (node.mistrust) TRY(survey.require_answering(node.member.name));
+    if (node.answers() && std::ranges::count(flags.losses.members, node.member.name) > 0)
+      return fail(ErrorCode::kInvalid, "{} is running; it cannot be left out", node.member.name);
+    if (!node.answers() && !node.stopped && node.member.name != flags.node)
+      unheard.push_back(node.member.name);
   }
-  // This command holds the folder of its own node.
-  std::erase(unheard, flags.node);
   return account_for_members(unheard, flags.losses);
 }
 
-void describe(const GivenUp& given_up, const std::string& node, bool whole) {
-  if (!given_up.discarded.commits.empty())
-    fmt::print("Once it serves, `tideline discarded {}` lists the commits that were given up.\n", node);
-  if (!whole) fmt::print("Sequences may give the numbers of the lost log again.\n");
-  if (given_up.numbers.misses_some()) {
+Result<> require_all_stopped(const Survey& survey, const RollbackFlags& flags) {
+  for (const NodeView& node : survey.nodes) {
+    if (!node.answers() && !node.mistrust) continue;
+    return fail(ErrorCode::kConflict,
+                "{} is running; name a target, such as --to-name, to roll the running shard back. For a "
+                "restored folder, stop every node first, and leave etcd up",
+                node.member.name);
+  }
+  return require_all_heard(survey, flags);
+}
+
+Result<> ask(const RollbackFlags& flags, const ShardRecord& record, Lsn target) {
+  if (flags.yes) return {};
+  return confirm(fmt::format("Shard {} will give up all that it committed after {}.", record.name, target));
+}
+
+void describe_numbers(const Json& summary) {
+  if (!summary.at("archive_ends_early_at").is_null() || summary.at("log_unread"))
+    fmt::print("Sequences may give the numbers of the lost log again.\n");
+  if (summary.at("numbers_unnamed")) {
     fmt::print(
         "Past the target, a sequence was created, altered or restarted under 0.4.0 or earlier, whose log "
         "does not say which.\n"
         "It may give its later numbers again: move it on with setval before clients write.\n");
   }
-  if (given_up.numbers.spans().empty()) return;
+  if (summary.at("sequences").empty()) return;
   Table table({"SEQUENCE", "LOWEST", "HIGHEST"});
-  for (const auto& [sequence, span] : given_up.numbers.spans())
-    table.add({printable(sequence.first), std::to_string(span.lowest), std::to_string(span.highest)});
+  for (const Json& each : summary.at("sequences"))
+    table.add(
+        {printable(each.at("name").get<std::string>()), each.at("lowest").dump(), each.at("highest").dump()});
   fmt::print(
       "These numbers may have been given out since the target. Each sequence goes on past them.\n"
       "If you create one again that the restored state lacks, START it past them.\n\n{}\n",
       table.to_string());
 }
 
+// `summary` is a RollbackSummary.
+void describe_outcome(const Json& summary, const std::string& leader, const ShardRecord& before,
+                      const ShardRecord& after) {
+  for (const std::string& name : before.barred) {
+    if (after.member(name) != nullptr && !after.is_barred(name))
+      fmt::print("{} is no longer barred.\n", name);
+  }
+  if (const Json& end = summary.at("archive_ends_early_at"); !end.is_null())
+    fmt::print("The archive holds the old history only as far as {}; the rest is lost.\n",
+               end.get<std::string>());
+  if (summary.at("listed_commits") > 0)
+    fmt::print("Once it serves, `tideline discarded {}` lists the commits that were given up.\n", leader);
+  describe_numbers(summary);
+}
+
+// An earlier rollback may have given up more, and its own timeline may hold nothing.
+Result<> name_abandoned_histories(repo::Repository& repository, const History& kept) {
+  const auto present = TRY(repo::ArchiveIndex::open(repository, kept, {}));
+  for (const repo::AbandonedHistory& other : TRY(repo::abandoned_histories(repository, present, {}))) {
+    fmt::print("What was given up can be restored with --timeline {} as far as {}, until it expires.\n",
+               other.timeline, other.log.end());
+  }
+  return {};
+}
+
 // The folder joins no shard until the last step, so a run that is cut short can be repeated.
-Result<> roll_back(const RollbackFlags& flags) {
+Result<> roll_back_stopped(const RollbackFlags& flags) {
   const ShardLink link = TRY(ShardLink::open(flags.shard));
   const Config config = TRY(config_of(link, flags.node));
-  ShardRecord record = TRY(link.store().read(config.shard));
+  const ShardRecord before = TRY(link.store().read(config.shard));
   const Survey survey = link.survey();
   TRY(survey.require_member(flags.node));
   if (std::ranges::count(flags.losses.members, flags.node) > 0)
@@ -103,7 +148,7 @@ Result<> roll_back(const RollbackFlags& flags) {
   TRY(keep_owners(config, config.data_dir));
   const std::unique_ptr<Control> control = TRY(open_restored(config));
   const Lsn target = control->state().consistency_point;
-  const auto repository = TRY(repo::Repository::open(repository_options(config, record.id)))->patient();
+  const auto repository = TRY(repo::Repository::open(repository_options(config, before.id)))->patient();
   TRY(repository->connect_to_write({}));
   repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(*repository, control->state().history, {}));
   if (!TRY(archive.covering(Lsn(target.offset() - 1)))) {
@@ -112,45 +157,30 @@ Result<> roll_back(const RollbackFlags& flags) {
                 config.data_dir.string());
   }
   const ArchivedLog abandoned =
-      TRY(account_for_archive(repository.get(), record, control->state().history, {}, {}, {}));
-  const Result<> all_archived = require_all_archived(record, abandoned);
+      TRY(account_for_archive(repository.get(), before, control->state().history, {}, {}, {}));
+  const Result<> all_archived = require_all_archived(before, abandoned);
   if (!flags.accept_data_loss) TRY(all_archived);
-  const std::uint64_t newest = std::max({record.claimed.number, control->state().promised.number,
-                                         archive.streams().front().name.timeline.number});
-  const Timeline timeline{newest + 1, random_id()};
-  const GivenUp given_up =
-      TRY(read_given_up(repository, control->state().history.branch(timeline, target), abandoned));
-  if (given_up.unread && !flags.accept_data_loss) {
-    return fail(ErrorCode::kCorrupt,
-                "the log past the target cannot all be read, so sequences may give its numbers "
-                "again: {}. Nothing was changed; put that object back, or add --accept-data-loss",
-                given_up.unread->message);
-  }
-  if (!flags.yes)
-    TRY(confirm(fmt::format("Shard {} will give up all that it committed after {}.", record.name, target)));
+  const History kept =
+      TRY(history_after_rollback(*repository, std::max(before.claimed, control->state().promised),
+                                 control->state().history, target, {}));
+  const Timeline timeline = kept.newest();
+  ProgressLine progress;
+  GivenUpReader reader(repository, kept,
+                       std::bind_front(&ProgressLine::show, &progress, "reading the log past the target"));
+  TRY(reader.read(abandoned, {}));
+  progress.clear();
+  const GivenUp& given_up = reader.found;
+  if (!flags.accept_data_loss) TRY(given_up.require_all_read());
+  TRY(ask(flags, before, target));
 
   TRY(keep_shard_settings(*repository, config.data_dir));
   TRY(leave_given_numbers(config.data_dir, timeline, given_up.numbers));
   TRY(write_discarded(config.data_dir, given_up.discarded));
   const History history = TRY(start_timeline(*control, config, timeline));
   TRY(fault_point("rollback.before_record"));
-  record.claimed = record.timeline = timeline;
-  record.claimant = record.primary = flags.node;
-  record.sync_set.clear();
-  record.incarnations.clear();
-  for (const std::string& name : flags.losses.members) {
-    if (record.member(name) != nullptr) TRY(record.remove_member(name));
-  }
-  record.awaits_archive = record.growing = false;
-  record.closed_at.reset();
-  // No node runs that could lift a bar, and it takes two to save a write.
-  const Names barred = record.barred;
-  std::erase(record.barred, flags.node);
-  if (record.members.size() < record.barred.size() + 2) record.barred.clear();
-  record.stopped_at.reset();
-  if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
-  record.lossy_timeline = record.restored_timeline = timeline.number;
-  record.begin_epoch();
+  ShardRecord record =
+      TRY(with_rollback(before, flags.node, timeline, flags.losses.members, all_archived.has_value()));
+  record.restored_timeline = timeline.number;
   record = TRY(link.store().swap(record));
   TRY(fault_point("rollback.after_record"));
   if (record.members.size() == 1) Home(config.data_dir).hear(TRY(repo::read_pulses(*repository, {})));
@@ -162,29 +192,114 @@ Result<> roll_back(const RollbackFlags& flags) {
       "Shard {} is rolled back to {}. Start its nodes: {} leads, and takes writes once another has caught "
       "up.\n",
       record.name, target, flags.node);
-  for (const std::string& name : barred) {
-    if (!record.is_barred(name)) fmt::print("{} is no longer barred.\n", name);
+  const RollbackSummary summary{
+      .given_up = given_up,
+      .archive_ends_early_at = all_archived ? std::nullopt : std::optional(abandoned.end)};
+  describe_outcome(admin::json_of(summary), flags.node, before, record);
+  return name_abandoned_histories(*repository, history);
+}
+
+// It stops following while it prepares, so one that no commit waits for is best.
+Result<Member> choose_leader(const Survey& survey, const ShardRecord& record, const RollbackFlags& flags) {
+  if (!flags.node.empty()) return TRY(survey.require_answering(flags.node))->member;
+  const Member primary = TRY(survey.require_primary())->member;
+  std::vector<NodeView> standbys = survey.nodes;
+  std::erase_if(standbys, [&](const NodeView& node) {
+    return node.member == primary || std::ranges::count(flags.losses.members, node.member.name) > 0;
+  });
+  if (standbys.empty()) return primary;
+  const NodeView best = std::ranges::min(standbys, {}, [&](const NodeView& node) {
+    return std::tuple(!node.serves(), record.is_barred(node.member.name), record.is_sync(node.member.name));
+  });
+  if (best.serves()) return best.member;
+  return fail(ErrorCode::kUnavailable,
+              "a standby must prepare the rollback, and none serves; see `tideline status`");
+}
+
+// A rewind copies every page that has a patch. After a checkpoint, only pages past the target have one.
+void merge_patches(const ShardLink& link, const Survey& survey) {
+  (void)parallel_for("checkpoints", survey.nodes.size(), survey.nodes.size(), [&](std::size_t index) {
+    if (survey.nodes[index].serves()) (void)link.call_with_progress(survey.nodes[index].member, "checkpoint");
+    return Result<>();
+  });
+}
+
+// Gives the shard once it takes writes again.
+Result<Survey> await_primary(const ShardLink& link, const std::string& leader) {
+  while (true) {
+    Survey survey = TRY(link.await_serving({leader}));
+    if (survey.primary() != nullptr) return survey;
+    sleep_for(100ms);
   }
-  if (!all_archived)
-    fmt::print("The archive holds the old history only as far as {}; the rest is lost.\n", abandoned.end);
-  describe(given_up, flags.node, all_archived && !given_up.unread);
-  // An earlier rollback may have given up more, and its own timeline may hold nothing.
-  const auto present = TRY(repo::ArchiveIndex::open(*repository, history, {}));
-  for (const repo::AbandonedHistory& other : TRY(repo::abandoned_histories(*repository, present, {}))) {
-    fmt::print("What was given up can be restored with --timeline {} as far as {}, until it expires.\n",
-               other.timeline, other.log.end());
+}
+
+Result<> roll_back_running(const RollbackFlags& flags) {
+  const ShardLink link = TRY(ShardLink::open(flags.shard));
+  const ShardRecord before = TRY(link.store().read(link.config().shard));
+  const Survey survey = link.survey();
+  TRY(require_all_heard(survey, flags));
+  const Member leader = TRY(choose_leader(survey, before, flags));
+  const auto repository = TRY(open_repository(link.config()));
+  const repo::RestorePlan plan =
+      TRY(repo::plan_restore(*repository, TRY(flags.target.target()), {},
+                             flags.dry_run ? repo::Planning::kQuick : repo::Planning::kThorough));
+  Json request = {{"lsn", plan.target.to_string()},
+                  {"backup", flags.target.backup},
+                  {"timeline", plan.archive_history.newest().number},
+                  {"timeline_id_prefix", repo::id_prefix_of(plan.archive_history.newest())},
+                  {"without", flags.losses.members},
+                  {"accept_data_loss", flags.accept_data_loss},
+                  {"dry_run", true}};
+  // The leader asks the others itself.
+  if (TRY(survey.require_answering(leader.name))->status.value("version", "").starts_with("0.4."))
+    return fail(ErrorCode::kUnsupported,
+                "a running shard cannot be rolled back yet: {} runs 0.4.0; upgrade it", leader.name);
+  const std::uint64_t pages = TRY(link.call_with_progress(leader, "rollback", request)).at("pages");
+  fmt::print("{}  {:<12} {} of pages on each node\n  {:<12} {}\n", describe(plan), "To undo",
+             format_size(pages * kPageBytes), "Next primary", leader.name);
+  (void)std::fflush(stdout);
+  if (flags.dry_run) return {};
+  TRY(ask(flags, before, plan.target));
+
+  merge_patches(link, survey);
+  if (interruption().stop_requested()) return fail(ErrorCode::kCancelled, "interrupted; nothing was changed");
+  request["dry_run"] = false;
+  const Result<Json> summary = link.call_with_progress(leader, "rollback", request);
+  if (!summary) {
+    const Result<ShardRecord> after = link.store().read(before.name);
+    if (!after || after->last_rollback() == before.last_rollback()) return fail(summary.error());
+    return fail(summary.error().code, "{}. The rollback is recorded, and ends by itself while {} runs",
+                summary.error().message, leader.name);
   }
-  return {};
+  fmt::print("Shard {} is rolled back to {}. {} leads, and takes writes once another node has followed.\n",
+             before.name, plan.target, leader.name);
+  describe_outcome(*summary, leader.name, before, link.store().read(before.name).value_or(before));
+  (void)std::fflush(stdout);
+  fmt::print("{} takes writes.\n", TRY(await_primary(link, leader.name)).primary()->member.name);
+  return name_abandoned_histories(*repository,
+                                  TRY(repo::ArchiveIndex::open_timeline(*repository, {}, {})).history());
+}
+
+Result<> roll_back(const RollbackFlags& flags) {
+  if (flags.target.given()) return roll_back_running(flags);
+  if (!flags.node.empty() && !flags.dry_run && flags.target.backup.empty()) return roll_back_stopped(flags);
+  return fail(ErrorCode::kInvalid, "name the target with --to-time, --to-name, --to-lsn or --before-commit");
 }
 
 }  // namespace
 
 void add_rollback_command(Command program) {
   auto& flags = program.flags<RollbackFlags>();
-  program
-      .add("rollback", "Take the whole shard back to the state that was restored into one node's folder",
-           {"tideline rollback n1"})
-      .option("NODE", flags.node, "The node whose data folder was restored")
+  Command command =
+      program
+          .add("rollback", "Take the whole shard back to an earlier moment, and give up all later commits",
+               {"tideline rollback --to-name before-migration",
+                "tideline rollback --before-commit 0/2F41C80 --dry-run"})
+          .option("[NODE]", flags.node,
+                  "The standby that is to lead. Without a target: the node of a stopped shard whose folder "
+                  "was restored");
+  add_target_options(command, flags.target);
+  command.flag("--dry-run", flags.dry_run, "Print the plan, and change nothing")
       .option("--without NODE", flags.losses.members, "A node that is gone for good")
       .flag("--accept-data-loss", flags.accept_data_loss, "Go on even if the archive may lack saved writes")
       .flag("--yes", flags.yes, "Do not ask")

@@ -29,6 +29,8 @@ inline constexpr const char* kRestoreScratch = "replay";
 inline constexpr const char* kDiscarded = "discarded";
 inline constexpr const char* kGivenNumbers = "given-numbers";
 inline constexpr const char* kDamagedPages = "damaged-pages";
+inline constexpr const char* kRollback = "rollback";
+inline constexpr const char* kRewindList = "rewind-pages";
 
 inline constexpr const char* kShardRecord = "shard.json";
 inline constexpr const char* kShardSettings = "shard-settings";
@@ -56,8 +58,8 @@ inline constexpr std::array kFoldersOpenedInPlace = {kLog, kPages, kPatches, kTe
 
 // What tells of the state that a restore replaces, besides the control file, the pages and the log.
 inline constexpr std::array kRemovedByRestore = {
-    kRestoreScratch, kPatches,     kTemporary,    kArchiveBegun, kMembersNeed, kRepositoryTally,
-    kShardSettings,  kShardRecord, kDamagedPages, kHome,         kNotice};
+    kRestoreScratch, kPatches,      kTemporary, kArchiveBegun, kMembersNeed, kRepositoryTally, kShardSettings,
+    kShardRecord,    kDamagedPages, kHome,      kNotice,       kRollback,    kRewindList};
 
 // What a new file system has in its top folder.
 [[nodiscard]] constexpr bool belongs_to_disk(std::string_view name) { return name == "lost+found"; }

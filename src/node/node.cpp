@@ -16,6 +16,7 @@
 #include "node/roles/notices.h"
 #include "node/roles/record_recovery.h"
 #include "node/roles/roles.h"
+#include "node/roles/rollback.h"
 #include "node/roles/room_watch.h"
 #include "node/watches/page_check.h"
 #include "node/watches/self_check.h"
@@ -236,6 +237,11 @@ class RunningNode final : public Node {
                   point);
     }
     return point;
+  }
+
+  Result<RollbackSummary> roll_back(const RollbackRequest& request, const std::stop_token& stop) override {
+    if (config_.repo.empty()) return fail(no_repository());
+    return tideline::roll_back(storage_, standing_, links_, service_, repairs_, request, stop);
   }
 
   Result<RewindSummary> rewind(bool dry_run, const std::stop_token& stop) override {

@@ -11,6 +11,7 @@
 #include "node/parts/repairs.h"
 #include "node/parts/settings_keeper.h"
 #include "node/parts/status.h"
+#include "node/roles/rollback_request.h"
 #include "node/watches/holdups.h"
 #include "repair/rewind.h"
 #include "repo/backup/backup.h"
@@ -80,6 +81,9 @@ class Node {
   [[nodiscard]] virtual Result<> checkpoint(Duration spread, const std::stop_token& stop) = 0;
   // On the primary. Returns once the point is saved and archived.
   [[nodiscard]] virtual Result<Lsn> restore_point(const std::string& name, const std::stop_token& stop) = 0;
+  // On the standby that is to lead afterwards, or on the only node. See node/roles/rollback.h.
+  [[nodiscard]] virtual Result<RollbackSummary> roll_back(const RollbackRequest& request,
+                                                          const std::stop_token& stop) = 0;
 
   // Compares this node's history with the primary's. Unless `dry_run`, waits until the node serves.
   [[nodiscard]] virtual Result<RewindSummary> rewind(bool dry_run, const std::stop_token& stop) = 0;

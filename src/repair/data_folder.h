@@ -21,6 +21,8 @@ class DataFolder {
   virtual void close_log() = 0;
   // Runs something that cuts or replaces the log, whose history and end do not change in one step.
   [[nodiscard]] virtual Result<> reshaping(const std::function<Result<>()>& work) = 0;
+  // Log::restart_at() for any position, by closing and opening the log. Only for a folder that is not sound.
+  [[nodiscard]] Result<> restart_log(Lsn start, const History& history);
 
   DiscardedRows discarded_rows;
 };

@@ -4,7 +4,6 @@
 
 #include "base/checksum.h"
 #include "base/logging.h"
-#include "base/memory.h"
 #include "log/data_folder.h"
 #include "pages/edit.h"
 #include "repair/data_folder.h"
@@ -72,15 +71,11 @@ Result<> add_commit(Discarded& discarded, const Record& record) {
   return {};
 }
 
-Result<> for_each_record(LogSource& log, Lsn from, Lsn end,
-                         const std::function<Result<>(const Record&)>& visit) {
-  const AlignedBuffer buffer(4 * kMiB);
-  for (Lsn at = from; at < end;) {
-    const std::size_t size = TRY(log.read(at, end, buffer.span()));
-    if (size == 0) return fail(ErrorCode::kCorrupt, "the log has no record at {}", at);
-    RecordCursor cursor({buffer.data(), size}, at);
-    while (const std::optional<Record> record = cursor.next()) TRY(visit(*record));
-    at = cursor.position();
+Result<> EditedPages::add(const Record& record) {
+  TRY(for_each_edit(record.edits, [&](const Edit& edit) { pages_.push_back(edit.page); }));
+  if (pages_.size() > 2 * distinct_) {
+    sort_and_deduplicate(pages_);
+    distinct_ = pages_.size();
   }
   return {};
 }
@@ -89,17 +84,10 @@ Result<DivergedLog> DivergedLog::scan(Log& log, Lsn fork, Lsn ceiling) {
   const Lsn end = log.end();
   if (!log.flushed().wait(end)) return fail(ErrorCode::kStopped, "the log is closing");
   DivergedLog found{.discarded = {fork, log.history().timeline_until(end), end.bytes_since(fork)}};
-  std::size_t distinct_pages = 0;
+  EditedPages edited(found.pages);
   TRY(for_each_record(log, fork, end, [&](const Record& record) -> Result<> {
-    if (record.end <= ceiling)
-      TRY(for_each_edit(record.edits, [&](const Edit& edit) { found.pages.push_back(edit.page); }));
-    TRY(add_commit(found.discarded, record));
-    // Memory follows the pages, not the edits.
-    if (found.pages.size() > 2 * distinct_pages) {
-      sort_and_deduplicate(found.pages);
-      distinct_pages = found.pages.size();
-    }
-    return {};
+    if (record.end <= ceiling) TRY(edited.add(record));
+    return add_commit(found.discarded, record);
   }));
   sort_and_deduplicate(found.pages);
   return found;

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
-
-#include "log/record.h"
+#include "log/each_record.h"
 #include "repair/rewind.h"
 
 namespace tideline {
@@ -15,8 +13,16 @@ struct DivergedLog {
   static Result<DivergedLog> scan(Log& log, Lsn fork, Lsn ceiling);
 };
 
-[[nodiscard]] Result<> for_each_record(LogSource& log, Lsn from, Lsn end,
-                                       const std::function<Result<>(const Record&)>& visit);
+// Adds the pages that records edit to a list, whose memory follows the pages and not the edits.
+class EditedPages {
+ public:
+  explicit EditedPages(std::vector<PageId>& pages) : pages_(pages) {}
+  [[nodiscard]] Result<> add(const Record& record);
+
+ private:
+  std::vector<PageId>& pages_;
+  std::size_t distinct_ = 0;
+};
 
 // Lists `record` if it is a commit. Records must come in order, from the fork on.
 [[nodiscard]] Result<> add_commit(Discarded& discarded, const Record& record);

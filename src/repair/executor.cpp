@@ -61,13 +61,17 @@ Result<> Repair::prepare_log(const std::function<void()>& before_dropping_log, c
   Control& control = folder_.control();
   if (!plan_.resumes) TRY(drop_resync_mark(control));
   if (plan_.pages == PagesToCopy::kDiverged) {
+    if (plan_.follows_rollback && control.state().condition == Condition::kSound)
+      TRY(note_discarded_log(folder_, plan_.fork, Lsn::max()));
     if (!plan_.log_first) {
       // An interrupted rewind must know whose pages it has copied.
       return control.update([&](ControlState& state) { state.promised = primary_.history.newest(); });
     }
-    RewindPlan rewind = TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history)));
+    RewindPlan rewind =
+        TRY(missing_is_damage(plan_rewind(control, folder_.log(), primary_.history, fork_kind(plan_))));
     diverged_ = std::move(rewind.pages);
     if (rewind.discarded_log_bytes > 0) TRY(keep_discarded_log(folder_, rewind.fork));
+    if (rewind.fork < folder_.log().start()) return set_log_aside(std::nullopt);
     return set_log_aside(Stretch{folder_.log().start(), rewind.fork});
   }
   if (plan_.pages != PagesToCopy::kDiffering) return cut_log(folder_, primary_.history, true);
@@ -137,7 +141,7 @@ Result<> Repair::copy_pages(Sources sources, const std::stop_token& stop) {
   }
   RewindPlan done;
   TRY(folder_.reshaping([&]() -> Result<> {
-    done = TRY(missing_is_damage(rewind(folder_, sources, progress_, stop)));
+    done = TRY(missing_is_damage(rewind(folder_, sources, progress_, stop, fork_kind(plan_))));
     return {};
   }));
   diverged_ = std::move(done.pages);

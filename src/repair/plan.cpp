@@ -35,6 +35,10 @@ bool holds_undone_rollback(const RepairFacts& facts) {
   return was_restored(facts.state.history) && !was_restored(facts.primary.history);
 }
 
+bool predates_rollback(const RepairFacts& facts) {
+  return facts.state.history.newest().number < facts.rollback_timeline;
+}
+
 bool needs_resync(const RepairFacts& facts) {
   const ControlState& state = facts.state;
   const PrimaryFacts& primary = facts.primary;
@@ -45,6 +49,11 @@ bool needs_resync(const RepairFacts& facts) {
 
   // Copied pages were saved, so they are valid under every later primary, unless data loss was accepted.
   const Lsn fork = state.history.fork_from(primary.history);
+  // Page versions stand in for the log, except for copies that replay has yet to confirm or mend.
+  if (predates_rollback(facts)) {
+    if (state.condition == Condition::kRewinding) return state.promised.number < facts.lossy_timeline;
+    return *facts.log_end == Lsn() || state.consistency_point > std::max(fork, *facts.log_end);
+  }
   const bool copied_lost_pages = state.condition == Condition::kRewinding
                                      ? state.promised.number < facts.lossy_timeline
                                      : state.consistency_point > fork;
@@ -92,7 +101,11 @@ RepairPlan plan_at_once(const RepairFacts& facts) {
       const Lsn wanted_from = std::max(fork, facts.state.resync_mark->replay_start);
       if (wanted_from >= primary.log_start) plan.log_from = std::min(plan.log_from, wanted_from);
     }
-  } else if (needs_rewind(facts.state, primary.history)) {
+  } else if (needs_rewind(facts.state, primary.history) || predates_rollback(facts)) {
+    // Even with no page to copy. The primary hands out pages only once it has carried the sequences forward,
+    // so no other node can lead before that.
+    plan.follows_rollback = predates_rollback(facts);
+    plan.log_from = fork;
     plan.pages = PagesToCopy::kDiverged;
     plan.log_first = primary.starved;
     plan.waits_for_record = !primary.recorded();

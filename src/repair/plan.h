@@ -33,8 +33,9 @@ struct RepairFacts {
   ControlState state;
   std::optional<Lsn> log_end;  // Empty when the log cannot be opened.
   PrimaryFacts primary;
-  std::uint64_t lossy_timeline = 0;  // These two are the shard record's.
+  std::uint64_t lossy_timeline = 0;  // These three are the shard record's.
   std::uint64_t restored_timeline = 0;
+  std::uint64_t rollback_timeline = 0;
   ResyncCause resync = ResyncCause::kNone;
   std::uint64_t cache_bytes = 0;
   std::uint64_t redo_distance = 0;
@@ -45,7 +46,7 @@ struct RepairFacts {
 enum class PagesToCopy : std::uint8_t {
   kNone,
   kChanged,    // Catching up: those that changed since its redo pointer.
-  kDiverged,   // A rewind: those that its own log changed past the fork.
+  kDiverged,   // A rewind: those that it changed past the fork.
   kDiffering,  // A resync or a clone: there is no log to go by.
 };
 
@@ -58,6 +59,7 @@ struct RepairPlan {
   bool log_first = false;
   // A restore leaves free pages blank, so its pages take no log from before it, and must not mix with these.
   bool predates_restore = false;
+  bool follows_rollback = false;  // The rewind goes by page versions too.
   bool resumes = false;           // The pages before the resync's mark are valid under the primary's history.
   bool waits_for_record = false;  // Nothing may be done before the primary's timeline is recorded.
   Lsn log_from;                   // Where a new log starts at the latest.

@@ -38,14 +38,21 @@ struct RewindPlan {
 // Patches hold only saved changes, so this takes an operator who accepted data loss.
 [[nodiscard]] bool patches_diverged(const ControlState& state, Lsn fork);
 
-// Changes nothing.
-[[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target);
+// After a failover, the node's log tells the pages and the lost commits. After a rollback, see pages_past.h.
+enum class Fork : bool { kFailover, kRollback };
+[[nodiscard]] inline Fork fork_kind(const RepairPlan& plan) {
+  return plan.follows_rollback ? Fork::kRollback : Fork::kFailover;
+}
+
+// Changes no page and no log.
+[[nodiscard]] Result<RewindPlan> plan_rewind(Control& control, Log& log, const History& target,
+                                             Fork kind = Fork::kFailover);
 
 // The sources must follow a recorded timeline. On success the log has adopted the source's history and
 // the condition is sound; the node serves once replay is consistent. kCorrupt: the node is damaged.
 // kNotFound: it lacks the log to tell what differs. Either way only resync can help.
 [[nodiscard]] Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& progress,
-                                        const std::stop_token& stop);
+                                        const std::stop_token& stop, Fork kind = Fork::kFailover);
 
 // For a sound node under the source's history that is far behind: copies the pages that changed since its
 // redo pointer, and moves that pointer on. A log that ends before the plan's `log_from` starts anew, there at

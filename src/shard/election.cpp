@@ -148,7 +148,7 @@ bool can_adopt(const NodeReport& node, const History& history) {
 }
 
 bool predates_rollback(const ShardRecord& record, const NodeReport& node) {
-  return node.history.newest().number < record.restored_timeline;
+  return node.history.newest().number < record.last_rollback();
 }
 
 bool outdates(const NodeReport& report, const ShardRecord& record) {
@@ -267,11 +267,12 @@ Candidacy consider_claim(const ShardRecord& record, const std::string& self, Rep
   }
   if (const Names needed = still_needed(record, reports, lost);
       !needed.empty() && mandate != Mandate::kAcceptDataLoss && !may_abandon_timeline(record, reports)) {
-    if (record.restored_timeline != 0 && record.restored_timeline == record.timeline.number &&
+    if (record.last_rollback() != 0 && record.last_rollback() == record.timeline.number &&
         record.sync_set.empty() && record.incarnations.empty()) {
-      return wait_because(fmt::format(
-          "the shard was rolled back; waiting for {} to start on the folder that was restored for that",
-          record.primary));
+      return wait_because(fmt::format("the shard was rolled back; waiting for {} to {}", record.primary,
+                                      record.restored_timeline == record.timeline.number
+                                          ? "start on the folder that was restored for that"
+                                          : "put its pages back"));
     }
     const bool dispensable = needed.size() == 1 && still_needed(record, reports, needed).empty();
     return wait_because(fmt::format(

@@ -84,7 +84,7 @@ using Reports = std::span<const NodeReport>;
 // Whether a node can take on `history` by cutting its log alone.
 [[nodiscard]] bool can_adopt(const NodeReport& node, const History& history);
 
-// Whether it has yet to resync after a rollback, whose restore left free pages blank (I1).
+// Whether it has yet to rewind or resync after a rollback.
 [[nodiscard]] bool predates_rollback(const ShardRecord& record, const NodeReport& node);
 
 // Whether the node shows that there was a newer record. A standby follows a timeline before it reads of it in

@@ -68,6 +68,7 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.paused = json.at("paused");
   record.barred = json.value("barred", Names());
   record.lossy_timeline = json.at("lossy_timeline");
+  record.rollback_timeline = json.value("rollback_timeline", std::uint64_t{0});
   record.restored_timeline = json.value("restored_timeline", std::uint64_t{0});
   record.awaits_archive = json.value("awaits_archive", false);
   if (const std::string stopped_at = json.value("stopped_at", ""); !stopped_at.empty())
@@ -201,6 +202,7 @@ Bytes ShardRecord::encode() const {
                      {"paused", paused},
                      {"barred", barred},
                      {"lossy_timeline", lossy_timeline},
+                     {"rollback_timeline", rollback_timeline},
                      {"restored_timeline", restored_timeline},
                      {"awaits_archive", awaits_archive},
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},

@@ -1,6 +1,7 @@
 // What etcd holds for each shard.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -75,8 +76,9 @@ struct ShardRecord {
   Names barred;         // These neither lead nor join the sync set.
   // The number of the newest timeline that was claimed with an operator's acceptance of data loss.
   std::uint64_t lossy_timeline = 0;
+  std::uint64_t rollback_timeline = 0;  // The same for the newest that a rollback began,
   std::uint64_t restored_timeline =
-      0;  // The same for the newest whose pages all must copy, as after a rollback.
+      0;  // and for the newest whose pages all must copy, as from a restored folder.
   // These two hold until the next timeline is recorded.
   bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
@@ -95,6 +97,8 @@ struct ShardRecord {
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
   [[nodiscard]] bool electing() const { return claimed != timeline; }
+  // A record that 0.4.0 wrote has only the second.
+  [[nodiscard]] std::uint64_t last_rollback() const { return std::max(rollback_timeline, restored_timeline); }
 
   // For a change of who may save writes, by one who knows this record to be current. Any other swap stays in
   // its epoch, so it cannot make an old record pass for a later one.

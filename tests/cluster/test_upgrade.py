@@ -99,6 +99,10 @@ def test_either_version_leads_the_other_and_nothing_is_lost(new_shard, monkeypat
 
         settle()
         upgrade("n2")
+        shard.run("restore-point", "mixed")
+        for name in shard.standbys():
+            refusal = shard.heard("rollback", name, "--to-name", "mixed", "--dry-run")
+            assert "runs 0.4.0; upgrade it" in refusal.stderr
         for name in ("n2", "n3", "n2"):
             shard.run("switchover", "--to", name)
             settle()

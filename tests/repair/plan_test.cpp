@@ -44,6 +44,17 @@ TEST_F(Planning, ANodeFromBeforeARollbackResyncsThoughItsLogHasNotDiverged) {
   EXPECT_EQ(with_log_to(200).pages, kNone);
 }
 
+TEST_F(Planning, EveryNodeRewindsAfterTheRollbackOfARunningShard) {
+  facts_.rollback_timeline = kSecond.number;
+  EXPECT_EQ(with_log_to(90, kSecond.number).pages, kDiverged)
+      << "or it could lead before sequences have moved";
+  state_.log_start = state_.redo = state_.ceiling = Lsn(200);
+  state_.consistency_point = Lsn(300);
+  EXPECT_EQ(with_log_to(300, kSecond.number).pages, kDiverged);
+  EXPECT_TRUE(with_log_to(300, kSecond.number).follows_rollback);
+  EXPECT_EQ(with_log_to(299, kSecond.number).pages, kDiffering) << "nothing names the pages that it copied";
+}
+
 TEST_F(Planning, ARestoredNodeResyncsIfItsRollbackWasUndone) {
   const Timeline restored{kSecond.number + 1, 77};
   state_.history = primary_.history.branch(restored, Lsn(200));

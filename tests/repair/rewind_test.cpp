@@ -51,6 +51,7 @@ struct Circumstances {
   ResyncCause resync = ResyncCause::kNone;
   bool starved = false;
   Duration mark_interval = 2s;
+  std::uint64_t rollback_timeline = 0;
 };
 
 Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
@@ -64,6 +65,7 @@ Result<> repair(TestStorage& node, TestStorage& primary, CopyProgress& progress,
   const RepairFacts facts{.state = node.control->state(),
                           .log_end = node.log ? std::optional(node.log->end()) : std::nullopt,
                           .primary = given,
+                          .rollback_timeline = circumstances.rollback_timeline,
                           .resync = circumstances.resync};
   const RepairPlan plan = plan_repair(facts);
   Repair steps(folder, given, plan, progress, circumstances.mark_interval);
@@ -343,6 +345,51 @@ TEST_F(RewindWithPatches, AResyncTakesThemAway) {
   old_.log.reset();
   must(repair(old_, next_, progress_, {}));
   expect_it_rejoins();
+}
+
+class RewindAfterRollback : public Rewind {
+ protected:
+  // The node has saved and written its changes, and deleted their log.
+  void SetUp() override {
+    diverge();
+    const Lsn end = old_.log->end();
+    old_.open_cache();
+    old_.lead();
+    must(old_.cache->checkpoint());
+    old_.close();
+    must(must(Control::open(old_.dir.path()))->update([&](ControlState& state) { state.log_start = end; }));
+    old_.open_log();
+    next_.crash();
+    next_.lead();
+  }
+
+  Result<> follow(bool starved = false) {
+    return repair(old_, next_, progress_,
+                  {.starved = starved, .rollback_timeline = next_.log->history().newest().number});
+  }
+};
+
+TEST_F(RewindAfterRollback, GoesByVersions) {
+  must(follow());
+  EXPECT_LE(progress_.bytes_copied, 1500 * kPageBytes);
+  expect_it_rejoins(next_);
+}
+
+TEST_F(RewindAfterRollback, StartsItsLogAnewForAStarvedPrimary) {
+  must(follow(true));
+  expect_it_rejoins(next_);
+}
+
+TEST_F(RewindAfterRollback, CopiesAgainThePagesWhoseVersionsFellBeforeTheyWereSynced) {
+  const Path file = old_.dir.path() / "pages/000000.pages";
+  const Bytes before = must(read_file(file));
+  {
+    const ArmedFault power_cut("rewind.before_cut", [] { return fail(ErrorCode::kIo, "no power"); });
+    ASSERT_FALSE(follow());
+  }
+  must(replace_file(file, before));
+  must(follow());
+  expect_it_rejoins(next_);
 }
 
 TEST_F(Rewind, ResyncRepairsDamageAndCopiesOnlyWhatDiffers) {

@@ -17,6 +17,9 @@ int main(int count, char** arguments) {
   program.add_option("--failures", most_failures, "Start no seed after this many failures");
   program.add_flag("--story", runs.tell_story, "Print each fault, and each node's log");
   program.add_flag("--twice", runs.twice, "Check that each seed repeats exactly");
+  program.add_flag_callback(
+      "--rollbacks", [&] { runs.play = simulation::play_rollbacks; },
+      "Roll each shard back, in place of the usual acts");
   CLI11_PARSE(program, count, arguments);
 
   const Instant began = now();

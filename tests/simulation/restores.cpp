@@ -53,22 +53,22 @@ Result<> Restores::make_restore_point() {
   return {};
 }
 
-Reach Restores::restore(const repo::RestoreTarget& target, const std::string& what,
-                        const std::function<void()>& meanwhile) {
+Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::RestoreTarget& target,
+                           const std::string& what, const std::function<void()>& meanwhile) {
   tell("RESTORE {}", what);
   count("restores");
-  Config config = shard_.config_for("restored");
-  config.shard = fmt::format("restored-{}", ++numbers_);
+  Config config = shard.config_for("restored");
+  config.shard = name;
   config.repo.clear();
   config.backup_at.reset();
-  Host& host = *new Host(config.shard, config, shard_.store);
+  Host& host = *new Host(config.shard, config, shard.store);
   host.down_until = simulated::kForever;
   world().network.route_to(host.machine);
 
   const Promise<Result<>> restored;
   const auto start = [&] {
     world().scheduler.start(world().start_process(host.machine), "restore", [&] {
-      const auto repository = shard_.repository();
+      const auto repository = shard.repository();
       repo::Progress progress;
       const repo::RestorePlan plan = must("planning " + what, repo::plan_restore(*repository, target, {}));
       // The power may have gone just after the last step.
@@ -98,6 +98,12 @@ Reach Restores::restore(const repo::RestoreTarget& target, const std::string& wh
   must("registering", ShardStore(EtcdOptions()).create(ShardRecord::fresh(config.shard, {host.member()})));
   host.down_until = {};
   if (!eventually(30s, [&] { return host.serves(); })) broken("wrong restore", "{} does not serve", what);
+  return host;
+}
+
+Reach Restores::restore(const repo::RestoreTarget& target, const std::string& what,
+                        const std::function<void()>& meanwhile) {
+  Host& host = restore_into_a_shard(shard_, fmt::format("restored-{}", ++numbers_), target, what, meanwhile);
   if (last_rows_) {
     pass(1s);  // Clean-up must do no harm either.
     const bool is_at_end = !target.lsn && !target.name;

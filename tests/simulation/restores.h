@@ -7,6 +7,10 @@
 
 namespace tideline::simulation {
 
+// Gives the one node of a new shard with that name, once it serves.
+Host& restore_into_a_shard(Shard& shard, const std::string& name, const repo::RestoreTarget& target,
+                           const std::string& what, const std::function<void()>& meanwhile = {});
+
 class Restores {
  public:
   Restores(Shard& shard, Load& load);

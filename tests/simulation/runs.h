@@ -1,12 +1,16 @@
 // Runs each seed in a process of its own.
 #pragma once
 
+#include "base/logging.h"
 #include "simulation/stage.h"
 
 namespace tideline::simulation {
 
 // The whole of a run, on the stage that is set.
 [[noreturn]] void play_scenario();
+[[noreturn]] void play_rollbacks();
+// Tells what a node logs, and ends the run at a crash that no fault explains.
+void hear_report(Severity severity, std::string_view event, std::string_view message);
 
 struct Runs {
   std::uint64_t first_seed = 1;

@@ -12,15 +12,6 @@
 namespace tideline::simulation {
 namespace {
 
-void hear_report(Severity /*severity*/, std::string_view event, std::string_view message) {
-  tell("{}: {}", event, message);
-  Host* const host = Host::current();
-  if (host != nullptr && host->on_report) host->on_report(event, message);
-  if (event != "panic") return;
-  if (host == nullptr || !host->failed_disk_explains(message)) broken("crash", "{}", message);
-  host->kill(100ms);
-}
-
 class Scenario {
  public:
   Scenario() {
@@ -157,6 +148,15 @@ class Scenario {
 };
 
 }  // namespace
+
+void hear_report(Severity /*severity*/, std::string_view event, std::string_view message) {
+  tell("{}: {}", event, message);
+  Host* const host = Host::current();
+  if (host != nullptr && host->on_report) host->on_report(event, message);
+  if (event != "panic") return;
+  if (host == nullptr || !host->failed_disk_explains(message)) broken("crash", "{}", message);
+  host->kill(100ms);
+}
 
 void play_scenario() {
   divert_reports(hear_report);

@@ -27,6 +27,11 @@ TEST(Simulation, KeepsThePromises) {
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
 }
 
+TEST(Simulation, RollsARunningShardBack) {
+  const Runs runs{.count = kSanitized ? 3 : 40, .play = play_rollbacks};
+  EXPECT_EQ(expect_to_pass(runs).size(), runs.count);
+}
+
 TEST(Simulation, RepeatsASeedExactly) {
   const Runs runs{.first_seed = 1001, .count = kSanitized ? 2 : 20, .twice = true};
   EXPECT_EQ(expect_to_pass(runs).size(), runs.count);

@@ -63,6 +63,17 @@ Result<Json> recover_record(Node& node, const Json& given, Stop /*stop*/) {
   return Json{{"shard", record.name}, {"members", record.members.size()}};
 }
 
+Result<Json> roll_back(Node& node, const Json& given, Stop stop) {
+  const RollbackRequest request{
+      .target = {.lsn = TRY(Lsn::parse(given.at("lsn").get<std::string>())),
+                 .backup = given.value("backup", ""),
+                 .timeline = {given.at("timeline"), given.at("timeline_id_prefix").get<std::uint32_t>()}},
+      .lost = names_in(given, "without"),
+      .accept_data_loss = given.value("accept_data_loss", false),
+      .dry_run = given.value("dry_run", false)};
+  return json_of(TRY(node.roll_back(request, stop)));
+}
+
 Json json_of_writes(const std::vector<sql::DescribedWrite>& writes) {
   Json all = Json::array();
   for (const auto& [action, table, key, before, after, redefined] : writes) {
@@ -206,6 +217,7 @@ constexpr auto kOperations = std::to_array<Entry>({
   {"resync", Kind::kLongWork, [](Node& node, const Json&, Stop stop) -> Result<Json> {
      return json_of(TRY(node.resync(stop)));
    }},
+  {"rollback", Kind::kLongWork, roll_back},
   {"discarded", Kind::kRead, discarded},
   {"describe", Kind::kRead, describe},
   {"settings.show", Kind::kRead, show_settings},
@@ -240,6 +252,21 @@ std::function<Page()> health(Node& node, std::vector<NodeState> healthy) {
 }
 
 }  // namespace
+
+Json json_of(const RollbackSummary& summary) {
+  const auto& [numbers, discarded, unread] = summary.given_up;
+  Json sequences = Json::array();
+  for (const auto& [sequence, span] : numbers.spans())
+    sequences.push_back({{"name", sequence.first}, {"lowest", span.lowest}, {"highest", span.highest}});
+  const std::optional<Lsn>& early_end = summary.archive_ends_early_at;
+  return {{"pages", summary.pages},
+          {"timeline", summary.history.newest().number},
+          {"archive_ends_early_at", early_end ? Json(early_end->to_string()) : Json()},
+          {"listed_commits", discarded.commits.size()},
+          {"log_unread", unread.has_value()},
+          {"numbers_unnamed", numbers.misses_some()},
+          {"sequences", sequences}};
+}
 
 Routes routes_for(Node& node) {
   Routes routes;

@@ -12,6 +12,7 @@ namespace tideline::admin {
 [[nodiscard]] Json json_of(const NodeStatus& status);
 [[nodiscard]] Json json_of(const Rejoin& rejoin);
 [[nodiscard]] Json json_of(const RewindSummary& summary);
+[[nodiscard]] Json json_of(const RollbackSummary& summary);
 [[nodiscard]] Json json_of(const History& history);
 [[nodiscard]] Json json_of(const Member& member);
 [[nodiscard]] Json json_of(const repo::Losses& losses);

@@ -22,7 +22,33 @@ std::optional<Turn> Standing::begin_turn() {
   if (closed_) return std::nullopt;
   Turn turn = next_turn_locked();
   turn.order = std::move(order_);
+  if (turn.order) drop_reservation_locked();
+  if (reservation_) {
+    turn.reserved_for = [reserved = *std::move(reservation_)](const Turn& begun) {
+      reserved.work(begun);
+      reserved.done.keep(true);
+    };
+    reservation_.reset();
+  }
   return turn;
+}
+
+Result<Promise<bool>> Standing::reserve_next_turn(std::function<void(const Turn&)> work) {
+  const std::scoped_lock lock(mutex_);
+  if (closed_ || reservation_ || !view_.serving())
+    return fail(ErrorCode::kConflict, "{} is busy or stopping", name_);
+  reservation_ = Reservation{std::move(work), {}};
+  return reservation_->done;
+}
+
+void Standing::end_turn_if_reserved() {
+  const std::scoped_lock lock(mutex_);
+  if (reservation_) turn_.request_stop();
+}
+
+void Standing::drop_reservation_locked() {
+  if (reservation_) reservation_->done.keep(false);
+  reservation_.reset();
 }
 
 Result<Turn> Standing::begin_own_turn(Timeline claimed) {
@@ -32,6 +58,7 @@ Result<Turn> Standing::begin_own_turn(Timeline claimed) {
   if (allegiance_.promised() != claimed) {
     return fail(ErrorCode::kConflict, "{} claimed timeline {}", view_.leader, allegiance_.promised().number);
   }
+  drop_reservation_locked();
   if (order_)
     std::exchange(order_, nullptr)->answer(fail(ErrorCode::kConflict, "{} is already campaigning", name_));
   return next_turn_locked();
@@ -67,6 +94,7 @@ void Standing::close() {
   stopping_.request_stop();
   const std::scoped_lock lock(mutex_);
   closed_ = true;
+  drop_reservation_locked();
   turn_.request_stop();
   if (order_) std::exchange(order_, nullptr)->answer(fail(ErrorCode::kStopped, "{} is stopping", name_));
   changed_.notify_all();

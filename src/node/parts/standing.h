@@ -42,6 +42,7 @@ struct Turn {
   std::string leader;  // Who claimed it. Empty when nobody did.
   std::stop_token stop;
   std::shared_ptr<Order> order;
+  std::function<void(const Turn&)> reserved_for;  // Takes the place of following and leading.
 };
 
 // What a primary concludes from its table of progress, for other threads and other nodes.
@@ -83,6 +84,9 @@ class Standing {
   // Ends the turn, unless this node campaigns or leads.
   [[nodiscard]] bool end_turn_unless_leading();
   [[nodiscard]] Result<Promise<Result<>>> order(Mandate mandate, const Losses& losses = {});
+  // Has the role thread run `work` as its next turn. The promise says whether it has, or never will.
+  [[nodiscard]] Result<Promise<bool>> reserve_next_turn(std::function<void(const Turn&)> work);
+  void end_turn_if_reserved();
   void close();
   // Requested by close().
   [[nodiscard]] std::stop_token stopping() const { return stopping_.get_token(); }
@@ -118,7 +122,7 @@ class Standing {
   void became_primary();
   void set_starved(bool starved) { starved_ = starved; }
   // For these two, see NodeReport.
-  void set_preparing(bool preparing) { preparing_ = preparing; }
+  bool set_preparing(bool preparing) { return preparing_.exchange(preparing); }
   void set_withdrawn(const std::string& successor, bool withdrawn);
   // It lapses with the activity.
   void set_steering(Steering steering);
@@ -139,6 +143,12 @@ class Standing {
   void promise_locked(Timeline timeline, const std::string& leader);
   void set_activity_locked(Activity activity);
   Turn next_turn_locked();
+  void drop_reservation_locked();
+
+  struct Reservation {
+    std::function<void(const Turn&)> work;
+    Promise<bool> done;
+  };
 
   const std::string name_;
   const Incarnation incarnation_{random_id() | 1};
@@ -156,6 +166,7 @@ class Standing {
   const Watermark* flushed_ = nullptr;  // While following.
   std::stop_source turn_;
   std::shared_ptr<Order> order_;
+  std::optional<Reservation> reservation_;
   std::uint64_t record_generation_ = 0;
   std::uint64_t led_generation_ = 0;
   bool closed_ = false;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kPatience = 5s;
 
+}  // namespace
+
 Result<> require_upgraded(const Config& config, const PeerIdentity& self, const Member& member,
                           const std::stop_token& stop) {
   const auto connection =
@@ -16,8 +18,6 @@ Result<> require_upgraded(const Config& config, const PeerIdentity& self, const 
   if ((*connection)->both_have(Feature::kRelease5)) return {};
   return fail(ErrorCode::kUnsupported, "{} runs 0.4.0; upgrade it", member.name);
 }
-
-}  // namespace
 
 Result<> shut_out_last_release(const Config& config, const Peers& peers, RecordCache& records,
                                bool known_gone, const std::stop_token& stop) {

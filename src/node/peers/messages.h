@@ -21,6 +21,7 @@ enum class Request : MessageType {
   kHelpBackup = 20,     // See repo::BackupRunner::help().
   kConfirmSaved = 21,   // Gives Leader::confirmed_saved().
   kHurryArchive = 22,   // Gives nothing, once all that is saved is archived, or after some seconds.
+  kStopWrites = 23,     // The name of a node that prepares a rollback; gives nothing. See write_stop.h.
   kTally = 30,          // Gives repo::Tally::known(), whether it may make a repository, and Home::state().
   kSettings = 31,       // See SettingsKeeper::answer().
 };

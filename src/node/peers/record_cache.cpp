@@ -141,6 +141,7 @@ void RecordCache::start_copying() {
 }
 
 void RecordCache::write_copy() {
+  const MutexLock lock(copy_mutex_);
   const std::optional<ShardRecord> record = known();
   if (!record || record->generation == copied_generation_) return;
   // On a full disk the old copy stays, and the next read tries again.

@@ -58,11 +58,12 @@ class RecordCache {
   [[nodiscard]] RecordMonitor& monitor() { return monitor_; }
   // From now on, a thread keeps the copy in the data folder current.
   void start_copying();
+  // Does that at once.
+  void write_copy();
 
  private:
   [[nodiscard]] std::uint64_t generation() const;
   [[nodiscard]] Result<> check(const ShardRecord& record, std::uint64_t seen_before) const;
-  void write_copy();
   Result<ShardRecord> note(Result<ShardRecord> record);
 
   ShardStore store_;
@@ -81,6 +82,7 @@ class RecordCache {
   std::optional<ShardRecord> known_;
   std::string error_;
 
+  Mutex copy_mutex_;
   Doorbell read_;
   Task copier_;
 };

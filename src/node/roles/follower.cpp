@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "node/archiving/archive_deputy.h"
+#include "node/common/time_limit.h"
 #include "node/common/waiting.h"
 #include "node/peers/standbys.h"
 #include "node/roles/copies.h"
@@ -10,6 +11,7 @@
 #include "runtime/backoff.h"
 #include "runtime/fault.h"
 #include "runtime/sync.h"
+#include "shard/rollback.h"
 
 namespace tideline {
 namespace {
@@ -19,6 +21,8 @@ constexpr Duration kLagSampleGap = 20ms;
 constexpr Duration kNoticeTime = 30ms;
 constexpr Duration kDamageCheckGap = 500ms;
 constexpr std::uint64_t kLeastLeadBytes = 64 * kMiB;  // Of the log over replay. Less would leave links idle.
+constexpr Duration kTurnGap = 50ms;
+constexpr int kTimeoutsToBeginRewind = 3;
 constexpr int kRoundTripsToStream = 6;
 constexpr std::size_t kConduitsBetweenMachines = 8;  // A network may cap each connection; loopback does not.
 
@@ -69,15 +73,33 @@ class Follower {
       disconnect();
       if (plan.waits_for_record)
         return fail(ErrorCode::kUnavailable, "waiting for the timeline of {} to be recorded", leader_.name);
-      TRY(repair(plan));
+      TRY(plan.follows_rollback ? follow_rollback(plan) : repair(plan));
     }
+  }
+
+  Result<> follow_rollback(const RepairPlan& plan) {
+    if (service_.instance() != nullptr)
+      service_.close_instance(NodeState::kRewinding, "the shard was rolled back");
+    for (const Instant began = now(); !plan.log_first && !turn_.stop.stop_requested();
+         sleep_for(kTurnGap, turn_.stop)) {
+      const ShardRecord record = *links_.records.known();
+      const std::vector<NodeReport> others =
+          links_.peers->canvass(record.members, {.patience = config_.failover_timeout / 2}, turn_.stop)
+              .reports;
+      const NodeReport* leader = report_of(others, leader_.name);
+      const bool early = now() < began + config_.failover_timeout * kTimeoutsToBeginRewind;
+      if (leader == nullptr || leader->starved || !standbys_to_copy_from(record, others, primary_).empty() ||
+          !another_rewinds_first(record, config_.name, others, early))
+        break;
+    }
+    return while_preparing([&] { return repair(plan); });
   }
 
   // A new primary that has no other standby waits for this, however long it takes.
   Result<> while_preparing(const std::function<Result<>()>& work) {
-    standing_.set_preparing(true);
+    const bool nested = standing_.set_preparing(true);
     Result<> outcome = work();
-    standing_.set_preparing(false);
+    standing_.set_preparing(nested);
     return outcome;
   }
 
@@ -150,6 +172,9 @@ class Follower {
   }
 
   Result<RepairPlan> choose() {
+    // A rollback takes a timeline of its own before its election.
+    if (links_.records.known()->claimed.number + 1 < turn_.timeline.number)
+      (void)links_.records.refresh(TimeLimit(config_.failover_timeout / 4, turn_.stop).token());
     const bool record_is_current = links_.records.known()->claimed.number >= turn_.timeline.number;
     const RepairPlan plan = plan_repair(facts());
     if (plan.pages != PagesToCopy::kDiverged || record_is_current) return plan;

@@ -11,6 +11,7 @@
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
 #include "node/roles/notices.h"
+#include "node/roles/write_stop.h"
 #include "repair/damaged_pages.h"
 #include "repo/archive/archive_reader.h"
 #include "runtime/backoff.h"
@@ -287,6 +288,11 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   Log& log = storage_.log();
   Instance& instance = *service_.instance();
   for (bool open = false; !turn_.stop.stop_requested();) {
+    if (const std::string asker = take_stop_asker(); !asker.empty()) {
+      stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
+      open = false;
+      continue;
+    }
     const std::vector<StandbyProgress> standbys = this->standbys();
     if (const auto refusal = reason_to_refuse_clients(standbys)) {
       if (std::exchange(open, false)) service_.shut_clients_out(NodeState::kCatchingUp, *refusal);
@@ -428,6 +434,16 @@ void Leader::hold_log_for_members(const std::vector<StandbyProgress>& standbys) 
 
 std::vector<StandbyProgress> Leader::standbys() const {
   return standbys_of(*links_.records.known(), *sender_);
+}
+
+void Leader::stop_writes(std::string asker) {
+  const MutexLock lock(mutex_);
+  stop_asker_ = std::move(asker);
+}
+
+std::string Leader::take_stop_asker() {
+  const MutexLock lock(mutex_);
+  return std::exchange(stop_asker_, {});
 }
 
 bool Leader::drain_archive(Instant deadline, const std::stop_token& stop) {

@@ -51,6 +51,8 @@ class Leader {
   [[nodiscard]] bool confirm_archived(Lsn to, Instant deadline, const std::stop_token& stop);
   // At least all that the shard had saved when the call began. A deposed primary fails.
   [[nodiscard]] Result<Lsn> confirmed_saved(Instant deadline, const std::stop_token& stop);
+  // Returns at once; see write_stop.h.
+  void stop_writes(std::string asker);
   void describe(NodeStatus& status) const;
   // Null without a repository.
   [[nodiscard]] SettingsKeeper::Lead* settings() const { return settings_.get(); }
@@ -65,6 +67,7 @@ class Leader {
   void watch_for_successor(const std::stop_token& stop);
   [[nodiscard]] Result<> finish_replay(Lsn started);
   [[nodiscard]] Result<> tend(const std::string& reason, Order* order);
+  [[nodiscard]] std::string take_stop_asker();
   [[nodiscard]] Lsn standby_horizon(const std::vector<StandbyProgress>& standbys);
   [[nodiscard]] std::optional<std::string> reason_to_refuse_clients(
       const std::vector<StandbyProgress>& standbys);
@@ -89,6 +92,8 @@ class Leader {
   Spell starvation_;
   Instant unstranded_at_ = now();
   std::string ended_because_ = "its promotion failed";
+  Mutex mutex_;
+  std::string stop_asker_ GUARDED_BY(mutex_);
 
   Doorbell standbys_changed_;
   std::unique_ptr<LogSender> sender_;

@@ -39,7 +39,7 @@ Result<RewindSummary> summarise(const RepairPlan& plan, Storage& storage, const 
       .fork = plan.fork,
       .discarded_log_bytes = storage.log().end().bytes_since(storage.log().history().fork_from(target))};
   if (plan.pages == PagesToCopy::kDiverged)
-    summary.pages = TRY(plan_rewind(storage.control(), storage.log(), target)).pages.size();
+    summary.pages = TRY(plan_rewind(storage.control(), storage.log(), target, fork_kind(plan))).pages.size();
   return summary;
 }
 
@@ -67,6 +67,9 @@ Result<RewindSummary> plan_node_rewind(Storage& storage, Standing& standing, Lin
     return fail(ErrorCode::kUnavailable, "{} is resyncing, or cannot open its log", links.config.name);
   const RepairPlan plan =
       plan_repair(repair_facts(links.config, storage, record, primary_facts(links.config, greeting, {})));
+  // Only the role thread may open the page files, and it is about to.
+  if (plan.follows_rollback)
+    return RewindSummary{.diverged = true, .source = primary.name, .fork = plan.fork};
   return summarise(plan, storage, primary, greeting.history);
 }
 

@@ -41,6 +41,7 @@ RepairFacts repair_facts(const Config& config, const DataFolder& folder, const S
           .primary = primary,
           .lossy_timeline = record.lossy_timeline,
           .restored_timeline = record.restored_timeline,
+          .rollback_timeline = record.rollback_timeline,
           .cache_bytes = config.cache_size,
           .redo_distance = config.redo_distance};
 }

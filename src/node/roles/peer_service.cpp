@@ -3,6 +3,7 @@
 #include "node/common/waiting.h"
 #include "node/roles/copies.h"
 #include "node/roles/identity.h"
+#include "node/roles/leader.h"
 #include "node/watches/disk_trial.h"
 #include "node/watches/processor_trial.h"
 #include "runtime/fault.h"
@@ -72,6 +73,12 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     case Request::kConfirmSaved:
     case Request::kHurryArchive:
       return answer_as_primary(service, static_cast<Request>(message.type), stop);
+    case Request::kStopWrites: {
+      const auto leader = service.leader.borrow();
+      if (!leader) return fail(ErrorCode::kUnavailable, "{} is not the primary", links.config.name);
+      leader->stop_writes(std::string(message.payload));
+      return Bytes();
+    }
     case Request::kTryDisk: {
       Decoder in(message.payload);
       const Path folder = folder_on(in.get<Resource>(), links.config.data_dir);

@@ -73,6 +73,14 @@ Result<ShardRecord> recover_shard_record(Standing& standing, Links& links, const
     return fail(ErrorCode::kConflict, "{} has a newer list of members than {}; retry", report.name,
                 links.config.name);
   }
+  // The best log would be one that the rollback gives up.
+  const NodeReport* leader = report_of(probed, known.primary);
+  if (leader != nullptr && known.timeline.number == known.rollback_timeline &&
+      predates_rollback(known, *leader) && !accept_data_loss) {
+    return fail(ErrorCode::kConflict,
+                "{} has yet to finish a rollback. Retry once it has, or add --accept-data-loss to undo that",
+                leader->name);
+  }
   record.awaits_archive = archive.is_ahead_of(record, probed);
   if (record.awaits_archive && !accept_data_loss) {
     return fail(

@@ -12,6 +12,7 @@
 #include "node/roles/identity.h"
 #include "node/roles/leader.h"
 #include "node/roles/peer_service.h"
+#include "node/roles/rollback.h"
 #include "node/watches/health_watch.h"
 #include "repo/restore/restore.h"
 #include "runtime/backoff.h"
@@ -192,6 +193,8 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
     service.close_instance(NodeState::kCatchingUp, reason);
     return fail(ErrorCode::kDenied, "{}", reason);
   }
+  if (service.instance() != nullptr && predates_rollback(*links.records.known(), standing.report()))
+    service.close_instance(NodeState::kRewinding, "the shard was rolled back");
   return {};
 }
 
@@ -265,9 +268,17 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
 
   Mending mending(storage, links, repairs);
   bool has_volumes = false;
+  bool may_have_staged = true;
   while (const std::optional<Turn> turn = standing.begin_turn()) {
+    if (turn->reserved_for) {
+      turn->reserved_for(*turn);
+      may_have_staged = true;
+      continue;
+    }
     Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links, repairs);
     has_volumes = ready.has_value();
+    if (ready && may_have_staged) ready = settle_rollback(storage, standing, links, repairs);
+    may_have_staged = may_have_staged && !ready;
     if (ready) ready = get_ready(storage, standing, links, service, repairs, mending, turn->stop);
     if (ready) {
       Driver(storage, standing, links, service, repairs, *turn).run();

@@ -1,0 +1,83 @@
+#include "node/roles/given_up.h"
+
+#include <ranges>
+
+#include "repair/diverged_log.h"
+#include "repo/archive/archive_reader.h"
+#include "repo/restore/abandoned.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kMostListedCommits = 200'000;
+constexpr std::uint64_t kProgressBytes = 16 * kMiB;
+
+}  // namespace
+
+Result<History> history_after_rollback(repo::Repository& repository, Timeline newest, const History& kept,
+                                       Lsn target, const std::stop_token& stop) {
+  const repo::ArchiveIndex archive = TRY(repo::ArchiveIndex::open(repository, kept, stop));
+  for (const repo::ArchiveIndex::Stream& stream : archive.streams())
+    newest = std::max(newest, stream.name.timeline);
+  return kept.branch({newest.number + 1, random_id()}, target);
+}
+
+Result<> GivenUp::require_all_read() const {
+  if (!unread) return {};
+  return fail(ErrorCode::kCorrupt,
+              "the log past the target cannot all be read, so sequences may give its numbers "
+              "again: {}. Nothing was changed; put that object back, or add --accept-data-loss",
+              unread->message);
+}
+
+Result<> GivenUpReader::read(const ArchivedLog& present, const std::stop_token& stop) {
+  const auto index = TRY(repo::ArchiveIndex::open(*repository_, kept_, stop));
+  const auto others = TRY(repo::abandoned_histories(*repository_, index, stop));
+  const Lsn parted = std::min(present.history.fork_from(kept_), kept_.entries().back().start);
+  for (const repo::AbandonedHistory& other : std::views::reverse(others)) {
+    const bool is_present = other.log.history().fork_from(present.history) >= other.log.end();
+    if (!is_present && other.fork >= parted) TRY(read_on({other.log.history(), other.log.end()}, stop));
+    at_ = {};
+  }
+  return read_on(present, stop);
+}
+
+// It goes on past log that is lost or damaged, since the later numbers matter most.
+Result<> GivenUpReader::read_on(const ArchivedLog& present, const std::stop_token& stop) {
+  const History& history = present.history;
+  const Lsn end = present.end;
+  const Lsn fork = history.fork_from(kept_);
+  if (end <= std::max(fork, at_)) return {};
+  Discarded& discarded = found.discarded;
+  if (at_ <= fork) discarded = {.fork = fork};
+  discarded.timeline = history.timeline_until(end);
+  discarded.log_bytes = end.bytes_since(fork);
+  for (at_ = std::max(at_, fork); at_ < end;) {
+    const Result<> read = for_each_record(*repo::read_archive(repository_, history, stop), at_, end,
+                                          std::bind_front(&GivenUpReader::take, this));
+    if (read) break;
+    if (read.error().code != ErrorCode::kCorrupt && read.error().code != ErrorCode::kNotFound) return read;
+    found.unread = read.error();
+    const auto next = TRY(TRY(repo::ArchiveIndex::open(*repository_, history, stop)).at_or_after(at_));
+    at_ = !next ? end : next->start > at_ ? next->start : next->usable_end;
+    discarded.commits.clear();
+    discarded.unlisted_bytes = std::min(at_, end).bytes_since(fork);
+  }
+  return {};
+}
+
+Result<> GivenUpReader::take(const Record& record) {
+  Discarded& discarded = found.discarded;
+  TRY(found.numbers.add(record));
+  TRY(add_commit(discarded, record));
+  if (auto& commits = discarded.commits; commits.size() > kMostListedCommits) {
+    discarded.unlisted_bytes = commits[kMostListedCommits / 2 - 1].position.bytes_since(discarded.fork);
+    commits.erase(commits.begin(), commits.begin() + kMostListedCommits / 2);
+  }
+  if (at_.offset() / kProgressBytes != record.end.offset() / kProgressBytes)
+    progress_(at_.bytes_since(discarded.fork), discarded.log_bytes);
+  at_ = record.end;
+  return {};
+}
+
+}  // namespace tideline

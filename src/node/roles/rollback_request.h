@@ -1,0 +1,23 @@
+#pragma once
+
+#include "node/roles/given_up.h"
+#include "repo/restore/restore.h"
+
+namespace tideline {
+
+struct RollbackRequest {
+  repo::RestoreTarget target;
+  Names lost;                     // These members leave the shard.
+  bool accept_data_loss = false;  // Even if the archive lacks some of what is given up.
+  bool dry_run = false;
+};
+
+struct RollbackSummary {
+  Lsn target;
+  std::uint64_t pages = 0;  // That are taken back. A dry run gives only these two.
+  History history;
+  GivenUp given_up;
+  std::optional<Lsn> archive_ends_early_at;
+};
+
+}  // namespace tideline

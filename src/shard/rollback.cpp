@@ -1,0 +1,40 @@
+#include "shard/rollback.h"
+
+#include "shard/sync_set.h"
+
+namespace tideline {
+
+Result<ShardRecord> with_rollback(ShardRecord record, const std::string& leader, Timeline timeline,
+                                  const Names& lost, bool all_archived) {
+  record.claimed = record.timeline = timeline;
+  record.claimant = record.primary = leader;
+  record.sync_set.clear();
+  record.incarnations.clear();
+  for (const std::string& name : lost) {
+    if (record.member(name) != nullptr) TRY(record.remove_member(name));
+  }
+  record.awaits_archive = record.growing = false;
+  record.closed_at.reset();
+  // No node may run that could lift a bar, and it takes two to save a write.
+  std::erase(record.barred, leader);
+  if (record.members.size() < record.barred.size() + 2) record.barred.clear();
+  record.stopped_at.reset();
+  if (all_archived) record.stopped_at = Lsn();  // The new timeline has acknowledged nothing.
+  record.lossy_timeline = record.rollback_timeline = timeline.number;
+  record.begin_epoch();
+  return record;
+}
+
+bool another_rewinds_first(const ShardRecord& record, const std::string& self, Reports others, bool early) {
+  for (const Member& member : record.members) {
+    if (!may_be_sync(record, record.claimant, member.name)) continue;
+    if (member.name == self) return false;
+    const NodeReport* other = report_of(others, member.name);
+    if (other == nullptr || other->vitals.symptom) continue;
+    if (other->preparing || (other->sound && (early || (other->hears_primary && !other->serving))))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace tideline
