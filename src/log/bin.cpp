@@ -43,7 +43,7 @@ Result<> Bin::empty(std::uint64_t bytes) {
 }
 
 std::optional<Path> Bin::take(std::uint64_t least_bytes) {
-  return take_best([&](std::uint64_t size) { return size > least_bytes ? 1 : 0; });
+  return take_best([&](std::uint64_t size) { return size > least_bytes ? size : 0; });
 }
 
 std::optional<Path> Bin::take_within(std::uint64_t most_bytes) {

@@ -23,7 +23,7 @@ class Bin {
   [[nodiscard]] static bool holds(std::string_view name);
   // Frees up to `bytes`.
   [[nodiscard]] Result<> empty(std::uint64_t bytes);
-  // Gives a file back for reuse, if it has one of more than this size.
+  // Gives its largest file back for reuse, if that has more than this size.
   [[nodiscard]] std::optional<Path> take(std::uint64_t least_bytes);
   // The same for the largest file of at most this size.
   [[nodiscard]] std::optional<Path> take_within(std::uint64_t most_bytes);

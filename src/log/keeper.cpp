@@ -97,6 +97,8 @@ Result<LogKeeper::Space> LogKeeper::space() const {
 std::uint64_t LogKeeper::segment_bytes_near(std::uint64_t wanted) const {
   std::uint64_t size = std::min(wanted, options_.largest_segment_bytes);
   if (options_.limit_bytes != 0) size = std::min(size, options_.limit_bytes / 16);
+  // On a nearly full disk, a kept segment's survivors must fit into what is left of the reserve.
+  if (const std::uint64_t reserve = reserve_bytes_; reserve != 0) size = std::min(size, reserve / 8);
   return std::bit_floor(std::max({size, options_.smallest_segment_bytes, kDirectAlignment}));
 }
 

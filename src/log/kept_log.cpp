@@ -80,6 +80,7 @@ class FolderKeptLog final : public KeptLog {
   }
   KeptStatistics statistics() const override { return files_.statistics(); }
 
+  void set_recent_log(CopyRecent copy) override { reader_.set_recent_log(std::move(copy)); }
   void set_history(const History& history) override {
     const MutexLock lock(mutex_);
     history_ = std::make_shared<const History>(history);

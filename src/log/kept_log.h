@@ -63,6 +63,10 @@ class KeptLog {
   [[nodiscard]] virtual KeptStatistics statistics() const = 0;
 
   // The rest is for this folder.
+  // Copies the newest flushed log from memory, or gives false. Null removes it, and waits for calls under
+  // way.
+  using CopyRecent = std::function<bool(Lsn from, ByteSpan into)>;
+  virtual void set_recent_log(CopyRecent copy) = 0;
   virtual void set_history(const History& history) = 0;
   [[nodiscard]] virtual KeptFiles& files() = 0;
   // Whichever is set. Without one, it lists nothing and gives kStopped.

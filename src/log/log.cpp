@@ -82,10 +82,14 @@ class SegmentedLog final : public Log {
         flushed_(end),
         saved_(control.state().redo),
         keeper_(control, *segments_, flushed_, options) {}
+  ~SegmentedLog() override { control_.kept().set_recent_log(nullptr); }
 
   Result<> begin() {
     continue_at(flushed_.get(), TRY(last_block(flushed_.get())));
     set_history(control_.state().history);
+    control_.kept().set_recent_log([this](Lsn from, ByteSpan into) {
+      return from + into.size() <= flushed_.get() && ring_.copy_out(from, into);
+    });
     flusher_ = start_task("log-flusher", [this](const std::stop_token& stop) { run_flusher(stop); });
     return {};
   }

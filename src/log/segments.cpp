@@ -105,10 +105,17 @@ Result<std::unique_ptr<Segments>> Segments::open(KeptFiles& kept, Lsn log_start)
 
 Result<> Segments::remove_strays(Lsn log_start) {
   const std::lock_guard growing(growth_mutex_);
+  // Later ones would pass for foreign once the one with the log's start has another name.
+  TRY(remove_strays_from(log_start));
   TRY(kept_.fit_to_log(log_start, extent(), bin_));
+  return remove_strays_from(Lsn());
+}
+
+Result<> Segments::remove_strays_from(Lsn first) {
   const std::vector<std::string> names = TRY(list_directory(folder_));
   for (const std::string& name : names | std::views::reverse) {
     const std::optional<Lsn> start = start_in(name);
+    if (start.value_or(Lsn()) < first) continue;
     const std::optional<Extent> segment = start ? find(*start) : std::nullopt;
     const bool stray =
         start ? !segment || segment->start != *start : std::ranges::count(kUnfinishedNames, name) > 0;

@@ -78,6 +78,7 @@ class Segments {
 
  private:
   explicit Segments(KeptFiles& kept);
+  [[nodiscard]] Result<> remove_strays_from(Lsn first);
   [[nodiscard]] Path path_of(Lsn start) const;
   [[nodiscard]] std::optional<Extent> find(Lsn position) const;
   [[nodiscard]] Result<File> open_checked(Extent segment, bool write) const;

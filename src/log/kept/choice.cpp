@@ -25,11 +25,11 @@ std::uint64_t gain(FileUse use) {
 std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up) {
   const std::uint64_t room = all.bytes + disk.free_bytes;
   return std::min(all.records * (catching_up ? kBytesForRecordWhileCatchingUp : kBytesForRecord),
-                  room - std::min(room, 4 * disk.reserve_bytes + all.bytes / 32));
+                  room - std::min(room, 2 * disk.reserve_bytes + all.bytes / 32));
 }
 
 std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,
-                                 std::uint64_t pack_records) {
+                                 PackRecords pack) {
   std::vector<std::size_t> order(files.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](std::size_t index) { return density(files[index]); });
@@ -40,12 +40,12 @@ std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t w
   for (const std::size_t seed : order) {
     if (freed >= wanted_bytes || records >= kMostChosenRecords) break;
     FileUse use = files[seed];
-    if (taken[seed] || gain(use) <= use.bytes / 16 || use.records > PackWriter::kMostRecords) continue;
+    if (taken[seed] || gain(use) <= use.bytes / 16 || use.records > pack.most) continue;
     taken[seed] = true;
     // A neighbour that is about as empty would be next anyway. A small one joins so that files stay few.
     const auto take = [&](std::size_t index) {
       const FileUse joined{use.bytes + files[index].bytes, use.records + files[index].records};
-      if (taken[index] || joined.records > pack_records || gain(joined) <= joined.bytes / 16) return false;
+      if (taken[index] || joined.records > pack.usual || gain(joined) <= joined.bytes / 16) return false;
       if (density(files[index]) > density(files[seed]) * 1.15 &&
           files[index].records > files[seed].records / 4)
         return false;

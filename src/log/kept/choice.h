@@ -21,11 +21,16 @@ struct FileRun {
   bool operator==(const FileRun&) const = default;
 };
 
+struct PackRecords {
+  std::uint64_t usual;
+  std::uint64_t most;  // A file with more is left alone.
+};
+
 // What the files may take. It falls to their least as the disk fills.
 [[nodiscard]] std::uint64_t kept_budget(FileUse all, ReservedDisk disk, bool catching_up);
 
 // The emptiest runs, in that order, that together free `wanted_bytes`, as far as that is worth the copying.
 [[nodiscard]] std::vector<FileRun> choose_runs(std::span<const FileUse> files, std::uint64_t wanted_bytes,
-                                               std::uint64_t pack_records);
+                                               PackRecords pack);
 
 }  // namespace tideline

@@ -60,7 +60,6 @@ Collector::Collector(KeptLog& kept, Bin& bin, const LogOptions& options)
       files_(kept.files()),
       bin_(bin),
       options_(options),
-      unfinished_(files_.folder() / KeptFiles::kUnfinishedPack),
       census_time_(census_time_for(files_.bytes() / kMostValueRecordBytes)),
       thread_(start_task("log-collector", [this](const std::stop_token& stop) { run(stop); })) {}
 
@@ -147,54 +146,65 @@ Result<> Collector::collect(const std::stop_token& stop) {
   }
 
   ReservedDisk room = TRY(disk());
-  const std::uint64_t pack_bytes = std::min(options_.largest_segment_bytes, room.free_bytes / 8);
   room.free_bytes += bin_.bytes();
   const std::uint64_t budget = kept_budget(all, room, kept_.owner().is_catching_up());
   if (all.bytes <= budget) return {};
-  const std::vector<FileRun> runs = choose_runs(uses, all.bytes - budget, pack_bytes / (8 * kKiB));
+  // The packs that are under way must leave some of the disk to the log.
+  const std::uint64_t most_bytes = room.free_bytes / (KeptFiles::kUnfinishedPacks.size() + 1);
+  const std::vector<FileRun> runs =
+      choose_runs(uses, all.bytes - budget,
+                  {.usual = std::min({options_.largest_segment_bytes, room.reserve_bytes / 8, most_bytes}) /
+                            kMostValueRecordBytes,
+                   .most = std::min(most_bytes / kMostValueRecordBytes, PackWriter::kMostRecords)});
   if (runs.empty()) return {};
-  // Giving way to clients must not let the files grow without bound.
-  set_disk_urgency(all.bytes > budget + budget / 16 ? Urgency::kCatchingUp : Urgency::kBulk);
 
   std::vector<Extent> chosen;
   chosen.reserve(runs.size());
   for (const FileRun& run : runs) chosen.push_back({stretches[run.first].start, stretches[run.end - 1].end});
-  TRY(pack_each(chosen, stop));
+  // Giving way to clients must not let the files grow without bound.
+  TRY(pack_each(chosen, all.bytes > budget + budget / 16 + 2 * options_.largest_segment_bytes, stop));
   files_.uncounted_bytes() += files_.bytes() - std::min(files_.bytes(), budget);  // A round is bounded.
   return {};
 }
 
-Result<> Collector::pack_each(std::span<const Extent> chosen, const std::stop_token& stop) {
+Result<> Collector::pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop) {
   std::vector<Extent> ordered(chosen.begin(), chosen.end());
   std::ranges::sort(ordered, {}, &Extent::start);
   std::vector<std::vector<Lsn>> survivors(ordered.size());
   TRY(census(ordered, stop, [&](std::size_t index, Lsn end) { survivors[index].push_back(end); }));
-  for (const Extent& stretch : chosen) {
-    const auto place = std::ranges::lower_bound(ordered, stretch.start, {}, &Extent::start);
-    TRY(pack(stretch, std::move(survivors[place - ordered.begin()]), stop));
-  }
-  return {};
+  const std::size_t threads = hurried ? KeptFiles::kUnfinishedPacks.size() : 1;
+  std::atomic<std::size_t> next = 0;
+  return parallel_for("log-collector", threads, threads, [&](std::size_t thread) -> Result<> {
+    set_disk_urgency(hurried ? Urgency::kCatchingUp : Urgency::kBulk);
+    const Path unfinished = files_.folder() / KeptFiles::kUnfinishedPacks.at(thread);
+    for (std::size_t index = next++; index < chosen.size(); index = next++) {
+      const auto place = std::ranges::lower_bound(ordered, chosen[index].start, {}, &Extent::start);
+      TRY(pack(*place, std::move(survivors[place - ordered.begin()]), unfinished, stop));
+    }
+    return {};
+  });
 }
 
-Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const std::stop_token& stop) {
+Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished,
+                         const std::stop_token& stop) {
   std::ranges::sort(ends);
   ends.erase(std::ranges::unique(ends).begin(), ends.end());
   RecordFile pack{stretch.start, stretch.end, files_.next_pack_number()};
-  const Result<std::uint64_t> bytes = write_pack(pack, ends, stop);
+  const Result<std::uint64_t> bytes = write_pack(pack, ends, unfinished, stop);
   pack.bytes = bytes.value_or(0);
-  const Result<> installed = bytes ? files_.install(pack, unfinished_, bin_) : fail(bytes.error());
-  if (!installed) (void)bin_.discard(unfinished_);
+  const Result<> installed = bytes ? files_.install(pack, unfinished, bin_) : fail(bytes.error());
+  if (!installed) (void)bin_.discard(unfinished);
   return installed;
 }
 
 // A record that does not verify is left out, and so stays as unreadable as it was.
 Result<std::uint64_t> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
-                                            const std::stop_token& stop) {
+                                            const Path& unfinished, const std::stop_token& stop) {
   constexpr std::size_t kBatchRecords = 128;
   if (const std::optional<Path> spare = bin_.take_within(PackWriter::most_bytes(ends.size()) / 8 * 7)) {
-    if (!rename_file(*spare, unfinished_)) TRY(bin_.discard(*spare));
+    if (!rename_file(*spare, unfinished)) TRY(bin_.discard(*spare));
   }
-  PackWriter writer(TRY(File::open(unfinished_, {.create = true, .direct = true})), pack.pack, ends.size());
+  PackWriter writer(TRY(File::open(unfinished, {.create = true, .direct = true})), pack.pack, ends.size());
   std::array<Bytes, kBatchRecords> records;
   for (std::size_t first = 0; first < ends.size(); first += kBatchRecords) {
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the collection was stopped");

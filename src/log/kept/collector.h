@@ -22,9 +22,9 @@ class Collector {
   // many records there are.
   template <class Visit>
   Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
-  Result<> pack_each(std::span<const Extent> chosen, const std::stop_token& stop);
-  Result<> pack(Extent stretch, std::vector<Lsn> ends, const std::stop_token& stop);
-  Result<std::uint64_t> write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+  Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
+  Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
+  Result<std::uint64_t> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
                                    const std::stop_token& stop);
   [[nodiscard]] Result<ReservedDisk> disk() const;
 
@@ -32,7 +32,6 @@ class Collector {
   KeptFiles& files_;
   Bin& bin_;
   const LogOptions options_;
-  const Path unfinished_;
   Duration census_time_;
   Task thread_;
 };

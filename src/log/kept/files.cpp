@@ -216,7 +216,7 @@ Result<> KeptFiles::fit_to_log(Lsn log_start, Segments::Extent chain, Bin& bin) 
   const std::vector<RecordFile> replaced = TRY(list_folder());
   for (const RecordFile& file : replaced) TRY(bin.discard(folder_ / file.name()));
   if (!replaced.empty()) TRY(sync_directory(folder_));
-  TRY(bin.discard(folder_ / kUnfinishedPack));
+  for (const char* name : kUnfinishedPacks) TRY(bin.discard(folder_ / name));
   TRY(cut_kept_at(log_start, bin));
 
   MutexLock lock(mutex_);

@@ -80,7 +80,7 @@ class KeptFiles {
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] KeptStatistics statistics() const;
 
-  static constexpr const char* kUnfinishedPack = "pack.new";
+  static constexpr std::array kUnfinishedPacks{"pack.new", "pack-2.new", "pack-3.new"};
 
  private:
   static constexpr std::uint64_t kStretchBytes = 256 * kKiB;

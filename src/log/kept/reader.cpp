@@ -1,7 +1,7 @@
 #include "log/kept/reader.h"
 
 #include <algorithm>
-#include <numeric>
+#include <shared_mutex>
 
 #include "runtime/bad_sectors.h"
 
@@ -111,11 +111,30 @@ Result<std::vector<std::size_t>> KeptReader::try_to_read(std::span<const std::si
   return missing;
 }
 
+void KeptReader::set_recent_log(KeptLog::CopyRecent copy) {
+  const std::lock_guard lock(recent_latch_);
+  copy_recent_ = std::move(copy);
+}
+
+std::optional<Record> KeptReader::find_recent(Lsn end, const History& history, ByteSpan window) {
+  window = window.first(std::min(window.size(), end.offset()));
+  const std::shared_lock lock(recent_latch_);
+  if (!copy_recent_ || !copy_recent_(Lsn(end.offset() - window.size()), window)) return std::nullopt;
+  return record_ending_at(view_of(window), end, history);
+}
+
 Result<> KeptReader::read(std::span<const Lsn> ends, const History& history, Urgency urgency,
                           const KeptLog::Found& found) {
   TRY(files_.load());
-  std::vector<std::size_t> order(ends.size());
-  std::iota(order.begin(), order.end(), 0);
+  std::vector<std::size_t> order;
+  Bytes window(kMostValueRecordBytes, '\0');
+  for (std::size_t index = 0; index < ends.size(); ++index) {
+    if (const std::optional<Record> record = find_recent(ends[index], history, window)) {
+      found(index, *record);
+    } else {
+      order.push_back(index);
+    }
+  }
   std::ranges::sort(order, {}, [&](std::size_t index) { return ends[index]; });
   for (std::size_t first = 0; first < order.size(); first += kBatchRecords) {
     const auto batch = std::span(order).subspan(first, std::min(kBatchRecords, order.size() - first));

@@ -1,8 +1,9 @@
-// Reads records by their ends, from segments, kept segments and packs. Internal to the log.
+// Reads records by their ends, from the ring, segments, kept segments and packs. Internal to the log.
 #pragma once
 
 #include "log/kept/files.h"
 #include "log/kept/pack.h"
+#include "runtime/latch.h"
 
 namespace tideline {
 
@@ -13,6 +14,7 @@ class KeptReader {
   // As KeptLog::read().
   [[nodiscard]] Result<> read(std::span<const Lsn> ends, const History& history, Urgency urgency,
                               const KeptLog::Found& found);
+  void set_recent_log(KeptLog::CopyRecent copy);
 
   // Some of the bytes that end with a record.
   struct Piece {
@@ -23,6 +25,8 @@ class KeptReader {
   };
 
  private:
+  // The record's views are into `window`.
+  std::optional<Record> find_recent(Lsn end, const History& history, ByteSpan window);
   // Appends the record's pieces, in order. None if no file has it.
   Result<> locate(std::size_t record, Lsn end, Urgency urgency, std::vector<Piece>& pieces);
   // Gives those of `wanted` that it did not find.
@@ -32,6 +36,8 @@ class KeptReader {
 
   KeptFiles& files_;
   PackIndexes indexes_;
+  Latch recent_latch_;
+  KeptLog::CopyRecent copy_recent_;  // Guarded by recent_latch_.
 };
 
 }  // namespace tideline
