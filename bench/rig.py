@@ -128,15 +128,19 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def main() -> int:
-    parser = make_parser(__doc__)
+def parse_with_rig(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, list[Path]]:
+    """Also gives the folders that the rig needs on the disk."""
     parser.add_argument("rig", choices=["memory", "disk"])
     parser.add_argument("--disk-dir", type=Path, default=tools.SCRATCH / FOLDER, help="a new folder for n1")
     args = parser.parse_args()
     args.var = args.var or [SIZE]
     folders = [args.disk_dir] if args.rig == "disk" else []
     args.set += [f"n1.data_dir={folder.resolve() / 'n1'}" for folder in folders]
+    return args, folders
 
+
+def main() -> int:
+    args, folders = parse_with_rig(make_parser(__doc__))
     tools.prepare_path()
     with drill.new_folders(folders, args.keep), drill.prepared(args, Screen(), 0, Rig) as rig:
         result = rig.run()

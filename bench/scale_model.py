@@ -53,17 +53,7 @@ def waits(shard: Tideline, name: str) -> dict[str, float]:
 
 
 def counters(shard: Tideline, name: str, pid: int) -> dict[str, float]:
-    device = (shard.dir / name).stat().st_dev
-    stat = list(
-        map(int, Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split())
-    )
-    return {
-        "reads": stat[0],
-        "writes": stat[4],
-        "read_kb": stat[2] * 0.512,
-        "written_kb": stat[6] * 0.512,
-        "cpu_us": tools.processor_s([pid]) * 1e6,
-    } | waits(shard, name)
+    return tools.node_spent(shard.dir / name, pid) | waits(shard, name)
 
 
 def fill(shard: Tideline, accounts: int) -> None:

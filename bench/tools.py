@@ -105,6 +105,21 @@ class Spent(NamedTuple):
         return Spent._make(now - then for now, then in zip(self, first, strict=True))
 
 
+def node_spent(folder: Path, pid: int) -> dict[str, float]:
+    """Totals of the process, and of the whole device under its folder."""
+    device = folder.stat().st_dev
+    stat = list(
+        map(int, Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split())
+    )
+    return {
+        "reads": stat[0],
+        "writes": stat[4],
+        "read_kb": stat[2] * 0.512,
+        "written_kb": stat[6] * 0.512,
+        "cpu_us": processor_s([pid]) * 1e6,
+    }
+
+
 def machine_spent() -> Spent:
     user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     transfers = sectors = 0

@@ -188,6 +188,8 @@ int run_command(int argc, char** argv) {
   std::string receipts = "server";
   pay->add_option("--receipts", receipts, "Who makes the 7 KiB receipt")
       ->check(CLI::IsMember({"server", "client", "none"}));
+  pay->add_option("--append-from", options.first_new_slot,
+                  "Add receipts from this slot on, and replace none");
   pay->add_flag("--search-alone", options.search_alone,
                 "Each client tries the hosts in turn, not told by another which one leads");
   pay->add_option("--scram-iterations", options.scram_iterations,

@@ -28,6 +28,7 @@ struct Options {
   bool unprepared = false;
   bool stepwise = false;
   Receipts receipts = Receipts::kServer;
+  std::int64_t first_new_slot = 0;  // Unless it is 0, receipts are added and none is replaced.
 
   std::uint32_t scram_iterations = 0;
   bool search_alone = false;

@@ -35,7 +35,7 @@ struct Random {
   }
 };
 
-std::vector<Statement> payment_statements(Receipts receipts) {
+std::vector<Statement> payment_statements(Receipts receipts, bool appends) {
   using enum Value;
   std::vector<Statement> all{
       {"begin", "BEGIN", {}, "BEGIN"},
@@ -60,7 +60,18 @@ std::vector<Statement> payment_statements(Receipts receipts) {
        {kDelta, kHigh},
        "INSERT 0 1"},
       {"commit", "COMMIT", {}, "COMMIT"}};
-  if (receipts == Receipts::kClient) {
+  if (appends && receipts == Receipts::kClient) {
+    all.insert(all.begin() + 1,
+               {"receipt", "INSERT INTO receipts VALUES ($1, $2)", {kSlot, kReceipt}, "INSERT 0 1"});
+  } else if (appends && receipts == Receipts::kServer) {
+    all.insert(all.begin() + 1,
+               {"receipt",
+                "INSERT INTO receipts VALUES ($1, gen_random_bytes(1024) || gen_random_bytes(1024) || "
+                "gen_random_bytes(1024) || gen_random_bytes(1024) || gen_random_bytes(1024) || "
+                "gen_random_bytes(1024) || gen_random_bytes(1024))",
+                {kSlot},
+                "INSERT 0 1"});
+  } else if (receipts == Receipts::kClient) {
     all.insert(all.begin() + 1,
                {"receipt", "UPDATE receipts SET body = $1 WHERE slot = $2", {kReceipt, kSlot}, "UPDATE 1"});
   } else if (receipts == Receipts::kServer) {
@@ -107,7 +118,8 @@ std::int64_t integer(Value value, const Payment& payment) {
 
 Workload::Workload(const Options& options)
     : options_(options),
-      statements_(options.reads ? read_statements() : payment_statements(options.receipts)) {
+      statements_(options.reads ? read_statements()
+                                : payment_statements(options.receipts, options.first_new_slot != 0)) {
   if (options.receipts != Receipts::kClient) return;
   noise_.resize(kNoiseWords + kReceiptBytes);
   std::ranges::generate(noise_, [random = Random{options.seed}]() mutable { return random.next(); });
@@ -121,7 +133,8 @@ Payment Workload::payment(std::uint64_t number) const {
           .payer = random.up_to(options_.accounts),
           .payee = static_cast<std::int64_t>(1 + random.rank(options_.accounts) * kPrime % options_.accounts),
           .amount = random.up_to(50'000),
-          .slot = random.up_to(options_.accounts / 4)};
+          .slot = options_.first_new_slot != 0 ? options_.first_new_slot + static_cast<std::int64_t>(number)
+                                               : random.up_to(options_.accounts / 4)};
 }
 
 std::optional<std::uint64_t> Workload::number_of(Key key) const {
