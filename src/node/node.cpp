@@ -103,6 +103,7 @@ class RunningNode final : public Node {
                       .sessions = service_.clients->stats().sessions};
     status.members_need = storage_.needed_by_members();
     status.vitals = report.vitals;
+    status.kept_log = storage_.control().kept().statistics();
     status.strays = links_.strays.recent();
     if (const auto disk = tightest_disk(config_.data_dir, LogOptions().reserve_bytes))
       status.disk_free_bytes = disk->free_bytes;

@@ -148,7 +148,12 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
       status.time_until_full ? to_seconds(*status.time_until_full) : std::numeric_limits<double>::infinity());
   metrics.add("refusing_writes", "1 while writes are refused for lack of space.",
               !status.refusing_writes.empty());
-  metrics.add("data_bytes", "The disk space that the page files take.", status.pages.disk_bytes);
+  metrics.add("data_bytes", "The disk space that the page files and the kept log take.",
+              status.pages.disk_bytes + status.kept_log.disk_bytes);
+  metrics.add("kept_log_bytes", "Old log that is kept for the large values in it.",
+              status.kept_log.disk_bytes);
+  metrics.add("kept_log_moved_bytes_total", "Large values copied to free the space around them.",
+              status.kept_log.moved_bytes);
   metrics.add("cache_pages", "Pages in the cache.", status.pages.cached_pages);
   metrics.add("cache_dirty_pages", "Cached pages that are not yet written.", status.pages.dirty_pages);
   metrics.add("pages_read_total", "Pages read from disk.", status.pages.pages_read);

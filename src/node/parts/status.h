@@ -9,6 +9,7 @@
 
 #include "base/histogram.h"
 #include "log/history.h"
+#include "log/kept_log.h"
 #include "log/retention.h"
 #include "node/parts/concerns.h"
 #include "node/peers/strays.h"
@@ -92,6 +93,7 @@ struct NodeStatus {
   std::string expiry_error;                    // Why the last scheduled expiry failed, if it did.
   std::string repository_error;                // Why the last look failed, if it did.
   PageStatistics pages{};
+  KeptStatistics kept_log;
   std::uint64_t sessions = 0;
   Histogram::Counts commit_times;
   std::vector<Stray> strays;
