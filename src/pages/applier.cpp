@@ -22,7 +22,7 @@ void warm_runs(char* page, const Edit& edit) {
 
 // An edit mostly waits for memory, so those of a group do that together.
 Result<> Applier::apply(std::span<const LoggedEdit> edits) {
-  take_room(edits);
+  bool has_room = true;
   while (!edits.empty()) {
     const std::span<const LoggedEdit> group = edits.first(std::min(edits.size(), kGroupEdits));
     edits = edits.subspan(group.size());
@@ -39,7 +39,11 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
     }
     parts_.pending.warm({absent.data(), absent.size()});
     for (const LoggedEdit& logged : group) {
-      if (const PagePin pin = TRY(frame_for(logged))) apply_to_frame(pin, logged);
+      if (logged.edit.clears) {
+        TRY(start_page(logged, has_room));
+      } else if (const PagePin pin = TRY(frame_for(logged))) {
+        apply_to_frame(pin, logged, false);
+      }
     }
     TRY(make_room());
   }
@@ -52,15 +56,18 @@ Result<> Applier::apply(std::span<const LoggedEdit> edits) {
 
 // New pages take their disk space at once, as on the primary, or the log would take it and no checkpoint
 // could then free that log. Replay goes on without: the pages' writer tries again.
-void Applier::take_room(std::span<const LoggedEdit> edits) {
-  for (const LoggedEdit& logged : edits) {
-    if (logged.edit.clears && !vacates(logged.edit) && !parts_.take_room(logged.edit.page)) return;
-  }
+Result<> Applier::start_page(const LoggedEdit& logged, bool& has_room) {
+  const PageId id = logged.edit.page;
+  const bool is_value = parts_.logged.suits(logged);
+  if (has_room && !vacates(logged.edit)) has_room = parts_.take_room(id, is_value).has_value();
+  // Only in a frame does a page cease to count as torn.
+  if (is_value && parts_.logged.replay_without_frame(logged) && !parts_.loader.torn(id)) return {};
+  apply_to_frame(TRY(parts_.table.find_or_add(id)), logged, is_value);
+  return {};
 }
 
 Result<PagePin> Applier::frame_for(const LoggedEdit& logged) {
   const PageId id = logged.edit.page;
-  if (logged.edit.clears) return parts_.table.find_or_add(id);
   if (PagePin pin = parts_.table.search(id); pin && pin.frame().loaded()) return pin;
   std::optional<PendingEdits::Slot> slot(std::in_place, parts_.pending, id);
   // Loading ends under the slot's latch, so it either has ended or will find this edit.
@@ -82,7 +89,7 @@ Result<PagePin> Applier::frame_for(const LoggedEdit& logged) {
   return PagePin();
 }
 
-void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged) {
+void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged, bool is_value) {
   Frame& frame = pin.frame();
   frame.touch();
   const WriteLatch latch(pin);
@@ -96,6 +103,7 @@ void Applier::apply_to_frame(const PagePin& pin, const LoggedEdit& logged) {
   const bool whole = apply_edit(frame.page, takes_any, logged.edit, logged.record_end);
   if (!whole && !torn) parts_.loader.note_disputed();
   if (whole == torn) parts_.loader.set_torn(frame, !whole);
+  if (is_value) frame.value_at = logged.record_end;
   // Like a large value, a vacant page leaves the cache first.
   if (logged.edit.clears)
     parts_.table.note_started(frame, vacates(logged.edit) ? kPageBytes : logged.edit.runs.size());

@@ -9,12 +9,6 @@
 
 namespace tideline {
 
-struct LoggedEdit {
-  Edit edit;
-  Lsn record_start;
-  Lsn record_end;
-};
-
 // Applies edits to a cache without waiting for reads: one for a page that is not in memory is left pending.
 // So a node with a cold cache is current as soon as it has seen the log. One thread at a time uses it.
 class Applier {
@@ -25,10 +19,11 @@ class Applier {
   [[nodiscard]] Result<> apply(std::span<const LoggedEdit> edits);
 
  private:
-  void take_room(std::span<const LoggedEdit> edits);
+  // For an edit that clears its page. Sets `has_room` to false when the disk is full.
+  Result<> start_page(const LoggedEdit& logged, bool& has_room);
   // Empty if the edit was left pending.
   Result<PagePin> frame_for(const LoggedEdit& logged);
-  void apply_to_frame(const PagePin& pin, const LoggedEdit& logged);
+  void apply_to_frame(const PagePin& pin, const LoggedEdit& logged, bool is_value);
   Result<> make_room();
 
   PageCache::Parts& parts_;

@@ -159,9 +159,13 @@ Lsn Change::commit(RecordKind kind, ByteView note) {
   encode(measured);
   const Reservation place = parts.log.reserve(note.size(), measured.size());
   if (stamped_ != nullptr) patch_body(stamped_->page, stamp_offset_, bytes_of(place.end));
-  parts.log.fill(place, kind, note, [this](char* start) {
+  parts.log.fill(place, kind, note, [this, &place](char* start) {
     Placer<true> out(start);
     encode(out);
+    if (page_count_ != 1 || !pages_[0].cleared) return;
+    Decoder edits({start, out.size()});
+    if (cache_.parts().logged.suits({Edit::decode(edits).value_or(Edit()), place.start, place.end}))
+      pages_[0].frame->value_at = place.end;
   });
   for (const Page& page : touched()) {
     if (page.cleared || page.run_count != 0) store(page.frame->page, place.end);

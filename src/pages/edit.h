@@ -29,6 +29,12 @@ struct Edit {
   static constexpr std::uint16_t kClears = 1U << 15;
 };
 
+struct LoggedEdit {
+  Edit edit;
+  Lsn record_start;
+  Lsn record_end;
+};
+
 // Inline, since sorting a log does little else.
 [[gnu::always_inline]] inline std::optional<Edit> Edit::decode(Decoder& in) {
   const std::uint64_t page = in.get_varint();

@@ -4,6 +4,7 @@
 
 #include "base/memory.h"
 #include "log/data_folder.h"
+#include "log/kept_log.h"
 #include "pages/edit.h"
 #include "pages/peek.h"
 #include "pages/vacant.h"
@@ -16,11 +17,10 @@
 namespace tideline {
 namespace {
 
-constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
+constexpr std::uint64_t kSegmentPages = PageFiles::kSegmentPages;
 constexpr std::size_t kMaxTransferPages = 32;
 
 constexpr std::uint64_t kMostSkippedPages = 3;
-constexpr std::uint64_t kRefillPages = 512;  // Taking space holds up the file's other users, so it is rare.
 
 // Takes the pages that a read passes over. No two share a place, as a file system may verify what it reads.
 struct Skipped {
@@ -38,6 +38,23 @@ std::uint64_t with_slack(std::uint64_t page_count, std::uint64_t disk_bytes) {
 
 Path segment_path(const Path& folder, std::uint64_t index) {
   return folder / fmt::format("{:06}.pages", index);
+}
+
+// False, and the page is spoilt, unless the record fills it.
+bool build_from(const Record& record, PageBuffer into) {
+  bool whole = false;
+  const auto build = [&](const Edit& edit) {
+    if (edit.page == into.id && edit.clears) whole = apply_edit(into.page, true, edit, record.end);
+  };
+  if (!for_each_edit(record.edits, build) || !whole) return false;
+  seal_page(into.id, into.page);
+  return true;
+}
+
+// No edit but one that clears it makes this come out right.
+void make_damaged(char* page) {
+  std::memset(page, 0xFF, kPageBytes);
+  store(page, Lsn());
 }
 
 }  // namespace
@@ -75,6 +92,7 @@ Result<std::unique_ptr<PageFiles>> PageFiles::open(const Path& data_dir, std::ui
   auto positions = TRY(PositionFile::open(data_dir, control));
   std::unique_ptr<PageFiles> files(
       new PageFiles(data_dir / data_folder::kPages, std::move(positions), urgency));
+  if (control != nullptr) files->kept_ = &control->kept();
   files->held_ = TRY(HeldFolder::hold(files->folder_));
   // Whatever follows a short file is unsynced growth that survived a crash in part; replay redoes it.
   for (std::uint64_t index = 0;
@@ -104,13 +122,50 @@ Result<std::vector<PageVersion>> PageFiles::read_with_versions(std::span<const P
   for (std::size_t i = 0; i < pages.size(); ++i) {
     if (number_of(pages[i].id) < limit) TRY(positions_->read(pages[i].id, {&versions[i], 1}));
   }
-  TRY(transfer(pages, false));
+  if (std::ranges::none_of(versions, &PageVersion::logged)) {
+    TRY(transfer(pages, false));
+  } else {
+    TRY(read_partly_logged(pages, versions));
+  }
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const auto [id, page] = pages[i];
     if (versions[i].hole && page_position(page) == Lsn() && page_is_intact(id, page))
       make_vacant(id, page, versions[i].position);
   }
   return versions;
+}
+
+Result<> PageFiles::read_partly_logged(std::span<const PageBuffer> pages, std::span<PageVersion> versions) {
+  if (kept_ == nullptr)
+    return fail(ErrorCode::kInvalid, "large values cannot be read without the control file");
+  std::vector<PageBuffer> in_place;
+  std::vector<std::size_t> logged;
+  std::vector<Lsn> ends;
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (versions[i].logged) {
+      logged.push_back(i);
+      ends.push_back(versions[i].position);
+    } else {
+      in_place.push_back(pages[i]);
+    }
+  }
+  if (!in_place.empty()) TRY(transfer(in_place, false));
+  std::vector<bool> built(logged.size());
+  {
+    const Waiting waiting(Wait::kRead);
+    TRY(kept_->read(ends, urgency_, [&](std::size_t i, const Record& record) {
+      built[i] = build_from(record, pages[logged[i]]);
+    }));
+  }
+  for (std::size_t i = 0; i < logged.size(); ++i) {
+    if (built[i]) continue;
+    const std::span<const PageBuffer> page = pages.subspan(logged[i], 1);
+    make_damaged(page[0].page);
+    // Its record may have gone because the page was replaced under the read.
+    if (TRY(version_of(page[0].id)) != versions[logged[i]])
+      versions[logged[i]] = TRY(read_with_versions(page))[0];
+  }
+  return {};
 }
 
 Result<> PageFiles::read_as_stored(std::span<const PageBuffer> pages) {
@@ -139,6 +194,7 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   if (pages.empty()) return {};
   TRY(grow(number_of(std::ranges::max(pages, {}, &PageBuffer::id).id) + 1));
   TRY(fault_point("pages.write"));
+  const bool any_logged = promise_places(pages);
   std::vector<PageBuffer> filled;
   filled.reserve(pages.size());
   for (std::size_t first = 0, end = 0; first < pages.size(); first = end) {
@@ -148,7 +204,7 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
              is_vacant(pages[at].id, pages[at].page);
     };
     while (joins(end)) ++end;
-    if (end > first && TRY(punch(pages.subspan(first, end - first)))) continue;
+    if (end > first && TRY(store_as_hole(pages.subspan(first, end - first)))) continue;
     end = std::max(end, first + 1);
     std::ranges::copy(pages.subspan(first, end - first), std::back_inserter(filled));
   }
@@ -156,40 +212,21 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   // After the write, so that a sync that clears the flag has this write behind it.
   for (const PageBuffer& page : filled) segments_[number_of(page.id) / kSegmentPages]->unsynced = true;
   TRY(written);
+  // The place of a logged page holds no version of it, so replay could not mend a write there that tore.
+  for (std::size_t i = 0; any_logged && i < filled.size(); ++i) {
+    const Segment& segment = segment_of(filled[i].id);
+    if (i > 0 && &segment == &segment_of(filled[i - 1].id)) continue;
+    if (const Result<> synced = segment.file.sync(); !synced) panic(synced.error().message);
+  }
   TRY(fault_point("pages.before_versions"));
-  for (const auto [id, page] : filled) TRY(positions_->record(id, page_position(page)));
+  for (const auto [id, page] : filled) TRY(positions_->record_written(id, page_position(page)));
   return {};
 }
 
-Result<bool> PageFiles::punch(std::span<const PageBuffer> run) {
-  const std::uint64_t first = number_of(run.front().id);
-  Segment& segment = *segments_[first / kSegmentPages];
-  const auto punched = punch_hole(segment.file, first % kSegmentPages * kPageBytes, run.size() * kPageBytes);
-  segment.unsynced = true;
-  if (!TRY(punched)) return false;
-  for (const auto [id, page] : run) TRY(positions_->record_hole(id, page_position(page)));
-  const std::lock_guard lock(grow_mutex_);
-  for (const PageBuffer& page : run) refilled_.erase(number_of(page.id) / kRefillPages);
-  return true;
-}
-
-Result<bool> PageFiles::is_hole(PageId page) {
+Result<PageVersion> PageFiles::version_of(PageId page) {
   PageVersion version;
   if (number_of(page) < page_count()) TRY(positions_->read(page, {&version, 1}));
-  return version.hole;
-}
-
-Result<> PageFiles::take_room(PageId page) {
-  TRY(grow(number_of(page) + 1));
-  if (!TRY(is_hole(page))) return {};
-  const std::uint64_t stretch = number_of(page) / kRefillPages;
-  const std::lock_guard lock(grow_mutex_);
-  if (refilled_.contains(stretch)) return {};
-  const std::uint64_t first = stretch * kRefillPages;
-  TRY(segments_[first / kSegmentPages]->file.allocate(
-      first % kSegmentPages * kPageBytes, std::min(kRefillPages, page_count_ - first) * kPageBytes));
-  refilled_.insert(stretch);
-  return {};
+  return version;
 }
 
 std::uint64_t PageFiles::occupied_bytes() const {
@@ -284,6 +321,7 @@ Result<std::uint64_t> PageFiles::sync() {
     if (segments_[index]->unsynced.exchange(false)) TRY(segments_[index]->file.sync());
   }
   TRY(positions_->sync());
+  forget_kept_promises();
   if (folder_unsynced_.exchange(false)) TRY(sync_directory(folder_));
   return count;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -8,6 +10,7 @@
 #include <vector>
 
 #include "pages/position_file.h"
+#include "pages/source.h"
 #include "runtime/held_folder.h"
 #include "runtime/sync.h"
 
@@ -32,7 +35,8 @@ class PageFiles {
 
   // Neighbours in `pages` that are neighbours on disk share one transfer, so sort them. Pages that
   // were never written read as zeros. Callers check and seal pages. A page that comes back at another
-  // position than it was written at fails that check, like a torn one.
+  // position than it was written at fails that check, like a torn one. So does a logged page whose record is
+  // lost.
   [[nodiscard]] Result<> read(std::span<const PageBuffer> pages);
   // Without that check, for a caller that compares them with another node's.
   [[nodiscard]] Result<> read_as_stored(std::span<const PageBuffer> pages);
@@ -42,7 +46,14 @@ class PageFiles {
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
   // Takes disk space for a page that is about to be used, be it past the end or a hole.
   [[nodiscard]] Result<> take_room(PageId page);
-  [[nodiscard]] Result<bool> is_hole(PageId page);
+  // In place of that, for a page that will be logged.
+  [[nodiscard]] Result<> expect_logged(PageId page);
+  // Runs of logged pages in one file whose disk space is worth giving back, the best first. One caller at a
+  // time.
+  [[nodiscard]] Result<std::vector<PageRange>> choose_spare_places(std::uint64_t file_index);
+  // Does that for those of a run that still need none.
+  [[nodiscard]] Result<> give_back_places(PageRange range);
+  [[nodiscard]] Result<PageVersion> version_of(PageId page);
   [[nodiscard]] std::uint64_t occupied_bytes() const;
   // Drops all pages from `page_count` on. Nothing else may use the files meanwhile.
   [[nodiscard]] Result<> shrink(std::uint64_t page_count);
@@ -51,26 +62,50 @@ class PageFiles {
 
   [[nodiscard]] PositionFile& positions() { return *positions_; }
   [[nodiscard]] std::uint64_t page_count() const { return page_count_.load(); }
+  [[nodiscard]] std::uint64_t file_count() const {
+    return (page_count() + kSegmentPages - 1) / kSegmentPages;
+  }
+
+  static constexpr std::uint64_t kSegmentPages = 4 * kGiB / kPageBytes;
 
  private:
   struct Segment {
     explicit Segment(File opened) : file(std::move(opened)) {}
+    [[nodiscard]] bool is_spare(std::uint64_t at) const { return (spare[at / 64] >> at % 64 & 1) != 0; }
+
     File file;
     std::atomic<bool> unsynced = true;  // A flag, not a queue, so it cannot fill (I5).
+    // A bit for each page that is known to have disk space, and may come to need none.
+    std::array<std::atomic<std::uint64_t>, kSegmentPages / 64> spare{};
+    bool surveyed = false;  // For others that have. Only choose_spare_places() uses it.
   };
 
   PageFiles(Path folder, std::unique_ptr<PositionFile> positions, Urgency urgency);
   Result<> transfer(std::span<const PageBuffer> pages, bool writing);
   Result<std::vector<PageVersion>> read_with_versions(std::span<const PageBuffer> pages);
-  // For neighbours in one file. False where the file system has no holes.
-  Result<bool> punch(std::span<const PageBuffer> run);
+  Result<> read_partly_logged(std::span<const PageBuffer> pages, std::span<PageVersion> versions);
+  [[nodiscard]] Segment& segment_of(PageId page) const { return *segments_[number_of(page) / kSegmentPages]; }
+
+  // These are in places.cpp. The first two are for neighbours in one file, and false where the file system
+  // has no holes.
+  Result<bool> punch(PageRange range);
+  Result<bool> store_as_hole(std::span<const PageBuffer> run);
+  Result<> refill(PageId page, std::uint64_t stretch_pages);
+  bool set_spare(PageId page, bool spare);  // Gives what it was.
+  // Keeps give_back_places() from those that are logged, and gives whether any is.
+  bool promise_places(std::span<const PageBuffer> pages);
+  void forget_kept_promises();
+  Result<bool> has_unknown_spare_places(PageRange file, std::uint64_t tolerated);
 
   Path folder_;
   std::unique_ptr<HeldFolder> held_;
   Urgency urgency_;
+  KeptLog* kept_ = nullptr;
   std::unique_ptr<PositionFile> positions_;
   Mutex grow_mutex_;
   std::unordered_set<std::uint64_t> refilled_;  // Stretches without holes. Guarded by grow_mutex_.
+  // Logged pages that will be written, with their versions. Guarded by grow_mutex_.
+  std::map<PageId, Lsn> promised_;
   Mutex sync_mutex_;
   std::vector<std::unique_ptr<Segment>> segments_;  // Fixed size; set below page_count_.
   std::atomic<std::uint64_t> page_count_ = 0;

@@ -28,6 +28,8 @@ struct alignas(64) Frame {
   [[nodiscard]] bool loaded() const { return state.load(std::memory_order_acquire) >= kTorn; }
   [[nodiscard]] bool ready() const { return state.load(std::memory_order_acquire) == kReady; }
   [[nodiscard]] bool dirty() const { return dirty_since.load() != Lsn::max(); }
+  // Whether it has been dirty since the record at `value_at`. The log then still has that.
+  [[nodiscard]] bool is_unwritten_value() const { return dirty_since.load() < value_at.load(); }
   void await_loading() const {
     while (state.load() == kLoading) {
       const Waiting waiting(Wait::kRead);
@@ -51,6 +53,8 @@ struct alignas(64) Frame {
   char* page = nullptr;
   // At or before the start of the first record that the page files and patches lack; Lsn::max() when clean.
   std::atomic<Lsn> dirty_since = Lsn::max();
+  // The end of the last record that filled it with a large value, and could stand for it.
+  std::atomic<Lsn> value_at = Lsn();
   Latch write_latch;  // Held from copying the page until that copy is written.
   std::atomic<std::uint32_t> state = kEmpty;
   std::atomic<std::uint32_t> next_in_bucket = 0;

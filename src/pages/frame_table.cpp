@@ -83,6 +83,7 @@ Result<PagePin> FrameTable::find_or_add(PageId id, Need need) {
   }
   frame.id.store(id, std::memory_order_relaxed);
   frame.state.store(Frame::kEmpty, std::memory_order_relaxed);
+  frame.value_at.store(Lsn(), std::memory_order_relaxed);
   frame.chill();
   frame.touch();
   frame.next_in_bucket.store(bucket_of(id).load(std::memory_order_relaxed), std::memory_order_release);

@@ -25,6 +25,9 @@ static_assert(sizeof(PageHeader) == 24);
 // Users of pages see only the body, which is 8-byte aligned; their offsets count from its start.
 inline constexpr std::size_t kPageBodyBytes = kPageBytes - sizeof(PageHeader);
 
+// The first byte of the body of a page that holds a large value. One record fills such a page.
+inline constexpr char kLargeValueMark = 3;
+
 struct PageBuffer {
   PageId id;
   char* page;  // Direct-I/O aligned.

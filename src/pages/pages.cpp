@@ -52,8 +52,24 @@ Result<PagePin> PageCache::pin_written(PageId id) {
 }
 
 Result<PagePin> PageCache::pin_new(PageId id) {
-  TRY(parts_->take_room(id));
+  TRY(parts_->take_room(id, false));
   return parts_->table.find_or_add(id);
+}
+
+Result<PagePin> PageCache::pin_new_value(PageId id) {
+  TRY(parts_->take_room(id, logs_values()));
+  return parts_->table.find_or_add(id);
+}
+
+bool PageCache::logs_values() const { return parts_->logged.in_use(); }
+
+Result<std::vector<bool>> PageCache::logged_among(PageRange range) {
+  const std::uint64_t end =
+      std::clamp(parts_->files->page_count(), number_of(range.first), number_of(range.first) + range.count);
+  std::vector<bool> logged =
+      TRY(parts_->files->positions().durably_logged(range.first, end - number_of(range.first)));
+  logged.resize(range.count);
+  return logged;
 }
 
 bool PageCache::holds(PageId id) {
@@ -104,7 +120,8 @@ PageStatistics PageCache::statistics() const {
           .checkpoints = parts_->checkpointer.completed(),
           .page_count = parts_->files->page_count(),
           .disk_bytes = parts_->files->occupied_bytes(),
-          .pending_bytes = parts_->pending.memory()};
+          .pending_bytes = parts_->pending.memory(),
+          .pages_logged = parts_->logged.count()};
 }
 
 }  // namespace tideline

@@ -31,6 +31,7 @@ struct PageOptions {
 struct PageStatistics {
   std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count, disk_bytes;
   std::uint64_t pending_bytes;
+  std::uint64_t pages_logged;  // In place of being written.
 };
 
 // Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction
@@ -51,6 +52,12 @@ class PageCache {
   // For a page whose first edit will be Change::clear(): skips the read. Past the end of the files
   // or in a hole, it takes disk space first, or fails with kDiskFull.
   [[nodiscard]] Result<PagePin> pin_new(PageId id);
+  // The same for a page that this edit will fill with a large value. If logs_values(), it needs no space.
+  [[nodiscard]] Result<PagePin> pin_new_value(PageId id);
+  // Whether such pages stay in their records here, and are not written.
+  [[nodiscard]] bool logs_values() const;
+  // Which of these pages are stored so.
+  [[nodiscard]] Result<std::vector<bool>> logged_among(PageRange range);
   // Whether the page is in memory. Only a hint. Never waits, so it is allowed under a latch.
   [[nodiscard]] bool holds(PageId id);
   // Reads the absent ones of these pages in one go, up to prefetch_limit() of them.

@@ -4,6 +4,7 @@
 #include "pages/checkpointer.h"
 #include "pages/evictor.h"
 #include "pages/local_source.h"
+#include "pages/place_return.h"
 #include "pages/prefaulter.h"
 #include "pages/warmer.h"
 #include "runtime/allowance.h"
@@ -23,26 +24,29 @@ struct PageCache::Parts {
              most = PageOptions{options.cache_bytes}.pending_bytes()] {
               return std::min(std::min(files->positions().memory(), quarter) + pending.reserved(), most);
             },
-            [this](const PagePin& pin) { return pending.shelve(pin); }),
+            [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); }),
         prefaulter(table),
         loader(base, pending, position),
-        writer(control, log, *files, loader, position),
+        logged(control.kept(), log, *files, table, pending, position),
+        writer(control, log, *files, loader, logged, position),
         evictor(table, writer, position),
         merger(table, pending, loader, writer, position),
         warmer(table, pending, loader),
         checkpointer(control, log, table, *files, writer, loader, merger, position, options),
+        place_return(start_returning_places(*files, log, checkpointer.redo())),
         source(*this) {}
 
   void note_caught_up(EditBudget::Role role) {
+    position.caught_up = true;
     pending.assume(role);
     warmer.start();
   }
 
-  [[nodiscard]] Result<> take_room(PageId page) {
-    TRY(files->take_room(page));
-    PageVersion version;
-    TRY(files->positions().read(page, {&version, 1}));
-    if (version.hole || version.position == Lsn()) log.note_new_page(kPageBytes);
+  [[nodiscard]] Result<> take_room(PageId page, bool will_be_logged) {
+    TRY(will_be_logged ? files->expect_logged(page) : files->take_room(page));
+    const PageVersion version = TRY(files->version_of(page));
+    if (version.hole || version.position == Lsn() || (version.logged && !will_be_logged))
+      log.note_new_page(kPageBytes);
     return {};
   }
 
@@ -56,11 +60,13 @@ struct PageCache::Parts {
   Allowance prefetch_pins{table.capacity() / 8};
   Prefaulter prefaulter;
   Loader loader;
+  LoggedPages logged;
   PageWriter writer;
   Evictor evictor;
   Merger merger;
   Warmer warmer;
   Checkpointer checkpointer;
+  Task place_return;
   LocalSource source;
 };
 

@@ -27,6 +27,7 @@ class CachePosition {
   Watermark replayed;
   std::atomic<Lsn> dispatched;  // No page under replay is past this.
   std::atomic<bool> writable = false;
+  std::atomic<bool> caught_up = false;  // Replay has once kept up with the log.
 
  private:
   Log& log_;

@@ -6,6 +6,8 @@
 
 #include "base/checksum.h"
 #include "log/data_folder.h"
+#include "log/kept_log.h"
+#include "pages/stored_version.h"
 #include "runtime/bad_sectors.h"
 #include "runtime/fault.h"
 #include "runtime/file_advice.h"
@@ -14,31 +16,7 @@
 namespace tideline {
 namespace {
 
-constexpr std::uint64_t kHoleBit = std::uint64_t{1} << 63;
-constexpr std::uint64_t kOneFall = std::uint64_t{1} << 56;
-constexpr std::uint64_t kMostFalls = kHoleBit / kOneFall - 1;
-
-// It rises even where the position falls, but for one fall in 127.
-Lsn rank_of(Lsn stored) { return Lsn(stored.offset() & ~kHoleBit); }
-
-Lsn position_in(Lsn stored) { return Lsn(stored.offset() % kOneFall); }
-
-std::uint64_t falls_of(Lsn stored) { return rank_of(stored).offset() / kOneFall; }
-
-bool is_hole(Lsn stored) { return stored != rank_of(stored); }
-
-// A hole has no header that would say where it is, so at one position it counts for more.
-Lsn later_of(Lsn one, Lsn other) {
-  return std::pair(rank_of(one), is_hole(one)) < std::pair(rank_of(other), is_hole(other)) ? other : one;
-}
-
-// `recorded` has no falls.
-Lsn succeed(Lsn stored, Lsn recorded) {
-  // A page has one body at one position, so a hole still stands for it.
-  if (recorded == position_in(stored)) return stored;
-  const std::uint64_t falls = falls_of(stored);
-  return recorded + (position_in(recorded) < position_in(stored) ? falls % kMostFalls + 1 : falls) * kOneFall;
-}
+using namespace stored_version;
 
 struct Seal {
   std::uint64_t exact;
@@ -106,6 +84,7 @@ PositionFile::PositionFile(File positions, File seals, File twins, PositionJourn
     : positions_(std::move(positions)),
       seals_(std::move(seals)),
       twins_(std::move(twins)),
+      control_(control),
       digests_(control),
       journal_(std::move(journal)),
       pass_began_at_(journal_.bytes()) {}
@@ -186,6 +165,7 @@ Result<PositionFile::Chunk*> PositionFile::load(std::uint64_t index) {
   if (lost) lost_ = true;
   for (const auto& [each, chunk] : read) {
     chunk->lost = lost;
+    chunk->newly_logged = std::ranges::any_of(chunk->positions, is_logged);
     stripe.journaled.erase(each);
   }
   memory_ += read.size() * sizeof(Chunk);
@@ -209,13 +189,87 @@ Result<> PositionFile::read(PageId first, std::span<PageVersion> versions) {
     for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && done < versions.size(); ++at) {
       const auto [stored, exact] = chunk.current(at);
       // As a mere lower bound, one that fell would pass the version that was taken back.
-      versions[done++] = {position_in(stored), exact || falls_of(stored) > 0, is_hole(stored)};
+      versions[done++] = {position_in(stored), exact || falls_of(stored) > 0 || is_logged(stored),
+                          is_hole(stored), is_logged(stored)};
     }
   }
   return {};
 }
 
-Result<> PositionFile::record_hole(PageId page, Lsn position) { return set(page, position + kHoleBit, true); }
+Result<> PositionFile::record_hole(PageId page, Lsn position) {
+  return set(page, position + kHoleMark, true);
+}
+
+Result<> PositionFile::record_written(PageId page, Lsn position) {
+  return change(page, true, [position](Lsn stored) {
+    return succeed(is_logged(stored) ? rank_of(stored) : stored, position);
+  });
+}
+
+// Only its version shows that such a page has changed, so it needs the digests.
+bool PositionFile::record_logged(PageId page, Lsn position) {
+  if (control_ == nullptr || short_of_space_ || number_of(page) >= page_count_) return false;
+  const std::lock_guard lock(stripe_of(number_of(page) / kChunkVersions).mutex);
+  Chunk* const chunk = load(number_of(page) / kChunkVersions).value_or(nullptr);
+  if (chunk == nullptr || chunk->lost) return false;
+  raise_to(newest_logged_, position);
+  add_recent(page, *chunk,
+             succeed(chunk->current(number_of(page) % kChunkVersions).first, position + kLoggedMark));
+  return true;
+}
+
+// A version on its way to the journal may be neither of the two, but the redo pointer has not passed it.
+Result<> PositionFile::list_logged(const std::function<void(std::span<const Lsn>)>& visit,
+                                   const std::stop_token& stop) {
+  // Without the journal, memory does not tell what a crash would leave while versions are being stored.
+  std::unique_lock<Mutex> syncing;
+  if (short_of_space_) syncing = std::unique_lock(sync_mutex_);
+  if (short_of_space_) TRY(store_chunks(0, chunk_count()));
+  std::vector<Lsn> found;
+  const auto add = [&](Lsn stored) {
+    if (is_logged(stored)) found.push_back(position_in(stored));
+  };
+  for (std::uint64_t index = 0; index < chunk_count(); ++index) {
+    if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the page cache is closing");
+    found.clear();
+    {
+      const std::lock_guard lock(stripe_of(index).mutex);
+      const Chunk& chunk = *TRY(load(index));
+      if (chunk.lost) return fail(*loss());
+      std::ranges::for_each(chunk.positions, add);
+      for (const auto& [at, version] : chunk.recent) {
+        if (version != chunk.positions[at]) add(version);
+      }
+    }
+    visit(found);
+  }
+  return {};
+}
+
+Result<std::vector<bool>> PositionFile::durably_logged(PageId first, std::uint64_t count) {
+  std::vector<bool> logged;
+  while (logged.size() < count) {
+    const std::uint64_t page = number_of(first) + logged.size();
+    const std::lock_guard lock(stripe_of(page / kChunkVersions).mutex);
+    const Chunk& chunk = *TRY(load(page / kChunkVersions));
+    if (chunk.lost) return fail(*loss());
+    for (std::uint64_t at = page % kChunkVersions; at < kChunkVersions && logged.size() < count; ++at)
+      logged.push_back(is_logged(chunk.positions[at]) && !chunk.recent.contains(at));
+  }
+  return logged;
+}
+
+bool PositionFile::take_newly_logged(PageId first, std::uint64_t count) {
+  bool any = false;
+  for (std::uint64_t index = number_of(first) / kChunkVersions;
+       index * kChunkVersions < number_of(first) + count; ++index) {
+    Stripe& stripe = stripe_of(index);
+    const std::lock_guard lock(stripe.mutex);
+    const auto found = stripe.chunks.find(index);
+    if (found != stripe.chunks.end() && std::exchange(found->second->newly_logged, false)) any = true;
+  }
+  return any;
+}
 
 Result<> PositionFile::record_rewound(PageId page) {
   return change(page, true, [](Lsn stored) { return falls_of(stored) > 0 ? stored : stored + kOneFall; });
@@ -408,13 +462,24 @@ std::vector<PositionFile::Change> PositionFile::recent_changes() {
 }
 
 void PositionFile::settle(std::span<const Change> changes) {
+  std::uint64_t unneeded = 0;
   for_each_in_chunk(changes, [&](const Change& change, Chunk& chunk, std::uint64_t at) {
+    if (is_logged(chunk.positions[at]) && chunk.positions[at] != change.version) ++unneeded;
+    if (!is_logged(chunk.positions[at]) && is_logged(change.version)) chunk.newly_logged = true;
     chunk.set(at, change.version);
     if (chunk.recent.at(at) != change.version) return;
     chunk.recent.erase(at);
     --recent_count_;
     if (chunk.recent.empty()) chunk.recent.rehash(0);  // That frees its memory.
   });
+  if (unneeded > 0 && control_ != nullptr) control_->kept().note_unneeded(unneeded);
+}
+
+// A logged page reaches the disk with its version (I3).
+Result<> PositionFile::raise_ceiling() {
+  const Lsn newest = newest_logged_;
+  if (newest == Lsn() || newest <= control_->state().ceiling) return {};
+  return control_->update([&](ControlState& state) { state.ceiling = std::max(state.ceiling, newest); });
 }
 
 // A digest counts only what both copies hold, or the loss of one would pass for that of both.
@@ -447,6 +512,7 @@ Result<> PositionFile::journal_batch() {
 Result<> PositionFile::store_recent() {
   if (!batch_.empty()) TRY(journal_batch());
   const std::vector<Change> changes = recent_changes();
+  TRY(raise_ceiling());
   TRY(even_out_copies());
   if (short_of_space_) {
     TRY(digests_.record());

@@ -8,6 +8,7 @@
 #include <optional>
 #include <set>
 #include <span>
+#include <stop_token>
 
 #include "pages/position_journal.h"
 #include "pages/version_digests.h"
@@ -22,15 +23,16 @@ struct PageVersion {
   // The page is at this position, unless a crash left it with other changes past the redo pointer.
   // Otherwise this is just a lower bound, and the page was not written since the files were opened.
   bool exact = false;
-  bool hole = false;  // Zeros in its place stand for a vacant page at this position.
+  bool hole = false;    // Zeros in its place stand for a vacant page at this position.
+  bool logged = false;  // The record that ends here stands for the page, whatever is in its place.
   bool operator==(const PageVersion&) const = default;
 };
 
 // The position at which each page was last written. No checksum shows that a disk lost a write, but the page
 // then comes back at another position than its version. The versions also tell which pages changed.
 //
-//   positions.1      = 8 bytes for each page: its position (56 bits), how often that fell (7), and whether
-//                      it is a hole
+//   positions.1      = 8 bytes for each page: its position (56 bits), how often that fell (6), and two bits
+//                      that say whether it is in its place, a hole, or logged
 //   position-seals.1 = 16 bytes for each sector of that: which versions are exact (8), and a checksum of both
 //   position-twins.1 = positions.1 again
 //
@@ -47,8 +49,19 @@ class PositionFile {
 
   // Those from `first` on.
   [[nodiscard]] Result<> read(PageId first, std::span<PageVersion> versions);
-  // After the page was written.
+  // After the page was written in its place.
+  [[nodiscard]] Result<> record_written(PageId page, Lsn position);
+  // For a page that is known to be stored at this position, in whichever way.
   [[nodiscard]] Result<> record(PageId page, Lsn position) { return set(page, position, true); }
+  // For a saved record of this node's log. It stores nothing. False if the version might not be kept safe.
+  [[nodiscard]] bool record_logged(PageId page, Lsn position);
+  // Gives the position of each logged version, be it the present one or the one that a crash would leave.
+  [[nodiscard]] Result<> list_logged(const std::function<void(std::span<const Lsn>)>& visit,
+                                     const std::stop_token& stop);
+  // Whether each of the pages from `first` on is logged, and would be after a crash.
+  [[nodiscard]] Result<std::vector<bool>> durably_logged(PageId first, std::uint64_t count);
+  // Whether any of them has become so since the last call, or since the versions were read.
+  [[nodiscard]] bool take_newly_logged(PageId first, std::uint64_t count);
   [[nodiscard]] Result<> record_hole(PageId page, Lsn position);
   // After a rewind has written it. The version that it replaced may never have been recorded.
   [[nodiscard]] Result<> record_rewound(PageId page);
@@ -95,6 +108,7 @@ class PositionFile {
     [[nodiscard]] std::pair<Lsn, bool> current(std::uint64_t at) const;
 
     boost::unordered_flat_map<std::uint16_t, Lsn> recent;
+    bool newly_logged = false;
     bool lost = false;  // Then it never changes.
   };
   using Chunks = std::map<std::uint64_t, std::unique_ptr<Chunk>>;
@@ -125,6 +139,7 @@ class PositionFile {
   Result<> store_recent() REQUIRES(sync_mutex_);
   [[nodiscard]] std::vector<Change> recent_changes();
   Result<> even_out_copies() REQUIRES(sync_mutex_);
+  Result<> raise_ceiling();
   Result<> journal_batch() REQUIRES(sync_mutex_);
   void settle(std::span<const Change> changes);
   Result<> store(std::uint64_t index, const StoredChunk& chunk) const;
@@ -145,6 +160,9 @@ class PositionFile {
   std::atomic<std::uint64_t> recent_count_ = 0;
   std::uint64_t chunks_at_open_ = 0;  // Later ones had no versions.
   std::atomic<bool> lost_ = false;
+  std::atomic<bool> short_of_space_ = false;
+  std::atomic<Lsn> newest_logged_ = Lsn();
+  Control* const control_;
   VersionDigests digests_;
 
   Mutex sync_mutex_;
@@ -152,7 +170,6 @@ class PositionFile {
   // It is announced. After a failure the journal may hold it, so it is repeated unchanged.
   std::vector<Change> batch_ GUARDED_BY(sync_mutex_);
   std::vector<std::uint64_t> uneven_ GUARDED_BY(sync_mutex_);
-  bool short_of_space_ GUARDED_BY(sync_mutex_) = false;
   // These chunks lack nothing of the journal's older generation.
   std::uint64_t passed_chunks_ GUARDED_BY(sync_mutex_) = 0;
   std::uint64_t pass_began_at_ GUARDED_BY(sync_mutex_);  // In the newer one.

@@ -217,7 +217,7 @@ std::size_t FrameTable::make_room(bool any) {
   Victims freed;
   Victims dirty;
   for (Frame* frame : victims) {
-    if (const PagePin pinned = !spent && frame->dirty() ? pin(*frame) : PagePin()) shelve_(pinned);
+    if (const PagePin pinned = frame->dirty() ? pin(*frame) : PagePin()) shelve_(pinned);
     if (!frame->dirty() && detach(*frame)) {
       freed.push_back(frame);
     } else if ((frame->dirty() || spent) && !frame->leaving.exchange(true)) {

@@ -45,7 +45,8 @@ Result<bool> vacate_page(PageCache& cache, PageId id) {
   PageCache::Parts& parts = cache.parts();
   TRY(parts.pending.await_inherited());
   const auto dirty = [](const PagePin& pin) { return pin && pin.frame().dirty(); };
-  if (!dirty(parts.table.find(id)) && !parts.pending.holds(id) && TRY(parts.files->is_hole(id))) return false;
+  if (!dirty(parts.table.find(id)) && !parts.pending.holds(id) && TRY(parts.files->version_of(id)).hole)
+    return false;
   const PagePin pin = TRY(parts.table.find_or_add(id));
   const WriteLatch page(pin);
   Change change(cache);

@@ -4,12 +4,13 @@
 
 namespace tideline {
 
-PageWriter::PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader,
+PageWriter::PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, LoggedPages& logged,
                        const CachePosition& position)
     : control_(control),
       log_(log),
       files_(files),
       loader_(loader),
+      logged_(logged),
       position_(position),
       covered_(position.consistent_at) {}
 
@@ -29,6 +30,12 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     // The other writer may be waiting for a standby that never comes, and a latch would not hear the stop.
     while (!turn && !turn.try_lock()) {
       if (!sleep_for(1ms, stop)) return fail(ErrorCode::kStopped, "the checkpoint was stopped");
+    }
+    if (frame.is_unwritten_value()) {
+      const bool saved = !position_.writable ||
+                         log_.saved().wait(frame.value_at, unsaved == Unsaved::kWait ? kNever : now(), stop);
+      if (!saved && unsaved == Unsaved::kWait) return fail(ErrorCode::kStopped, "the page cache is closing");
+      if (saved ? logged_.clean_in_turn(pin) : unsaved == Unsaved::kSkip) continue;
     }
     ReadLatch latch(pin);
     if (!frame.dirty()) continue;

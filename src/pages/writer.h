@@ -4,6 +4,7 @@
 #include <stop_token>
 
 #include "pages/loader.h"
+#include "pages/logged_pages.h"
 #include "runtime/sync.h"
 
 namespace tideline {
@@ -20,7 +21,8 @@ class PageWriter {
     kWrite,  // A rewind may have to copy it back.
   };
 
-  PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, const CachePosition& position);
+  PageWriter(Control& control, Log& log, PageFiles& files, Loader& loader, LoggedPages& logged,
+             const CachePosition& position);
 
   // Writes the dirty ones of these pages, which are sorted, without syncing. Only with kWait does it
   // wait for another writer of a page. `staging` holds a copy of each, so no latch is held for long.
@@ -37,6 +39,7 @@ class PageWriter {
   Log& log_;
   PageFiles& files_;
   Loader& loader_;
+  LoggedPages& logged_;
   const CachePosition& position_;
   Mutex cover_mutex_;
   std::atomic<Lsn> covered_;  // The control file admits pages up to here.

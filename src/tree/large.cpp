@@ -10,6 +10,8 @@ namespace {
 
 using ValueSize = std::uint32_t;
 
+static_assert(static_cast<char>(PageKind::kLargeValue) == kLargeValueMark);
+
 constexpr std::size_t kPayloadOffset = sizeof(PageKind);
 constexpr std::size_t kPayloadBytes = kPageBodyBytes - kPayloadOffset;
 constexpr std::size_t kMaxListedPages = 64;
@@ -113,7 +115,7 @@ Result<> LargeWriter::write_pages(ByteView bytes, const LargeValue* earlier, Byt
 
 Result<PageNumber> LargeWriter::write_page(ByteView payload) {
   TRY(fault_point("tree.large.before_page"));
-  Space::Claim claim = TRY(space_.reserve(owner_, Space::Placement::kInRuns));
+  Space::Claim claim = TRY(space_.reserve(owner_, Space::Use::kValue));
   TRY(record_(claim));
   // A record of its own keeps the copying out from under the map's latch.
   const WriteLatch page(claim.page());

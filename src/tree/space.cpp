@@ -104,50 +104,84 @@ Result<bool> Space::owns(PageCache& cache, Owner owner, PageNumber page) {
 Space::Space(PageCache& cache, Extent extents)
     : cache_(cache), extents_at_open_(extents), extents_(extents) {}
 
-Result<Space::Claim> Space::reserve(Owner owner, Placement placement) {
-  auto claim = [&]() -> Result<Claim> {
-    const PageNumber number = TRY(choose(owner, placement));
-    auto map = cache_.pin_written(map_of(number));
-    auto page = map ? cache_.pin_new(page_id(number)) : fail(map.error());
-    if (page) return Claim(*this, owner, number, std::move(*page), std::move(*map));
-    give_back(owner, number);
-    return fail(page.error());
-  }();
-  if (!claim && claim.error().code == ErrorCode::kDiskFull && placement != Placement::kDense)
-    return reserve(owner);
-  return claim;
+Result<Space::Claim> Space::reserve(Owner owner, Use use) {
+  for (bool anywhere = false;; anywhere = true) {
+    auto claim = [&]() -> Result<Claim> {
+      const PageNumber number = TRY(choose(owner, use, anywhere));
+      const PageId id = page_id(number);
+      auto map = cache_.pin_written(map_of(number));
+      auto page = !map                 ? fail(map.error())
+                  : use == Use::kValue ? cache_.pin_new_value(id)
+                                       : cache_.pin_new(id);
+      if (page) return Claim(*this, owner, number, std::move(*page), std::move(*map));
+      give_back(owner, number);
+      return fail(page.error());
+    }();
+    if (claim || claim.error().code != ErrorCode::kDiskFull || anywhere) return claim;
+  }
 }
 
-Result<PageNumber> Space::choose(Owner owner, Placement placement) {
+Result<PageNumber> Space::choose(Owner owner, Use use, bool anywhere) {
   for (bool looked = false;; looked = true) {
-    if (const auto page = take_known(owner, placement)) return *page;
+    if (const auto page = take_known(owner, use, anywhere)) return *page;
     const std::lock_guard growing(grow_mutex_);
-    if (const auto page = take_known(owner, placement)) return *page;
+    if (const auto page = take_known(owner, use, anywhere)) return *page;
     // One map a call, so that no writer waits for a survey of the whole database.
     if (!looked && TRY(survey())) continue;
     TRY(grow());
   }
 }
 
-std::optional<PageNumber> Space::take_known(Owner owner, Placement placement) {
+void Space::set_use(Extent extent, Use use) {
+  if (extent >= for_values_.size()) for_values_.resize(extent + 1);
+  for_values_[extent] = use == Use::kValue;
+}
+
+// An extent changes its use where the gaps of the other use would otherwise go to waste.
+std::optional<Space::Extent> Space::add_extent(Owner owner, Use use, bool anywhere) {
+  Holding& other = holding_of(owner, use == Use::kValue ? Use::kOther : Use::kValue);
+  std::set<Extent>& unowned = free_extents_.empty() ? vacant_extents_ : free_extents_;
+  const bool wasted = other.free_pages > kExtentPages && 3 * other.free_pages >= other.extents * kExtentPages;
+  std::pair<Extent, PageMask> added;
+  if (!other.free.empty() && (anywhere || wasted)) {
+    added = *other.free.rbegin();
+    other.free.erase(added.first);
+    other.free_pages -= std::popcount(added.second);
+    --other.extents;
+  } else if (!unowned.empty()) {
+    added = {unowned.extract(unowned.begin()).value(), kWholeExtent};
+  } else {
+    return std::nullopt;
+  }
+  set_use(added.first, use);
+  Holding& holding = holding_of(owner, use);
+  holding.free.insert(added);
+  holding.free_pages += std::popcount(added.second);
+  ++holding.extents;
+  return added.first;
+}
+
+std::optional<PageNumber> Space::take_known(Owner owner, Use use, bool anywhere) {
+  // Values that are written in place are cheaper side by side. So they fill the gaps in one sweep after
+  // another, and take new extents while the gaps are less than a fifth of their space.
+  const bool in_runs = use == Use::kValue && !anywhere && !cache_.logs_values();
   const std::lock_guard lock(memory_);
-  Holding& holding = holdings_[owner];
+  Holding& holding = holding_of(owner, use);
   auto chosen = holding.free.begin();
-  if (placement == Placement::kInRuns) {
+  if (in_runs) {
     const auto next = holding.free.lower_bound(holding.swept_to);
     const bool goes_on = next != holding.free.end() && next->first == holding.swept_to;
-    const bool has_gaps = 5 * holding.free_pages >= holding.extents * kExtentPages;
-    chosen = !goes_on && !has_gaps ? holding.free.end() : next != holding.free.end() ? next : chosen;
+    chosen = !goes_on && !holding.has_many_gaps() ? holding.free.end()
+             : next != holding.free.end()         ? next
+                                                  : chosen;
   }
   if (chosen == holding.free.end()) {
-    std::set<Extent>& unowned = free_extents_.empty() ? vacant_extents_ : free_extents_;
-    if (unowned.empty()) return std::nullopt;
-    chosen = holding.free.emplace(unowned.extract(unowned.begin()).value(), kWholeExtent).first;
-    holding.free_pages += kExtentPages;
-    ++holding.extents;
+    const std::optional<Extent> added = add_extent(owner, use, anywhere);
+    if (!added) return std::nullopt;
+    chosen = holding.free.find(*added);
   }
   auto& [extent, free] = *chosen;
-  if (placement == Placement::kInRuns) holding.swept_to = extent;
+  holding.swept_to = extent;
   const PageNumber page = first_page(extent) + std::countr_zero(free);
   free &= ~bit_of(page);
   --holding.free_pages;
@@ -174,7 +208,7 @@ Result<> Space::grow() {
 }
 
 void Space::offer(Owner owner, Extent extent, PageMask free) {
-  Holding& holding = holdings_[owner];
+  Holding& holding = holding_of(owner, use_of(extent));
   PageMask& mask = holding.free[extent];
   holding.free_pages += std::popcount(free & ~mask);
   if ((mask |= free) != kWholeExtent) return;
@@ -259,17 +293,19 @@ Result<std::vector<PageId>> Space::vacate_spare_extent() {
 Result<std::optional<std::vector<PageId>>> Space::vacate_gaps() {
   std::unique_lock lock(memory_);
   if (gaps_to_vacate_.empty() && std::exchange(has_new_gaps_, false)) {
-    for (const auto& [owner, holding] : holdings_) {
-      for (const auto& [extent, free] : holding.free) gaps_to_vacate_.emplace_back(owner, extent);
+    for (const auto& [owner, by_use] : holdings_) {
+      for (const Holding& holding : by_use) {
+        for (const auto& [extent, free] : holding.free) gaps_to_vacate_.emplace_back(owner, extent);
+      }
     }
   }
   if (gaps_to_vacate_.empty()) return std::nullopt;
   const auto [owner, extent] = gaps_to_vacate_.back();
   gaps_to_vacate_.pop_back();
-  const auto holding = holdings_.find(owner);
-  if (holding == holdings_.end() || !holding->second.free.contains(extent)) return std::vector<PageId>();
-  const PageMask pages = holding->second.free.extract(extent).mapped();
-  holding->second.free_pages -= std::popcount(pages);
+  Holding* const holding = holdings_.contains(owner) ? &holding_of(owner, use_of(extent)) : nullptr;
+  if (holding == nullptr || !holding->free.contains(extent)) return std::vector<PageId>();
+  const PageMask pages = holding->free.extract(extent).mapped();
+  holding->free_pages -= std::popcount(pages);
   lock.unlock();
   auto vacated = vacate(extent, pages);
   lock.lock();
@@ -284,6 +320,8 @@ Result<bool> Space::survey() {
   const Extent first = group * kGroupExtents;
   if (first >= extents_at_open_) return false;
 
+  const std::vector<bool> logged =
+      TRY(cache_.logged_among({page_id(first_page(first)), first_page(kGroupExtents)}));
   const PagePin pin = TRY(cache_.pin_written(page_id(first_page(first))));
   const ReadLatch map(pin);
   lock.lock();
@@ -294,7 +332,9 @@ Result<bool> Space::survey() {
       free_extents_.insert(extent);
       continue;
     }
-    ++holdings_[entry.owner].extents;
+    const auto pages = logged.begin() + first_page(extent - first);
+    set_use(extent, Use{std::find(pages, pages + kExtentPages, true) != pages + kExtentPages});
+    ++holding_of(entry.owner, use_of(extent)).extents;
     if (entry.used != kWholeExtent) offer(entry.owner, extent, ~entry.used);
   }
   ++surveyed_groups_;

@@ -59,18 +59,14 @@ class Space {
     return page_id(page - page % (kGroupExtents * kExtentPages));
   }
 
-  enum class Placement : bool {
-    kDense,  // The owner's lowest free page, or else the lowest free extent.
-    // For pages that are written once, and are cheaper to write side by side. They fill the owner's gaps in
-    // one sweep after another, and take new extents while the gaps are less than a fifth of its space.
-    kInRuns,
-  };
+  // Large values get extents of their own, so that their places make few and large holes.
+  enum class Use : bool { kOther, kValue };
   // These two work on any node. Each reads the maps.
   [[nodiscard]] static Result<FreePages> free_pages(PageSource& source, std::uint64_t page_count);
   [[nodiscard]] static Result<bool> owns(PageCache& cache, Owner owner, PageNumber page);
 
-  // Hold no latch.
-  [[nodiscard]] Result<Claim> reserve(Owner owner, Placement placement = Placement::kDense);
+  // Gives the owner's lowest free page for that use, or else one in the lowest free extent. Hold no latch.
+  [[nodiscard]] Result<Claim> reserve(Owner owner, Use use = Use::kOther);
   // Does nothing if release_all() has already taken the page from this owner.
   void release(Change& change, const WriteLatch& map, Owner owner, PageNumber page);
   // Reads every map, and none of the pages. The owner must have no Claim. May be repeated.
@@ -100,11 +96,19 @@ class Space {
     std::uint64_t free_pages = 0;
     std::uint64_t extents = 0;
     Extent swept_to = 0;
+
+    [[nodiscard]] bool has_many_gaps() const { return 5 * free_pages >= extents * kExtentPages; }
   };
 
   Space(PageCache& cache, Extent extents);
-  Result<PageNumber> choose(Owner owner, Placement placement);
-  std::optional<PageNumber> take_known(Owner owner, Placement placement);
+  Result<PageNumber> choose(Owner owner, Use use, bool anywhere);
+  std::optional<PageNumber> take_known(Owner owner, Use use, bool anywhere);
+  std::optional<Extent> add_extent(Owner owner, Use use, bool anywhere);
+  void set_use(Extent extent, Use use);
+  Holding& holding_of(Owner owner, Use use) { return holdings_[owner][use == Use::kValue ? 1 : 0]; }
+  [[nodiscard]] Use use_of(Extent extent) const {
+    return Use{extent < for_values_.size() && for_values_[extent]};
+  }
   Result<> grow();
   Result<std::vector<PageId>> vacate(Extent extent, PageMask pages);
   void offer(Owner owner, Extent extent, PageMask free);
@@ -122,7 +126,8 @@ class Space {
   std::set<Extent> vacant_extents_;  // Free too, but taken last.
   std::vector<std::pair<Owner, Extent>> gaps_to_vacate_;
   bool has_new_gaps_ = true;
-  std::unordered_map<Owner, Holding> holdings_;
+  std::vector<bool> for_values_;                                // By extent.
+  std::unordered_map<Owner, std::array<Holding, 2>> holdings_;  // By use.
 };
 
 }  // namespace tideline

@@ -36,7 +36,7 @@ void require_excusable(const Error& error, const Host& host) {
     broken("wrong error", "{}: {}", host.machine.name, error.message);
 }
 
-Load::Load(Shard& shard) : shard_(shard), pause_(dice().spread(30ms, 300ms)) {
+Load::Load(Shard& shard) : shard_(shard), pause_(dice().spread(30ms, 300ms)), large_rows_(dice().below(4)) {
   create_tables();
   for (std::size_t till = 0; till < kTills; ++till)
     writers_.push_back(start_task("writer", std::bind_front(&Load::write, this, till)));
@@ -90,15 +90,19 @@ Result<> Load::transfer(Client& client, std::size_t till, const Host& host) {
                                                    : dice().one_in(8) ? 12'000
                                                                       : 500);
   burst_bytes_ -= std::min(burst_bytes_, receipt_bytes);
+  // The whole row is then a large value, so every reader of the books would notice an old one.
+  const std::string filler = dice().below(4) < large_rows_
+                                 ? fmt::format(", filler = repeat(md5('{}'), {})", id, dice().below(300))
+                                 : "";
   const bool rolls_back = dice().one_in(20);
   if (rolls_back) ledger.refused(id);
-  const auto done = client.query(fmt::format("UPDATE books SET value = {0} WHERE id = {1};"
+  const auto done = client.query(fmt::format("UPDATE books SET value = {0}{7} WHERE id = {1};"
                                              "UPDATE books SET value = value - ({4}) WHERE id = {2};"
-                                             "UPDATE books SET value = value + ({4}) WHERE id = {3};"
+                                             "UPDATE books SET value = value + ({4}){7} WHERE id = {3};"
                                              "INSERT INTO transfers (id, copies, receipt) VALUES ({0}, {5}, "
                                              "repeat(md5('{0}'), {5})) RETURNING number; {6}",
                                              id, till, kTills + from, kTills + to, amount, receipt_bytes / 32,
-                                             rolls_back ? "ROLLBACK" : "COMMIT"),
+                                             rolls_back ? "ROLLBACK" : "COMMIT", filler),
                                  kPatience);
   if (!done && is_refusal(done.error())) ledger.refused(id);
   if (!done) return fail(done.error());

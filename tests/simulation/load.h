@@ -39,7 +39,8 @@ class Load {
   void read(Host& host);
 
   Shard& shard_;
-  const Duration pause_;  // Between a writer's transfers.
+  const Duration pause_;            // Between a writer's transfers.
+  const std::uint64_t large_rows_;  // So many of four transfers replace rows of the books with large ones.
   std::uint64_t burst_bytes_ = 0;
   std::vector<Task> writers_;
 };

@@ -52,7 +52,11 @@ class Survey {
     const Result<bool> agrees = archive_agrees(archive);
     if (!agrees && !is_about_contents(agrees.error()) && agrees.error().code != ErrorCode::kInvalid)
       return fail(agrees.error());
-    return agrees.value_or(false) ? std::move(kept_) : SliceProgress();
+    if (!agrees.value_or(false)) return SliceProgress();
+    TRY(parallel_for("restore-survey", folder_.threads, kept_.slices.size(),
+                     [&](std::size_t slice) { return write_logged_pages(slice); }));
+    TRY(files_->sync());
+    return std::move(kept_);
   }
 
  private:
@@ -103,6 +107,23 @@ class Survey {
     const std::lock_guard lock(mutex_);
     newest_shared_ = std::max(newest_shared_, newest_shared);
     if (usable) kept_.slices[slice] = complete_until;
+    return {};
+  }
+
+  // The folder's log will go, and with it the records that stand for large values.
+  Result<> write_logged_pages(std::uint64_t slice) {
+    if (stop_.stop_requested()) return fail(ErrorCode::kStopped, "stopped");
+    if (!kept_.slices[slice]) return {};
+    Blob& memory = task_local<ObjectBuffers>().contents;
+    memory.resize(kept_.slice_pages * kPageBytes);
+    std::vector<PageBuffer> pages;
+    for (std::size_t i = 0; i < kept_.slice_pages; ++i) {
+      const PageId id{slice * kept_.slice_pages + i};
+      if (TRY(files_->version_of(id)).logged) pages.push_back({id, memory.data() + i * kPageBytes});
+    }
+    TRY(files_->read(pages));
+    const auto is_intact = [](const PageBuffer& each) { return page_is_intact(each.id, each.page); };
+    if (!std::ranges::all_of(pages, is_intact) || !files_->write(pages)) kept_.slices[slice].reset();
     return {};
   }
 

@@ -1,0 +1,64 @@
+#include "pages/logged_pages.h"
+
+namespace tideline {
+
+LoggedPages::LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& table, PendingEdits& pending,
+                         const CachePosition& position)
+    : kept_(kept), log_(log), files_(files), table_(table), pending_(pending), position_(position) {
+  kept_.set_owner(this);
+}
+
+LoggedPages::~LoggedPages() { kept_.set_owner(nullptr); }
+
+bool LoggedPages::suits(const LoggedEdit& logged) const {
+  if (!logged.edit.clears) return false;
+  Decoder first_run(logged.edit.runs);
+  return first_run.get<std::uint16_t>() == 0 && first_run.get_sized().starts_with(kLargeValueMark) &&
+         kept_.can_keep(logged.record_start, logged.record_end, logged.edit.runs);
+}
+
+// Replay may read another log than this node's.
+bool LoggedPages::mark(PageId page, Lsn position) {
+  if (position <= log_.start() || position > log_.flushed().get() || number_of(page) >= files_.page_count())
+    return false;
+  kept_.keep(position);
+  if (!files_.positions().record_logged(page, position)) return false;
+  count_.fetch_add(1, std::memory_order_relaxed);
+  return true;
+}
+
+bool LoggedPages::clean(const PagePin& pin) {
+  if (!pin.frame().is_unwritten_value()) return false;
+  const std::unique_lock turn(pin.frame().write_latch, std::try_to_lock);
+  return turn && clean_in_turn(pin);
+}
+
+bool LoggedPages::clean_in_turn(const PagePin& pin) {
+  Frame& frame = pin.frame();
+  const ReadLatch latch(pin);
+  if (!frame.is_unwritten_value() || !frame.ready() || latch.position() != frame.value_at.load())
+    return false;
+  if (position_.writable && latch.position() > log_.saved().get()) return false;
+  if (!mark(pin.id(), latch.position())) return false;
+  pending_.forget(pin.id());
+  frame.dirty_since = Lsn::max();
+  return true;
+}
+
+// No load ends while the slot is held. So a frame that appears meanwhile is still there afterwards, and
+// nobody has written an older version from it.
+bool LoggedPages::replay_without_frame(const LoggedEdit& logged) {
+  const PageId page = logged.edit.page;
+  PendingEdits::Slot slot(pending_, page);
+  if (table_.find(page) || !mark(page, logged.record_end) || table_.find(page)) return false;
+  slot.forget();
+  return true;
+}
+
+Result<> LoggedPages::list_needed(const Visit& visit, const std::stop_token& stop) {
+  return files_.positions().list_logged(visit, stop);
+}
+
+bool LoggedPages::is_catching_up() const { return !position_.caught_up; }
+
+}  // namespace tideline

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "log/kept_log.h"
+#include "pages/files.h"
+#include "pages/frame_table.h"
+#include "pages/pending.h"
+#include "pages/position.h"
+
+namespace tideline {
+
+// Spares a large value's page its write. One record cleared and filled it, so that record is kept, and the
+// page's version says that it is *logged*. See journal/logged-pages.md. Thread-safe.
+class LoggedPages final : public RecordOwner {
+ public:
+  LoggedPages(KeptLog& kept, Log& log, PageFiles& files, FrameTable& table, PendingEdits& pending,
+              const CachePosition& position);
+  LoggedPages(const LoggedPages&) = delete;
+  LoggedPages& operator=(const LoggedPages&) = delete;
+  ~LoggedPages() override;
+
+  [[nodiscard]] bool in_use() const { return kept_.keeps_records(); }
+  // Whether the record could stand for the page that this edit leaves.
+  [[nodiscard]] bool suits(const LoggedEdit& logged) const;
+
+  // Makes a frame clean without a write, if a saved record stands for it. It waits for no other writer.
+  [[nodiscard]] bool clean(const PagePin& pin);
+  // The same for the holder of its write latch.
+  [[nodiscard]] bool clean_in_turn(const PagePin& pin);
+  // Replays an edit that suits(). False if it must be applied to a frame.
+  [[nodiscard]] bool replay_without_frame(const LoggedEdit& logged);
+
+  [[nodiscard]] Result<> list_needed(const Visit& visit, const std::stop_token& stop) override;
+  [[nodiscard]] bool is_catching_up() const override;
+  [[nodiscard]] std::uint64_t count() const { return count_; }
+
+ private:
+  bool mark(PageId page, Lsn position);
+
+  KeptLog& kept_;
+  Log& log_;
+  PageFiles& files_;
+  FrameTable& table_;
+  PendingEdits& pending_;
+  const CachePosition& position_;
+  std::atomic<std::uint64_t> count_ = 0;
+};
+
+}  // namespace tideline
