@@ -70,7 +70,9 @@ Result<std::unique_ptr<Space>> Space::open(PageCache& cache) {
   const PagePin pin = TRY(cache.pin_written(map_of(0)));
   const auto header = load<MapHeader>(ReadLatch(pin).body());
   if (header.kind != PageKind::kSpaceMap) return fail(ErrorCode::kCorrupt, "page 0 is not a space map");
-  return std::unique_ptr<Space>(new Space(cache, header.extents));
+  std::unique_ptr<Space> space(new Space(cache, header.extents));
+  space->place_values_in_runs(!cache.logs_values());
+  return space;
 }
 
 Result<FreePages> Space::free_pages(PageSource& source, std::uint64_t page_count) {
@@ -162,9 +164,7 @@ std::optional<Space::Extent> Space::add_extent(Owner owner, Use use, bool anywhe
 }
 
 std::optional<PageNumber> Space::take_known(Owner owner, Use use, bool anywhere) {
-  // Values that are written in place are cheaper side by side. So they fill the gaps in one sweep after
-  // another, and take new extents while the gaps are less than a fifth of their space.
-  const bool in_runs = use == Use::kValue && !anywhere && !cache_.logs_values();
+  const bool in_runs = use == Use::kValue && !anywhere && values_in_runs_;
   const std::lock_guard lock(memory_);
   Holding& holding = holding_of(owner, use);
   auto chosen = holding.free.begin();

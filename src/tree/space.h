@@ -67,6 +67,9 @@ class Space {
 
   // Gives the owner's lowest free page for that use, or else one in the lowest free extent. Hold no latch.
   [[nodiscard]] Result<Claim> reserve(Owner owner, Use use = Use::kOther);
+  // Values that are written in place are cheaper side by side. So they then fill the gaps in one sweep after
+  // another, and take new extents while the gaps are less than a fifth of their space. open() chooses.
+  void place_values_in_runs(bool in_runs) { values_in_runs_ = in_runs; }
   // Does nothing if release_all() has already taken the page from this owner.
   void release(Change& change, const WriteLatch& map, Owner owner, PageNumber page);
   // Reads every map, and none of the pages. The owner must have no Claim. May be repeated.
@@ -117,6 +120,7 @@ class Space {
 
   PageCache& cache_;
   const Extent extents_at_open_;
+  bool values_in_runs_ = false;
   Mutex grow_mutex_;  // Held across pins, so never taken under a latch.
   std::atomic<Extent> extents_;
 

@@ -8,31 +8,13 @@ namespace {
 constexpr std::size_t kMostHosts = 9;
 
 // The starts of fault points' names.
-constexpr auto kDelicateSteps = std::to_array<std::string_view>({"election.",
-                                                                 "election.fenced",
-                                                                 "fence.",
-                                                                 "promotion.",
-                                                                 "promotion.recorded",
-                                                                 "sync_set.",
-                                                                 "switchover.",
-                                                                 "follow.",
-                                                                 "rewind.",
-                                                                 "rewind.before_",
-                                                                 "resync.",
-                                                                 "catch_up.",
-                                                                 "checkpoint.",
-                                                                 "pages.",
-                                                                 "control.",
-                                                                 "log.sync",
-                                                                 "log.segment.",
-                                                                 "log.before_",
-                                                                 "log.restart.",
-                                                                 "archive.",
-                                                                 "backup.",
-                                                                 "expire.",
-                                                                 "txn.clean.",
-                                                                 "stream.before_ack",
-                                                                 "stream.relay."});
+constexpr auto kDelicateSteps = std::to_array<std::string_view>(
+    {"election.",    "election.fenced", "fence.",      "promotion.",   "promotion.recorded",
+     "sync_set.",    "switchover.",     "follow.",     "rewind.",      "rewind.before_",
+     "resync.",      "catch_up.",       "checkpoint.", "pages.",       "control.",
+     "log.sync",     "log.segment.",    "log.before_", "log.restart.", "log.kept.",
+     "archive.",     "backup.",         "expire.",     "txn.clean.",   "stream.before_ack",
+     "stream.relay."});
 
 void later(Duration delay, std::function<void()> action) {
   start_task("timer", [delay, action = std::move(action)](const std::stop_token&) {
@@ -90,6 +72,9 @@ Faults::Faults(Shard& shard) : shard_(shard) {
       return fail(ErrorCode::kUnavailable, "full");
     if (point.starts_with("stream.relay.") || point == "stream.fetch")
       count(fmt::format("passes of {}", point));
+    if (point == "log.kept.before_keep") count("log segments kept");
+    if (point == "log.kept.before_install") count("collections of kept log");
+    if (point == "pages.give_back_places") count("returns of logged pages' space");
     if (point == "pages.merge") count("merges of pending edits");
     if (point == "checkpoint.patches_written") count("patch files written");
     if (point == "pages.read_patches") count("patch files read");

@@ -21,6 +21,7 @@ Config choose_settings() {
   config.cache_size = one_of({2 * kMiB, 4 * kMiB, 16 * kMiB});
   config.edit_memory = one_of<std::uint64_t>({0, 8 * kKiB, 32 * kKiB});
   config.log_buffer = 4 * kMiB;
+  config.log_segment = one_of<std::uint64_t>({0, 64 * kKiB, 256 * kKiB});
   config.standby_log_limit = one_of<std::uint64_t>({0, 0, 0, kMiB});
   config.redo_distance = one_of({kMiB, kGiB});
   config.redo_time = one_of<Duration>({200ms, 1s, 10s});

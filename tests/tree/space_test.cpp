@@ -44,30 +44,55 @@ TEST_F(SpaceTest, ALateReleaseCannotTakeAPageFromItsNextOwner) {
   EXPECT_EQ(used_pages(), 1);
 }
 
-TEST_F(SpaceTest, PagesThatReplaceOthersAtRandomLieInRunsAndTakeAQuarterMoreSpace) {
-  constexpr std::size_t kLive = 4000;
-  const auto take = [&] {
-    Space::Claim claim = must(space->reserve(100, Space::Placement::kInRuns));
+class ReplacedValues : public SpaceTest {
+ protected:
+  static constexpr std::size_t kLive = 4000;
+
+  PageNumber take(Space::Use use) {
+    Space::Claim claim = must(space->reserve(100, use));
     must(record(claim));
     return claim.number();
-  };
-  std::vector<PageNumber> live(kLive);
-  std::ranges::generate(live, take);
-  std::mt19937_64 random(3);
-  PageNumber last = 0;
-  std::size_t adjacent = 0;
-  for (std::size_t turn = 0; turn < 10 * kLive; ++turn) {
-    PageNumber& replaced = live[random() % kLive];
-    const PageNumber added = take();
-    adjacent += std::exchange(last, added) + 1 == added ? 1 : 0;
-    const PagePin pin = must(storage.cache->pin(Space::map_of(replaced)));
-    const WriteLatch map(pin);
-    Change change(*storage.cache);
-    space->release(change, map, 100, std::exchange(replaced, added));
-    change.commit();
   }
-  EXPECT_GT(adjacent, 3 * kLive);
-  EXPECT_LT(std::ranges::max(live), kLive * 13 / 10);
+
+  // Gives how many pages followed the one before them.
+  std::size_t replace_at_random() {
+    std::ranges::generate(live_, [&] { return take(Space::Use::kValue); });
+    std::mt19937_64 random(3);
+    PageNumber last = 0;
+    std::size_t adjacent = 0;
+    for (std::size_t turn = 0; turn < 10 * kLive; ++turn) {
+      PageNumber& replaced = live_[random() % kLive];
+      const PageNumber added = take(Space::Use::kValue);
+      adjacent += std::exchange(last, added) + 1 == added ? 1 : 0;
+      const PagePin pin = must(storage.cache->pin(Space::map_of(replaced)));
+      const WriteLatch map(pin);
+      Change change(*storage.cache);
+      space->release(change, map, 100, std::exchange(replaced, added));
+      change.commit();
+    }
+    return adjacent;
+  }
+
+  std::vector<PageNumber> live_ = std::vector<PageNumber>(kLive);
+};
+
+TEST_F(ReplacedValues, LieInRunsAndTakeAQuarterMoreSpaceIfTheyAreWrittenInPlace) {
+  space->place_values_in_runs(true);
+  EXPECT_GT(replace_at_random(), 3 * kLive);
+  EXPECT_LT(std::ranges::max(live_), kLive * 13 / 10);
+}
+
+TEST_F(ReplacedValues, LeaveNoGapsIfTheyAreLogged) {
+  replace_at_random();
+  EXPECT_LE(std::ranges::max(live_), kLive + 2 * Space::kExtentPages);
+}
+
+TEST_F(ReplacedValues, ShareNoExtentWithOtherPages) {
+  std::map<PageNumber, Space::Use> extents;
+  for (int turn = 0; turn < 1000; ++turn) {
+    const Space::Use use = turn % 7 == 0 ? Space::Use::kOther : Space::Use::kValue;
+    ASSERT_EQ(extents.emplace(take(use) / Space::kExtentPages, use).first->second, use);
+  }
 }
 
 TEST_F(SpaceTest, LargeValuesReadBackAndListAllTheirPages) {

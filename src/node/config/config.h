@@ -95,7 +95,8 @@ struct Config {
   std::uint64_t query_memory = 0;
   std::uint64_t edit_memory = 0;
   std::uint64_t log_buffer = 128 * kMiB;
-  std::uint64_t log_limit = 0;          // 0 is what the disk allows.
+  std::uint64_t log_limit = 0;    // 0 is what the disk allows.
+  std::uint64_t log_segment = 0;  // Not a setting: simulations fix the size of segments. 0 goes by the rate.
   std::uint64_t standby_log_limit = 0;  // 0 is no limit.
   Duration standby_hold_time = 10min;
   std::uint64_t standby_hold_log = 16 * kGiB;

@@ -36,7 +36,10 @@ Address peer_route(const Config& config, const Member& member) {
 }
 
 LogOptions log_options(const Config& config) {
-  return {.buffer_bytes = config.log_buffer, .limit_bytes = config.log_limit};
+  LogOptions options{.buffer_bytes = config.log_buffer, .limit_bytes = config.log_limit};
+  if (config.log_segment != 0)
+    options.smallest_segment_bytes = options.largest_segment_bytes = config.log_segment;
+  return options;
 }
 
 PageOptions page_options(const Config& config) {
