@@ -28,8 +28,8 @@ Result<> return_places(PageFiles& files, const Log& log, const std::stop_token& 
 }  // namespace
 
 Task start_returning_places(PageFiles& files, const Log& log, const Watermark& redo) {
-  return start_task("place-return", [&](const std::stop_token& stop) {
-    for (Lsn seen = redo.get(); redo.wait(seen + 1, kNever, stop) && !stop.stop_requested();) {
+  return start_task("place-return", [&, opened_at = redo.get()](const std::stop_token& stop) {
+    for (Lsn seen = opened_at; redo.wait(seen + 1, kNever, stop) && !stop.stop_requested();) {
       seen = redo.get();
       if (const Result<> done = return_places(files, log, stop); !done)
         report_warning("pages.space_not_returned", "{}", done.error().message);

@@ -158,6 +158,8 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
   metrics.add("cache_dirty_pages", "Cached pages that are not yet written.", status.pages.dirty_pages);
   metrics.add("pages_read_total", "Pages read from disk.", status.pages.pages_read);
   metrics.add("pages_written_total", "Pages written to disk.", status.pages.pages_written);
+  metrics.add("pages_logged_total", "Pages of large values that stayed in the log, and were not written.",
+              status.pages.pages_logged);
   metrics.add("pages_checked_total", "Pages compared in the background.", status.pages_checked);
   metrics.add("mendings_total", "Times that damaged pages were fetched from other nodes.", status.mendings);
   metrics.add("checkpoints_total", "Finished checkpoints.", status.pages.checkpoints);
