@@ -47,7 +47,7 @@ std::string conninfo(const Config& config, std::span<const NodeView> nodes) {
 
 Json node_report(const ShardLink& link, const Survey& survey, const NodeView& node) {
   Json report = node.answers() ? node.status : Json{{"state", node.state()}, {"reason", node.silence}};
-  for (const char* inner : {"record", "timelines", "standbys"}) report.erase(inner);
+  for (const char* inner : {"record", "timelines", "standbys", "slots"}) report.erase(inner);
   for (const char* always :
        {"pid", "data_dir", "version", "flushed_lsn", "replayed_lsn", "last_rejoin", "lag_bytes"}) {
     report.emplace(always, nullptr);
@@ -195,6 +195,7 @@ Json shard_report(const ShardLink& link, const Survey& survey) {
       {"etcd_error", survey.etcd_error ? Json(survey.etcd_error->message) : Json()},
       {"primary_hidden", survey.primary_is_hidden()},
       {"commits", commits},
+      {"slots", primary != nullptr ? primary->status.value("slots", Json::array()) : Json::array()},
       {"problems", problems_of(link, survey)},
       {"nodes", Json::array()}};
   if (const auto problem = problem_with(commits)) report["problems"].push_back(*problem);

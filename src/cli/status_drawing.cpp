@@ -27,6 +27,13 @@ std::string time_of(const Json& seconds) {
 
 Lsn position_of(const Json& text) { return Lsn::parse(text.get<std::string>()).value_or(Lsn()); }
 
+std::string describe_slot(const Json& slot) {
+  if (slot.at("lost") == true) return text_of(slot.at("name")) + " is lost";
+  const Json& node = slot.at("active_on");
+  return fmt::format("{} is {} behind, and {}", text_of(slot.at("name")), size_of(slot.at("lag_bytes")),
+                     node.is_null() ? "has no reader" : "is read on " + text_of(node));
+}
+
 Colour colour_of(const Json& state) {
   if (state == "primary") return Colour::kGreen;
   if (state == "standby") return Colour::kPlain;
@@ -166,6 +173,7 @@ std::string draw_status(const Json& report) {
   out += labelled("Archive", fmt::format("to {}{} in {}", text_of(report.at("archived_lsn")),
                                          delay > 0 ? ", " + time_of(delay) + " behind," : "",
                                          text_of(report.at("repo"))));
+  for (const Json& slot : report.value("slots", Json::array())) out += labelled("Slot", describe_slot(slot));
   out += labelled("Backups", describe_backups(report));
   if (const Json& last = report.at("verification"); !last.is_null()) {
     out += labelled("Verified", fmt::format("at {}Z, and {}", text_of(last.at("time")).substr(0, 19),

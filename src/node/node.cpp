@@ -334,6 +334,7 @@ class RunningNode final : public Node {
     const txn::DatabaseStatistics statistics = instance.database().statistics();
     status.rollbacks = statistics.rollbacks;
     status.deadlocks = statistics.deadlocks;
+    if (const changes::SlotKeeper* keeper = instance.slots().keeper()) status.slots = keeper->slots();
     if (instance.backups() == nullptr) return;
     for (const auto& [id, progress] : instance.backups()->running())
       status.running_backups[id] = {progress.bytes_done, progress.bytes_total};

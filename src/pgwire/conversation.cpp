@@ -117,6 +117,7 @@ void Conversation::serve(const Message& request) {
   if (type != kFlush) at_rest_ = false;
   const Outcome<> outcome = dispatch(request);
   if (!outcome) report(outcome.error());
+  stream_patience_ = {};
   if (type == kSync || type == kQuery || type == kFunctionCall) {
     ready();
   } else {
@@ -248,6 +249,10 @@ void Conversation::send_owed() {
   if (owed_) std::ignore = flush();
 }
 
+Instant Conversation::stall_deadline() const {
+  return stream_patience_ != Duration() ? now() + stream_patience_ : session_->stall_deadline();
+}
+
 Result<> Conversation::flush() {
   if (ended_) return session_over();
   if (replies_.bytes().empty()) return {};
@@ -255,7 +260,7 @@ Result<> Conversation::flush() {
   link_.set_activity(Activity::kSending);
   // Link::cut_off() may have seen an earlier activity, and left writes open.
   const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
-  ended_ = !release_replies() || !link_.send(std::min(deadline, session_->stall_deadline()));
+  ended_ = !release_replies() || !link_.send(std::min(deadline, stall_deadline()));
   link_.set_activity(Activity::kWorking);
   if (ended_) return session_over();
   return {};
@@ -347,7 +352,7 @@ Result<> Conversation::copy_in_start(sql::WireFormat format, std::size_t columns
 
 Result<std::optional<ByteView>> Conversation::copy_in_read() {
   while (!ended_) {
-    const auto message = link_.inbox().read(session_->stall_deadline());
+    const auto message = link_.inbox().read(stall_deadline());
     if (!message) {
       end_for_read_failure(message.error());
       break;
@@ -387,6 +392,19 @@ Result<> Conversation::copy_out_data(ByteView data) {
 Result<> Conversation::copy_out_done() {
   replies_.copy_done();
   return flush_if_full();
+}
+
+Result<> Conversation::copy_both_start(Duration patience) {
+  link_.inbox().keep_message();
+  stream_patience_ = patience;
+  replies_.copy_both_start();
+  return flush();
+}
+
+Result<bool> Conversation::copy_both_poll() {
+  if (link_.closing() != Closing::kNo) end_for_closing();
+  if (ended_) return session_over();
+  return link_.inbox().poll();
 }
 
 }  // namespace tideline::pgwire

@@ -35,6 +35,9 @@ class Conversation final : public sql::Client {
   Result<> copy_out_start(sql::WireFormat format, std::size_t columns) override;
   Result<> copy_out_data(ByteView data) override;
   Result<> copy_out_done() override;
+  Result<> copy_both_start(Duration patience) override;
+  Result<> copy_both_flush() override { return flush(); }
+  Result<bool> copy_both_poll() override;
   [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
   void send_overdue(Instant working_since) override;
   void disconnect() override { link_.cut_off(); }
@@ -56,6 +59,7 @@ class Conversation final : public sql::Client {
   // The only way for a session's replies to reach the socket (I7).
   Result<> flush();
   Result<> flush_if_full();
+  [[nodiscard]] Instant stall_deadline() const;
   void send_owed();
   // False when the replies could not be released, and were replaced by the reason.
   bool release_replies();
@@ -71,6 +75,7 @@ class Conversation final : public sql::Client {
   std::unique_ptr<sql::Session> session_;
   ParseRequest parse_;
   BindRequest bind_;
+  Duration stream_patience_{};  // Zero outside a copy in both directions.
   bool at_rest_ = false;
   int anticipated_ = 0;  // Binds that the session was told of, counting the present one.
   char last_request_ = 0;

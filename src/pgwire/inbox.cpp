@@ -67,6 +67,14 @@ bool Inbox::top_up() {
   return came && has_message();
 }
 
+bool Inbox::poll() {
+  while (!has_message() && end_ - begin_ < buffer_->capacity) {
+    const Result<> filled = fill(end_ - begin_ + 1, Instant());
+    if (!filled) return filled.error().code != ErrorCode::kTimeout;
+  }
+  return true;
+}
+
 void Inbox::poll_briefly() {
   static const std::size_t most_polling = cpu_count() / 2;
   static std::atomic<std::size_t> polling = 0;

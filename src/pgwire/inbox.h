@@ -67,6 +67,8 @@ class Inbox {
   // Takes in what has arrived meanwhile, without waiting. True if there now is a message. For a client that
   // has not been sending ahead of its answers, it looks only now and then.
   [[nodiscard]] bool top_up();
+  // The same, but it always looks. Also true if read() would fail.
+  [[nodiscard]] bool poll();
   // Spares the thread a sleep, if the next request comes within microseconds, as the last ones did.
   void poll_briefly();
 

@@ -71,6 +71,7 @@ class Replies {
 
   void copy_in_start(sql::WireFormat format, std::size_t columns) { copy_start('G', format, columns); }
   void copy_out_start(sql::WireFormat format, std::size_t columns) { copy_start('H', format, columns); }
+  void copy_both_start() { copy_start('W', sql::WireFormat::kText, 0); }
   void copy_data(ByteView data) { message('d').bytes(data); }
   void copy_done() { message('c'); }
 

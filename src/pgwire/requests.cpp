@@ -93,8 +93,9 @@ Outcome<Startup> decode_startup(ByteView packet) {
       const Settings options = TRY(decode_options(value));
       login.settings.insert(login.settings.begin(), options.begin(), options.end());
     } else if (name == "replication") {
-      if (value != "false" && value != "off" && value != "no" && value != "0") {
-        return fatal(kFeatureNotSupported, "PostgreSQL's replication protocol is not supported",
+      login.replicates = value == "database";
+      if (!login.replicates && value != "false" && value != "off" && value != "no" && value != "0") {
+        return fatal(kFeatureNotSupported, "physical replication is not supported",
                      "Use \"tideline backup create\" or \"tideline node add\".");
       }
     } else if (name.starts_with("_pq_.")) {

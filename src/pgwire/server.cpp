@@ -95,7 +95,9 @@ class ClientServer final : public Server {
 
   [[nodiscard]] ServerStats stats() const override {
     const std::scoped_lock lock(mutex_);
-    return stats_;
+    ServerStats stats = stats_;
+    stats.open = open_;
+    return stats;
   }
 
  private:

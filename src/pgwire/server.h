@@ -33,6 +33,7 @@ struct ServerStats {
   std::uint64_t logins = 0;
   std::uint64_t failed_logins = 0;
   std::uint64_t refused = 0;  // For a limit, or while no engine was attached.
+  bool open = false;          // Whether clients are let in now.
 };
 
 // Listens for as long as it lives, while engines come and go. A `reason` is shown to the clients

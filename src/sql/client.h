@@ -72,6 +72,15 @@ class Client {
   [[nodiscard]] virtual Result<> copy_out_data(ByteView data) = 0;
   [[nodiscard]] virtual Result<> copy_out_done() = 0;
 
+  // A copy in both directions, which goes on with the calls above. A write fails after `patience`, unless
+  // that is zero.
+  [[nodiscard]] virtual Result<> copy_both_start(Duration /*patience*/) {
+    return fail(ErrorCode::kUnsupported, "this client takes no replication stream");
+  }
+  [[nodiscard]] virtual Result<> copy_both_flush() { return {}; }
+  // Whether copy_in_read() has something. Fails when the server closes its doors, as a stream never rests.
+  [[nodiscard]] virtual Result<bool> copy_both_poll() { return false; }
+
   // Has risen whenever a request has come in since the last call. Requests that came together may share a
   // confirmation of leadership.
   [[nodiscard]] virtual std::uint64_t arrivals() const = 0;

@@ -6,8 +6,10 @@
 #include "runtime/fault.h"
 #include "runtime/sync.h"
 #include "sql/catalog/rows.h"
+#include "sql/catalog/slot_tree.h"
 #include "sql/ddl/column_eraser.h"
 #include "sql/ddl/ddl.h"
+#include "sql/ddl/release_gate.h"
 #include "sql/exec/key_watcher.h"
 #include "sql/session/connection.h"
 #include "sql/types/text.h"
@@ -122,6 +124,14 @@ class SqlEngine final : public Engine {
     return outcome;
   }
 
+  Result<> require_upgraded_shard(txn::Transaction& transaction) override {
+    const CatalogPtr catalog = TRY(newest_catalog());
+    TRY(as_result([&] { return must(mark_shard_upgraded(*this, transaction, *catalog)); }));
+    return {};
+  }
+
+  [[nodiscard]] ReplicationSlots* slots() const override { return options_.slots; }
+
   Result<std::optional<Role>> find_role(std::string_view name) override {
     const CatalogPtr catalog = TRY(newest_catalog());
     if (catalog->roles.empty())
@@ -217,8 +227,12 @@ class SqlEngine final : public Engine {
     }
     const CatalogPtr catalog = newest_catalog().value_or(std::make_shared<Catalog>());
     std::vector<DescribedWrite> writes;
+    const std::optional<TreeId> slots = slot_tree().value_or(std::nullopt);
     for (const txn::CommitRow& row : *rows) {
-      if (auto described = describe_write(*catalog, row)) writes.push_back(*std::move(described));
+      std::optional<DescribedWrite> described = describe_write(*catalog, row);
+      if (!described) continue;
+      if (slots && row.write.tree_serial == serial_of(*slots)) described->table = "(the replication slots)";
+      writes.push_back(*std::move(described));
     }
     if (unlisted > 0) writes.push_back({"unlisted", "", fmt::format("{} more changes", unlisted)});
     return writes;
@@ -234,6 +248,12 @@ class SqlEngine final : public Engine {
       TRY(transaction.check_interrupt());
     }
     return {};
+  }
+
+  Result<std::optional<TreeId>> slot_tree() const {
+    txn::Transaction transaction(services_.database);
+    const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+    return find_slot_tree(transaction, snapshot);
   }
 
   // Whether a login works tells of the catalog too (I7).
@@ -260,6 +280,7 @@ class SqlEngine final : public Engine {
                .table = "(the catalog)",
                .redefined = table == catalog.tables.end() ? "" : describe_table(catalog, *table->second)}};
     }
+    if (write.tree_serial == serial_of(kSlotAnchorTree)) return {{action, "(the catalog)", ""}};
     const auto written = [&](const auto& object) { return serial_of(object.tree) == write.tree_serial; };
     for (const auto& [oid, table] : catalog.tables) {
       if (written(*table)) {

@@ -21,9 +21,12 @@
 
 namespace tideline::txn {
 class Database;
-}
+class Transaction;
+}  // namespace tideline::txn
 
 namespace tideline::sql {
+
+class ReplicationSlots;
 
 // How a primary learns that no failover has happened (I11). Used only while the database is writable.
 struct Leadership {
@@ -43,6 +46,7 @@ struct EngineOptions {
   Leadership leadership;  // Empty: there is nobody to ask.
   // See ddl/release_gate.h. Empty: there are no other nodes.
   std::function<Result<>(bool known_gone)> shut_out_last_release;
+  ReplicationSlots* slots = nullptr;  // Optional, and outlives the engine.
   // Optional, and outlives the engine: for each commit, from its place in the log until it may be answered.
   Histogram* commit_times = nullptr;
 };
@@ -60,6 +64,7 @@ struct Login {
   std::string client_address;
   // The other startup parameters, with `options` split into its -c settings.
   std::vector<std::pair<std::string, std::string>> settings;
+  bool replicates = false;  // It asked for replication=database.
 };
 
 inline constexpr std::string_view kWaitingForStandby = "waiting for a standby";
@@ -112,6 +117,9 @@ class Engine {
 
   // Calls that of the options.
   [[nodiscard]] virtual Result<> shut_out_last_release(bool /*known_gone*/) { return {}; }
+  // See ddl/release_gate.h.
+  [[nodiscard]] virtual Result<> require_upgraded_shard(txn::Transaction& /*transaction*/) { return {}; }
+  [[nodiscard]] virtual ReplicationSlots* slots() const { return nullptr; }
 
   // kUnavailable until the catalog exists on this node.
   [[nodiscard]] virtual Result<std::optional<Role>> find_role(std::string_view name) = 0;

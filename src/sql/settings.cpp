@@ -144,6 +144,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"client_encoding", "UTF8", encoding, true, "utf-8,unicode,'utf-8','utf8'"},
     {"client_min_messages", "notice", choice, false,
      "debug5,debug4,debug3,debug2,debug1,log,notice,warning,error"},
+    {"data_directory_mode", "0700", nullptr},
     {"DateStyle", "ISO, MDY", date_style, true},
     {"default_table_access_method", "heap", fixed},
     {"default_tablespace", "", fixed},
@@ -164,6 +165,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"lock_timeout", "0", duration},
     {"max_identifier_length", "63", nullptr},
     {"max_index_keys", "32", nullptr},
+    {"max_replication_slots", "100", nullptr},
     {"password_encryption", "scram-sha-256", fixed},
     {"row_security", "on", flag},
     {"scram_iterations", "4096", fixed, true},
@@ -178,6 +180,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"synchronous_commit", "on", fixed, false, kTrue},
     {"TimeZone", "UTC", zone, true},
     {"transaction_timeout", "0", duration},
+    {"wal_level", "logical", nullptr},
+    {"wal_sender_timeout", "1min", duration},
     {"xmloption", "content", choice, false, "content,document"},
 });
 

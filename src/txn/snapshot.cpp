@@ -109,6 +109,18 @@ Result<Snapshot> Transaction::snapshot() {
 
 Result<Snapshot> Transaction::latest_snapshot() { return Snapshot(*state_, TRY(state_->view_of_now())); }
 
+Result<> Transaction::adopt(const Snapshot& exported) {
+  TransactionState& state = *state_;
+  if (state.first_view) return fail(ErrorCode::kInvalid, "the transaction already has a snapshot");
+  (void)TRY(state.view_of_now());  // It prepares the reader.
+  state.first_view = exported.view();
+  state.hold(exported.position());
+  state.publish_oldest_snapshot();
+  // Waits out a look by clean-up that has passed this session, and might miss the exporter too.
+  (void)state.database.waits.oldest_snapshot(Lsn::max());
+  return {};
+}
+
 Snapshot Transaction::share(const Transaction& owner, const Snapshot& snapshot) {
   VersionReader& reader = state_->reader;
   reader.recent = owner.state_->reader.recent;

@@ -204,6 +204,9 @@ class Transaction {
   // As of now under either isolation: for the catalog and for building an index. A snapshot older
   // than an index sees none of its entries, so use an index only if the snapshot sees its catalog row.
   [[nodiscard]] Result<Snapshot> latest_snapshot();
+  // Makes another transaction's snapshot, which must live through the call, the first of this one. Only under
+  // REPEATABLE READ, and before any snapshot().
+  [[nodiscard]] Result<> adopt(const Snapshot& exported);
   // Lets this object, which is never begun, read on another thread what `snapshot` of `owner` sees.
   // Call it on the owner's thread. While this reads, the owner must keep the snapshot and not roll
   // back, and may write only if it had already written since the snapshot. Afterwards it must

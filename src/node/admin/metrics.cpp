@@ -126,6 +126,19 @@ void add_concerns(Metrics& metrics, const NodeStatus& status) {
               status.repository_error.empty());
 }
 
+void add_slots(Metrics& metrics, const NodeStatus& status) {
+  for (const sql::ReplicationSlot& slot : status.slots) {
+    if (slot.lost()) continue;
+    const Label label{"slot", slot.name};
+    metrics.add("slot_active", "1 while a session holds the replication slot.",
+                static_cast<bool>(slot.holder), label);
+    metrics.add("slot_lag_bytes", "Saved log that the slot's consumer has not confirmed.",
+                status.saved.bytes_since(slot.confirmed), label);
+    metrics.add("slot_held_bytes", "Log that the slot keeps in the archive.",
+                status.saved.bytes_since(slot.restart), label);
+  }
+}
+
 void add_storage(Metrics& metrics, const NodeStatus& status) {
   for (const auto& [name, position] : {std::pair{"flushed", status.flushed},
                                        {"saved", status.saved},
@@ -216,6 +229,7 @@ std::string metrics_of(const NodeStatus& status, const Holdups& holdups) {
     metrics.add("archive_delay_seconds", "The age of the oldest saved log that is not archived.",
                 to_seconds(status.archive_delay));
     metrics.add("archive_failing", "1 while the repository refuses the log.", !status.archive_error.empty());
+    add_slots(metrics, status);
     if (status.record) add_standbys(metrics, status, *status.record);
     if (status.repository) add_backups(metrics, *status.repository);
   }

@@ -72,6 +72,19 @@ Json log_of(const NodeStatus& status) {
           {"held_by", holders}};
 }
 
+Json slots_of(const NodeStatus& status) {
+  Json slots = Json::array();
+  for (const sql::ReplicationSlot& slot : status.slots) {
+    slots.push_back({{"name", slot.name},
+                     {"active_on", text_or_null(slot.holder.node)},
+                     {"confirmed_lsn", slot.confirmed.to_string()},
+                     {"restart_lsn", slot.restart.to_string()},
+                     {"lag_bytes", status.saved.bytes_since(slot.confirmed)},
+                     {"lost", slot.lost()}});
+  }
+  return slots;
+}
+
 }  // namespace
 
 Json json_of(const Rejoin& rejoin) {
@@ -177,6 +190,7 @@ Json json_of(const NodeStatus& status) {
       {"sessions", status.sessions},
       {"log", log_of(status)},
       {"standbys", standbys_of(status)},
+      {"slots", slots_of(status)},
       {"health", health_of(status.vitals)},
       {"strays", strays_of(status)},
       {"copy", copy ? Json{{"bytes_done", copy->bytes_done}, {"bytes_total", copy->bytes_total}} : Json()},

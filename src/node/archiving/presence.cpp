@@ -5,7 +5,8 @@
 namespace tideline {
 
 std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, RepositoryLink& link,
-                                               LogSender& sender, const ArchiveDuty& archiver) {
+                                               LogSender& sender, const ArchiveDuty& archiver,
+                                               Service& service) {
   Log& log = storage.log();
   const Duration interval = std::clamp<Duration>(2 * links.config.archive_interval, 1s, 1min);
   repo::Presence::Primary primary{
@@ -28,6 +29,11 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
       .seen_before =
           storage.released() != Lsn() ? storage.released() : link.tally_keeper().seen_at_least(log.start())};
+  primary.slots_need = [&service] {
+    const auto instance = service.replaying.borrow();
+    const changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
+    return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
+  };
   return std::make_unique<repo::Presence>(link.repository(), std::move(primary));
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/archiving/archive_duty.h"
 #include "node/parts/links.h"
+#include "node/parts/service.h"
 #include "node/parts/storage.h"
 #include "replication/sender.h"
 #include "repo/archive/presence.h"
@@ -13,6 +14,6 @@ namespace tideline {
 // For a primary whose timeline is recorded. Destroy it before `sender` and `archiver`.
 [[nodiscard]] std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links,
                                                              RepositoryLink& link, LogSender& sender,
-                                                             const ArchiveDuty& archiver);
+                                                             const ArchiveDuty& archiver, Service& service);
 
 }  // namespace tideline

@@ -268,6 +268,7 @@ const std::vector<Setting>& settings() {
     {"Memory and disk", "standby_log_limit", size(&C::standby_log_limit, kMiB), "Once a standby is this far behind, the nodes leave its log to the archive, where expiry spares it, and it catches up from there. 0 keeps all of it on the nodes, until writes are refused.", kAtRestart},
     {"Memory and disk", "standby_hold_time", duration(&C::standby_hold_time, 0ms), "How long a query on a standby may keep old row versions on the primary. An older one fails with \"snapshot too old\".", kAtRestart},
     {"Memory and disk", "standby_hold_log", size(&C::standby_hold_log, 0), "The same limit as an amount of log, which is about the disk space that such a query can cost each node.", kAtRestart},
+    {"Memory and disk", "slot_log_limit", size(&C::slot_log_limit, kMiB), "The most log that a replication slot may keep in the archive. One that falls further behind is lost. No slot keeps log on a node.", kAtRestart},
     {"Memory and disk", "redo_distance", size(&C::redo_distance, kMiB), "The most log to replay after a crash; checkpoints aim at a quarter of this. Less gives a faster rejoin and more page writes.", kAtRestart},
     {"Memory and disk", "redo_time", duration(&C::redo_time, 100ms), "The same bound in time: how old the log that is replayed after a crash may be.", kAtRestart},
     {"Memory and disk", "page_check_interval", duration(&C::page_check_interval, 0ms), "The time in which a node compares all its pages with another's, in the background. `0s` turns that off.", kAtRestart},

@@ -100,6 +100,7 @@ struct Config {
   std::uint64_t standby_log_limit = 0;  // 0 is no limit.
   Duration standby_hold_time = 10min;
   std::uint64_t standby_hold_log = 16 * kGiB;
+  std::uint64_t slot_log_limit = 8192 * kGiB;
   std::uint64_t redo_distance = 2 * kGiB;
   Duration redo_time = 10s;
   Duration page_check_interval = 7 * 24h;  // Zero is never.

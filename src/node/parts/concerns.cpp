@@ -91,6 +91,23 @@ std::string weakness_of_copies(const ShardRecord& record) {
       zoneless->name);
 }
 
+void add_slot_concerns(std::vector<Concern>& concerns, const NodeStatus& status, const Config& config) {
+  for (const sql::ReplicationSlot& slot : status.slots) {
+    if (slot.lost()) {
+      concerns.push_back(
+          {kSlotLost,
+           fmt::format("Replication slot {} is lost, since {}. Drop it, and have its consumer copy anew.",
+                       slot.name, slot.why_lost())});
+    } else if (const std::uint64_t held = status.saved.bytes_since(slot.restart);
+               held > config.slot_log_limit / 4) {
+      concerns.push_back(
+          {kSlotBehind, fmt::format("Replication slot {} needs {} of log, and is lost at {}. See "
+                                    "TidelineSlotBehind in the runbooks.",
+                                    slot.name, format_size(held), format_size(config.slot_log_limit))});
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<Concern> concerns_about(const repo::Inspection& repository, const Config& config, WallTime time) {
@@ -150,6 +167,7 @@ std::vector<Concern> concerns_about(const NodeStatus& status, const Config& conf
         {kPagesDiffer, fmt::format("On the disk of {}, {}. See TidelinePagesDiffer in the runbooks.",
                                    status.name, status.page_trouble)});
   }
+  add_slot_concerns(concerns, status, config);
   if (status.sessions >= config.max_connections) {
     concerns.push_back(
         {kConnectionsFull,

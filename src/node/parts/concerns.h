@@ -28,11 +28,13 @@ struct Concern {
     kConnectionsFull,
     kPagesDiffer,
     kRepositoryUnguarded,
+    kSlotLost,
+    kSlotBehind,
   };
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"nothing_restorable", "repository_conflict", "backup_overdue", "verification_failed",
        "verification_old", "backups_unscheduled", "single_copy", "files_unusable", "certificate_ending",
-       "connections_full", "pages_differ", "repository_unguarded"});
+       "connections_full", "pages_differ", "repository_unguarded", "slot_lost", "slot_behind"});
 
   Kind kind;
   std::string text;  // With the next step.

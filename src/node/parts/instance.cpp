@@ -17,16 +17,16 @@ constexpr int kTimeoutsInDeadlock = 5;
 }  // namespace
 
 Result<std::unique_ptr<Instance>> Instance::open(const Config& config, Storage& storage,
-                                                 sql::EngineOptions of_shard) {
+                                                 InstanceLinks links) {
   trim_heap();  // A repair may have read all page versions.
   auto cache = TRY(PageCache::open(storage.control(), storage.log(), page_options(config)));
   storage.discarded_rows.await_pages();  // The cache reads its patches meanwhile.
-  return std::make_unique<Instance>(config, std::move(cache), std::move(of_shard));
+  return std::make_unique<Instance>(config, std::move(cache), std::move(links));
 }
 
-Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, sql::EngineOptions of_shard)
+Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, InstanceLinks links)
     : config_(config),
-      of_shard_(std::move(of_shard)),
+      links_(std::move(links)),
       cache_(std::move(cache)),
       replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
       database_(*cache_, {.standby_hold_time = config.standby_hold_time,
@@ -36,6 +36,7 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, sql::
 Instance::~Instance() { interrupt(); }
 
 void Instance::interrupt() {
+  slots_.interrupt();
   database_.interrupt();
   cache_->interrupt();
 }
@@ -68,7 +69,7 @@ Result<> Instance::admit_write(bool frees_space) const {
 
 Result<> Instance::open_sql() {
   if (sql_) return {};
-  sql::EngineOptions options = of_shard_;
+  sql::EngineOptions options{.shut_out_last_release = links_.shut_out_last_release, .slots = &slots_};
   options.temporary_dir = config_.data_dir / data_folder::kTemporary;
   options.commit_times = &commit_times_;
   options.slow_statement_time = config_.slow_statement_time;
@@ -108,14 +109,22 @@ void Instance::serve_copies(PeerServer& server, const std::shared_ptr<repo::Repo
       {.archive_patience = repo::BackupOptions().archive_patience + config_.archive_interval});
 }
 
-Result<> Instance::promote(LogSender& sender, const std::string& shard_id) {
+Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   sender_ = &sender;
   replayer_.reset();
   cache_->start_writing();
   TRY(database_.start_writing());
   TRY(open_sql());
   const std::string verifier = ScramVerifier::from_password(config_.superuser_password.value).to_string();
-  return sql_->bootstrap(config_.superuser, verifier, shard_id);
+  TRY(sql_->bootstrap(config_.superuser, verifier, record.id));
+  return slots_.lead(
+      {.shard_id = record.id,
+       .timeline = cache_->log().history().newest(),
+       .lossy_timeline = record.lossy_timeline,
+       .require_upgraded_shard = std::bind_front(&sql::Engine::require_upgraded_shard, sql_.get()),
+       .confirm_role = [&sender](Instant deadline, const std::stop_token& stop) {
+         return sender.confirm_leadership(sender.ask_leadership(), deadline, stop);
+       }});
 }
 
 }  // namespace tideline

@@ -6,24 +6,31 @@
 #include <memory>
 #include <mutex>
 
+#include "changes/slot_service.h"
 #include "node/config/config.h"
 #include "node/parts/storage.h"
 #include "pgwire/server.h"
 #include "redo/replayer.h"
 #include "replication/sender.h"
 #include "repo/backup/backup.h"
+#include "shard/record.h"
 #include "sql/engine.h"
 #include "txn/database.h"
 
 namespace tideline {
 
+// What an instance needs of other nodes, etcd and the repository.
+struct InstanceLinks {
+  std::function<Result<>(bool known_gone)> shut_out_last_release;
+  changes::SlotLinks slots;
+};
+
 // For the role thread. Once it serves, other threads may use its parts through a loan.
 class Instance {
  public:
-  // Starts replaying saved log. `of_shard` has those of SQL's options that reach other nodes.
-  static Result<std::unique_ptr<Instance>> open(const Config& config, Storage& storage,
-                                                sql::EngineOptions of_shard);
-  Instance(const Config& config, std::unique_ptr<PageCache> cache, sql::EngineOptions of_shard = {});
+  // Starts replaying saved log.
+  static Result<std::unique_ptr<Instance>> open(const Config& config, Storage& storage, InstanceLinks links);
+  Instance(const Config& config, std::unique_ptr<PageCache> cache, InstanceLinks links = {});
   // Requires that no client session is left.
   ~Instance();
 
@@ -46,7 +53,7 @@ class Instance {
                     repo::BackupSource source);
 
   // Requires that replay has reached the log's end. `sender` must outlive this.
-  [[nodiscard]] Result<> promote(LogSender& sender, const std::string& shard_id);
+  [[nodiscard]] Result<> promote(LogSender& sender, const ShardRecord& record);
   [[nodiscard]] bool promoted() const { return sender_.load() != nullptr; }
   // From any thread: fails every wait, now and later.
   void interrupt();
@@ -54,6 +61,7 @@ class Instance {
   [[nodiscard]] PageCache& cache() const { return *cache_; }
   [[nodiscard]] txn::Database& database() { return database_; }
   [[nodiscard]] sql::Engine& sql() const { return *sql_; }
+  [[nodiscard]] changes::SlotService& slots() { return slots_; }
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   // Null without a repository.
   [[nodiscard]] repo::BackupRunner* backups() const { return backups_.get(); }
@@ -63,7 +71,7 @@ class Instance {
   [[nodiscard]] Result<> admit_write(bool frees_space) const;
 
   const Config& config_;
-  const sql::EngineOptions of_shard_;
+  const InstanceLinks links_;
   std::atomic<LogSender*> sender_ = nullptr;
   Histogram commit_times_;
   mutable Mutex mutex_;
@@ -72,6 +80,7 @@ class Instance {
   const std::unique_ptr<PageCache> cache_;
   std::unique_ptr<Replayer> replayer_;
   txn::Database database_;
+  changes::SlotService slots_{database_, links_.slots};
   std::unique_ptr<sql::Engine> sql_;
   std::unique_ptr<PeerService> page_service_;
   std::unique_ptr<repo::BackupRunner> backups_;

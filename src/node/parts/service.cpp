@@ -4,6 +4,7 @@
 #include "node/common/waiting.h"
 #include "node/peers/last_release.h"
 #include "repair/damaged_pages.h"
+#include "repo/archive/archive_reader.h"
 
 namespace tideline {
 
@@ -18,12 +19,29 @@ Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& re
   clients->detach(fmt::format("node {} is starting", config_.name));
 }
 
-Result<> Service::open_instance() {
-  sql::EngineOptions of_shard;
-  of_shard.shut_out_last_release = [this](bool known_gone) {
+InstanceLinks Service::links_for_instance() {
+  InstanceLinks links{.slots = {.node = config_.name, .log_limit = config_.slot_log_limit}};
+  links.shut_out_last_release = [this](bool known_gone) {
     return shut_out_last_release(config_, *links_.peers, links_.records, known_gone, standing_.stopping());
   };
-  if (!instance_) instance_ = TRY(Instance::open(config_, storage_, std::move(of_shard)));
+  links.slots.ask_primary = [this](ByteView request, Instant deadline,
+                                   const std::stop_token& stop) -> Result<Bytes> {
+    const ShardRecord record = *links_.records.known();
+    const Member* primary = record.member(standing_.view().leader);
+    if (primary == nullptr || primary->name == config_.name)
+      return fail(ErrorCode::kUnavailable, "an election is under way");
+    return links_.peers->call(*primary, Request::kSlots, request, deadline, stop);
+  };
+  if (const auto repository = links_.repo.repository()) {
+    links.slots.open_archive = [repository](const History& history, const std::stop_token& stop) {
+      return repo::read_archive(repository, history, stop);
+    };
+  }
+  return links;
+}
+
+Result<> Service::open_instance() {
+  if (!instance_) instance_ = TRY(Instance::open(config_, storage_, links_for_instance()));
   replaying.offer(*instance_);
   return {};
 }

@@ -35,6 +35,8 @@ class Service {
   void give_up_on(const Error& damage);
 
  private:
+  [[nodiscard]] InstanceLinks links_for_instance();
+
   const Config& config_;
   Storage& storage_;
   Standing& standing_;

@@ -98,7 +98,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
     using enum repo::Archiver::IfAbsent;
     archiver_ =
         std::make_unique<ArchiveDuty>(storage_, links_, links_.repo, *sender_, is_new ? kCreate : kWait);
-    presence_ = start_presence(storage_, links_, links_.repo, *sender_, *archiver_);
+    presence_ = start_presence(storage_, links_, links_.repo, *sender_, *archiver_, service_);
   }
   const std::string reason =
       fmt::format("elected on timeline {} at {}: {}", turn_.timeline.number, started, why);
@@ -111,7 +111,7 @@ Result<> Leader::run(const std::string& why, Order* order) {
   std::optional<OnStop<std::function<void()>>> interrupt;
   interrupt.emplace(turn_.stop, [&instance] { instance.interrupt(); });
   instance.database().set_standby_horizon(Lsn());
-  const Result<> promoted = instance.promote(*sender_, links_.peers->self().shard_id);
+  const Result<> promoted = instance.promote(*sender_, *links_.records.known());
   interrupt.reset();
   // A damaged node must not campaign again.
   if (!promoted && !mending_.mend_before_retry(instance.cache(), turn_.stop)) TRY(service_.check_instance());

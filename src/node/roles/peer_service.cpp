@@ -87,6 +87,13 @@ Result<Bytes> answer(Storage& storage, Standing& standing, Links& links, Service
     }
     case Request::kTryProcessor:
       return Bytes(bytes_of(try_processor()));
+    case Request::kSlots: {
+      // A primary that hands over commits nothing more.
+      const auto instance = service.serving.borrow();
+      if (!instance || !service.clients->stats().open)
+        return fail(ErrorCode::kUnavailable, "{} does not serve", links.config.name);
+      return instance->slots().answer(message.payload, EitherStop(stop, instance.recalled()).token());
+    }
     case Request::kSettings:
       return links.settings.answer(message.payload);
     case Request::kTally: {

@@ -60,6 +60,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   pulse_.members_need = primary_.members_need();
   pulse_.archived = primary_.archived ? primary_.archived() : Lsn();
   pulse_.rival = TRY(look_at_others(stop));
+  if (primary_.slots_need) pulse_.slots_need = primary_.slots_need().value_or(pulse_.slots_need);
   if (!pulse_.admitted || pulse_.in_conflict()) pulse_.admitted = TRY(admits(*repository_, history, stop));
   // The original may be down, and so unable to speak for itself. Nor may a forced failover claim then.
   const Timeline original = pulse_.rival == Timeline() ? TRY(possible_original(stop)) : Timeline();
@@ -148,6 +149,7 @@ Result<Timeline> Presence::look_at_others(const std::stop_token& stop) {
   for (const Pulse& pulse : pulses) {
     const Timeline timeline = pulse.timeline();
     if (timeline == pulse_.timeline()) continue;
+    pulse_.slots_need = std::min(pulse_.slots_need, pulse.slots_need);
     if (!watched_.contains(timeline) && descends(primary_.history, timeline)) clock_.follow(pulse.time);
     Watched seen = watched_.try_emplace(timeline, pulse.count, pulse.count, watched_for_).first->second;
     if (std::exchange(seen.count, pulse.count) != pulse.count) seen.changed_at = watched_for_;

@@ -31,6 +31,8 @@ class Presence {
     std::function<void()> settle;
     FolderIdentity place;            // See Pulse.
     std::optional<Lsn> seen_before;  // With `archived`, this gives it a SecondLook.
+    // Optional. Until it knows, what its predecessors said holds.
+    std::function<std::optional<Lsn>()> slots_need;
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);

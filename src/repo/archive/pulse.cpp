@@ -168,7 +168,7 @@ Bytes Pulse::encode() const {
   Encoder out(bytes);
   out.put_sized(history.encode()).put(count).put(interval).put(time).put(saved).put(members_need);
   out.put(static_cast<std::uint8_t>(admitted)).put(rival).put(archived).put(static_cast<std::uint8_t>(moved));
-  out.put(place);
+  out.put(place).put(slots_need);
   return bytes;
 }
 
@@ -181,6 +181,7 @@ Result<Pulse> Pulse::decode(ByteView bytes) {
   if (in.ok() && !in.finished()) pulse.archived = in.get<Lsn>();
   if (in.ok() && !in.finished()) pulse.moved = in.get<std::uint8_t>() != 0;
   if (in.ok() && !in.finished()) pulse.place = in.get<FolderIdentity>();
+  if (in.ok() && !in.finished()) pulse.slots_need = in.get<Lsn>();
   if (!in.ok() || pulse.history.entries().empty()) return fail(ErrorCode::kCorrupt, "a pulse is malformed");
   return pulse;
 }

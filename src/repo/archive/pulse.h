@@ -35,6 +35,7 @@ struct Pulse {
   bool moved = false;     // Its rival is only presumed, since none of its shard's nodes is where it was.
   FolderIdentity
       place;  // FolderIdentity::of_path() of its data folder. Its inode is zero if that is unknown.
+  Lsn slots_need = Lsn::max();  // The oldest log that a replication slot needs.
 
   [[nodiscard]] Timeline timeline() const { return history.newest(); }
   [[nodiscard]] bool in_conflict() const { return !admitted || rival != Timeline(); }

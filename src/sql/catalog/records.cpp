@@ -75,7 +75,7 @@ void fields(auto& io, Is<Sequence> auto& x) {
 void fields(auto& io, Is<StoredRole> auto& x) {
   io(x.oid, x.name, x.verifier, x.can_login, x.superuser, x.reads_all, x.writes_all, x.can_create,
      x.settings);
-  io.optional(x.can_create_schemas);
+  io.optional(x.can_create_schemas, x.replicates);
 }
 
 Bytes encode_record(const Table& table) { return encode_fields(table, RecordVersion::kPlain); }

@@ -218,6 +218,7 @@ struct StoredRole {
   bool can_create = false;  // Has CREATE on the schema "public".
   std::map<std::string, std::string> settings;
   bool can_create_schemas = false;  // Has CREATE on the database.
+  bool replicates = false;          // Has REPLICATION.
 };
 
 enum class RelationKind : char { kTable = 'r', kIndex = 'i', kSequence = 'S', kView = 'v' };

@@ -5,18 +5,24 @@
 
 namespace tideline::sql {
 
-// The shard record keeps an old node out of elections. The catalog's mark also goes into backups.
 void require_upgraded_shard(Runtime& runtime, std::string_view command) {
   const CatalogPtr catalog = runtime.latest_catalog();
-  const bool marked = catalog->upgraded || catalog->casing != Casing::kAscii;
-  const Result<> shut = runtime.services.engine.shut_out_last_release(marked);
-  if (marked) return;
-  if (!shut) {
-    throw SqlError(sqlstate::kNotInPrerequisiteState, "{} needs every node of the shard to run 0.5.0: {}",
-                   command, shut.error().message);
-  }
-  CatalogWriter(runtime.transaction).put_upgrade_mark();
-  runtime.catalog_changed();
+  const Result<bool> changed = mark_shard_upgraded(runtime.services.engine, runtime.transaction, *catalog);
+  if (!changed)
+    throw SqlError(sqlstate::kNotInPrerequisiteState, "{}", changed.error().context(command).message);
+  if (*changed) runtime.catalog_changed();
+}
+
+// The shard record keeps an old node out of elections. The catalog's mark also goes into backups.
+Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction, const Catalog& catalog) {
+  const bool marked = catalog.upgraded || catalog.casing != Casing::kAscii;
+  const Result<> shut = engine.shut_out_last_release(marked);
+  if (marked) return false;
+  if (!shut)
+    return fail(ErrorCode::kUnsupported, "every node of the shard must first run 0.5.0, but {}",
+                shut.error().message);
+  CatalogWriter(transaction).put_upgrade_mark();
+  return true;
 }
 
 }  // namespace tideline::sql

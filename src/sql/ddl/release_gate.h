@@ -3,12 +3,23 @@
 
 #include <string_view>
 
+#include "base/result.h"
+
+namespace tideline::txn {
+class Transaction;
+}
+
 namespace tideline::sql {
 
+struct Catalog;
+class Engine;
 class Runtime;
 
 // For a statement that writes, before it makes a kind of object that 0.4.0 lacks. Throws 55000 unless every
 // member is known to run this release. Afterwards a node of 0.4.0 can neither serve nor lead.
 void require_upgraded_shard(Runtime& runtime, std::string_view command);
+// The same outside a session. True if it has changed the catalog.
+[[nodiscard]] Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction,
+                                               const Catalog& catalog);
 
 }  // namespace tideline::sql

@@ -170,6 +170,8 @@ class Runtime final : public Environment {
   [[nodiscard]] TypeId row_type_named(std::span<const std::string> names) const;
   [[nodiscard]] NamedType type_of_column(std::span<const std::string> names) const;
 
+  // Requested when the session is to end.
+  [[nodiscard]] const std::stop_token& killed() const { return killed_; }
   void notice(SqlState state, std::string message);
   void warn(SqlState state, std::string message) override;
   void forget_sequence_values();

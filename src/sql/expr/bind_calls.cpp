@@ -148,7 +148,8 @@ ExprPtr NodeBinder::built_in_call(const PgQuery__FuncCall& node, std::span<const
   if (node.agg_star != 0 || node.agg_distinct != 0 || node.agg_filter != nullptr || node.n_agg_order != 0) {
     throw SqlError(sqlstate::kWrongObjectType, "{} is not an aggregate function", name).at(node.location);
   }
-  if (result->function != nullptr && !result->function->packed_fields.empty())
+  if (result->function != nullptr && !result->function->packed_fields.empty() &&
+      result->type.id != TypeId::kText)
     binder_.scope_.allow_record_call(node);
   if (result->kind == ExprKind::kSetCall) binder_.scope_.allow_set_call(node.location);
   return result;

@@ -171,7 +171,8 @@ const FunctionTable& FunctionTable::built_in() {
                                  add_time_arithmetic,     add_text_formatting,
                                  add_character_functions, add_regex_functions,
                                  add_window_functions,    add_math_functions,
-                                 add_privilege_functions, add_routine_descriptions}) {
+                                 add_privilege_functions, add_routine_descriptions,
+                                 add_slot_functions}) {
       add_group(all);
     }
     return all;
@@ -274,6 +275,7 @@ void add_comparisons(FunctionTable& table) {
                                                      {kText, kName},
                                                      {kNumeric},
                                                      {kUuid},
+                                                     {kLsn},
                                                      {kTimestampTz, kTimestamp, kDate},
                                                      {kFloat8, kFloat4},
                                                      {kBpchar},

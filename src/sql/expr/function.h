@@ -141,7 +141,8 @@ struct Function {
   std::vector<Function>
       fields;  // Of one that gives a record: each column, as a function of the same arguments.
   // Or each as a function of the bytes that this one gives. One without a name stands for each column that
-  // the query lists, and also gets the name of that.
+  // the query lists, and also gets the name of that. If this one gives text, that is the record's, and it may
+  // stand anywhere.
   std::vector<Function> packed_fields;
 };
 
@@ -230,6 +231,7 @@ void add_math_functions(FunctionTable& table);
 void add_catalog_functions(FunctionTable& table);
 void add_privilege_functions(FunctionTable& table);
 void add_user_type_functions(FunctionTable& table);
+void add_slot_functions(FunctionTable& table);
 void add_activity_functions(FunctionTable& table);
 void add_advisory_locks(FunctionTable& table);
 void add_routine_descriptions(FunctionTable& table);

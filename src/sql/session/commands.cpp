@@ -4,6 +4,7 @@
 
 #include "sql/ddl/ddl.h"
 #include "sql/exec/operators.h"
+#include "sql/replication_slots.h"
 #include "sql/routine/calls.h"
 #include "sql/types/interval.h"
 #include "sql/types/text.h"
@@ -369,7 +370,11 @@ std::string Commands::run(Portal& portal, bool among_others) {
 
 std::string Commands::set(const PgQuery__VariableSetStmt& statement, bool in_block) {
   const std::string_view name = statement.name;
-  if (name == "role" || name == "session_authorization" || name == "TRANSACTION SNAPSHOT") {
+  if (name == "TRANSACTION SNAPSHOT" && statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI) {
+    slots_of(runtime_).import_snapshot(runtime_, constant_text(*statement.args[0]));
+    return "SET";
+  }
+  if (name == "role" || name == "session_authorization") {
     if (statement.n_args > 0) throw unsupported(fmt::format("SET {}", name));
     return statement.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET ? "RESET" : "SET";  // Pools send these.
   }

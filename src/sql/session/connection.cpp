@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "sql/replication_slots.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -49,7 +50,10 @@ Connection::Connection(Services& services, SharedStatements& statements, SlowLog
       slow_log_(slow_log),
       shown_(id, login) {}
 
-Connection::~Connection() { on_close_(); }
+Connection::~Connection() {
+  on_close_();
+  if (ReplicationSlots* slots = runtime_.services.engine.slots()) slots->end_session(id_);
+}
 
 // The one place where exceptions end.
 template <class Body>
@@ -122,6 +126,8 @@ Outcome<> Connection::log_in(const Login& login) {
       check_utf8(value);
       settings.set(name, value, false);
     }
+    replicates_ = login.replicates;
+    if (replicates_) require_replication_right(runtime_);
     settings.keep_as_defaults();
     block_.end_implicit();
     become_idle();
@@ -196,9 +202,28 @@ std::shared_ptr<Script> Connection::parse_text(std::string_view text) {
   return std::make_shared<Script>(text, runtime_.memory);
 }
 
+bool Connection::run_replication_command(std::string_view text) {
+  using enum TransactionBlock::State;
+  ReplicationSlots& slots = slots_of(runtime_);
+  slots.begin_request(runtime_);
+  if (!slots.is_command(text)) return false;
+  check_utf8(text);
+  if (block_.state() == kFailed) throw in_failed_transaction();
+  // It begins no transaction, and has no timeout: a stream has no end.
+  runtime_.statement_started = now();
+  runtime_.transaction.set_limits({});
+  heed_interrupts();
+  shown_.run(parse_text(""), text, block_.state() == kNone ? kNever : block_.started_at(),
+             runtime_.statement_started);
+  slots.run_command(runtime_, text, block_.state() != kNone);
+  statement_ended_ = now();
+  return true;
+}
+
 Outcome<> Connection::query(std::string_view text) {
   return guarded([&] {
     commands_.close_statement("");
+    if (replicates_ && run_replication_command(text)) return become_idle();
     const auto run_one = [&](std::shared_ptr<Prepared> prepared, Protocol protocol) {
       run(portals_.create("", std::move(prepared)), 0, protocol);
       portals_.close("");

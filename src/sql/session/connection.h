@@ -100,6 +100,8 @@ class Connection final : public Session {
   void expect(const KnownKeys& known, const Value* parameters);
   Value read_parameter(Type type, const BoundParameter& parameter, Arena& arena);
 
+  // False if the text is SQL.
+  bool run_replication_command(std::string_view text);
   // False, having done nothing that shows, if the text must be planned by itself.
   bool run_by_shape(std::shared_ptr<const Shape> shape, std::string_view text);
   std::shared_ptr<const Shape> widen(const Shape& shape, std::string_view text);
@@ -132,6 +134,7 @@ class Connection final : public Session {
   bool running_ = false;
   bool has_executed_ = false;  // Since it was last idle.
   bool ran_long_ = false;      // The last statement that had a plan.
+  bool replicates_ = false;
   bool was_in_recovery_ = false;
   std::string tag_;
   std::vector<Value> anticipated_values_;

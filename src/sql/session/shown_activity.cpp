@@ -48,7 +48,8 @@ SessionInfo ShownActivity::read(std::optional<Wait> answer_awaits) const {
   if (answer_awaits) info.state = kWaitingForStandby;
   if (statement_started_) info.statement_age = info.seen_at - *statement_started_;
   info.state_age = info.seen_at - state_changed_;
-  if (info.state != "idle") info.transaction_age = info.seen_at - transaction_started_;
+  if (info.state != "idle" && transaction_started_ != kNever)
+    info.transaction_age = info.seen_at - transaction_started_;
   if (script_) info.statement = text_.empty() ? clip_to_bytes(script_->text(), kShownBytes) : text_;
   if (const std::size_t at = lowercase(info.statement).find("password"); at != std::string::npos) {
     info.statement = info.statement.substr(0, at) + "PASSWORD ...";

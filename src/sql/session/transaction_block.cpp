@@ -83,8 +83,12 @@ void TransactionBlock::require_exit(const Node* statement) {
       return;
     }
   }
-  throw SqlError(sqlstate::kInFailedTransaction,
-                 "current transaction is aborted, commands ignored until end of transaction block");
+  throw in_failed_transaction();
+}
+
+SqlError in_failed_transaction() {
+  return {sqlstate::kInFailedTransaction,
+          "current transaction is aborted, commands ignored until end of transaction block"};
 }
 
 void TransactionBlock::require_explicit(std::string_view statement) const {

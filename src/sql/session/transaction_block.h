@@ -72,4 +72,6 @@ class TransactionBlock {
   std::vector<Savepoint> savepoints_;
 };
 
+[[nodiscard]] SqlError in_failed_transaction();
+
 }  // namespace tideline::sql

@@ -136,6 +136,7 @@ void add_type_views(std::vector<SystemView>& views);
 void add_routine_views(std::vector<SystemView>& views);
 void add_dependency_views(std::vector<SystemView>& views);
 void add_session_views(std::vector<SystemView>& views);
+void add_slot_view(std::vector<SystemView>& views);
 void add_views_of_views(std::vector<SystemView>& views);
 void add_activity_view(std::vector<SystemView>& views);
 void add_empty_views(std::vector<SystemView>& views);

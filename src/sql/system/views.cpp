@@ -86,6 +86,7 @@ std::span<const SystemView> system_views() {
     add_publication_views(all);
     add_dependency_views(all);
     add_session_views(all);
+    add_slot_view(all);
     add_views_of_views(all);
     add_activity_view(all);
     add_empty_views(all);

@@ -8,6 +8,7 @@
 #include "sql/types/big_endian.h"
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
+#include "sql/types/log_position.h"
 #include "sql/types/numeric.h"
 #include "sql/types/object_names.h"
 #include "sql/types/text.h"
@@ -119,6 +120,9 @@ Value parse_unmodified(Type type, std::string_view text, const FormatContext& co
       return Value::bytes(clip_to_bytes(text, kMaxNameBytes));
     case kUuid:
       return parse_uuid(text, arena);
+    case kLsn:
+      if (const Result<Lsn> position = Lsn::parse(text)) return position_value(*position);
+      throw invalid_input("pg_lsn", text);
     case kDate:
     case kTimestamp:
     case kTimestampTz:
@@ -170,6 +174,8 @@ Value read_binary(TypeId type, BinaryReader& in, const FormatContext& context, A
       return Value::bytes(in.take_rest());
     case kUuid:
       return Value::bytes(in.take(kUuidBytes));
+    case kLsn:
+      return position_value(Lsn(in.get<std::uint64_t>()));
     case kDate: {
       const std::int64_t date = in.get<std::int32_t>();
       return Value::integer(is_finite_date(date) ? checked_date(date) : date);
@@ -281,6 +287,9 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
       return;
     case kUuid:
       return write_uuid(value.as_bytes(), out);
+    case kLsn:
+      out += position_in(value).to_string();
+      return;
     case kDate:
     case kTimestamp:
     case kTimestampTz:
@@ -307,6 +316,7 @@ void write_text(TypeId type, Value value, const FormatContext& context, Bytes& o
 }
 
 void write_binary(TypeId type, Value value, const FormatContext& context, Bytes& out) {
+  if (type == kLsn) return put_big_endian(position_in(value).offset(), out);
   if (is_enum(type)) return context.write_label(type, value.as_integer(), out);
   const TypeInfo& info = info_of(type);
   switch (info.representation) {

@@ -14,7 +14,7 @@ constexpr std::string_view kOtherPostgresTypes =
     "int4range"
     " int8multirange int8range jsonpath line lseg macaddr macaddr8 money nummultirange numrange "
     "path"
-    " pg_lsn pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper "
+    " pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper "
     "regoperator"
     " tid time timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector"
     " txid_snapshot varbit xid xid8 xml ";

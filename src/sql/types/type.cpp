@@ -54,6 +54,7 @@ constexpr auto kScalars = std::to_array<Scalar>({
     {kRecord, "record", "record", -1, 'C', false, R::kComposite, static_cast<Oid>(kRecordArray)},
     {kTrigger, "trigger", "trigger", 4, 'P', false, R::kBytes, 0},
     {kUuid, "uuid", "uuid", 16, 'U', false, R::kUuid, 2951},
+    {kLsn, "pg_lsn", "pg_lsn", 8, 'U', false, R::kInteger, 3221},
     {kJsonb, "jsonb", "jsonb", -1, 'U', false, R::kJsonb, 3807},
     {kRegnamespace, "regnamespace", "regnamespace", 4, 'N', false, R::kInteger, 4090},
     {kRegrole, "regrole", "regrole", 4, 'N', false, R::kInteger, 4097},
@@ -172,7 +173,7 @@ void require_comparable(TypeId type, std::string_view operation, int location) {
 
 bool is_storable(TypeId type) {
   return !is_array(type) && !is_oid(type) && !is_composite(type) && type != kTrigger && type != kUnknown &&
-         type != kVoid && type != kChar && type != kName;
+         type != kVoid && type != kChar && type != kName && type != kLsn;
 }
 
 }  // namespace tideline::sql

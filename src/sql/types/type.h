@@ -44,6 +44,7 @@ enum class TypeId : Oid {
   kVoid = 2278,
   kTrigger = 2279,
   kUuid = 2950,
+  kLsn = 3220,
   kJsonb = 3802,
   kRegnamespace = 4089,
   kRegrole = 4096,

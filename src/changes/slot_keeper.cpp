@@ -1,0 +1,203 @@
+#include "changes/slot_keeper.h"
+
+#include "base/logging.h"
+#include "pages/pages.h"
+
+namespace tideline::changes {
+namespace {
+
+using Kind = SlotRequest::Kind;
+
+constexpr Duration kSweepGap = 1s;
+
+}  // namespace
+
+Result<SlotRequest> SlotRequest::decode(ByteView bytes) {
+  Decoder in(bytes);
+  const auto kind = in.get<Kind>();
+  if (kind > Kind::kDrop) return fail(ErrorCode::kUnsupported, "unknown request about a slot");
+  return SlotRequest{kind, TRY(decode_slot(in.rest()))};
+}
+
+Result<std::unique_ptr<SlotKeeper>> SlotKeeper::open(txn::Database& database, Tenure tenure) {
+  txn::Transaction transaction(database);
+  transaction.begin();
+  const std::vector<Slot> slots = TRY(read_slots(transaction));
+  return std::make_unique<SlotKeeper>(database, std::move(tenure), slots);
+}
+
+SlotKeeper::SlotKeeper(txn::Database& database, Tenure tenure, const std::vector<Slot>& slots)
+    : database_(database), tenure_(std::move(tenure)) {
+  for (const Slot& slot : slots) slots_[slot.name] = slot;
+  need_ = present_need();
+  if (slots.empty()) return;
+  sweep();
+  start_sweeping();
+}
+
+Result<Slot> SlotKeeper::answer(const SlotRequest& request, Instant deadline, const std::stop_token& stop) {
+  MutexLock turn(turn_);
+  Result<Slot> outcome = decide(request);
+  turn.unlock();
+  TRY(await_saved(deadline, stop));
+  TRY(tenure_.confirm_role(deadline, stop));
+  return outcome;
+}
+
+Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
+  const Slot& asked = request.slot;
+  const std::optional<Slot> found = find(asked.name);
+  if (!found && request.kind == Kind::kCreate) return create(asked);
+  if (!found) return fail(ErrorCode::kNotFound, "replication slot \"{}\" does not exist", asked.name);
+
+  Slot slot = judged(*found);
+  if (slot.holder.token != asked.holder.token) {
+    if (request.kind == Kind::kCreate)
+      return fail(ErrorCode::kExists, "replication slot \"{}\" already exists", slot.name);
+    if ((request.kind == Kind::kRenew && !slot.lost()) || request.kind == Kind::kRelease)
+      return fail(ErrorCode::kConflict, "this session no longer holds replication slot \"{}\"", slot.name);
+    if (is_held(slot, slot.temporary ? kAbandonedAfter : kLeaseTime)) {
+      return fail(ErrorCode::kConflict, "replication slot \"{}\" is active for PID {} on node {}", slot.name,
+                  slot.holder.session, slot.holder.node);
+    }
+  }
+  if (request.kind == Kind::kDrop || (request.kind == Kind::kRelease && asked.temporary)) {
+    TRY(erase(slot.name));
+    return slot;
+  }
+  slot.holder = request.kind == Kind::kRelease || slot.lost() ? sql::SlotHolder() : asked.holder;
+  if (!slot.lost()) {
+    slot.restart = std::max(slot.restart, asked.restart);
+    slot.confirmed = std::max(slot.confirmed, asked.confirmed);
+  }
+  const Result<> stored = store(slot);
+  // A full disk stops no stream. Its progress is stored later.
+  if (!stored && (request.kind != Kind::kRenew || stored.error().code != ErrorCode::kDiskFull))
+    return fail(stored.error());
+  heard_[slot.name] = now();
+  return stored ? slot : *found;
+}
+
+Result<Slot> SlotKeeper::create(Slot wanted) {
+  if (slots().size() >= kMaxSlots)
+    return fail(ErrorCode::kTooLarge, "all {} replication slots are in use; drop one", kMaxSlots);
+  txn::Transaction transaction(database_);
+  transaction.begin();
+  TRY(tenure_.require_upgraded_shard(transaction));
+  // In this order, so that no transaction that commits after the second has a change before the first.
+  wanted.restart = database_.start_of_open_notes();
+  wanted.confirmed = TRY(transaction.latest_snapshot()).position();
+  (void)TRY(transaction.commit());
+  wanted.shard_id = tenure_.shard_id;
+  wanted.timeline = tenure_.timeline;
+  TRY(store(wanted));
+  heard_[wanted.name] = now();
+  start_sweeping();
+  return wanted;
+}
+
+Result<> SlotKeeper::store(const Slot& slot) {
+  const std::optional<Slot> before = find(slot.name);
+  if (before == slot) return {};
+  txn::Transaction transaction(database_);
+  transaction.begin();
+  TRY(put_slot(transaction, slot));
+  const Lsn commit = TRY(transaction.commit());
+  if (slot.lost() && before && !before->lost())
+    report_warning("slot.lost", "replication slot {} is lost, since {}", slot.name, slot.why_lost());
+  const MutexLock lock(mutex_);
+  slots_[slot.name] = slot;
+  last_commit_ = commit;
+  need_ = std::min(need_, present_need());
+  return {};
+}
+
+Result<> SlotKeeper::erase(const std::string& name) {
+  txn::Transaction transaction(database_);
+  transaction.begin();
+  TRY(erase_slot(transaction, name));
+  const Lsn commit = TRY(transaction.commit());
+  heard_.erase(name);
+  const MutexLock lock(mutex_);
+  slots_.erase(name);
+  last_commit_ = commit;
+  return {};
+}
+
+std::optional<Slot> SlotKeeper::find(const std::string& name) const {
+  const MutexLock lock(mutex_);
+  const auto found = slots_.find(name);
+  return found == slots_.end() ? std::nullopt : std::optional(found->second);
+}
+
+// START_REPLICATION names no timeline, so where positions were used twice, a consumer would miss commits.
+Slot SlotKeeper::judged(Slot slot) const {
+  if (slot.lost()) return slot;
+  if (slot.shard_id != tenure_.shard_id || slot.timeline.number < tenure_.lossy_timeline) {
+    slot.loss = sql::SlotLoss::kHistoryChanged;
+  } else if (database_.cache().log().saved().get().bytes_since(slot.restart) > tenure_.log_limit) {
+    slot.loss = sql::SlotLoss::kTooFarBehind;
+  }
+  return slot;
+}
+
+bool SlotKeeper::is_held(const Slot& slot, Duration patience) const {
+  const bool was_deposed = slot.holder.primary_of != 0 && slot.holder.primary_of != tenure_.timeline.number;
+  const auto heard = heard_.find(slot.name);
+  return slot.holder && !slot.lost() && !was_deposed &&
+         now() < (heard == heard_.end() ? began_ : heard->second) + patience;
+}
+
+std::vector<Slot> SlotKeeper::slots() const {
+  std::vector<Slot> all;
+  const MutexLock lock(mutex_);
+  all.reserve(slots_.size());
+  for (const auto& [name, slot] : slots_) all.push_back(slot);
+  return all;
+}
+
+Lsn SlotKeeper::present_need() const {
+  Lsn oldest = Lsn::max();
+  for (const auto& [name, slot] : slots_) {
+    if (!slot.lost()) oldest = std::min(oldest, slot.restart);
+  }
+  return oldest;
+}
+
+Lsn SlotKeeper::need() const {
+  const MutexLock lock(mutex_);
+  return need_;
+}
+
+Result<> SlotKeeper::await_saved(Instant deadline, const std::stop_token& stop) {
+  MutexLock lock(mutex_);
+  const Lsn commit = last_commit_;
+  lock.unlock();
+  if (!database_.cache().log().saved().wait(commit, deadline, stop))
+    return fail(ErrorCode::kTimeout, "no standby has saved the last change of a slot");
+  lock.lock();
+  if (commit == last_commit_) need_ = present_need();
+  return {};
+}
+
+void SlotKeeper::start_sweeping() {
+  if (sweeper_.joinable()) return;
+  sweeper_ = start_task("slot-sweeper", [this](const std::stop_token& stop) {
+    while (sleep_for(kSweepGap, stop)) {
+      sweep();
+      (void)await_saved(now() + kSweepGap, stop);
+    }
+  });
+}
+
+// What cannot be written now is found again by the next sweep.
+void SlotKeeper::sweep() {
+  const MutexLock turn(turn_);
+  for (const Slot& stored : slots()) {
+    Slot slot = judged(stored);
+    if (!is_held(slot, kAbandonedAfter)) slot.holder = {};
+    (void)(slot.temporary && !slot.holder ? erase(slot.name) : store(slot));
+  }
+}
+
+}  // namespace tideline::changes

@@ -1,0 +1,82 @@
+// A primary's charge of the slots: it alone changes them, and grants each to one session of any node.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "changes/slot_table.h"
+#include "runtime/sync.h"
+#include "runtime/task.h"
+
+namespace tideline::changes {
+
+inline constexpr std::size_t kMaxSlots = 100;
+// A holder that has been silent for this long may be replaced, and has stopped sending by itself.
+inline constexpr Duration kLeaseTime = 5s;
+// After this long it has given up, and its temporary slot goes.
+inline constexpr Duration kAbandonedAfter = 30s;
+
+struct SlotRequest {
+  enum class Kind : std::uint8_t { kCreate, kTake, kRenew, kRelease, kDrop };
+
+  [[nodiscard]] Bytes encode() const { return static_cast<char>(kind) + encode_slot(slot); }
+  static Result<SlotRequest> decode(ByteView bytes);
+
+  Kind kind;
+  Slot slot;  // Its name, who asks as its holder, and the positions to raise it to.
+};
+
+// Lives for one tenure. Thread-safe.
+class SlotKeeper {
+ public:
+  struct Tenure {
+    std::string shard_id;
+    Timeline timeline;
+    std::uint64_t lossy_timeline = 0;  // Saved log of earlier timelines may have been given up.
+    std::uint64_t log_limit = UINT64_MAX;
+    std::function<Result<>(txn::Transaction&)> require_upgraded_shard;
+    std::function<Result<>(Instant deadline, const std::stop_token&)> confirm_role;
+  };
+
+  static Result<std::unique_ptr<SlotKeeper>> open(txn::Database& database, Tenure tenure);
+  SlotKeeper(txn::Database& database, Tenure tenure, const std::vector<Slot>& slots);
+
+  // Gives the slot as it then is. The answer, even a refusal, is saved and current (I7, I11). kConflict if
+  // another holds the slot. A request may be repeated.
+  [[nodiscard]] Result<Slot> answer(const SlotRequest& request, Instant deadline,
+                                    const std::stop_token& stop);
+
+  // These two never wait for a disk.
+  [[nodiscard]] std::vector<Slot> slots() const;
+  // The oldest log that a slot needs, here or after a failover. Lsn::max() if none does.
+  [[nodiscard]] Lsn need() const;
+
+ private:
+  [[nodiscard]] Result<Slot> decide(const SlotRequest& request) REQUIRES(turn_);
+  [[nodiscard]] Result<Slot> create(Slot wanted) REQUIRES(turn_);
+  [[nodiscard]] Result<> store(const Slot& slot) REQUIRES(turn_);
+  [[nodiscard]] Result<> erase(const std::string& name) REQUIRES(turn_);
+  [[nodiscard]] std::optional<Slot> find(const std::string& name) const;
+  [[nodiscard]] Slot judged(Slot slot) const;
+  [[nodiscard]] bool is_held(const Slot& slot, Duration patience) const REQUIRES(turn_);
+  [[nodiscard]] Lsn present_need() const REQUIRES(mutex_);
+  [[nodiscard]] Result<> await_saved(Instant deadline, const std::stop_token& stop);
+  void start_sweeping() REQUIRES(turn_);
+  void sweep();
+
+  txn::Database& database_;
+  const Tenure tenure_;
+  const Instant began_ = now();
+
+  Mutex turn_;  // Held through a decision and its commit.
+  std::map<std::string, Instant> heard_ GUARDED_BY(turn_);
+
+  mutable Mutex mutex_;
+  std::map<std::string, Slot> slots_ GUARDED_BY(mutex_);  // As committed.
+  Lsn last_commit_ GUARDED_BY(mutex_);
+  Lsn need_ GUARDED_BY(mutex_);  // It falls at once, and rises when that is saved.
+
+  Task sweeper_;  // Once there is a slot.
+};
+
+}  // namespace tideline::changes

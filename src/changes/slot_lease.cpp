@@ -1,0 +1,108 @@
+#include "changes/slot_lease.h"
+
+namespace tideline::changes {
+namespace {
+
+using sql::SqlError;
+
+constexpr sql::SqlState kObjectInUse = "55006";
+constexpr Duration kRenewalGap = 1s;
+constexpr Duration kIdleProgressGap = 10s;
+constexpr std::uint64_t kIdleProgressBytes = 256 * kKiB;
+// A node that stops or steps down waits for its sessions.
+constexpr Duration kReleasePatience = 500ms;
+
+}  // namespace
+
+SqlError refusal_of(const Error& error) {
+  using enum ErrorCode;
+  if (error.code == kConflict) return {kObjectInUse, "{}", error.message};
+  if (error.code == kUnsupported) return {sql::sqlstate::kNotInPrerequisiteState, "{}", error.message};
+  if (error.code == kTimeout || error.code == kStopped || error.code == kUnavailable) {
+    return SqlError(sql::sqlstate::kCannotConnectNow, "no primary answers about the replication slot: {}",
+                    error.message)
+        .with_hint("The request may have taken effect. Connect again.");
+  }
+  return SqlError(error);
+}
+
+void require_usable(const Slot& slot) {
+  if (!slot.lost()) return;
+  throw SqlError(sql::sqlstate::kNotInPrerequisiteState, "can no longer access replication slot \"{}\"",
+                 slot.name)
+      .with_detail(fmt::format("It is lost, since {}.", slot.why_lost()))
+      .with_hint("Drop it, create it again, and copy the tables anew.");
+}
+
+SlotLease::SlotLease(AskKeeper ask, const Slot& granted, Instant asked_at)
+    : ask_(std::move(ask)),
+      wanted_(granted),
+      stored_(granted),
+      stored_at_(asked_at),
+      renewed_at_(asked_at),
+      renewer_(start_task("slot-lease", [this](const std::stop_token& stop) {
+        while (sleep_for(kRenewalGap, stop)) renew(stop);
+      })) {}
+
+SlotLease::~SlotLease() {
+  renewer_ = {};
+  (void)ask_({SlotRequest::Kind::kRelease, wanted_}, now() + kReleasePatience, {});
+}
+
+Slot SlotLease::slot() const {
+  const MutexLock lock(mutex_);
+  return wanted_;
+}
+
+bool SlotLease::is_fresh() const {
+  const MutexLock lock(mutex_);
+  require_usable(stored_);
+  if (refusal_) throw refusal_of(*refusal_);
+  return now() < renewed_at_ + kLeaseTime;
+}
+
+void SlotLease::advance(Lsn restart, Lsn confirmed, bool passes_commit) {
+  const MutexLock lock(mutex_);
+  wanted_.restart = std::max(wanted_.restart, restart);
+  wanted_.confirmed = std::max(wanted_.confirmed, confirmed);
+  if (passes_commit) urgent_ = wanted_.confirmed;
+}
+
+void SlotLease::set_temporary(bool temporary) {
+  const MutexLock lock(mutex_);
+  wanted_.temporary = temporary;
+}
+
+void SlotLease::store_now(const std::stop_token& stop) {
+  const Slot wanted = slot();
+  const Result<Slot> stored = ask_({SlotRequest::Kind::kRenew, wanted}, now() + kAbandonedAfter, stop);
+  if (!stored) throw refusal_of(stored.error());
+  require_usable(*stored);
+  if (stored->confirmed < wanted.confirmed)
+    throw SqlError(sql::sqlstate::kDiskFull, "the primary has no room to move replication slot \"{}\"",
+                   wanted.name);
+}
+
+void SlotLease::renew(const std::stop_token& stop) {
+  const Instant asked_at = now();
+  MutexLock lock(mutex_);
+  const bool stores = urgent_ > stored_.confirmed || asked_at > stored_at_ + kIdleProgressGap ||
+                      wanted_.confirmed > stored_.confirmed + kIdleProgressBytes;
+  SlotRequest request{SlotRequest::Kind::kRenew, wanted_};
+  if (!stores) request.slot.restart = request.slot.confirmed = Lsn();
+  lock.unlock();
+  const Result<Slot> answer = ask_(std::move(request), asked_at + kLeaseTime / 2, stop);
+  lock.lock();
+  if (!answer) {
+    const ErrorCode code = answer.error().code;
+    if (code == ErrorCode::kConflict || code == ErrorCode::kNotFound ||
+        asked_at > renewed_at_ + kAbandonedAfter)
+      refusal_ = answer.error();
+    return;
+  }
+  stored_ = *answer;
+  renewed_at_ = asked_at;
+  if (stores) stored_at_ = asked_at;
+}
+
+}  // namespace tideline::changes

@@ -1,0 +1,73 @@
+#include "changes/slot_table.h"
+
+#include "base/checksum.h"
+#include "sql/catalog/slot_tree.h"
+
+namespace tideline::changes {
+namespace {
+
+constexpr Format kFormat{"TLRPSLOT", 1};
+
+Result<TreeId> tree_to_write(txn::Transaction& transaction) {
+  const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+  if (const std::optional<TreeId> known = TRY(sql::find_slot_tree(transaction, snapshot))) return *known;
+  const TreeId tree = TRY(transaction.create_tree());
+  (void)TRY(transaction.insert(snapshot, sql::kSlotAnchorTree, sql::kSlotAnchorKey, bytes_of(tree)));
+  return tree;
+}
+
+}  // namespace
+
+Bytes encode_slot(const Slot& slot) {
+  Bytes bytes;
+  Encoder out(bytes);
+  out.put_sized(slot.name).put(static_cast<std::uint8_t>(slot.temporary)).put_sized(slot.shard_id);
+  out.put(slot.timeline).put(slot.restart).put(slot.confirmed);
+  out.put(slot.holder.token).put_sized(slot.holder.node).put(slot.holder.session).put(slot.holder.primary_of);
+  out.put(slot.loss);
+  return kFormat.seal(bytes);
+}
+
+Result<Slot> decode_slot(ByteView bytes) {
+  Decoder in(TRY(kFormat.open(bytes)));
+  Slot slot{.name = std::string(in.get_sized()),
+            .temporary = in.get<std::uint8_t>() != 0,
+            .shard_id = std::string(in.get_sized()),
+            .timeline = in.get<Timeline>(),
+            .restart = in.get<Lsn>(),
+            .confirmed = in.get<Lsn>(),
+            .holder = {in.get<std::uint64_t>(), std::string(in.get_sized()), in.get<std::uint32_t>(),
+                       in.get<std::uint64_t>()},
+            .loss = in.get<sql::SlotLoss>()};
+  if (!in.finished()) return fail(ErrorCode::kCorrupt, "the record of a replication slot is malformed");
+  return slot;
+}
+
+Result<std::vector<Slot>> read_slots(txn::Transaction& transaction) {
+  const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+  const std::optional<TreeId> tree = TRY(sql::find_slot_tree(transaction, snapshot));
+  std::vector<Slot> slots;
+  if (!tree) return slots;
+  txn::Cursor cursor = transaction.scan(snapshot, *tree);
+  while (const txn::Row* row = TRY(cursor.next())) slots.push_back(TRY(decode_slot(row->value)));
+  return slots;
+}
+
+Result<> put_slot(txn::Transaction& transaction, const Slot& slot) {
+  const TreeId tree = TRY(tree_to_write(transaction));
+  const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+  const Bytes value = encode_slot(slot);
+  txn::Row existing;
+  if (TRY(transaction.insert(snapshot, tree, slot.name, value, &existing))) return {};
+  if (TRY(transaction.update(snapshot, tree, existing, value)) == txn::Outcome::kDone) return {};
+  return fail(ErrorCode::kConflict, "replication slot \"{}\" was changed concurrently", slot.name);
+}
+
+Result<> erase_slot(txn::Transaction& transaction, std::string_view name) {
+  const TreeId tree = TRY(tree_to_write(transaction));
+  const txn::Snapshot snapshot = TRY(transaction.latest_snapshot());
+  (void)TRY(transaction.erase_key(snapshot, tree, name));
+  return {};
+}
+
+}  // namespace tideline::changes

@@ -1,0 +1,154 @@
+#include "changes/stream_sender.h"
+
+#include "changes/change_decoder.h"
+#include "changes/message.h"
+#include "sql/exec/runtime.h"
+
+namespace tideline::changes {
+namespace {
+
+using sql::must;
+using sql::SqlError;
+
+constexpr Duration kListeningGap = 50ms;
+constexpr Duration kLongestKeepaliveGap = 10s;
+constexpr std::size_t kBytesBetweenLooks = 256 * kKiB;
+
+// Not an error: the client has ended the copy, perhaps in the middle of a transaction.
+struct CopyEnded : std::exception {};
+
+class StreamSender {
+ public:
+  StreamSender(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command)
+      : session_(session),
+        client_(session.client),
+        lease_(lease),
+        log_(log),
+        timeout_(1ms * sql::parse_milliseconds("wal_sender_timeout",
+                                               session.setting("wal_sender_timeout").value_or(""))),
+        confirmed_(lease.slot().confirmed),
+        sent_(std::max(confirmed_, command.from)),
+        decoder_(session.services, session,
+                 {.publications = command.publications,
+                  .binary = command.binary,
+                  .restart = lease.slot().restart,
+                  .confirmed = sent_}) {}
+
+  void run() try {
+    must(client_.copy_both_start(timeout_));
+    const MessageSink sink = std::bind_front(&StreamSender::send_change, this);
+    while (true) {
+      attend();
+      const ByteView records = read_for_slot(log_, decoder_.position());
+      decoder_.feed(records, sink);
+      sent_ = std::max(sent_, decoder_.position());
+      if (!records.empty()) continue;
+      if (sent_ > announced_ && now() >= announced_at_ + kListeningGap) send_keepalive(false);
+      must(client_.copy_both_flush());
+      log_.await_more(decoder_.position(), now() + kListeningGap);
+    }
+  } catch (const CopyEnded&) {
+    must(client_.copy_out_done());
+  }
+
+ private:
+  void send_change(Lsn position, ByteView change) {
+    message_.clear();
+    put_fields(message_, 'w', position.offset(), position.offset(), clock_);
+    must(client_.copy_out_data(message_.append(change)));
+    if (change.starts_with('C')) sent_ = last_commit_ = position;
+    if ((bytes_since_look_ += message_.size()) >= kBytesBetweenLooks) attend();
+  }
+
+  // Clients may confirm its position, so every commit up to there must have been sent.
+  void send_keepalive(bool asks_for_reply) {
+    message_.clear();
+    put_fields(message_, 'k', sent_.offset(), clock_, static_cast<char>(asks_for_reply));
+    must(client_.copy_out_data(message_));
+    announced_ = sent_;
+    announced_at_ = now();
+  }
+
+  // All that must go on, however long a transaction or a stretch without changes is. It returns only while
+  // the slot is this session's.
+  void attend() {
+    bytes_since_look_ = 0;
+    clock_ = sql::timestamp_of(wall_now());
+    share_processor();
+    if (now() < attended_at_ + kListeningGap / 2) return;
+    for (converse(); !lease_.is_fresh(); converse()) session_.sleep(kListeningGap);
+    attended_at_ = now();
+  }
+
+  void converse() {
+    session_.check_interrupts();
+    sql::require_replication_right(session_);
+    while (must(client_.copy_both_poll())) {
+      const std::optional<ByteView> feedback = must(client_.copy_in_read());
+      if (!feedback) throw CopyEnded();
+      hear(*feedback);
+    }
+    // Counted from the question, so that a stall of this node is not held against the client.
+    if (asked_at_ && now() > *asked_at_ + timeout_ / 2)
+      throw SqlError(sql::sqlstate::kAdminShutdown, "terminating connection due to wal_sender_timeout");
+    const bool asks = !asked_at_ && timeout_ != Duration() && now() > heard_at_ + timeout_ / 2;
+    if (asks || now() > announced_at_ + (sent_ > announced_ ? 1s : kLongestKeepaliveGap))
+      send_keepalive(asks);
+    must(client_.copy_both_flush());
+    if (asks) asked_at_ = now();
+  }
+
+  void hear(ByteView feedback) {
+    heard_at_ = now();
+    asked_at_.reset();
+    Decoder in(feedback);
+    const char kind = in.get<char>();
+    if (kind == 'h') return;  // A standby's oldest transaction, which means nothing here.
+    in.get<std::uint64_t>();  // What it has written.
+    const Lsn flushed(std::byteswap(in.get<std::uint64_t>()));
+    in.get_raw(2 * sizeof(std::uint64_t));  // What it has applied, and its clock.
+    const bool wants_reply = in.get<char>() != 0;
+    if (kind != 'r' || !in.ok())
+      throw SqlError(sql::sqlstate::kProtocolViolation, "unexpected message in a replication stream");
+    // It cannot have what was never sent.
+    if (const Lsn confirmed = std::min(flushed, sent_); confirmed >= confirmed_) {
+      lease_.advance(decoder_.restart_for(confirmed), confirmed, last_commit_ > confirmed_);
+      confirmed_ = confirmed;
+    }
+    if (wants_reply) send_keepalive(false);
+  }
+
+  sql::Runtime& session_;
+  sql::Client& client_;
+  SlotLease& lease_;
+  SavedLog& log_;
+  const Duration timeout_;
+  Lsn confirmed_;
+  Lsn sent_;  // The client has been sent, or did not want, every commit up to here.
+  ChangeDecoder decoder_;
+
+  Lsn last_commit_;
+  Lsn announced_;
+  Instant announced_at_;
+  Instant attended_at_;
+  Instant heard_at_ = now();
+  std::optional<Instant> asked_at_;
+  std::int64_t clock_ = 0;
+  std::size_t bytes_since_look_ = 0;
+  Bytes message_;
+};
+
+}  // namespace
+
+ByteView read_for_slot(SavedLog& log, Lsn from, Lsn limit) {
+  const Result<ByteView> records = log.read(from, limit);
+  if (records) return *records;
+  throw SqlError(sql::sqlstate::kIoError, "could not read the log at {} for the replication slot: {}", from,
+                 records.error().message);
+}
+
+void send_stream(sql::Runtime& session, SlotLease& lease, SavedLog& log, const StartReplication& command) {
+  StreamSender(session, lease, log, command).run();
+}
+
+}  // namespace tideline::changes
