@@ -123,6 +123,20 @@ groups:
         annotations:
           summary: "{{ $labels.node }} of {{ $labels.shard }} cannot check the repository, so log piles up."
 
+      - alert: TidelineSlotBehind
+        expr: tideline_concern{kind="slot_behind"} == 1 or tideline_slot_active == 0 or tideline_slot_lag_bytes > 10e9
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A consumer of the changes of {{ $labels.shard }} is away or far behind."
+
+      - alert: TidelineSlotLost
+        expr: tideline_concern{kind="slot_lost"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A consumer of the changes of {{ $labels.shard }} must copy its tables anew."
+
       - alert: TidelineCertificateEnding
         expr: tideline_concern{kind="certificate_ending"} == 1
         for: 10m

@@ -110,6 +110,14 @@ def test_a_shard_that_never_had_a_backup(shard, folder):
     monitor.expect(["BackupTooOld"], monitor.shows("tideline_last_backup", lambda _: True))
 
 
+def test_a_replication_slot_without_a_reader_is_at_last_lost(watched):
+    shard, monitor = watched("slot_log_limit=16MiB")
+    shard.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")
+    monitor.expect(["SlotBehind"], monitor.shows("tideline_slot_active", lambda value: value == 0))
+    shard.sql(FILL)
+    monitor.expect(["SlotLost"], monitor.shows('tideline_concern.*kind="slot_lost"'))
+
+
 def test_nodes_are_lost_one_after_another(watched):
     shard, monitor = watched()
     shard.kill("n3")

@@ -7,11 +7,21 @@ import harness
 import psycopg
 import psycopg2
 import pytest
-from consumers import OPTIONS, Follower, inserted_ids, messages_in, next_message, read_transaction, replication
+from consumers import (
+    OPTIONS,
+    Follower,
+    inserted_ids,
+    messages_in,
+    next_message,
+    read_transaction,
+    replication,
+)
 from harness import RELEASED, STEADY, Payments, connect, eventually, position, sql
 from postgres import postgres_program
 
-PUBLISHED = f"{Payments.TABLE}; CREATE PUBLICATION feed FOR TABLE payments; CREATE TABLE receipts (body bytea)"
+PUBLISHED = (
+    f"{Payments.TABLE}; CREATE PUBLICATION feed FOR TABLE payments; CREATE TABLE receipts (body bytea)"
+)
 PAID = "SELECT * FROM payments ORDER BY id"
 FILL = "INSERT INTO receipts SELECT gen_random_bytes(1000) FROM generate_series(1, 500)"
 
