@@ -1,0 +1,119 @@
+"""Statements give the same bytes of pgoutput as on PostgreSQL 18, but for oids, positions and times."""
+
+import psycopg
+import pytest
+from postgres import running_postgres
+from psycopg import pq
+
+SCHEMA = """
+CREATE SCHEMA side; CREATE TYPE side.mood AS ENUM ('sad', 'glad');
+CREATE DOMAIN cents AS numeric(9, 2); CREATE DOMAIN feeling AS side.mood;
+CREATE TABLE kinds (a bool, b int2, c int4, d float4, e float8, f numeric, g varchar(9), h char(3), i bytea,
+    j date, k timestamp(3), l timestamptz, m interval, n uuid, o json, p jsonb, q side.mood, r cents,
+    s feeling, name text, id int8, PRIMARY KEY (id, name));
+CREATE TABLE parent (id int PRIMARY KEY, n int, v text);
+CREATE TABLE child (id int PRIMARY KEY, parent int REFERENCES parent ON UPDATE CASCADE ON DELETE SET NULL);
+CREATE TABLE side.whole (n int, v text); ALTER TABLE side.whole REPLICA IDENTITY FULL;
+CREATE TABLE side.coded (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int);
+ALTER TABLE side.coded REPLICA IDENTITY USING INDEX coded_code_key;
+CREATE TABLE prices (amount numeric, currency char(4), n int, PRIMARY KEY (amount, currency));
+CREATE TABLE bare (); CREATE TABLE last (word text);
+CREATE PUBLICATION everything FOR ALL TABLES;
+CREATE PUBLICATION some_rows FOR TABLE parent (n, id) WHERE (id < 10), side.whole WHERE (upper(v) = 'É'),
+    last;
+CREATE PUBLICATION new_rows FOR TABLE parent (id, n) WHERE (id > 25) WITH (publish = 'insert');
+CREATE PUBLICATION of_side FOR TABLES IN SCHEMA side, TABLE side.whole WHERE (false), last
+    WITH (publish = 'insert, delete')
+"""
+# A transaction on each line.
+CHANGES = r"""
+INSERT INTO kinds (id, name, a, b, c, d, e, f, g, h) VALUES (-1, 'é', true, 2, 3, 0.1, 'NaN', 1.50, '', 'x')
+UPDATE kinds SET i = '\x00ff', j = '2020-02-29', k = 'infinity', l = '2020-07-01 12:00Z', m = '1 month -2 s'
+UPDATE kinds SET n = md5('')::uuid, o = '{"a":  1}', p = '{"b":[1e2]}', q = 'glad', r = 5, s = 'sad', id = 7
+INSERT INTO parent SELECT g, 0, 'v' FROM generate_series(1, 30) g; INSERT INTO child VALUES (1, 1), (2, 2)
+UPDATE parent SET n = 1
+UPDATE parent SET id = 40 WHERE id = 1; UPDATE parent SET id = 1 WHERE id = 20
+UPDATE parent SET id = 0 WHERE id = 3; DELETE FROM parent WHERE id = 2
+INSERT INTO parent VALUES (4), (50) ON CONFLICT (id) DO UPDATE SET v = repeat('large', 9000)
+BEGIN; DELETE FROM parent WHERE id = 5; SAVEPOINT s; DELETE FROM parent; ROLLBACK TO s; COMMIT
+BEGIN; DELETE FROM parent; ROLLBACK
+INSERT INTO side.whole VALUES (1, 'é'), (NULL, 'b'); UPDATE side.whole SET v = 'é'; DELETE FROM side.whole
+INSERT INTO side.coded VALUES (1, 'a'); UPDATE side.coded SET id = 2; UPDATE side.coded SET code = 'b'
+INSERT INTO prices VALUES (1.50, 'EUR'); UPDATE prices SET n = 1; UPDATE prices SET amount = 1.500
+DELETE FROM prices; DELETE FROM side.coded; DELETE FROM kinds; INSERT INTO bare DEFAULT VALUES
+ALTER TABLE parent DROP v, ADD w int DEFAULT 9; UPDATE parent SET n = 2 WHERE id = 6
+ALTER TABLE parent RENAME n TO m; ALTER TABLE parent ALTER w TYPE text; UPDATE parent SET m = 3 WHERE id = 6
+ALTER TABLE prices SET SCHEMA side; INSERT INTO side.prices VALUES (1, 'CHF')
+CREATE TABLE side.later (n int); INSERT INTO side.later VALUES (1)
+TRUNCATE parent RESTART IDENTITY CASCADE; TRUNCATE side.whole
+INSERT INTO last VALUES ('the end')
+"""
+
+
+def slot_of(publications, binary):
+    return f"{publications.replace(',', '_')}_{binary}"
+
+
+def decoded(conninfo, publications, binary):
+    connection = pq.PGconn.connect(f"{conninfo} replication=database options=-cTimeZone=Asia/Tokyo".encode())
+    options = f"proto_version '1', publication_names '{publications}', \"binary\" '{binary}'"
+    slot = slot_of(publications, binary)
+    started = connection.exec_(f"START_REPLICATION SLOT {slot} LOGICAL 0/0 ({options})".encode())
+    assert started.status == pq.ExecStatus.COPY_BOTH, started.error_message
+    messages = []
+    while not messages or not messages[-1].endswith(b"the end"):
+        size, data = connection.get_copy_data(0)
+        assert size > 0, connection.get_result().error_message
+        if data[:1] == b"w":
+            messages.append(bytes(data[25:]))
+    connection.finish()
+    return messages
+
+
+def comparable(messages):
+    """Either may introduce a table again, so each change is given with its table's last introduction."""
+    tables, types = {}, []
+    for message in messages:
+        kind, oid, rest = message[:1], message[1:5], message[5:]
+        if kind == b"Y":
+            types.append(rest)
+        elif kind == b"R":
+            tables[oid], types = (types, without_user_types(rest, messages)), []
+        elif kind == b"T":
+            yield kind, rest[0], [tables[rest[at : at + 4]] for at in range(1, len(rest), 4)]
+        else:
+            yield (kind, len(message)) if kind in b"BC" else (kind, tables[oid], rest)
+
+
+def without_user_types(relation, messages):
+    for message in messages:
+        if message[:1] == b"Y":
+            relation = relation.replace(message[1:5] + b"\xff" * 4, message[5:])
+    return relation
+
+
+@pytest.fixture
+def publisher(folder):
+    with running_postgres(folder / "postgres", "-c wal_level=logical") as conninfo:
+        yield conninfo
+
+
+def test_messages_are_those_of_postgres(lone_node, publisher):
+    servers = lone_node.conninfo(), publisher
+    streams = [
+        (names, binary)
+        for names in ("everything", "some_rows,new_rows", "of_side")
+        for binary in ("off", "on")
+    ]
+    for conninfo in servers:
+        with psycopg.connect(conninfo, autocommit=True) as connection:
+            connection.execute(SCHEMA)
+            with psycopg.connect(conninfo, autocommit=True, replication="database") as replication:
+                for stream in streams:
+                    replication.execute(f"CREATE_REPLICATION_SLOT {slot_of(*stream)} LOGICAL pgoutput")
+            for line in CHANGES.strip().splitlines():
+                connection.execute(line)
+    for stream in streams:
+        ours, theirs = (list(comparable(decoded(conninfo, *stream))) for conninfo in servers)
+        assert len(theirs) > 15
+        assert ours == theirs
