@@ -128,10 +128,11 @@ Result<> Collector::collect(const std::stop_token& stop) {
   stretches.reserve(listed.size());
   for (const SharedRecordFile& file : listed) stretches.push_back({file->start, file->end});
   std::vector<std::uint64_t> counts(listed.size());
-  files_.note_count(TRY(census(stretches, stop, [&](std::size_t index, Lsn) { ++counts[index]; })));
+  // Those that are still in the log count too, since they would otherwise take a page each.
+  FileUse all{.records = TRY(census(stretches, stop, [&](std::size_t index, Lsn) { ++counts[index]; }))};
+  files_.note_count(all.records);
   TRY(fault_point("log.kept.counted"));
 
-  FileUse all;
   std::vector<FileUse> uses;
   stretches.clear();
   for (std::size_t index = 0; index < listed.size(); ++index) {
@@ -142,7 +143,6 @@ Result<> Collector::collect(const std::stop_token& stop) {
     uses.push_back({listed[index]->bytes, counts[index]});
     stretches.push_back({listed[index]->start, listed[index]->end});
     all.bytes += listed[index]->bytes;
-    all.records += counts[index];
   }
 
   ReservedDisk room = TRY(disk());

@@ -1,0 +1,107 @@
+// What the model in tests/simulation leaves open.
+#include <gmock/gmock.h>
+
+#include "log/fixture.h"
+#include "log/kept/choice.h"
+#include "log/kept/pack.h"
+
+namespace tideline {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// It lets nothing be collected.
+struct SilentOwner final : RecordOwner {
+  Result<> list_needed(const Visit& /*visit*/, const std::stop_token& /*stop*/) override {
+    return fail(ErrorCode::kStopped, "not now");
+  }
+};
+
+struct Kept : testing::Test {
+  Kept() {
+    must(make_directories(node.dir.path() / "pages"));
+    node.control->kept().set_owner(&owner);
+    node.log->retention().set_archived(Lsn::max());
+  }
+
+  SilentOwner owner;
+  LogNode node;
+  std::mt19937_64 random{1};
+};
+
+TEST_F(Kept, OnlyTheSegmentsOfANeededRecordAreKept) {
+  KeptLog& kept = node.control->kept();
+  node.write_random(8 * kMiB, random);
+  const Lsn needed = node.write(Bytes(7000, 'v'));
+  kept.keep(needed);
+  const Lsn end = node.write_random(8 * kMiB, random);
+  must(node.control->update([&](ControlState& state) { state.redo = end; }));
+  ASSERT_TRUE(eventually([&] { return kept.files().ending_at(needed + 4 * kMiB) == nullptr; }));
+  EXPECT_LE(kept.statistics().files, 3);
+  Bytes found;
+  must(kept.read({&needed, 1}, Urgency::kMiss,
+                 [&](std::size_t, const Record& record) { found = record.edits; }));
+  EXPECT_EQ(found, Bytes(7000, 'v'));
+}
+
+TEST_F(Kept, AValueThatEndsWithAForgedRecordCannotBeKept) {
+  Bytes value(7000, 'v');
+  const Lsn start(50'000);
+  const Lsn end = start + record_bytes(0, value.size());
+  const auto forge = [&](Timeline timeline) {
+    encode_record(ByteSpan(value).last(100), Lsn(end.offset() - 100), timeline, RecordKind::kPages, {},
+                  [](char*) {});
+    return node.control->kept().can_keep(start, end, value);
+  };
+  EXPECT_FALSE(forge(node.log->history().timeline_from(start)));
+  EXPECT_TRUE(forge({7, 7}));
+}
+
+TEST(Pack, EitherCopyOfItsIndexWillDo) {
+  const ScratchDir dir;
+  const auto open = [&] { return must(File::open(dir.path() / "pack", {.create = true})); };
+  constexpr std::uint64_t kRecords = 600;
+  for (const std::uint64_t lost : {0, 1}) {
+    PackWriter writer(open(), 5, kRecords);
+    for (std::uint64_t end = 2; end <= 2 * kRecords; end += 2) must(writer.add(Lsn(end), bytes_of(end)));
+    must(writer.finish());
+    const File file = open();
+    for (std::uint64_t block = lost; block < 8; block += 2)
+      must(file.write_at(block * kDirectAlignment + 40, "x"));
+
+    PackIndexes indexes;
+    for (std::uint64_t end = 2; end <= 2 * kRecords; end += 2) {
+      const PackEntry entry = must(indexes.find(file, 5, Lsn(end))).value_or(PackEntry());
+      Bytes record(entry.size, '\0');
+      must(file.read_at(entry.offset, record));
+      ASSERT_EQ(record, bytes_of(end));
+      ASSERT_FALSE(must(indexes.find(file, 5, Lsn(end + 1))));
+    }
+    EXPECT_FALSE(must(indexes.find(file, 6, Lsn(2)))) << "it is another pack's";
+  }
+}
+
+TEST(Choice, TakesTheEmptiestFirstAndNoMoreThanIsWanted) {
+  const std::vector<FileUse> files{{64 * kMiB, 3000}, {64 * kMiB, 7000}, {64 * kMiB, 1000},
+                                   {64 * kMiB, 1100}, {kMiB, 120},       {64 * kMiB, 8000}};
+  EXPECT_THAT(choose_runs(files, 1, {8000, 8000}), ElementsAre(FileRun(2, 5)));
+  EXPECT_THAT(choose_runs(files, 120 * kMiB, {8000, 8000}), ElementsAre(FileRun(2, 5), FileRun(0, 1)));
+  EXPECT_THAT(choose_runs(files, kGiB, {500, 1000}), ElementsAre(FileRun(2, 3))) << "no more fits the disk";
+}
+
+TEST(Choice, NeverTakesAPackThatHasNoGarbage) {
+  for (const std::uint64_t records : {1, 2, 250, 251, 8000}) {
+    const FileUse pack{PackWriter::most_bytes(records), records};
+    EXPECT_THAT(choose_runs(std::array{pack, pack}, kGiB, {20'000, 20'000}), IsEmpty());
+  }
+}
+
+TEST(Choice, TheBudgetGivesWayToAFullDisk) {
+  const FileUse all{10 * kGiB, 1'000'000};
+  EXPECT_GT(kept_budget(all, {100 * kGiB, 512 * kMiB}, false), all.bytes);
+  EXPECT_LT(kept_budget(all, {kGiB, 512 * kMiB}, true), all.bytes);
+}
+
+}  // namespace
+}  // namespace tideline
