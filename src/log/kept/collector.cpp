@@ -14,21 +14,21 @@ constexpr Duration kTick = 200ms;
 constexpr Duration kOpenTime = 10s;
 constexpr Duration kRetryPause = 1s;
 // A census costs by the size of the database. So one is taken when this share of it may have become garbage,
-constexpr std::uint64_t kUncountedShare = 64;
+constexpr std::uint64_t kUncountedShare = 32;
 // or for less once that takes no more than this share of a processor.
 constexpr int kLeisurelyShare = 1000;
 constexpr int kShareWhenShort = 20;
 constexpr Duration kLeisurelyPause = 5s;
 
-Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_t>(records) * 10ns + 5ms; }
+Duration census_time_for(std::uint64_t records) { return static_cast<std::int64_t>(records) * 20ns + 5ms; }
 
-// Finds a position among many stretches without a search, since a census does so for every record.
+// Finds a position among many stretches with a short search, since a census does so for every record.
 class StretchFinder {
  public:
   explicit StretchFinder(std::span<const Segments::Extent> stretches)
       : stretches_(stretches),
         base_(stretches.front().start),
-        shift_(std::bit_width(stretches.back().end.bytes_since(base_) / (64 * stretches.size()))) {
+        shift_(std::bit_width(stretches.back().end.bytes_since(base_) / (8 * stretches.size()))) {
     for (std::uint32_t index = 0; index < stretches.size(); ++index)
       before_.resize((stretches[index].start.bytes_since(base_) >> shift_) + 1, index);
     before_.push_back(stretches.size());
@@ -36,9 +36,10 @@ class StretchFinder {
 
   // How many of them start before `position`.
   [[nodiscard]] std::size_t count_before(Lsn position) const {
-    std::size_t count = before_[std::min(position.bytes_since(base_) >> shift_, before_.size() - 1)];
-    while (count < stretches_.size() && stretches_[count].start < position) ++count;
-    return count;
+    const std::size_t bucket = std::min(position.bytes_since(base_) >> shift_, before_.size() - 2);
+    const auto near = stretches_.first(before_[bucket + 1]).subspan(before_[bucket]);
+    return before_[bucket] +
+           (std::ranges::lower_bound(near, position, {}, &Segments::Extent::start) - near.begin());
   }
 
  private:
