@@ -24,6 +24,13 @@ def make_a_mistake(shard):
     return before
 
 
+def roll_back(shard, *words):
+    """It refuses while a node stalls."""
+    done = shard.heard("rollback", *words)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
 def check_every_node(shard, accounts):
     def all_follow():
         status = shard.status()
@@ -45,12 +52,12 @@ def test_a_running_shard_goes_back_and_forth(new_shard, standbys):
     shard.run("settings", "set", "backup_keep=7")
     [(given,)] = shard.sql(OPEN_ONE)
     after, conninfo = shard.sql(ACCOUNTS), shard.conninfo()
-    assert "To undo" in shard.run("rollback", "--to-name", "good", "--dry-run").stdout
-    assert "--yes" in shard.refusal("rollback", "--to-name", "good")
+    assert "To undo" in roll_back(shard, "--to-name", "good", "--dry-run")
+    assert "--yes" in shard.heard("rollback", "--to-name", "good").stderr
     assert shard.sql(ACCOUNTS) == after
 
     with Payments(conninfo) as load:
-        said = shard.run(*ROLL_BACK).stdout
+        said = roll_back(shard, "--to-name", "good", "--yes")
         load.await_more()
     check_every_node(shard, before)
     paid_since = set(shard.sql("SELECT id FROM payments"))
@@ -64,7 +71,7 @@ def test_a_running_shard_goes_back_and_forth(new_shard, standbys):
     shard.run("backup", "create", "--incremental")
     shard.run("backup", "verify", "--work-dir", shard.dir)
 
-    shard.run("rollback", "--timeline", re.findall(r"--timeline (\S+)", said)[0], "--yes")
+    roll_back(shard, "--timeline", re.findall(r"--timeline (\S+)", said)[0], "--yes")
     check_every_node(shard, after)
     paid_before = set(shard.sql("SELECT id FROM payments"))
     assert not paid_before & paid_since
@@ -124,4 +131,4 @@ def test_it_does_not_reach_past_a_restored_folder(lone_node):
     assert "restored folder" in shard.refusal(*ROLL_BACK)
     shard.run("backup", "create")
     shard.run("restore-point", "later")
-    shard.run("rollback", "--to-name", "later", "--yes")
+    roll_back(shard, "--to-name", "later", "--yes")

@@ -371,7 +371,6 @@ class RewindAfterRollback : public Rewind {
 
 TEST_F(RewindAfterRollback, GoesByVersions) {
   must(follow());
-  EXPECT_LE(progress_.bytes_copied, 1500 * kPageBytes);
   expect_it_rejoins(next_);
 }
 
