@@ -50,7 +50,7 @@ class Rollbacks {
  public:
   void play() {
     await_health();
-    run("CREATE TABLE payments (id bigint PRIMARY KEY, number bigserial)");
+    run("CREATE TABLE IF NOT EXISTS payments (id bigint PRIMARY KEY, number bigserial)");
     for (std::size_t table = 0; table < kTables; ++table) run(creation_of(table));
     start_task("payer", std::bind_front(&Rollbacks::pay, this)).detach();
     add_point();
@@ -65,12 +65,30 @@ class Rollbacks {
 
  private:
   static std::string creation_of(std::size_t table) {
-    return fmt::format("CREATE TABLE t{} (k int PRIMARY KEY, note text)", table);
+    return fmt::format("CREATE TABLE IF NOT EXISTS t{} (k int PRIMARY KEY, note text)", table);
+  }
+
+  // A primary whose disk is busy may give way at any time. Nothing else excuses a failure.
+  template <class Work>
+  auto on_primary(const std::string& what, const Work& work) {
+    while (true) {
+      eventually(kRecoveryTime,
+                 [&] { return !shard_.record().electing() && shard_.primary().is(NodeState::kPrimary); });
+      const Timeline timeline = shard_.record().claimed;
+      auto outcome = work(shard_.primary());
+      if (outcome || !is_succeeded(timeline)) return must(what, std::move(outcome));
+    }
+  }
+
+  bool is_succeeded(Timeline timeline) const {
+    return eventually(5s, [&] { return shard_.record().claimed != timeline; });
   }
 
   void run(const std::string& sql) {
     tell("SQL {}", sql);
-    must(sql, must("connecting", Client::connect(shard_.primary().config, kPatience)).query(sql, kPatience));
+    on_primary(sql, [&](const Host& host) -> Result<Client::Rows> {
+      return TRY(Client::connect(host.config, kPatience)).query(sql, kPatience);
+    });
   }
 
   static Result<Client::Rows> rows_of(const Host& host) {
@@ -114,8 +132,10 @@ class Rollbacks {
     if (!host.ask<void>(kPatience, [request](Node& node) { return node.start_backup(request); })) return;
     if (dice().one_in(4)) return;  // A rollback may then meet it.
     const auto ask = [id = request.id](Node& node) { return node.backup_progress(id); };
-    eventually(kPatience,
-               [&] { return must("a backup", host.ask<repo::BackupProgress>(kPatience, ask)).finished(); });
+    eventually(kPatience, [&] {
+      const auto progress = host.ask<repo::BackupProgress>(kPatience, ask);
+      return !progress || progress->finished();
+    });
   }
 
   void send_one_away() {
@@ -126,13 +146,13 @@ class Rollbacks {
   }
 
   void add_point() {
-    Point point{.rows = must("reading", rows_of(shard_.primary())), .payments = payments_};
-    const Timeline timeline = shard_.record().timeline;
-    point.target = {
-        .lsn = must("a restore point",
-                    shard_.primary().ask<Lsn>(kRecoveryTime,
-                                              [](Node& node) { return node.restore_point("point", {}); })),
-        .timeline = {timeline.number, repo::id_prefix_of(timeline)}};
+    Point point{.rows = on_primary("reading", rows_of), .payments = payments_};
+    point.target = on_primary("a restore point", [&](Host& host) -> Result<repo::RestoreTarget> {
+      const Timeline timeline = shard_.record().timeline;
+      const auto make = [](Node& node) { return node.restore_point("point", {}); };
+      return repo::RestoreTarget{.lsn = TRY(host.ask<Lsn>(kRecoveryTime, make)),
+                                 .timeline = {timeline.number, repo::id_prefix_of(timeline)}};
+    });
     point.payments.sent = payments_.sent;
     points_.push_back(std::move(point));
   }
@@ -181,10 +201,16 @@ class Rollbacks {
   }
 
   void roll_back() {
-    rows_ = must("reading", rows_of(shard_.primary()));
+    rows_ = on_primary("reading", rows_of);
     aimed_at_ = dice().pick(points_);
-    std::vector<Host*> standbys = shard_.members();
-    std::erase_if(standbys, [](const Host* host) { return !host->is(NodeState::kStandby); });
+    std::vector<Host*> standbys;
+    const auto has_standby = [&] {
+      standbys = shard_.members();
+      std::erase_if(standbys, [](const Host* host) { return !host->is(NodeState::kStandby); });
+      return !standbys.empty();
+    };
+    if (!eventually(kRecoveryTime, has_standby)) broken("stuck", "no standby: {}", shard_.describe());
+    const Timeline timeline = shard_.record().timeline;
     for (Host* host : shard_.members()) {
       if (dice().one_in(2))
         (void)host->ask<void>(kPatience, [](Node& node) { return node.checkpoint({}, {}); });
@@ -213,7 +239,8 @@ class Rollbacks {
     tell("ROLLBACK {}", outcome ? "done" : outcome.error().message);
     if (outcome && notice_rollback() == before) broken("wrong rollback", "it is done, but not recorded");
     // A schedule may have expired the target.
-    if (traps.empty() && !cancels && !shard_.settings.backup_at) must("the rollback", outcome);
+    if (!outcome && traps.empty() && !cancels && !shard_.settings.backup_at && !is_succeeded(timeline))
+      must("the rollback", outcome);
 
     for (Host* host : shard_.members()) host->down_until = std::min(host->down_until, true_time() + 3s);
     await_health();
