@@ -259,6 +259,24 @@ def test_slots_are_lost_by_a_restore_and_by_a_rollback(lone_node, new_shard):
     assert_lost_and_replaceable(shard)
 
 
+def test_a_rollback_of_a_running_shard_ends_a_stream_for_good(steady_shard):
+    shard = steady_shard
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    shard.run("backup", "create")
+    shard.run("restore-point", "good")
+    pay(shard, 1)
+    with replication(shard.conninfo("n2")) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        assert read_transaction(cursor)[0] == [1]
+        shard.run("rollback", "n3", "--to-name", "good", "--yes")
+        shard.primary(other_than="n1")
+        pay(shard, 2)
+        with pytest.raises(psycopg2.Error):
+            read_transaction(cursor)
+    assert_lost_and_replaceable(shard)
+
+
 def test_slots_are_lost_with_an_accepted_loss_of_data(steady_shard):
     shard = steady_shard
     shard.sql(PUBLISHED)
