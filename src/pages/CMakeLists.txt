@@ -1,1 +1,1 @@
-tideline_module(pages USES log TEST_USES redo)
+tideline_module(pages USES log PACKAGES liblz4 TEST_USES redo)

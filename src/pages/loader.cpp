@@ -26,14 +26,18 @@ Result<> Loader::load(std::span<const PagePin> pins) {
     claimed.clear();
     for (const PagePin& pin : pins) {
       if (!claim(pin.frame())) continue;
+      if (base_.unpack(pin.id(), pin.frame().page)) {
+        finish_loading(pin.frame(), true);
+        continue;
+      }
       reads.push_back({pin.id(), pin.frame().page});
       claimed.push_back(&pin.frame());
     }
-    auto read = base_.read(reads);
-    for (Frame* frame : claimed) read ? finish_loading(*frame) : abandon_loading(*frame);
+    auto read = base_.read_and_pack(reads);
+    for (Frame* frame : claimed)
+      read ? finish_loading(*frame, page_is_intact(frame->id, frame->page)) : abandon_loading(*frame);
     if (!read) return read;
     Reading::of_this_task().last_miss = now();
-    pages_read_.fetch_add(reads.size(), std::memory_order_relaxed);
     // Others are waited for only now, with no claim held.
     for (const PagePin& pin : pins) pin.frame().await_loading();
   }
@@ -50,8 +54,7 @@ std::optional<Lsn> Loader::missing_write(const Frame& frame) {
   return version.position;
 }
 
-void Loader::finish_loading(Frame& frame) {
-  const bool whole = page_is_intact(frame.id, frame.page);
+void Loader::finish_loading(Frame& frame, bool whole) {
   const std::optional<Lsn> missing = whole ? std::nullopt : missing_write(frame);
   if (!whole) store(frame.page, Lsn());
   {

@@ -44,19 +44,18 @@ class Loader {
   // For a page that is damaged in the files, though nobody has needed it from there.
   void note_suspect(PageId id) { suspect_ = id; }
   [[nodiscard]] std::optional<PageId> take_suspect();
-  [[nodiscard]] std::uint64_t pages_read() const { return pages_read_; }
+  [[nodiscard]] BasePages& base() { return base_; }
   [[nodiscard]] PendingEdits& pending() { return pending_; }
 
  private:
   [[nodiscard]] bool holds_sound_page(const Frame& frame) const;  // Under its latch.
-  void finish_loading(Frame& frame);
+  void finish_loading(Frame& frame, bool whole);
   // For a page that is not intact: the position of a write that it lacks and that replay will not repeat.
   [[nodiscard]] std::optional<Lsn> missing_write(const Frame& frame);
 
   BasePages& base_;
   PendingEdits& pending_;
   const CachePosition& position_;
-  std::atomic<std::uint64_t> pages_read_ = 0;
 
   mutable Mutex mutex_;
   std::set<PageId> torn_;  // Guarded by mutex_.

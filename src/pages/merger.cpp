@@ -113,6 +113,7 @@ Result<bool> Merger::merge_some(const std::stop_token& stop) {
 
 void Merger::run(const std::stop_token& stop) {
   while (more_ ? !stop.stop_requested() : pending_.wait_until_merge_is_due(stop)) {
+    loader_.base().fit_share();
     std::vector<PageId> in_the_way = table_.retire_surplus();
     sort_and_deduplicate(in_the_way);
     (void)write(in_the_way, Lsn::max(), Frames::kFreed, stop);  // Or else the evictor will.

@@ -36,6 +36,7 @@ Result<PagePin> PageCache::pin(PageId id) {
     if (!position.replayed.wait(seen)) return fail(ErrorCode::kStopped, "replay has stopped");
   }
   TRY(check_page_number(id));
+  parts_->base.note_use(id);
   PagePin pinned = TRY(parts_->table.find_or_add(id));
   if (!pinned.frame().ready()) [[unlikely]] {
     TRY(parts_->loader.load({&pinned, 1}));
@@ -115,12 +116,15 @@ PageStatistics PageCache::statistics() const {
   const std::span<const Frame> frames = parts_->table.frames();
   return {.cached_pages = frames.size(),
           .dirty_pages = static_cast<std::uint64_t>(std::ranges::count_if(frames, &Frame::dirty)),
-          .pages_read = parts_->loader.pages_read(),
+          .pages_read = parts_->base.disk_reads() + parts_->base.pages_unpacked(),
           .pages_written = parts_->writer.pages_written(),
           .checkpoints = parts_->checkpointer.completed(),
           .page_count = parts_->files->page_count(),
           .disk_bytes = parts_->files->occupied_bytes(),
           .pending_bytes = parts_->pending.memory(),
+          .packed_bytes = parts_->base.packed_bytes(),
+          .disk_reads = parts_->base.disk_reads(),
+          .pages_unpacked = parts_->base.pages_unpacked(),
           .pages_logged = parts_->logged.count()};
 }
 

@@ -20,6 +20,8 @@ struct PageOptions {
   Duration redo_time = 10s;
   // The most of `cache_bytes` that pending edits may take. 0, and the limit, is three quarters.
   std::uint64_t edit_bytes = 0;
+  // For tests: what reading a page is taken to cost, in place of what is measured.
+  std::optional<Duration> read_time = std::nullopt;
 
   [[nodiscard]] std::uint64_t pending_bytes() const {
     constexpr std::uint64_t kLeastFrameBytes = 4 * kMiB;  // Only tests go below it.
@@ -30,8 +32,9 @@ struct PageOptions {
 
 struct PageStatistics {
   std::uint64_t cached_pages, dirty_pages, pages_read, pages_written, checkpoints, page_count, disk_bytes;
-  std::uint64_t pending_bytes;
-  std::uint64_t pages_logged;  // In place of being written.
+  std::uint64_t pending_bytes, packed_bytes;
+  std::uint64_t disk_reads, pages_unpacked;  // The two kinds of `pages_read`.
+  std::uint64_t pages_logged;                // In place of being written.
 };
 
 // Starts under replay (see redo/replayer.h); start_writing() ends that. Thread-safe. Destruction

@@ -13,17 +13,17 @@ namespace tideline {
 
 struct PageCache::Parts {
   Parts(Control& control, Log& the_log, std::unique_ptr<PageFiles> the_files, const PageOptions& options)
-      : log(the_log),
+      : cache_bytes(options.cache_bytes),
+        log(the_log),
         files(std::move(the_files)),
-        base(*files),
+        base(
+            *files, FrameTable::capacity_within(cache_bytes) * kPageBytes, options.read_time,
+            [this] { return edits_and_versions(); }, [this] { pending.call_merger(); }),
         position(log, control.state()),
         pending(options.pending_bytes()),
         table(
             FrameTable::capacity_within(options.cache_bytes),
-            [this, quarter = options.cache_bytes / 4,
-             most = PageOptions{options.cache_bytes}.pending_bytes()] {
-              return std::min(std::min(files->positions().memory(), quarter) + pending.reserved(), most);
-            },
+            [this] { return edits_and_versions() + base.packed_bytes(); },
             [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); }),
         prefaulter(table),
         loader(base, pending, position),
@@ -50,6 +50,13 @@ struct PageCache::Parts {
     return {};
   }
 
+  // What those take from the frames.
+  [[nodiscard]] std::size_t edits_and_versions() const {
+    return std::min(std::min(files->positions().memory(), cache_bytes / 4) + pending.reserved(),
+                    PageOptions{cache_bytes}.pending_bytes());
+  }
+
+  const std::uint64_t cache_bytes;
   Log& log;
   std::unique_ptr<PageFiles> files;
   BasePages base;

@@ -141,6 +141,13 @@ std::vector<PageId> FrameTable::retire_surplus() {
   std::vector<PageId> dirty;
   const std::size_t limit = usable();
   if (used_ <= limit + retired_count_) return dirty;
+  {
+    const std::lock_guard lock(free_mutex_);
+    const auto surplus = std::ranges::partition(free_, [&](Frame* frame) { return frame < frames_ + limit; });
+    for (Frame* frame : surplus) retire(*frame);
+    free_.erase(surplus.begin(), surplus.end());
+    wake_whoever_can_go_on();
+  }
   for (Frame& frame : frames().subspan(limit)) {
     if ((frame.pins.load(std::memory_order_relaxed) & Frame::kUnowned) != 0) continue;
     if (const PagePin pinned = frame.dirty() ? pin(frame) : PagePin(); pinned && !shelve_(pinned))

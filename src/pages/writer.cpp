@@ -65,6 +65,7 @@ Result<> PageWriter::write(std::span<const PagePin> pins, Unsaved unsaved, ByteS
     return written;
   }
   pages_written_ += copies.size();
+  loader_.base().note_written(copies);
 
   for (std::size_t i = 0; i < copies.size(); ++i) {
     const Lsn written = page_position(copies[i].page);

@@ -169,7 +169,13 @@ void add_storage(Metrics& metrics, const NodeStatus& status) {
               status.kept_log.moved_bytes);
   metrics.add("cache_pages", "Pages in the cache.", status.pages.cached_pages);
   metrics.add("cache_dirty_pages", "Cached pages that are not yet written.", status.pages.dirty_pages);
-  metrics.add("pages_read_total", "Pages read from disk.", status.pages.pages_read);
+  metrics.add("pages_read_total", "Pages read from disk.", status.pages.disk_reads);
+  metrics.add("pages_decompressed_total", "Reads that a compressed copy in the cache spared the disk.",
+              status.pages.pages_unpacked);
+  metrics.add("cache_compressed_bytes", "The part of the cache that holds compressed pages.",
+              status.pages.packed_bytes);
+  metrics.add("cache_edits_bytes", "The part of the cache that holds edits of pages.",
+              status.pages.pending_bytes);
   metrics.add("pages_written_total", "Pages written to disk.", status.pages.pages_written);
   metrics.add("pages_logged_total", "Pages of large values that stayed in the log, and were not written.",
               status.pages.pages_logged);
