@@ -21,6 +21,8 @@ class BasePages {
 
   // For a frame: the page, whole and as the files should hold it. False if it must be read.
   [[nodiscard]] bool unpack(PageId id, char* page);
+  // Starts loading, into the processor's cache, what that needs.
+  void warm(PageId id) { packed_.warm(id); }
   // For frames: as read(), and it may keep copies.
   [[nodiscard]] Result<> read_and_pack(std::span<const PageBuffer> pages);
   void note_written(std::span<const PageBuffer> pages);

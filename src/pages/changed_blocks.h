@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 
+#include "base/cache_lines.h"
 #include "pages/edit.h"
 
 namespace tideline {
@@ -48,6 +49,12 @@ class ChangedBlocks {
       append_run(runs, static_cast<std::uint16_t>(begin), {body + begin, end - begin});
       first = next(limit, true);
     }
+  }
+
+  // Starts loading them into the processor's cache.
+  void warm(const char* body) const {
+    for (std::size_t block = next(0, true); block < kBlocks; block = next(block + 1, true))
+      warm_line(body + block * kBlockBytes);
   }
 
  private:

@@ -51,10 +51,15 @@ ByteView ChunkStore::get(PageId page, char* buffer) {
   Entry& entry = entries_[place->second];
   entry.wanted = true;
   const Chunks chunks = chunks_of(entry);
-  for (const Chunk chunk : chunks) warm_lines({address_of(chunk), kChunkBytes});
   for (std::size_t i = 0; i < chunks.size(); ++i)
     std::memcpy(buffer + i * kChunkBytes, address_of(chunks[i]), kChunkBytes);
   return {buffer + (chunks.size() - 1) * sizeof(Chunk), entry.size};
+}
+
+void ChunkStore::warm(PageId page) const {
+  const auto place = places_.find(key_of(page));
+  if (place == places_.end()) return;
+  for (const Chunk chunk : chunks_of(entries_[place->second])) warm_lines({address_of(chunk), kChunkBytes});
 }
 
 void ChunkStore::erase(PageId page) {

@@ -33,6 +33,8 @@ class ChunkStore {
   void put(PageId page, ByteView string);
   // Copies it into `buffer`, which has bytes_for() its size. Empty if there is none.
   [[nodiscard]] ByteView get(PageId page, char* buffer);
+  // Starts loading it into the processor's cache.
+  void warm(PageId page) const;
   void erase(PageId page);
 
  private:

@@ -15,10 +15,11 @@ std::size_t FrameTable::capacity_within(std::uint64_t bytes) {
   return bytes / (kPageBytes + sizeof(Frame) + kBucketBytes + kCheckpointBytes + kSpentBytes);
 }
 
-FrameTable::FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve)
+FrameTable::FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce)
     : capacity_(capacity),
       set_aside_(std::move(set_aside)),
       shelve_(std::move(shelve)),
+      announce_(std::move(announce)),
       mask_(std::bit_ceil(2 * capacity) - 1),
       page_memory_(capacity * kPageBytes),
       frame_memory_(capacity * sizeof(Frame)),

@@ -27,8 +27,10 @@ class FrameTable {
   using SetAside = std::function<std::size_t()>;
   // Makes a dirty frame clean without a write, if it can. It must wait for no transfer and no frame.
   using Shelve = std::function<bool(const PagePin&)>;
+  // Hears which frames are about to be shelved.
+  using Announce = std::function<void(std::span<Frame* const>)>;
 
-  FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve);
+  FrameTable(std::size_t capacity, SetAside set_aside, Shelve shelve, Announce announce);
   FrameTable(const FrameTable&) = delete;
   FrameTable& operator=(const FrameTable&) = delete;
   ~FrameTable();
@@ -144,6 +146,7 @@ class FrameTable {
   const std::size_t capacity_;
   const SetAside set_aside_;
   const Shelve shelve_;
+  const Announce announce_;
   const std::size_t mask_;
   AlignedBuffer page_memory_;
   AlignedBuffer frame_memory_;

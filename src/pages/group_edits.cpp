@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "base/cache_lines.h"
+
 namespace tideline {
 
 template <class Visit>
@@ -55,6 +57,19 @@ void GroupEdits::append(const Edit& edit, Lsn position) {
   if (born_ == Lsn()) born_ = position;
   newest_ = std::max(newest_, position);
   pages_ |= bit_of(edit.page);
+}
+
+std::uint32_t GroupEdits::warm_entry(PageId page, std::uint32_t link) const {
+  constexpr std::size_t kUsualBytes = 2 * kCacheLineBytes;
+  if (link == 0) {
+    link = last_[slot_of(page)];
+  } else {
+    Decoder in(view_of(entries_).substr(link));
+    const auto back = static_cast<std::uint32_t>(in.get_varint());
+    link = back == 0 ? 0 : link - back;
+  }
+  if (link != 0) warm_lines(view_of(entries_).substr(link - 1, kUsualBytes));
+  return link;
 }
 
 bool GroupEdits::append_all(ByteView entries) {

@@ -80,6 +80,10 @@ class GroupEdits {
     for (std::size_t at = 0; at < sizeof(GroupEdits); at += 64)
       __builtin_prefetch(reinterpret_cast<const char*>(group) + at, 1);
   }
+  // Starts loading an entry of the page: the newest if `link` is 0, and else the one before that link's.
+  // Gives its link, or 0 if there is none.
+  [[nodiscard]] std::uint32_t warm_entry(PageId page, std::uint32_t link) const;
+  void warm_end() const { __builtin_prefetch(entries_.data() + entries_.size(), 1); }
 
  private:
   static constexpr std::size_t kOverheadBytes = 56;  // The allocator's, and a slot in a table.

@@ -17,26 +17,39 @@ void abandon_loading(Frame& frame) {
 
 }  // namespace
 
+Loader::Few<Frame*> Loader::unpack(const Few<Frame*>& claimed) {
+  Few<Frame*> unpacked;
+  Few<Frame*> others;
+  for (std::size_t i = 0; i < claimed.size(); ++i) {
+    if (i + 1 < claimed.size()) base_.warm(claimed[i + 1]->id);
+    (base_.unpack(claimed[i]->id, claimed[i]->page) ? unpacked : others).push_back(claimed[i]);
+  }
+  pending_.warm_for_loading({unpacked.data(), unpacked.size()});
+  for (Frame* frame : unpacked) finish_loading(*frame, true);
+  return others;
+}
+
+Result<> Loader::read(const Few<Frame*>& claimed) {
+  Few<PageBuffer> pages;
+  for (Frame* frame : claimed) pages.push_back({frame->id, frame->page});
+  if (auto done = base_.read_and_pack({pages.data(), pages.size()}); !done) {
+    for (Frame* frame : claimed) abandon_loading(*frame);
+    return done;
+  }
+  pending_.warm_for_loading({claimed.data(), claimed.size()});
+  for (Frame* frame : claimed) finish_loading(*frame, page_is_intact(frame->id, frame->page));
+  return {};
+}
+
 Result<> Loader::load(std::span<const PagePin> pins) {
-  std::vector<PageBuffer> reads;
-  std::vector<Frame*> claimed;
   while (!std::ranges::all_of(pins, [](const PagePin& pin) { return pin.frame().loaded(); })) {
     TRY(pending_.await_inherited());
-    reads.clear();
-    claimed.clear();
+    Few<Frame*> claimed;
     for (const PagePin& pin : pins) {
-      if (!claim(pin.frame())) continue;
-      if (base_.unpack(pin.id(), pin.frame().page)) {
-        finish_loading(pin.frame(), true);
-        continue;
-      }
-      reads.push_back({pin.id(), pin.frame().page});
-      claimed.push_back(&pin.frame());
+      if (claim(pin.frame())) claimed.push_back(&pin.frame());
     }
-    auto read = base_.read_and_pack(reads);
-    for (Frame* frame : claimed)
-      read ? finish_loading(*frame, page_is_intact(frame->id, frame->page)) : abandon_loading(*frame);
-    if (!read) return read;
+    if (base_.packed_bytes() != 0) claimed = unpack(claimed);
+    TRY(read(claimed));
     Reading::of_this_task().last_miss = now();
     // Others are waited for only now, with no claim held.
     for (const PagePin& pin : pins) pin.frame().await_loading();

@@ -48,6 +48,12 @@ class Loader {
   [[nodiscard]] PendingEdits& pending() { return pending_; }
 
  private:
+  template <class T>
+  using Few = boost::container::small_vector<T, 64>;
+
+  // Loads those that have a packed copy, and gives the others.
+  Few<Frame*> unpack(const Few<Frame*>& claimed);
+  Result<> read(const Few<Frame*>& claimed);
   [[nodiscard]] bool holds_sound_page(const Frame& frame) const;  // Under its latch.
   void finish_loading(Frame& frame, bool whole);
   // For a page that is not intact: the position of a write that it lacks and that replay will not repeat.

@@ -89,8 +89,20 @@ bool PackedPages::unpack(PageId id, char* page) {
   MutexLock lock(stripe.mutex);
   const ByteView packed = stripe.store.get(id, buffer.data());
   lock.unlock();
-  return !packed.empty() &&
-         LZ4_decompress_safe(packed.data(), page, static_cast<int>(packed.size()), kPageBytes) == kPageBytes;
+  if (packed.empty()) return false;
+  // Its short writes would each wait for a frame's cold memory, which one long copy does not.
+  alignas(64) std::array<char, kPageBytes> whole;  // NOLINT(*-member-init)
+  if (LZ4_decompress_safe(packed.data(), whole.data(), static_cast<int>(packed.size()), kPageBytes) !=
+      kPageBytes)
+    return false;
+  std::memcpy(page, whole.data(), kPageBytes);
+  return true;
+}
+
+void PackedPages::warm(PageId id) {
+  Stripe& stripe = stripe_of(id);
+  const MutexLock lock(stripe.mutex);
+  stripe.store.warm(id);
 }
 
 void PackedPages::forget(PageId id) {

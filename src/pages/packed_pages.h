@@ -24,8 +24,9 @@ class PackedPages {
   void offer(PageId id, const char* page);
   // Replaces the page's copy, if it has one.
   void refresh(PageId id, const char* page);
-  // False if there is no copy. Then `page` may hold anything.
+  // False if there is no copy.
   [[nodiscard]] bool unpack(PageId id, char* page);
+  void warm(PageId id);
   void forget(PageId id);
 
   // Gives back what it has beyond that.

@@ -23,9 +23,9 @@ constexpr double kLeastGain = 0.05;
 
 }  // namespace
 
-// Limits on pins go by the frames, so a small cache keeps more of them.
+// Limits on pins go by the frames, so enough of them stay for as many writers as the cache admits.
 std::size_t PackedShare::most_of(std::size_t bytes) {
-  const std::size_t frames = std::max(bytes / 8, std::clamp<std::size_t>(bytes / 2, 8 * kMiB, 32 * kMiB));
+  const std::size_t frames = std::max(bytes / 8, std::clamp<std::size_t>(bytes / 2, 8 * kMiB, 128 * kMiB));
   return bytes - std::min(bytes, frames);
 }
 

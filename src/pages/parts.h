@@ -24,7 +24,8 @@ struct PageCache::Parts {
         table(
             FrameTable::capacity_within(options.cache_bytes),
             [this] { return edits_and_versions() + base.packed_bytes(); },
-            [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); }),
+            [this](const PagePin& pin) { return logged.clean(pin) || pending.shelve(pin); },
+            [this](std::span<Frame* const> frames) { pending.warm_for_shelving(frames); }),
         prefaulter(table),
         loader(base, pending, position),
         logged(control.kept(), log, *files, table, pending, position),

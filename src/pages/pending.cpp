@@ -1,10 +1,13 @@
 #include "pages/pending.h"
 
 #include <bit>
+#include <boost/container/static_vector.hpp>
 #include <shared_mutex>
 
 namespace tideline {
 namespace {
+
+constexpr std::size_t kGlancedAtOnce = 16;
 
 struct ShelvedRuns {
   Bytes bytes;
@@ -151,6 +154,64 @@ void PendingEdits::warm(std::span<const PageId> pages) const {
     const std::shared_lock lock(stripe.latch);
     if (const auto found = stripe.groups.find(group_of(page)); found != stripe.groups.end())
       GroupEdits::warm(found->second.get());
+  }
+}
+
+template <class Visit>
+void PendingEdits::glance_at_groups(std::span<Frame* const> frames, Visit visit) const {
+  const auto stripe_for = [this](PageId page) -> const Stripe& {
+    return stripes_[stripe_of(group_of(page))];
+  };
+  for (const Frame* frame : frames) __builtin_prefetch(&stripe_for(frame->id), 1);
+  while (!frames.empty()) {
+    boost::container::static_vector<std::shared_lock<Latch>, kGlancedAtOnce> locks;
+    boost::container::static_vector<Found, kGlancedAtOnce> all;
+    for (; !frames.empty() && all.size() < kGlancedAtOnce; frames = frames.subspan(1)) {
+      const PageId page = frames.front()->id;
+      std::shared_lock lock(stripe_for(page).latch, std::try_to_lock);
+      if (!lock) continue;
+      locks.push_back(std::move(lock));
+      all.push_back({page, nullptr});
+    }
+    std::size_t count = 0;
+    for (const Found one : all) {
+      const Groups& groups = stripe_for(one.page).groups;
+      const auto found = groups.find(group_of(one.page));
+      if (found == groups.end()) continue;
+      GroupEdits::warm(found->second.get());
+      all[count++] = {one.page, found->second.get()};
+    }
+    visit(std::span<const Found>(all.data(), count));
+  }
+}
+
+void PendingEdits::warm_for_loading(std::span<Frame* const> frames) const {
+  if (frames.size() < 2) return;
+  glance_at_groups(frames, [](std::span<const Found> all) {
+    std::array<std::uint32_t, kGlancedAtOnce> links{};
+    // The longest chain gains nothing once it is alone.
+    for (std::size_t step = 0, going = all.size(); going > 1; ++step) {
+      for (std::size_t i = 0; i < all.size(); ++i) {
+        if (step != 0 && links[i] == 0) continue;
+        links[i] = all[i].group->warm_entry(all[i].page, links[i]);
+        if (links[i] == 0) --going;
+      }
+    }
+  });
+}
+
+void PendingEdits::warm_for_shelving(std::span<Frame* const> frames) const {
+  for (const Frame* frame : frames) {
+    warm_line(&frame->changed);
+    warm_line(frame->page);
+  }
+  glance_at_groups(frames, [](std::span<const Found> all) {
+    for (const Found one : all) one.group->warm_end();
+  });
+  for (Frame* frame : frames) {
+    const std::shared_lock latch(frame->latch, std::try_to_lock);
+    if (latch && frame->changed.bytes() <= EditBudget::kMostEvictedBytes)
+      frame->changed.warm(page_body(frame->page));
   }
 }
 

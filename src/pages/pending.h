@@ -78,6 +78,9 @@ class PendingEdits {
   [[nodiscard]] std::vector<PageId> pages_past(Lsn position) const;
   // Starts loading, into the processor's cache, what appending to these pages needs.
   void warm(std::span<const PageId> pages) const;
+  // The same for Slot::apply() and shelve(), so that the trips to memory of many frames overlap.
+  void warm_for_loading(std::span<Frame* const> frames) const;
+  void warm_for_shelving(std::span<Frame* const> frames) const;
 
   // For the merger.
 
@@ -116,6 +119,14 @@ class PendingEdits {
   [[nodiscard]] static std::size_t stripe_of(std::uint64_t group) { return group * 0x9E3779B97F4A7C15 >> 54; }
   static_assert(kStripes == 1U << (64 - 54));
 
+  struct Found {
+    PageId page;
+    const GroupEdits* group;
+  };
+  // Calls `visit` with the groups of a few frames at a time, latched. It waits for no latch, and so may leave
+  // some out.
+  template <class Visit>
+  void glance_at_groups(std::span<Frame* const> frames, Visit visit) const;
   void account(std::size_t before, std::size_t after);
   void wake_merger();
 

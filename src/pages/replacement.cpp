@@ -223,6 +223,9 @@ std::size_t FrameTable::make_room(bool any) {
   if (!spent) victims = turn_clock(any);
   Victims freed;
   Victims dirty;
+  if (!spent) std::ranges::copy_if(victims, std::back_inserter(dirty), &Frame::dirty);
+  if (dirty.size() > 1) announce_({dirty.data(), dirty.size()});
+  dirty.clear();
   for (Frame* frame : victims) {
     if (const PagePin pinned = frame->dirty() ? pin(*frame) : PagePin()) shelve_(pinned);
     if (!frame->dirty() && detach(*frame)) {

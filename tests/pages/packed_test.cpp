@@ -181,6 +181,7 @@ class PackedCache : public testing::Test {
     while (PagePin pin = parts().table.find(kVictim)) {
       Frame& frame = pin.frame();
       pin = {};
+      if (frame.dirty()) checkpoint();
       parts().table.evict(frame);
     }
   }
