@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "log/disk_reader.h"
 #include "log/keeper.h"
+#include "log/parallel_check.h"
 #include "log/ring.h"
 #include "log/segments.h"
 #include "runtime/fault.h"
@@ -136,10 +137,9 @@ class SegmentedLog final : public Log {
     if (!elects) TRY(keeper_.admit_received(start));
     TRY(keeper_.cover(start + records.size() + (elects ? 0 : kTimelineStartRoomBytes), elects));
     while (!records.empty()) {
-      const std::size_t intact =
-          intact_prefix(records.substr(0, LogRing::kLargestAppendBytes), end(), *history);
+      const std::size_t intact = copy_intact(records.substr(0, ring_.largest_extension()), *history);
       if (intact == 0) return fail(ErrorCode::kCorrupt, "received a damaged log record at {}", end());
-      ring_.append(records.substr(0, intact));
+      ring_.extend(intact);
       written_.raise(end());
       records.remove_prefix(intact);
     }
@@ -264,6 +264,13 @@ class SegmentedLog final : public Log {
   std::shared_ptr<const History> shared_history() const {
     const std::lock_guard lock(history_mutex_);
     return history_;
+  }
+
+  // Puts `bytes` past the ring's end, and gives the length of the intact records that they begin with.
+  std::size_t copy_intact(ByteView bytes, const History& history) {
+    const Lsn start = end();
+    ring_.await_room(start + bytes.size());
+    return intact_prefix_in_parallel(bytes, start, history, std::bind_front(&LogRing::copy_in, &ring_));
   }
 
   std::unexpected<Error> gone(Lsn from) const {

@@ -17,6 +17,7 @@ namespace {
 constexpr std::uint64_t kLinkGranuleBytes = 8;
 constexpr std::uint64_t kLinkWindowBytes = 4 * kMiB;
 constexpr std::uint64_t kLinkCount = kLinkWindowBytes / kLinkGranuleBytes;
+constexpr std::uint64_t kSmallestRingBytes = 16 * kMaxRecordBytes;
 
 std::uint64_t raise(std::atomic<std::uint64_t>& value, std::uint64_t to) {
   std::uint64_t current = value.load();
@@ -27,7 +28,7 @@ std::uint64_t raise(std::atomic<std::uint64_t>& value, std::uint64_t to) {
 
 }  // namespace
 
-LogRing::LogRing(std::uint64_t bytes) : bytes_(std::bit_ceil(std::max(bytes, 8 * kLargestAppendBytes))) {}
+LogRing::LogRing(std::uint64_t bytes) : bytes_(std::bit_ceil(std::max(bytes, kSmallestRingBytes))) {}
 
 void LogRing::reset(Lsn end, ByteView last_block) {
   const std::lock_guard lock(floor_latch_);
@@ -65,11 +66,15 @@ bool LogRing::copy_out(Lsn from, ByteSpan into) {
 
 Reservation LogRing::reserve(std::size_t bytes) {
   const Lsn start(end_.fetch_add(bytes));
-  if (start + bytes > room_.get()) [[unlikely]] {
-    wake(true);
-    CHECK(room_.wait(start + bytes));
-  }
+  await_room(start + bytes);
   return {start, start + bytes};
+}
+
+void LogRing::await_room(Lsn until) {
+  if (until > room_.get()) [[unlikely]] {
+    wake(true);
+    CHECK(room_.wait(until));
+  }
 }
 
 // The ring and its links are far larger than the processor's cache, and writers hold latches meanwhile.
@@ -107,9 +112,8 @@ void LogRing::fill(Reservation place, Timeline timeline, RecordKind kind, ByteVi
   wake(urgent);
 }
 
-void LogRing::append(ByteView records) {
-  const Reservation place = reserve(records.size());
-  copy_in(place.start, records);
+void LogRing::extend(std::size_t bytes) {
+  const Reservation place = reserve(bytes);
   raise(filled_, place.end.offset());
   raise(urgent_, place.end.offset());
   wake(true);

@@ -20,8 +20,6 @@ namespace tideline {
 
 class LogRing {
  public:
-  static constexpr std::size_t kLargestAppendBytes = 2 * kMaxRecordBytes;
-
   explicit LogRing(std::uint64_t bytes);
   // Continues at `end`; `last_block` is the log from the start of its block. Only readers may be active.
   void reset(Lsn end, ByteView last_block);
@@ -29,8 +27,12 @@ class LogRing {
   [[nodiscard]] Reservation reserve(std::size_t bytes);
   void fill(Reservation place, Timeline timeline, RecordKind kind, ByteView payload,
             const EditWriter& write_edits);
-  // For a sole writer with encoded records. They count as urgent.
-  void append(ByteView records);
+  // For a sole writer with encoded records. It waits for room past the end, copies them there, in any order
+  // and on any threads, and then extends the log by those that it vouches for. They count as urgent.
+  [[nodiscard]] std::size_t largest_extension() const { return size() / 8; }
+  void await_room(Lsn until);
+  void copy_in(Lsn at, ByteView bytes);
+  void extend(std::size_t bytes);
   [[nodiscard]] Lsn end() const { return Lsn(end_.load()); }
   [[nodiscard]] std::uint64_t size() const { return bytes_.size(); }
 
@@ -53,7 +55,6 @@ class LogRing {
 
  private:
   void warm_after(Reservation place) const;
-  void copy_in(Lsn at, ByteView bytes);
   [[nodiscard]] std::atomic_ref<std::uint64_t> link_from(std::uint64_t start) const;
 
   AlignedBuffer bytes_;

@@ -6,20 +6,19 @@ namespace tideline {
 namespace {
 
 constexpr Duration kFullDiskRetry = 50ms;
+constexpr Duration kHorizonRetry = 2ms;
+constexpr std::uint64_t kLargestAppendBytes = 12 * kMiB;  // Enough for the log to use several threads.
 constexpr std::uint64_t kBytesForEachMoved = 8;
 
 }  // namespace
 
-Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop) {
+Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop,
+                            const std::function<Lsn()>& horizon) {
   const Lsn end = chunk.start + bytes.size();
   std::unique_lock lock(mutex_);
   CHECK(end <= window_end());
   const Lsn before = next_;
-  for (LogRange gap = find_gap(chunk.start); gap.from < end; gap = find_gap(gap.until)) {
-    gap.until = std::min(gap.until, end);
-    store(gap.from, bytes.substr(gap.from.bytes_since(chunk.start), gap.until.bytes_since(gap.from)));
-    note_arrival(gap);
-  }
+  fill_gaps(lock, chunk.start, bytes);
   if (chunk.ends_at_record != 0) record_end_ = std::max(record_end_, end);
   for (Waiter* waiter : waiters_) {
     if (chunk.start <= waiter->position && waiter->position < end) waiter->arrived.notify_one();
@@ -29,12 +28,31 @@ Result<> Assembler::deliver(stream::Chunk chunk, ByteView bytes, const std::stop
     until = next_;
     const Lsn record_end = record_end_;
     lock.unlock();
-    TRY(append(until, record_end, stop));
+    TRY(append(until, record_end, horizon, stop));
     lock.lock();
   }
   start_over();
   appending_ = false;
   return {};
+}
+
+// Conduits copy side by side, unless they bring the same log.
+void Assembler::fill_gaps(std::unique_lock<Mutex>& lock, Lsn start, ByteView bytes) {
+  const Lsn end = start + bytes.size();
+  filled_.wait(lock, [&] {
+    return std::ranges::none_of(filling_,
+                                [&](LogRange other) { return other.from < end && start < other.until; });
+  });
+  const auto claim = filling_.insert(filling_.end(), {start, end});
+  for (LogRange gap = find_gap(start); gap.from < end; gap = find_gap(gap.until)) {
+    gap.until = std::min(gap.until, end);
+    lock.unlock();
+    store(gap.from, bytes.substr(gap.from.bytes_since(start), gap.until.bytes_since(gap.from)));
+    lock.lock();
+    note_arrival(gap);
+  }
+  filling_.erase(claim);
+  filled_.notify_all();
 }
 
 LogRange Assembler::gap_from(Lsn position) const {
@@ -89,6 +107,7 @@ void Assembler::note_arrival(LogRange range) {
 // While little waits, that is moved to the window's start. The rest of the window is then never touched, and
 // the start stays in the processor's cache.
 void Assembler::start_over() {
+  if (!filling_.empty()) return;
   const Lsn from = appended_;
   const std::uint64_t waiting = (early_.empty() ? next_.load() : early_.rbegin()->first).bytes_since(from);
   const std::uint64_t offset = from.bytes_since(base_) % kWindowBytes;
@@ -103,10 +122,19 @@ ByteView Assembler::view(Lsn from, Lsn until) const {
   return view_of(window_.span()).substr(from.bytes_since(base_) % kWindowBytes, until.bytes_since(from));
 }
 
-Result<> Assembler::append(Lsn until, Lsn record_end, const std::stop_token& stop) {
+Result<> Assembler::append(Lsn until, Lsn record_end, const std::function<Lsn()>& horizon,
+                           const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const Lsn from = log_.end();
-    const ByteView bytes = view(from, std::min(until, from + stream::kChunkBytes));
+    const Lsn limit = horizon ? std::max(horizon(), from) : Lsn::max();
+    if (limit < std::min(until, from + kMaxRecordBytes)) {
+      sleep_for(kHorizonRetry, stop);
+      continue;
+    }
+    // A nearly full disk may have room for a little, and so get on.
+    const bool roomy = from + kLargestAppendBytes < log_.disk_room().for_writes;
+    const ByteView bytes =
+        view(from, std::min({until, limit, from + (roomy ? kLargestAppendBytes : stream::kChunkBytes)}));
     // Else a damaged length would look like a record of which more is to come.
     const bool all_whole = from + bytes.size() == record_end;
     const ByteView records = all_whole ? bytes : bytes.substr(0, whole_prefix(bytes));

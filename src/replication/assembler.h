@@ -5,6 +5,8 @@
 // disk.
 #pragma once
 
+#include <functional>
+#include <list>
 #include <map>
 #include <vector>
 
@@ -28,12 +30,15 @@ class Assembler {
 
   explicit Assembler(Log& log) : log_(log), base_(log.end()), appended_(log.end()), next_(log.end()) {}
 
-  // The chunk must end by window_end(). After an error nothing more is appended.
-  [[nodiscard]] Result<> deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop);
+  // The chunk must end by window_end(). After an error nothing more is appended. Whoever appends waits for
+  // the horizon, if there is one, to pass what has come.
+  [[nodiscard]] Result<> deliver(stream::Chunk chunk, ByteView bytes, const std::stop_token& stop,
+                                 const std::function<Lsn()>& horizon = {});
 
   // The first byte that is missing.
   [[nodiscard]] Lsn next() const { return next_; }
-  [[nodiscard]] Lsn window_end() const { return appended_.load() + kWindowBytes; }
+  [[nodiscard]] Lsn appended() const { return appended_; }
+  [[nodiscard]] Lsn window_end() const { return appended() + kWindowBytes; }
   // The first missing stretch from `position` on. The last one ends at Lsn::max().
   [[nodiscard]] LogRange gap_from(Lsn position) const;
 
@@ -49,21 +54,24 @@ class Assembler {
   };
 
   // These four require mutex_.
+  void fill_gaps(std::unique_lock<Mutex>& lock, Lsn start, ByteView bytes);
   [[nodiscard]] LogRange find_gap(Lsn position) const;
-  void store(Lsn start, ByteView bytes);
   void note_arrival(LogRange range);
   void start_over();
 
-  Result<> append(Lsn until, Lsn record_end, const std::stop_token& stop);
+  void store(Lsn start, ByteView bytes);
+  Result<> append(Lsn until, Lsn record_end, const std::function<Lsn()>& horizon,
+                  const std::stop_token& stop);
   [[nodiscard]] ByteView view(Lsn from, Lsn until) const;
 
   Log& log_;
   // A ring, followed by a copy of its beginning, so that every record lies somewhere in one piece.
   const AlignedBuffer window_{kWindowBytes + kMaxRecordBytes};
 
-  mutable Mutex
-      mutex_;  // Guards changes to all below, and to the window. Bytes that have come do not change.
-  Lsn base_;   // What lies at the start of the window, or did some laps ago.
+  mutable Mutex mutex_;          // Guards changes to all below. Bytes that have come do not change.
+  std::list<LogRange> filling_;  // The gaps in these are being filled, and base_ stays meanwhile.
+  CondVar filled_;
+  Lsn base_;  // What lies at the start of the window, or did some laps ago.
   std::atomic<Lsn> appended_;
   std::atomic<Lsn> next_;
   std::map<Lsn, Lsn> early_;  // What has come beyond next_: until, from.

@@ -151,12 +151,13 @@ void Intake::steer() {
   if (!route_ || closing_.stop_requested()) return;
   conduits_.remove_if([](const Conduit& conduit) { return conduit.ended; });
   const Lsn next = assembler_.next();
-  const std::uint64_t backlog = written_.bytes_since(next);
+  const std::uint64_t backlog = written_.bytes_since(keeps_horizon_ ? assembler_.appended() : next);
   if (next < verified_until_ || backlog >= Assembler::kWindowBytes) {
     subscribed_from_ = Lsn::max();
   } else if (subscribed_from_ == Lsn::max() && backlog < kOldBytes) {
     subscribed_from_ = backlog < kSmallestClaimBytes ? next : written_;
   }
+  keeps_horizon_ = may_keep_horizon();
   steer_subscriptions();
   steer_fetchers(primary_);
   for (const std::string& name : route_->helpers) steer_fetchers(source_named(name));
@@ -269,13 +270,11 @@ LogRange Intake::offer_of(const Source& source) const {
 // The horizon only saves this node work. So it gives way as soon as the shard may need the log here: when
 // fewer than a sync set of other standbys keep up, when those save nothing, as barred ones do not, or when
 // this one has stopped gaining.
-Lsn Intake::fetch_limit() const {
+bool Intake::may_keep_horizon() const {
   const auto keeps_up = [&](const std::string& name) { return !sources_.at(name).resting(); };
-  const bool unhurried =
-      horizon_ && subscribed_from_ == Lsn::max() && !route_->awaited && !route_->starved() &&
-      clock_ - saving_at_ < kLongestCommit &&
-      std::cmp_greater_equal(std::ranges::count_if(route_->helpers, keeps_up), kDirectCopies);
-  return std::min(assembler_.window_end(), unhurried ? horizon_() : Lsn::max());
+  return horizon_ && subscribed_from_ == Lsn::max() && !route_->awaited && !route_->starved() &&
+         clock_ - saving_at_ < kLongestCommit &&
+         std::cmp_greater_equal(std::ranges::count_if(route_->helpers, keeps_up), kDirectCopies);
 }
 
 LogRange Intake::next_claim(const Source& source) const {
@@ -289,7 +288,7 @@ LogRange Intake::next_claim(const Source& source) const {
   const auto allowance = static_cast<std::uint64_t>(source.allowance);
   if (claims * kSmallestClaimBytes >= allowance + (route_->awaited ? kSmallestClaimBytes : 0)) return {};
   const LogRange offer = offer_of(source);
-  const LogRange gap = first_unpromised({offer.from, std::min(offer.until, fetch_limit())});
+  const LogRange gap = first_unpromised({offer.from, std::min(offer.until, assembler_.window_end())});
   return {gap.from,
           std::min(gap.until, gap.from + std::max(allowance / most_fetchers(), kSmallestClaimBytes))};
 }

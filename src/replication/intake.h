@@ -117,7 +117,7 @@ class Intake {
   [[nodiscard]] Lsn first_missing(const stream::Share& share) const;
   [[nodiscard]] std::size_t most_fetchers() const;
   [[nodiscard]] LogRange offer_of(const Source& source) const;
-  [[nodiscard]] Lsn fetch_limit() const;
+  [[nodiscard]] bool may_keep_horizon() const;
   [[nodiscard]] LogRange first_unpromised(LogRange within) const;
   [[nodiscard]] LogRange next_claim(const Source& source) const;
 
@@ -126,6 +126,7 @@ class Intake {
   const ReceiverOptions& options_;
   const std::function<void(const Error&)> on_failure_;
   const std::function<Lsn()> horizon_;
+  std::atomic<bool> keeps_horizon_ = false;
   std::stop_source closing_;
 
   Mutex mutex_;  // Guards all below.

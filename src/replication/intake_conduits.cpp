@@ -136,7 +136,9 @@ Result<> Intake::receive_until(Lock& lock, Conduit& conduit, PeerConnection& con
     conduit.note_news();
     conduit.delivering = true;
     lock.unlock();
-    const Result<> delivered = assembler_.deliver(chunk, view_of(bytes), closing_.get_token());
+    const Result<> delivered = assembler_.deliver(chunk, view_of(bytes), closing_.get_token(), [this] {
+      return keeps_horizon_ ? horizon_() : Lsn::max();
+    });
     // Before the conduit closes, or the primary's complaint about that may pass for the cause.
     if (!delivered) on_failure_(delivered.error());
     lock.lock();

@@ -40,7 +40,7 @@ struct ReceiverHooks {
   std::function<StandbyReport()> report;                    // Up to a hundred times a second.
   std::function<void(const PrimaryProgress&)> on_progress;  // Just before each report. Optional.
   std::function<void(const Error&)> on_lost;                // At most once, as soon as it is known. Optional.
-  // While far behind, and while nobody needs its flush, the standby fetches no further than this. Called
+  // While far behind, and while nobody needs its flush, the standby appends no further than this. Called
   // from several threads at once. Optional.
   std::function<Lsn()> horizon;
 };

@@ -287,6 +287,28 @@ TEST(Assembler, TakesChunksInAnyOrderAndTwice) {
   EXPECT_TRUE(standby.contents() == all);
 }
 
+// The first chunk comes last, so the log gets all at once, and verifies it on several threads.
+TEST(Assembler, AppendsALongStretchUpToItsFirstDamage) {
+  std::mt19937_64 random(5);
+  const Primary primary;
+  primary.write_random(11 * kMiB, random, 20'000);
+  const Bytes sound = primary.contents();
+  for (std::size_t mib = 0; mib <= 12; ++mib) {
+    Bytes sent = sound;
+    const std::size_t intact = whole_prefix(ByteView(sound).substr(0, mib * kMiB));
+    if (intact < sent.size()) sent[intact + mib % 8] ^= 1;  // In the checksum, or in a length.
+    Standby standby("n2");
+    standby.options.buffer_bytes = 128 * kMiB;
+    standby.reopen();
+    must(standby.log->adopt(primary.log->history()));
+    Assembler assembler(*standby.log);
+    must(assembler.deliver({Lsn(1), 1}, ByteView(sent).substr(1), {}));
+    EXPECT_EQ(assembler.deliver({Lsn(0), 0}, ByteView(sent).substr(0, 1), {}).has_value(), sent == sound);
+    EXPECT_EQ(standby.flush(), Lsn(intact));
+    EXPECT_TRUE(standby.contents() == sound.substr(0, intact));
+  }
+}
+
 TEST(Assembler, GoesRoundItsWindowWhileChunksWait) {
   std::mt19937_64 random(4);
   const Primary primary;

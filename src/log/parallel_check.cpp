@@ -1,0 +1,47 @@
+#include "log/parallel_check.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "runtime/task.h"
+
+namespace tideline {
+namespace {
+
+constexpr std::size_t kPieceBytes = kMaxRecordBytes;
+constexpr std::size_t kBytesWorthAThread = 2 * kMiB;
+constexpr std::size_t kMostThreads = 4;
+
+}  // namespace
+
+std::size_t intact_prefix_in_parallel(ByteView bytes, Lsn start, const History& history,
+                                      const std::function<void(Lsn, ByteView)>& take) {
+  const auto check = [&](std::size_t from, std::size_t until) {
+    while (const std::size_t intact = intact_prefix(bytes.substr(from, std::min(until - from, kPieceBytes)),
+                                                    start + from, history)) {
+      take(start + from, bytes.substr(from, intact));
+      from += intact;
+    }
+    return from;
+  };
+  const std::size_t threads = std::min(bytes.size() / kBytesWorthAThread, kMostThreads);
+  if (threads < 2) return check(0, bytes.size());
+
+  // The parts are cut by lengths that are not verified yet. So each counts only if all before it are intact.
+  std::vector<std::size_t> starts(threads);
+  std::vector<std::size_t> reached(threads);
+  std::vector<Task> helpers;
+  for (std::size_t part = 0; part + 1 < threads; ++part) {
+    starts[part + 1] = starts[part] + whole_prefix(bytes.substr(starts[part], bytes.size() / threads));
+    helpers.push_back(start_task("log-check", [&, part](const std::stop_token&) {
+      reached[part] = check(starts[part], starts[part + 1]);
+    }));
+  }
+  reached.back() = check(starts.back(), bytes.size());
+  helpers.clear();
+  std::size_t last = 0;
+  while (last + 1 < threads && reached[last] == starts[last + 1]) ++last;
+  return reached[last];
+}
+
+}  // namespace tideline
