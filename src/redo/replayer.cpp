@@ -23,21 +23,25 @@ constexpr int kShortBatchesWhenCaughtUp = 10;  // In a row.
 
 struct Batch {
   AlignedBuffer records{kBatchBytes};
+  Lsn start;
   Lsn end;
   std::vector<std::vector<LoggedEdit>> shares;  // One for each worker.
+  enum class State : std::uint8_t { kRead, kDealing, kDealt, kMalformed } state = State::kRead;
   std::size_t unfinished_shares = 0;
 };
 
-// One thread reads the log and deals each batch's edits out by group. Every worker takes the batches
-// in order, so a page's edits stay in order, and the last to finish a batch publishes its end.
+// One thread reads the log in batches, and whoever is free deals a batch's edits out by group. Every worker
+// takes the batches in order, so a page's edits stay in order, and the last to finish a batch publishes its
+// end.
 class ParallelReplayer final : public Replayer {
  public:
   ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads)
       : target_(cache), source_(source), limit_(limit), appliers_(threads, Applier(cache)) {
     for (Batch& batch : batches_) batch.shares.resize(threads);
     for (std::size_t share = 0; share < threads; ++share) {
-      workers_.push_back(
-          start_task("replay", [this, share](const std::stop_token& stop) { work(share, stop); }));
+      workers_.push_back(start_task("replay", [this, share](const std::stop_token& stop) {
+        if (auto outcome = work(share, stop); !outcome) give_up(outcome.error());
+      }));
     }
     dispatcher_ = start_task("replay-reader", [this](const std::stop_token& stop) {
       if (auto outcome = dispatch(stop); !outcome) give_up(outcome.error());
@@ -69,13 +73,13 @@ class ParallelReplayer final : public Replayer {
         if (!sleep_for(kGatherTime, stop)) break;
         continue;
       }
-      const std::size_t edits = TRY(deal(*batch, {batch->records.data(), size}, next));
-      next = batch->end;
+      batch->start = next;
+      next = batch->end = next + size;
       awaited = next + 1;
       target_.note_dispatched(next);
       short_batches = next == limit && size < kBatchBytes / 2 ? short_batches + 1 : 0;
       if (short_batches == kShortBatchesWhenCaughtUp) target_.note_caught_up();
-      TRY(run(*batch, edits, next == limit));
+      TRY(run(*batch, next == limit));
       if (next == limit) sleep_for(began + kGatherTime - now(), stop);
     }
     return {};
@@ -89,10 +93,10 @@ class ParallelReplayer final : public Replayer {
     return &*std::ranges::find(batches_, std::size_t{0}, &Batch::unfinished_shares);
   }
 
-  static Result<std::size_t> deal(Batch& batch, ByteView records, Lsn start) {
+  static Result<std::size_t> deal(Batch& batch) {
     for (auto& share : batch.shares) share.clear();
     std::size_t edits = 0;
-    RecordCursor cursor(records, start);
+    RecordCursor cursor({batch.records.data(), batch.end.bytes_since(batch.start)}, batch.start);
     while (const std::optional<Record> record = cursor.next()) {
       TRY(for_each_edit(record->edits, [&](const Edit& edit) {
         const std::uint64_t mixed = group_of(edit.page) * 0x9E3779B97F4A7C15 >> 32;
@@ -100,11 +104,14 @@ class ParallelReplayer final : public Replayer {
         ++edits;
       }));
     }
-    batch.end = cursor.position();
+    if (cursor.position() != batch.end)
+      return fail(ErrorCode::kCorrupt, "the log record at {} is malformed", cursor.position());
     return edits;
   }
 
-  Result<> run(Batch& batch, std::size_t edits, bool at_limit) {
+  Result<> run(Batch& batch, bool at_limit) {
+    // With more to read, this thread leaves the dealing to a worker.
+    const std::size_t edits = at_limit ? TRY(deal(batch)) : 0;
     std::unique_lock lock(mutex_);
     if (queued_ == finished_ && edits < kSmallBatchEdits && at_limit) {
       lock.unlock();
@@ -113,27 +120,51 @@ class ParallelReplayer final : public Replayer {
       publish(batch.end);
       return {};
     }
+    batch.state = at_limit ? Batch::State::kDealt : Batch::State::kRead;
     batch.unfinished_shares = batch.shares.size();
     queue_[queued_++ % queue_.size()] = &batch;
     lock.unlock();
-    batch_queued_.notify_all();
+    at_limit ? batch_queued_.notify_all() : batch_queued_.notify_one();
     return {};
   }
 
-  // When asked to stop, it first finishes what was dealt out, so the pages end at one position.
-  void work(std::size_t share, const std::stop_token& stop) {
-    for (std::uint64_t turn = 0;; ++turn) {
-      std::unique_lock lock(mutex_);
-      if (!batch_queued_.wait(lock, stop, [&] { return turn < queued_; })) return;
-      Batch& batch = *queue_[turn % queue_.size()];
+  // Requires mutex_.
+  Batch* first_to_deal() const {
+    for (std::uint64_t turn = finished_; turn < queued_; ++turn) {
+      if (Batch* batch = queue_[turn % queue_.size()]; batch->state == Batch::State::kRead) return batch;
+    }
+    return nullptr;
+  }
+
+  // Null if the work is over. Dealing comes first, since all workers wait for that.
+  Batch* await_turn(std::uint64_t turn, const std::stop_token& stop) {
+    std::unique_lock lock(mutex_);
+    if (!batch_queued_.wait(lock, stop, [&] { return turn < queued_; })) return nullptr;
+    Batch* const own = queue_[turn % queue_.size()];
+    while (true) {
+      batch_queued_.wait(lock,
+                         [&] { return own->state != Batch::State::kDealing || first_to_deal() != nullptr; });
+      Batch* const batch = first_to_deal();
+      if (batch == nullptr) return own->state == Batch::State::kDealt ? own : nullptr;
+      batch->state = Batch::State::kDealing;
       lock.unlock();
-      if (auto applied = appliers_[share].apply(batch.shares[share]); !applied) {
-        give_up(applied.error());
-        return;
-      }
+      const Result<std::size_t> dealt = deal(*batch);
+      if (!dealt) give_up(dealt.error());
       lock.lock();
-      if (--batch.unfinished_shares > 0) continue;
-      const Lsn end = batch.end;
+      batch->state = dealt ? Batch::State::kDealt : Batch::State::kMalformed;
+      batch_queued_.notify_all();
+    }
+  }
+
+  // When asked to stop, it first finishes what was read, so the pages end at one position.
+  Result<> work(std::size_t share, const std::stop_token& stop) {
+    for (std::uint64_t turn = 0;; ++turn) {
+      Batch* const batch = await_turn(turn, stop);
+      if (batch == nullptr) return {};
+      TRY(appliers_[share].apply(batch->shares[share]));
+      std::unique_lock lock(mutex_);
+      if (--batch->unfinished_shares > 0) continue;
+      const Lsn end = batch->end;
       ++finished_;
       lock.unlock();
       batch_finished_.notify_one();
@@ -157,7 +188,7 @@ class ParallelReplayer final : public Replayer {
   const Watermark& limit_;
   std::vector<Applier> appliers_;  // One for each share.
 
-  mutable Mutex mutex_;  // Guards what follows, and each batch's unfinished_shares.
+  mutable Mutex mutex_;  // Guards what follows, and each batch's state and unfinished_shares.
   std::array<Batch, kBatchesInFlight> batches_;
   std::array<Batch*, kBatchesInFlight> queue_{};
   std::uint64_t queued_ = 0;
