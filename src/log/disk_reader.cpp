@@ -20,9 +20,11 @@ Result<std::size_t> read_unaligned(const Segments& segments, Lsn from, ByteSpan 
   struct Bounce {
     AlignedBuffer buffer{kChunkBytes, AlignedBuffer::Pages::kSmall};
   };
-  const AlignedBuffer& buffer = task_local<Bounce>().buffer;
   std::size_t done = 0;
+  if (from == block_start(from) && reinterpret_cast<std::uintptr_t>(into.data()) % kDirectAlignment == 0)
+    done = TRY(segments.read(from, into.first(into.size() / kDirectAlignment * kDirectAlignment)));
   while (done < into.size()) {
+    const AlignedBuffer& buffer = task_local<Bounce>().buffer;
     const Lsn first = block_start(from + done);
     const std::size_t size = std::min(block_end(from + into.size()).bytes_since(first), buffer.size());
     const ByteView got(buffer.data(), TRY(segments.read(first, buffer.span().first(size))));

@@ -3,6 +3,7 @@
 #include "base/memory.h"
 #include "replication/routes.h"
 #include "runtime/fault.h"
+#include "runtime/file.h"
 
 namespace tideline {
 namespace {
@@ -71,6 +72,9 @@ Result<> Feed::send_raw(Outlet& outlet, LogRange range) {
     const bool old = log_.written().get().bytes_since(range.from) >= kOldBytes;
     ByteSpan piece = outlet.buffer.first(
         std::min(range.until.bytes_since(range.from), old ? stream::kChunkBytes : kPieceBytes));
+    // From a block's start on, the disk fills the buffer itself.
+    if (const std::size_t odd = range.from.offset() % kDirectAlignment; old && odd != 0)
+      piece = piece.first(std::min(piece.size(), kDirectAlignment - odd));
     if (outlet.holds_back) {
       (void)await(range.from + (piece.size() - 1), outlet.held_until, outlet.stop);
       outlet.held_until = now() + kBystanderGap;
