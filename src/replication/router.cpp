@@ -49,11 +49,12 @@ void LinkGauge::note(const Reading& reading, Instant at) {
   unqueued_at_ = at;
 }
 
-bool Hunger::judge(std::uint64_t backlog, Instant at, Duration patience) {
-  if (backlog < kOldBytes) {
+bool Hunger::judge(Backlog backlog, Instant at, Duration patience) {
+  if (backlog.to_flush < kOldBytes) {
     *this = {};
   } else if (!mark_ || at - mark_->first >= patience) {
-    starved_ = starved_ || (mark_ && backlog >= mark_->second);
+    starved_ = starved_ || (mark_ && backlog.to_flush >= mark_->second.to_flush &&
+                            backlog.to_replay >= mark_->second.to_replay);
     mark_ = {at, backlog};
   }
   return starved_;
@@ -74,7 +75,9 @@ std::map<std::string, Route> Router::plan(std::vector<Place> places,
     place.has_old_log = place.fit && backlog < kOldBytes;
     // More sources are of no use to one that hangs or limps.
     const bool could_take_more = standby->present && !standby->limps;
-    place.starved = hunger_[place.name].judge(could_take_more ? backlog : 0, at, options_.lag_limit);
+    const Hunger::Backlog both{backlog, written.bytes_since(standby->replayed)};
+    place.starved =
+        hunger_[place.name].judge(could_take_more ? both : Hunger::Backlog(), at, options_.lag_limit);
     const bool close = place.has_old_log && !standby->limps;
     if (close) may_relay_from_.try_emplace(place.name, at);
     const auto from = may_relay_from_.find(place.name);

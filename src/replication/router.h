@@ -39,10 +39,16 @@ class LinkGauge {
 // Tells whether a standby that is behind has failed to gain on the log. That holds until it has caught up.
 class Hunger {
  public:
-  [[nodiscard]] bool judge(std::uint64_t backlog, Instant at, Duration patience);
+  // One that keeps within its horizon gains only in replay, until that has passed the log that it had.
+  struct Backlog {
+    std::uint64_t to_flush = 0;
+    std::uint64_t to_replay = 0;
+  };
+
+  [[nodiscard]] bool judge(Backlog backlog, Instant at, Duration patience);
 
  private:
-  std::optional<std::pair<Instant, std::uint64_t>> mark_;
+  std::optional<std::pair<Instant, Backlog>> mark_;
   bool starved_ = false;
 };
 

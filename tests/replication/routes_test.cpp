@@ -72,10 +72,20 @@ TEST(Routes, OneThatStarvesAlsoDrawsOnThePrimaryAndOnThoseWellAheadOfIt) {
 TEST(Hunger, LastsFromFailingToGainUntilHavingCaughtUp) {
   Hunger hunger;
   Instant at{1h};
-  const auto after_a_second = [&](std::uint64_t mib) { return hunger.judge(mib * kMiB, at += 1s, 1s); };
+  const auto after_a_second = [&](std::uint64_t mib) {
+    return hunger.judge({mib * kMiB, mib * kMiB}, at += 1s, 1s);
+  };
   EXPECT_FALSE(after_a_second(1) || after_a_second(900) || after_a_second(800));
   EXPECT_TRUE(after_a_second(810) && after_a_second(100));
   EXPECT_FALSE(after_a_second(10) || after_a_second(200));
+}
+
+TEST(Hunger, SparesAStandbyThatGainsInReplayOnly) {
+  Hunger hunger;
+  Instant at{1h};
+  EXPECT_FALSE(hunger.judge({900 * kMiB, 3 * kGiB}, at += 1s, 1s));
+  EXPECT_FALSE(hunger.judge({950 * kMiB, 2 * kGiB}, at += 1s, 1s));
+  EXPECT_TRUE(hunger.judge({990 * kMiB, 2 * kGiB}, at += 1s, 1s));
 }
 
 std::map<std::string, Route> mesh_of(const std::vector<Place>& places) {
