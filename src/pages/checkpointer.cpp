@@ -78,6 +78,19 @@ Lsn Checkpointer::admit_replay(Lsn position, const std::stop_token& stop) const 
 
 Lsn Checkpointer::late_from() const { return redo_.get() + options_.redo_bytes / 2; }
 
+// A step costs by its pages. Where log leaves few, it must pass much of that, or it holds back a fast replay.
+Lsn Checkpointer::late_step_end() const {
+  const std::uint64_t bytes = std::max(options_.redo_bytes / 16, kLeastLateStepBytes);
+  std::vector<Lsn> ages;
+  for (const Frame& frame : table_.frames()) {
+    if (const Lsn since = frame.dirty_since.load(); since != Lsn::max()) ages.push_back(since);
+  }
+  if (ages.size() <= bytes / kPageBytes) return Lsn::max();
+  const auto first_left = ages.begin() + static_cast<std::ptrdiff_t>(bytes / kPageBytes);
+  std::ranges::nth_element(ages, first_left);
+  return std::max(*first_left, redo_.get() + bytes);
+}
+
 // Past three quarters, giving way would only stop replay, or let the log fill the disk.
 Urgency Checkpointer::urgency() const {
   const std::uint64_t lag = position_.settled().get().bytes_since(redo_.get());
@@ -201,8 +214,9 @@ void Checkpointer::run_continuously(const std::stop_token& stop) {
     began_at = position_.settled().get();
     // A turn takes every eighth stripe, so that each has its share of the tables that are dear to write. A
     // late step takes the oldest changes instead, and no more, since replay may be waiting for its end.
-    const Lsn oldest_until = redo_.get() + std::max(options_.redo_bytes / 16, kLeastLateStepBytes);
-    const auto takes = [&, late = began_at >= late_from()](PageId id, Lsn since) {
+    const bool late = began_at >= late_from();
+    const Lsn oldest_until = late ? late_step_end() : Lsn();
+    const auto takes = [&](PageId id, Lsn since) {
       return late ? since < oldest_until : number_of(id) / kStripePages % kStepsPerRound == turn;
     };
     const Result<> done = step(takes, pace, stop);

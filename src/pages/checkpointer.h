@@ -39,6 +39,7 @@ class Checkpointer {
   enum class Patches : bool { kSpill, kDrop };
 
   [[nodiscard]] Lsn late_from() const;
+  [[nodiscard]] Lsn late_step_end() const;
   [[nodiscard]] Urgency urgency() const;
   Result<> write(std::vector<PageId> pages, Lsn goal, const Pace& pace, const std::stop_token& stop);
   Result<> write_everything(Lsn goal, const Pace& pace, const std::stop_token& stop);
