@@ -22,6 +22,8 @@ constexpr Duration kBinPatience = 10min;
 constexpr Duration kLull = 3s;
 // Larger segments mean a fast log, where writing every byte twice costs more than it saves.
 constexpr std::uint64_t kLargestZeroedBytes = 8 * kMiB;
+// Where segments are kept, new ones may be needed for good, and not just until recycling sets in.
+constexpr std::uint64_t kLargestZeroedBytesIfKept = 2 * kMiB;
 // These bound what opening has to scan, and how much lost log can pass for a torn tail.
 constexpr std::uint64_t kReachBytes = 32 * kMiB;
 constexpr Duration kReachTime = 1s;
@@ -246,7 +248,8 @@ Result<bool> LogKeeper::prepare(Lsn flushed, Space space) {
   if (segments_.extent().end >= until)
     return segments_.drop_spare(flushed + most_ahead(space) * 5 / 4 + size);
   if (space.free_bytes < space.reserve_bytes / 2 + size) return false;
-  const bool zeroed = segment_bytes_for_rate() <= kLargestZeroedBytes;
+  const bool keeps = control_.kept().files().bytes() > 0;
+  const bool zeroed = segment_bytes_for_rate() <= (keeps ? kLargestZeroedBytesIfKept : kLargestZeroedBytes);
   // Where taking space means clearing it, one thread is slower than a standby that catches up.
   const bool hurried =
       !zeroed && demanded_bytes_ >= 4 * size && slack_bytes(space) >= Segments::kMostAtOnce * size;
