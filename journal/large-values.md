@@ -2,10 +2,10 @@
 
 **Problem.** Every node writes a 7 KiB receipt twice: to its log, and later to a page. The aim on one ordinary disk is 40,000 payments a second,
 at 22 KB and 1.6 transfers each. Today a payment takes 33 to 36 KB and 2.6 to 2.9, and the top is about 27,000. Two cures were prototyped:
-[the log as the value's home](value-in-log.md), and [the value written once, to its page](value-in-page.md). Neither is in the product.
+[the log as the value's home](value-in-log.md), and [the value written once, to its page](value-in-page.md). Neither is in the product, which has [a third way](logged-pages.md).
 
 **Finding.** The log is the faster, by 10% in batches and 17% singly, and rejoins sooner. The page way failed `compare` in two runs of three, for a reason
-that is not known. Neither comes near the aim, since most transfers are reads of leaves. **Build neither yet.** Cut those reads first; of the two, the evidence is for the log.
+that is not known. Neither comes near the aim, since most transfers are reads of leaves. Of the two, the evidence is for the log.
 
 ## Head to head
 
@@ -59,9 +59,8 @@ about 18 KB and 0.5 transfers, and the page way 12 KB and 0.55. Denser leaves ne
 
 ## The choice
 
-If one had to be built today, it would be the log. It won on rate, median and rejoin in every pair of runs, and it leaves the commit and crash recovery as they are.
-But its lead is small for its price, and its prototype omits the ledger's cost. Three things would turn the choice to pages, and are cheap to learn:
+The log. It won on rate, median and rejoin in every pair of runs, and it leaves the commit and crash recovery as they are. The page way stays out while its failure
+of `compare` is unexplained.
 
-1. Why `compare` failed. Until that is known and cured, the page way is out.
-2. Whether its two syncs, sent together, close the gap. `TIDELINE_OWN_BATCH=0` tries that with a thread.
-3. Whether bytes become the limit once the leaves are cached. Run both, and today's way, with a cache that holds them.
+At first neither was built, since the log's lead was small for its price: a ledger, and a change to every way of copying a node. That price was a wrong guess.
+[A record can stand for a page](logged-pages.md), which needs neither, and that is what was built.

@@ -6,7 +6,7 @@ but it kept no segment and collected no garbage. This one does both: [the patch]
 
 **Finding.** Where receipts are only appended, the second write goes and nothing takes its place. Where they are replaced at random, as in `payments`, and the
 files may grow by a third, the collector moves 7.2 KB for the 8.2 that are saved. What remains is a fifth more rate in batches, none singly, 30% less processor time on a
-standby, and a much faster rejoin. The price is a second kind of data, which every copy of a node must carry. It is not in the product.
+standby, and a much faster rejoin. The price is a second kind of data, which every copy of a node must carry. It is not in the product, which has [the same idea one layer lower](logged-pages.md).
 
 ## The collector
 
