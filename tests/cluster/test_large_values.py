@@ -1,0 +1,100 @@
+"""Large values stay in the log's files, which each node keeps and collects."""
+
+import harness
+import pytest
+from harness import RELEASED, STEADY, eventually
+
+ROWS = 1000
+SETTINGS = [STEADY, "redo_time=200ms", "archive_interval=200ms"]
+CREATE = f"""
+CREATE TABLE receipts (id int PRIMARY KEY, turn int, body text);
+INSERT INTO receipts SELECT n, 0, repeat(md5(n::text), 220) FROM generate_series(1, {ROWS}) n
+"""
+REPLACE = "UPDATE receipts SET turn = turn + 1, body = repeat(md5((id + turn + 1)::text), 220) WHERE {}"
+AUDIT = "SELECT count(*), sum(turn) FROM receipts WHERE body = repeat(md5((id + turn)::text), 220)"
+
+
+def hole_bytes(file):
+    facts = file.stat()
+    return facts.st_size - facts.st_blocks * 512
+
+
+def await_kept_log(shard, node):
+    eventually("log is kept", lambda: list((shard.dir / node).glob("log/*.kept")))
+
+
+def audit_everywhere(shard, turns):
+    shard.run("status", "--wait", "90s")
+    shard.await_replay()
+    for node in (shard.primary(), *shard.standbys()):
+        assert shard.sql(AUDIT, node=node) == [(ROWS, turns)]
+    shard.run("compare")
+
+
+def test_replaced_values_are_collected_and_the_others_outlive_crashes_and_a_restore(new_shard):
+    shard = new_shard().up(standbys=0, settings=SETTINGS)
+    shard.sql(CREATE)
+    shard.run("backup", "create")
+    for turn in range(1, 7):  # Each leaves a twentieth behind, in every one of its files.
+        shard.sql(REPLACE.format(f"id % 20 >= {turn}"))
+    turns = sum(ROWS // 20 * (20 - turn) for turn in range(1, 7))
+
+    def first_file_is_a_pack():
+        firsts = (shard.dir / "n1/log").glob("0000000000000000-*.kept")
+        return any(file.name.split("-")[2] != "0" for file in firsts)
+
+    eventually("the survivors have moved", first_file_is_a_pack)
+    shard.kill("n1")
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "primary")
+    assert shard.sql(AUDIT) == [(ROWS, turns)]
+    shard.run("backup", "create", "--incremental")
+    assert new_shard("copy").up("--from-repo", shard.dir / "repo", standbys=0).sql(AUDIT) == [(ROWS, turns)]
+
+
+def test_a_resync_brings_back_the_values_of_deleted_files(new_shard):
+    shard = new_shard().up(settings=[*SETTINGS, "page_check_interval=0s"])
+    shard.sql(CREATE)
+    await_kept_log(shard, "n3")
+    shard.run("cluster", "stop", "n3")
+    for file in (shard.dir / "n3/log").glob("*.kept"):
+        file.unlink()
+    shard.run("cluster", "start", "n3")
+    shard.await_state("n3", "standby")
+    assert shard.run("compare", check=False).returncode != 0
+    shard.run("resync", "n3")
+    audit_everywhere(shard, 0)
+
+
+def test_a_restore_that_reuses_a_folder_keeps_its_values(new_shard):
+    shard = new_shard().up(standbys=0, settings=SETTINGS)
+    shard.sql(CREATE)
+    shard.sql("CREATE TABLE more (id int, turn int, body text)")
+    shard.sql("INSERT INTO more SELECT receipts.* FROM receipts, generate_series(1, 3)")
+    shard.run("backup", "create", "--checkpoint-spread", "1ms")
+    await_kept_log(shard, "n1")
+    shard.run("cluster", "stop", "n1")
+    assert "Kept" in shard.run("restore", "--reuse", "--into", shard.dir / "n1").stderr
+    shard.run("rollback", "n1", "--yes")
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "primary")
+    assert shard.sql(AUDIT) == [(ROWS, 0)]
+    assert shard.sql(AUDIT.replace("receipts", "more")) == [(3 * ROWS, 0)]
+
+
+@pytest.mark.skipif(not RELEASED.exists(), reason=f"{RELEASED} is missing: scripts/released.sh builds it")
+def test_values_of_the_last_release_give_their_pages_back_once_they_are_replaced(new_shard, monkeypatch):
+    with monkeypatch.context() as released:
+        released.setattr(harness, "PROGRAM", RELEASED)
+        shard = new_shard().up(settings=SETTINGS)
+        shard.sql(CREATE)
+        shard.await_replay()
+        shard.run("backup", "create", "--from", "n2", "--checkpoint-spread", "1ms")
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2")
+    shard.sql(REPLACE.format("id % 2 = 0"))
+    audit_everywhere(shard, ROWS // 2)
+    shard.run("switchover", "--to", "n2")
+    shard.sql(REPLACE.format("true"))
+    eventually("they are holes", lambda: hole_bytes(shard.dir / "n2/pages/000000.pages") > ROWS * 4096)
+    audit_everywhere(shard, ROWS * 3 // 2)
