@@ -1,7 +1,9 @@
 #include "runtime/device.h"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -47,7 +49,11 @@ Device& Device::of_file(int descriptor) {
   static Mutex mutex;
   static auto* const devices = new std::map<dev_t, Device>;
   const std::lock_guard lock(mutex);
-  if (!devices->contains(facts.st_dev)) devices->emplace(facts.st_dev, queue_of(facts.st_dev));
+  if (!devices->contains(facts.st_dev)) {
+    struct statfs mount{};
+    const bool in_memory = fstatfs(descriptor, &mount) == 0 && mount.f_type == TMPFS_MAGIC;
+    devices->try_emplace(facts.st_dev, queue_of(facts.st_dev), in_memory);
+  }
   return devices->at(facts.st_dev);
 }
 

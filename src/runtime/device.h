@@ -36,7 +36,8 @@ class Device {
   static constexpr std::size_t kUsualQueue = 256;
 
   // The kernel holds `queue` requests for it at most.
-  explicit Device(std::size_t queue = kUsualQueue) : read_places_(queue / 8 * 5), write_places_(queue / 4) {}
+  explicit Device(std::size_t queue = kUsualQueue, bool in_memory = false)
+      : in_memory_(in_memory), read_places_(queue / 8 * 5), write_places_(queue / 4) {}
   // Lives as long as the process.
   static Device& of_file(int descriptor);
 
@@ -63,6 +64,8 @@ class Device {
   [[nodiscard]] std::size_t piece_transfers() const { return write_places_.size(); }
   [[nodiscard]] std::size_t window_bytes() const { return window_.load(std::memory_order_relaxed); }
   [[nodiscard]] DeviceLoad load() const;
+  // A tmpfs, where a transfer is only a copy.
+  [[nodiscard]] bool in_memory() const { return in_memory_; }
 
   static constexpr std::size_t kLeastWindowBytes = kMiB;
   static constexpr std::size_t kMostWindowBytes = 16 * kMiB;
@@ -92,6 +95,7 @@ class Device {
   void release(Urgency urgency, std::size_t bytes, Instant time);
   void end_epoch(Instant time);
 
+  const bool in_memory_;
   // Whoever finds the kernel's queue full sleeps in it, a worker with all its sessions. So batches of misses
   // wait here, and leave room for flushes and for single reads, whose session may hold a lock.
   Allowance read_places_;

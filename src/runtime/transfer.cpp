@@ -71,9 +71,27 @@ bool rings_allowed() {
   return setting == nullptr || std::string_view(setting) != "sync";
 }
 
+std::size_t size_of(const Transfer& transfer) {
+  std::size_t bytes = 0;
+  for (const iovec& part : transfer.parts) bytes += part.iov_len;
+  return bytes;
+}
+
+std::size_t size_of(std::span<const Transfer> transfers) {
+  std::size_t bytes = 0;
+  for (const Transfer& transfer : transfers) bytes += size_of(transfer);
+  return bytes;
+}
+
+// A ring hands each transfer of a tmpfs to a thread of the kernel, which costs more than a short copy.
+bool is_short_copy(std::span<const Transfer> transfers) {
+  return transfers.front().file->device().in_memory() && size_of(transfers) <= kMiB;
+}
+
 // Rings are lent out, so that threads that come and go do not each make one.
 void run_at_once(std::span<const Transfer> transfers, bool writing, std::span<int> results) {
   static const bool allowed = rings_allowed();
+  if (is_short_copy(transfers)) return run_plainly(transfers, writing, results);
   if (LightStrand* light = Strand::current().light(); light != nullptr && (allowed || !writing)) {
     light->run_requests(results, [&](std::size_t index, io_uring_sqe& request) {
       prepare(request, transfers[index], writing);
@@ -96,19 +114,11 @@ void run_at_once(std::span<const Transfer> transfers, bool writing, std::span<in
   idle->push_back(std::move(ring));
 }
 
-std::size_t size_of(const Transfer& transfer) {
-  std::size_t bytes = 0;
-  for (const iovec& part : transfer.parts) bytes += part.iov_len;
-  return bytes;
-}
-
 Result<> run(std::span<const Transfer> transfers, bool writing) {
   constexpr std::size_t kRequestBytes = 8 * kKiB;  // A request costs a disk about as much as this many bytes.
   if (transfers.empty()) return {};
-  std::size_t total = 0;
-  for (const Transfer& transfer : transfers) total += size_of(transfer);
   Device& device = transfers.front().file->device();
-  const Urgency urgency = transfers.front().file->urgency_of(total);
+  const Urgency urgency = transfers.front().file->urgency_of(size_of(transfers));
   const std::size_t most = std::min(kMostAtOnce, device.piece_transfers());
   for (std::size_t count = 0; !transfers.empty(); transfers = transfers.subspan(std::exchange(count, 0))) {
     std::size_t cost = 0;
