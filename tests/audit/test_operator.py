@@ -131,6 +131,7 @@ def test_every_health_check_and_metric_of_the_manual_exists(machines):
     checks = ("primary", "standby", "serving", "alive")
     assert [answers("n1", check) for check in checks] == [True, False, True, True]
     assert [answers("n2", check) for check in checks] == [False, True, True, True]
+    machines.sql("SELECT pg_create_logical_replication_slot('s', 'pgoutput')")  # Some metrics are of slots.
     machines.run("switchover", "--to", "n2")
     documented = set(re.findall(r"`(tideline_\w+)`", (ROOT / "docs/monitoring.md").read_text()))
     eventually(
