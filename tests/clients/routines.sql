@@ -36,3 +36,13 @@ CREATE FUNCTION about(p purses) RETURNS TABLE (id text, empty bool) LANGUAGE sql
 CREATE PROCEDURE add_purse(OUT made text, amount cents DEFAULT 1)
 LANGUAGE sql AS 'INSERT INTO public.purses (balance) VALUES (amount) RETURNING id';
 CALL add_purse(NULL);
+
+CREATE FUNCTION util.guard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.balance := abs(NEW.balance); RETURN NEW; END';
+CREATE TRIGGER "No debts" BEFORE INSERT OR UPDATE OF balance ON purses
+FOR EACH ROW WHEN (NEW.balance < widest(NEW.id)) EXECUTE FUNCTION util.guard('it''s', 2);
+COMMENT ON TRIGGER "No debts" ON purses IS 'Turns them round';
+CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON purses INITIALLY DEFERRED
+FOR EACH ROW WHEN (OLD IS DISTINCT FROM NEW) EXECUTE FUNCTION util.guard();
+CREATE TRIGGER resting AFTER TRUNCATE OR DELETE ON purses EXECUTE FUNCTION util.guard();
+ALTER TABLE purses DISABLE TRIGGER resting, ENABLE ALWAYS TRIGGER late;
+GRANT TRIGGER ON purses TO PUBLIC;

@@ -1,4 +1,4 @@
-"""Functions, procedures and composite types, as psql and pg_dump see them."""
+"""Functions, procedures, triggers and composite types, as psql and pg_dump see them."""
 
 from pathlib import Path
 
@@ -16,6 +16,8 @@ QUESTIONS = [
     r"\d leg",
     r"\d purses",
     "SELECT obj_description(oid, 'pg_proc'), proacl IS NULL FROM pg_proc WHERE proname = 'apply'",
+    "SELECT obj_description(oid, 'pg_trigger') FROM pg_trigger ORDER BY tgname",
+    "SELECT relacl::text LIKE '%,=t/%' FROM pg_class WHERE relname = 'purses'",
     "SELECT (about(p)).* FROM purses p",
     "SELECT * FROM apply(ARRAY[('p1', 0, 'open', '')::leg])",
 ]

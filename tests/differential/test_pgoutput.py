@@ -18,6 +18,13 @@ CREATE TABLE side.coded (id int PRIMARY KEY, code text NOT NULL UNIQUE, n int);
 ALTER TABLE side.coded REPLICA IDENTITY USING INDEX coded_code_key;
 CREATE TABLE prices (amount numeric, currency char(4), n int, PRIMARY KEY (amount, currency));
 CREATE TABLE bare (); CREATE TABLE last (word text);
+CREATE TABLE stamped (id int PRIMARY KEY, v text);
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+    INSERT INTO side.whole VALUES (NEW.id, TG_WHEN); NEW.id := NEW.id + 10; NEW.v := upper(NEW.v);
+    IF NEW.v = 'SKIP' THEN RETURN NULL; END IF; RETURN NEW; END$$;
+CREATE TRIGGER early BEFORE INSERT OR UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
+CREATE CONSTRAINT TRIGGER late AFTER INSERT ON stamped INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE PUBLICATION everything FOR ALL TABLES;
 CREATE PUBLICATION some_rows FOR TABLE parent (n, id) WHERE (id < 10), side.whole WHERE (upper(v) = 'É'),
     last;
@@ -45,6 +52,7 @@ ALTER TABLE parent DROP v, ADD w int DEFAULT 9; UPDATE parent SET n = 2 WHERE id
 ALTER TABLE parent RENAME n TO m; ALTER TABLE parent ALTER w TYPE text; UPDATE parent SET m = 3 WHERE id = 6
 ALTER TABLE prices SET SCHEMA side; INSERT INTO side.prices VALUES (1, 'CHF')
 CREATE TABLE side.later (n int); INSERT INTO side.later VALUES (1)
+INSERT INTO stamped VALUES (1, 'a'), (2, 'skip'); UPDATE stamped SET v = repeat('large', 9000)
 TRUNCATE parent RESTART IDENTITY CASCADE; TRUNCATE side.whole
 INSERT INTO last VALUES ('the end')
 """

@@ -108,6 +108,7 @@ std::vector<const StoredExpr*> expressions_of(const Table& table) {
   for (const Column& column : table.columns) all.push_back(&column.default_value);
   for (const Check& check : table.checks) all.push_back(&check.condition);
   for (const Membership& membership : table.memberships) all.push_back(&membership.filter);
+  for (const Trigger& trigger : table.triggers) all.push_back(&trigger.condition);
   for (const Index& index : table.indexes) {
     all.push_back(&index.predicate);
     for (const KeyPart& part : index.parts) all.push_back(&part.expression);
@@ -120,6 +121,7 @@ std::set<Oid> types_used_by(const Table& table) {
   std::set<Oid> types;
   for (const Column& column : table.columns) add_definer_of({column.type, column.domain}, types);
   for (const StoredExpr* expr : expressions_of(table)) add_types_used_by(*expr, types);
+  for (const Trigger& trigger : table.triggers) types.insert(trigger.function);
   return types;
 }
 

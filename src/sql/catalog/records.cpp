@@ -59,11 +59,17 @@ void fields(auto& io, Is<Membership> auto& x) {
   io.optional();
 }
 
+void fields(auto& io, Is<Trigger> auto& x) {
+  io(x.oid, x.name, x.flags, x.state, x.columns, x.condition, x.function, x.arguments, x.comment,
+     x.constraint_oid, x.constraint_name, x.constraint_comment, x.deferrable, x.initially_deferred);
+  io.optional();
+}
+
 void fields(auto& io, Is<Table> auto& x) {
   io(x.oid, x.name, x.owner, x.tree, x.grants, x.comment, x.columns, x.indexes, x.checks);
   io.optional(x.foreign_keys, x.children, x.dropped_columns, usually(x.schema, kPublicSchemaOid),
               x.newest_child_key, x.memberships, usually(x.replica_identity, ReplicaIdentity::kDefault),
-              x.identity_index);
+              x.identity_index, x.triggers);
 }
 
 void fields(auto& io, Is<Sequence> auto& x) {

@@ -14,6 +14,12 @@ bool Index::any_expression(const std::function<bool(const Expr&)>& test) const {
   return passes(predicate) || std::ranges::any_of(parts, passes, &KeyPart::expression);
 }
 
+std::string_view Trigger::word_for(Flags operation) {
+  if (operation == kInsert) return "INSERT";
+  if (operation == kUpdate) return "UPDATE";
+  return operation == kDelete ? "DELETE" : "TRUNCATE";
+}
+
 std::optional<std::uint16_t> Table::find_column(std::string_view column) const {
   const auto found = std::ranges::find(columns, column, &Column::name);
   if (found == columns.end()) return std::nullopt;
@@ -41,8 +47,12 @@ bool Table::has_constraint(std::string_view constraint) const {
   const auto is_not_null = [&](const Column& column) {
     return column.not_null && column.not_null_name == constraint;
   };
+  const auto is_trigger = [&](const Trigger& trigger) {
+    return trigger.is_constraint() && trigger.constraint_name == constraint;
+  };
   return std::ranges::any_of(indexes, is_key) || std::ranges::any_of(columns, is_not_null) ||
          std::ranges::count(checks, constraint, &Check::name) > 0 ||
+         std::ranges::any_of(triggers, is_trigger) ||
          std::ranges::count(foreign_keys, constraint, &ForeignKey::name) > 0;
 }
 

@@ -138,6 +138,47 @@ struct Membership {
   StoredExpr filter;
 };
 
+struct Trigger {
+  // The bits of pg_trigger.tgtype. An *occasion* is kBefore or kAfter, perhaps kForRow, and one operation.
+  using Flags = std::uint32_t;
+  static constexpr Flags kAfter = 0;
+  static constexpr Flags kForRow = 1;
+  static constexpr Flags kBefore = 2;
+  static constexpr Flags kInsert = 4;
+  static constexpr Flags kDelete = 8;
+  static constexpr Flags kUpdate = 16;
+  static constexpr Flags kTruncate = 32;
+  // No session here applies another server's changes, so the last never fires.
+  enum class State : char { kEnabled = 'O', kDisabled = 'D', kAlways = 'A', kOnReplica = 'R' };
+
+  [[nodiscard]] static std::string_view word_for(Flags operation);
+  [[nodiscard]] std::string_view timing() const { return has(kBefore) ? "BEFORE" : "AFTER"; }
+  [[nodiscard]] bool has(Flags any_of) const { return (flags & any_of) != 0; }
+  [[nodiscard]] bool is_constraint() const { return constraint_oid != 0; }
+  [[nodiscard]] bool is_enabled() const { return state == State::kEnabled || state == State::kAlways; }
+  [[nodiscard]] bool is_timed_like(Flags other) const { return ((flags ^ other) & (kBefore | kForRow)) == 0; }
+  [[nodiscard]] bool fires_on(Flags occasion) const {
+    return (flags & occasion) == occasion && is_timed_like(occasion) && is_enabled();
+  }
+
+  Oid oid = 0;
+  std::string name;
+  Flags flags = 0;
+  State state = State::kEnabled;
+  std::vector<std::uint16_t> columns;  // Of UPDATE OF.
+  StoredExpr condition;                // See triggers.h.
+  Oid function = 0;
+  std::vector<std::string> arguments;
+  std::string comment;
+  // Those of a constraint trigger. Its two names are changed separately.
+  Oid constraint_oid = 0;
+  std::string constraint_name;
+  std::string constraint_comment;
+  bool deferrable = false;
+  bool initially_deferred = false;
+  bool reads_whole_rows = false;  // Derived: whether its condition does.
+};
+
 // By the letters of pg_class.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
@@ -152,6 +193,7 @@ inline constexpr Privileges kUsage = 32;
 inline constexpr Privileges kReferences = 64;
 inline constexpr Privileges kCreate = 256;
 inline constexpr Privileges kExecute = 512;
+inline constexpr Privileges kTrigger = 1024;
 }  // namespace privilege
 
 // What all that has an owner has in common.
@@ -173,6 +215,7 @@ struct Table : Object {
   std::vector<ForeignKey> foreign_keys;
   std::vector<Oid> children;  // The tables that have a foreign key to this one.
   Oid newest_child_key = 0;   // So that each new one changes this record, and fails writers that predate it.
+  std::vector<Trigger> triggers;  // By name, which is the order in which they fire.
   std::vector<Membership> memberships;
   ReplicaIdentity replica_identity = ReplicaIdentity::kDefault;
   Oid identity_index = 0;                      // For kIndex. It may have been dropped since.
@@ -258,6 +301,8 @@ struct Catalog {
   mutable Mutex listing_mutex;
   mutable std::shared_ptr<const Listing> listing;  // See system/objects.h.
 
+  // Whether no node of 0.4.0 can load it.
+  [[nodiscard]] bool shuts_out_last_release() const { return upgraded || casing != Casing::kAscii; }
   // Null when absent.
   [[nodiscard]] const RelationName* find_name(Oid schema, std::string_view name) const;
   [[nodiscard]] const Table* find_table(Oid oid) const;

@@ -3,6 +3,7 @@
 #include "sql/catalog/namespaces.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/store.h"
+#include "sql/catalog/triggers.h"
 #include "sql/expr/function.h"
 #include "sql/expr/settings_read.h"
 #include "sql/parser/parser.h"
@@ -71,10 +72,12 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
   TableScope scope(&table, "stored expressions");
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, environment);
-  const auto bind = [&](StoredExpr& stored, Type type) {
+  const auto bind = [&](StoredExpr& stored, Type type, const Trigger* trigger = nullptr) {
     if (!stored) return;
     try {
-      stored.bound = binder.assign(binder.bind(ParsedExpression(stored.text).node()), type, table.name);
+      const ParsedExpression parsed(stored.text);
+      stored.bound = trigger != nullptr ? bind_trigger_condition(parsed.node(), *trigger, table, environment)
+                                        : binder.assign(binder.bind(parsed.node()), type, table.name);
     } catch (const SqlError& error) {
       if (if_unbound == IfUnbound::kThrow) throw;
       table.unbound_reason = fmt::format("the stored expression {} cannot be loaded: {}",
@@ -91,6 +94,10 @@ void bind_expressions(Table& table, const Catalog& catalog, IfUnbound if_unbound
   for (Column& column : table.columns) bind(column.default_value, column.type);
   for (Check& check : table.checks) bind(check.condition, TypeId::kBool);
   for (Membership& membership : table.memberships) bind(membership.filter, TypeId::kBool);
+  for (Trigger& trigger : table.triggers) {
+    bind(trigger.condition, TypeId::kBool, &trigger);
+    trigger.reads_whole_rows = trigger.condition && contains(*trigger.condition.bound, ExprKind::kParameter);
+  }
   for (Index& index : table.indexes) {
     bind(index.predicate, TypeId::kBool);
     for (KeyPart& part : index.parts) bind(part.expression, part.type);

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "sql/catalog/publications.h"
+#include "sql/catalog/triggers.h"
 #include "sql/ddl/namespaces.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
@@ -259,8 +260,8 @@ void TableEditor::alter_identity(std::uint16_t column, NodeList options) {
 }
 
 void TableEditor::drop_what_reads(std::uint16_t column, bool cascade) {
-  const auto needs_it = [&](const Membership& each) { return names_column(each, table_, column); };
-  if (std::erase_if(table_.memberships, needs_it) > 0 && !cascade)
+  const auto needs_it = [&](const auto& each) { return names_column(each, table_, column); };
+  if (std::erase_if(table_.memberships, needs_it) + std::erase_if(table_.triggers, needs_it) > 0 && !cascade)
     throw has_dependents(fmt::format("column {} of table {}", table_.columns[column].name, table_.name));
   drop_foreign_keys([&](const ForeignKey& key) { return std::ranges::count(key.columns, column) > 0; });
   std::erase_if(table_.checks, [&](const Check& check) { return reads(check.condition, table_, column); });
@@ -280,6 +281,7 @@ void TableEditor::renumber_after(std::uint16_t dropped) {
     std::ranges::for_each(index.included, renumber);
   }
   for (Membership& membership : table_.memberships) std::ranges::for_each(membership.columns, renumber);
+  for (Trigger& trigger : table_.triggers) std::ranges::for_each(trigger.columns, renumber);
   for (ForeignKey& key : table_.foreign_keys) {
     std::ranges::for_each(key.columns, renumber);
     std::ranges::for_each(key.cleared_on_delete, renumber);
@@ -335,6 +337,10 @@ void TableEditor::change_type(std::uint16_t index, const PgQuery__ColumnDef& def
   for (const Membership& membership : table_.memberships) {
     if (names_column(membership, table_, index))
       throw unsupported("altering the type of a column that a publication names");
+  }
+  for (const Trigger& trigger : table_.triggers) {
+    if (names_column(trigger, table_, index))
+      throw unsupported(fmt::format("altering the type of a column that trigger {} names", trigger.name));
   }
   const Type old_type = column.type;
   const bool only_in_key = table_.in_key(index);

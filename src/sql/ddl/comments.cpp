@@ -13,6 +13,8 @@ std::string& constraint_comment(Table& table, const std::string& name) {
   if (index != table.indexes.end() && index->constraint_oid != 0) return index->comment;
   const auto key = std::ranges::find(table.foreign_keys, name, &ForeignKey::name);
   if (key != table.foreign_keys.end()) return key->comment;
+  const auto trigger = std::ranges::find(table.triggers, name, &Trigger::constraint_name);
+  if (trigger != table.triggers.end()) return trigger->constraint_comment;
   const auto column = std::ranges::find(table.columns, name, &Column::not_null_name);
   if (column != table.columns.end() && column->not_null) return column->not_null_comment;
   throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist", name,

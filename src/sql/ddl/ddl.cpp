@@ -2,6 +2,7 @@
 
 #include "sql/ddl/publications.h"
 #include "sql/ddl/routines.h"
+#include "sql/ddl/triggers.h"
 #include "sql/ddl/views.h"
 #include "sql/expr/function.h"
 #include "sql/plan/planner.h"
@@ -66,7 +67,8 @@ std::string renamed_kind(const PgQuery__RenameStmt& statement) {
 std::string run_ddl(Runtime& runtime, const Node& node) {
   if (const std::optional<Definition> found = view_statement(runtime, node))
     return run(runtime, found->tag, found->action, &node);
-  for (const auto find : {schema_statement, routine_statement, type_statement, publication_statement}) {
+  for (const auto find :
+       {schema_statement, routine_statement, type_statement, publication_statement, trigger_statement}) {
     if (const std::optional<Definition> found = find(node))
       return run(runtime, found->tag, found->action, &node);
   }
@@ -84,8 +86,6 @@ std::string run_ddl(Runtime& runtime, const Node& node) {
       return run(runtime, "CREATE INDEX", create_index, node.index_stmt);
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return run(runtime, "DROP " + object_name(node.drop_stmt->remove_type), drop_relations, node.drop_stmt);
-    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-      return run(runtime, "TRUNCATE TABLE", truncate_tables, node.truncate_stmt);
     case PG_QUERY__NODE__NODE_COMMENT_STMT:
       return run(runtime, "COMMENT", set_comment, node.comment_stmt);
     case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:

@@ -12,6 +12,8 @@ namespace tideline::sql {
 // Gives the command tag. Throws 0A000 for any statement that it does not know.
 [[nodiscard]] std::string run_ddl(Runtime& runtime, const Node& statement);
 
+void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement);
+
 // For a statement that spans several transactions of its session. The last is left open.
 struct TransactionControl {
   std::function<void()> commit_and_begin;

@@ -1,12 +1,10 @@
-// DROP and TRUNCATE. A dropped tree stays readable for older snapshots, whose catalog still names it.
+// DROP. A dropped tree stays readable for older snapshots, whose catalog still names it.
 #include <algorithm>
 
 #include "sql/catalog/view.h"
-#include "sql/ddl/publications.h"
 #include "sql/ddl/routines.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/views.h"
-#include "sql/exec/row_notes.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
@@ -27,7 +25,7 @@ void release_dependents(SchemaChange& change, Oid relation, const std::string& n
     if (oid == except || !uses_relation(*seen, relation)) continue;
     if (!cascade)
       throw has_dependents(name).with_detail(
-          fmt::format("A default or a check of table {} uses it.", seen->name));
+          fmt::format("A default, a check or a trigger of table {} uses it.", seen->name));
     const SchemaChange::Round round(change);
     change.lock(oid, txn::LockMode::kExclusive);
     if (change.catalog().find_table(oid) == nullptr) continue;
@@ -41,24 +39,6 @@ void remove_sequence(SchemaChange& change, const Sequence& sequence) {
   change.drop_tree(sequence.tree, sequence.name);
   change.release(sequence.schema, sequence.name);
   change.erase(sequence);
-}
-
-void add_children(SchemaChange& change, const Table& table, bool cascade, std::vector<Oid>& emptied) {
-  for (const Oid oid : table.children) {
-    if (std::ranges::count(emptied, oid) > 0) continue;
-    const Table& child = *change.catalog().find_table(oid);
-    if (!cascade) {
-      throw SqlError(sqlstate::kFeatureNotSupported,
-                     "cannot truncate a table referenced in a foreign key constraint")
-          .with_detail(fmt::format("Table \"{}\" references \"{}\".", child.name, table.name))
-          .with_hint(fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
-                                 child.name));
-    }
-    change.runtime.require(change.catalog(), child, privilege::kTruncate);
-    change.runtime.notice(kSuccess, fmt::format("truncate cascades to table \"{}\"", child.name));
-    change.lock(oid, txn::LockMode::kExclusive);
-    emptied.push_back(oid);
-  }
 }
 
 // The catalog is loaded anew after each change, so it is asked about all objects before any is removed.
@@ -173,6 +153,7 @@ std::set<Oid> relations_used_by(const Table& table) {
   std::set<Oid> relations;
   for (const Column& column : table.columns) add_relations_used_by(column.default_value, relations);
   for (const Check& check : table.checks) add_relations_used_by(check.condition, relations);
+  for (const Trigger& trigger : table.triggers) add_relations_used_by(trigger.condition, relations);
   return relations;
 }
 
@@ -183,6 +164,8 @@ void forget_relation(Table& table, Oid relation) {
     if (mentions(column.default_value, relation)) column.default_value = {};
   }
   std::erase_if(table.checks, [&](const Check& check) { return mentions(check.condition, relation); });
+  std::erase_if(table.triggers,
+                [&](const Trigger& trigger) { return mentions(trigger.condition, relation); });
 }
 
 void drop_owned_sequence(SchemaChange& change, const Sequence& sequence, Oid owning_table, bool cascade) {
@@ -225,44 +208,6 @@ void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement) {
   Dropper dropper(change, std::move(going), cascade);
   for (const auto& [found, name] : doomed) dropper.add(found, name);
   dropper.drop_all();
-}
-
-void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement) {
-  hold_off_wide_publications(change);
-  std::vector<Oid> emptied;
-  for (const Node* name : NODES(statement, relations)) {
-    const Oid oid = change.lock_table({change.runtime, *name->range_var}, txn::LockMode::kExclusive).oid;
-    if (std::ranges::count(emptied, oid) == 0) emptied.push_back(oid);
-  }
-  std::vector<Sequence> restarted;
-  for (std::size_t next = 0; next < emptied.size(); ++next) {
-    const Table& table = *change.catalog().find_table(emptied[next]);
-    add_children(change, table, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE, emptied);
-    if (statement.restart_seqs != 0)
-      std::ranges::move(change.lock_owned_sequences(table.oid), std::back_inserter(restarted));
-  }
-  const Catalog& locked = change.catalog();
-  for (const Sequence& sequence : restarted) change.require_owner(sequence, "sequence");
-  for (const Oid oid : emptied) {
-    const SchemaChange::Round round(change);
-    Table table = *locked.find_table(oid);
-    change.runtime.require_unused(table, "TRUNCATE");
-    change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
-    table.tree = change.create_tree();
-    for (Index& index : table.indexes) {
-      if (!index.primary) change.drop_tree(index.tree);
-      index.tree = index.primary ? table.tree : change.create_tree();
-      index.state = IndexState::kValid;
-    }
-    change.save(table);
-  }
-  note_truncation(change.runtime.transaction, change.catalog(), emptied,
-                  statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE, statement.restart_seqs != 0);
-  for (Sequence& sequence : restarted) {
-    const SchemaChange::Round round(change);
-    renew_sequence(change, sequence, std::nullopt);
-    change.save(sequence);
-  }
 }
 
 }  // namespace tideline::sql

@@ -245,8 +245,8 @@ void TableEditor::alter_constraint(const PgQuery__Constraint& constraint) {
 void TableEditor::drop_foreign_keys(const std::function<bool(const ForeignKey&)>& doomed) {
   for (const ForeignKey& key : table_.foreign_keys) {
     if (doomed(key))
-      change_.runtime.key_checks.require_none_deferred(lock_related(key.parent, txn::LockMode::kBlockWrites),
-                                                       "ALTER TABLE");
+      change_.runtime.events.require_none_pending(lock_related(key.parent, txn::LockMode::kBlockWrites),
+                                                  "ALTER TABLE");
   }
   std::erase_if(table_.foreign_keys, doomed);
 }
@@ -324,7 +324,7 @@ void TableEditor::renew_retyped_keys() {
   if (std::ranges::is_sorted(turns) && !retyped_keys_are_overtaken()) return;
   const auto stop_writes = [&](Oid table) -> const Table& {
     const Table& locked = lock_related(table, txn::LockMode::kBlockWrites);
-    change_.runtime.key_checks.require_none_deferred(locked, "ALTER TABLE");
+    change_.runtime.events.require_none_pending(locked, "ALTER TABLE");
     return locked;
   };
   for (const Oid oid : turns) {
@@ -390,9 +390,9 @@ void drop_foreign_keys_of(SchemaChange& change, Oid oid, const std::set<Oid>& go
 
 void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statement) {
   const bool deferred = statement.deferred != 0;
-  if (statement.n_constraints == 0) return runtime.key_checks.set_deferred(std::nullopt, deferred);
+  if (statement.n_constraints == 0) return runtime.events.set_deferred(std::nullopt, deferred);
   const CatalogPtr catalog = runtime.latest_catalog();
-  std::vector<Oid> keys;
+  std::vector<Oid> named;
   for (const Node* node : NODES(statement, constraints)) {
     const std::string name = node->range_var->relname;
     bool exists = false;
@@ -402,15 +402,18 @@ void set_constraints(Runtime& runtime, const PgQuery__ConstraintsSetStmt& statem
       if (visible == nullptr || visible->oid != oid) continue;
       exists = true;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
+      const auto trigger = std::ranges::find(table->triggers, name, &Trigger::constraint_name);
       if (key != table->foreign_keys.end() && key->deferrable) {
-        keys.push_back(key->oid);
+        named.push_back(key->oid);
+      } else if (trigger != table->triggers.end() && trigger->deferrable) {
+        named.push_back(trigger->oid);
       } else if (deferred) {
         throw SqlError(sqlstate::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }
     }
     if (!exists) throw SqlError(sqlstate::kUndefinedObject, "constraint \"{}\" does not exist", name);
   }
-  runtime.key_checks.set_deferred(keys, deferred);
+  runtime.events.set_deferred(named, deferred);
 }
 
 }  // namespace tideline::sql

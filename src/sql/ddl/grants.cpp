@@ -10,7 +10,8 @@ namespace {
 constexpr SqlState kInvalidGrant = "0LP01";
 constexpr Privileges kOnSequences = privilege::kSelect | privilege::kUpdate | privilege::kUsage;
 constexpr Privileges kOnTables = privilege::kSelect | privilege::kInsert | privilege::kUpdate |
-                                 privilege::kDelete | privilege::kTruncate | privilege::kReferences;
+                                 privilege::kDelete | privilege::kTruncate | privilege::kReferences |
+                                 privilege::kTrigger;
 
 class Grant {
  public:
@@ -98,7 +99,7 @@ class Grant {
   }
 
   [[nodiscard]] Privileges privileges(Privileges possible) const {
-    // The last two guard features that do not exist here.
+    // The last guards features that do not exist here.
     const std::map<std::string_view, Privileges> known{{"select", privilege::kSelect},
                                                        {"insert", privilege::kInsert},
                                                        {"update", privilege::kUpdate},
@@ -108,7 +109,7 @@ class Grant {
                                                        {"truncate", privilege::kTruncate},
                                                        {"references", privilege::kReferences},
                                                        {"execute", privilege::kExecute},
-                                                       {"trigger", 0},
+                                                       {"trigger", privilege::kTrigger},
                                                        {"maintain", 0}};
     Privileges named = statement_.n_privileges == 0 ? possible : 0;
     for (const Node* node : NODES(statement_, privileges)) {
@@ -148,7 +149,9 @@ class Grant {
 
   void apply(auto object, Privileges possible) {
     change_.require_owner(object, "relation");
-    const Privileges named = privileges(possible);
+    Privileges named = privileges(possible);
+    // A node of 0.4.0 could not revoke it. There, granting it does nothing.
+    if (!change_.catalog().shuts_out_last_release()) named &= static_cast<Privileges>(~privilege::kTrigger);
     for (const Oid grantee : grantees()) {
       if (grantee == object.owner && !granting()) throw unsupported("revoking an owner's own privileges");
       Privileges& held = object.grants[grantee];

@@ -9,8 +9,6 @@
 namespace tideline::sql {
 namespace {
 
-constexpr SqlState kInvalidObjectDefinition = "42P17";
-
 bool same_columns(const Index& left, const Index& right) {
   return std::ranges::equal(left.parts, right.parts, {}, &KeyPart::column, &KeyPart::column) &&
          left.included == right.included && left.nulls_not_distinct == right.nulls_not_distinct;
@@ -74,7 +72,7 @@ void require_immutable(const StoredExpr& expr) {
   if (!expr || expr.bound->volatility == Volatility::kImmutable) return;
   if (any_node(*expr.bound, [](const Expr& node) { return function_name(node) == kDomainCheck; }))
     throw unsupported("a cast to a domain in an index");
-  throw SqlError(kInvalidObjectDefinition,
+  throw SqlError(sqlstate::kInvalidObjectDefinition,
                  "functions in an index's expression or predicate must be marked IMMUTABLE");
 }
 

@@ -15,7 +15,7 @@ void require_upgraded_shard(Runtime& runtime, std::string_view command) {
 
 // The shard record keeps an old node out of elections. The catalog's mark also goes into backups.
 Result<bool> mark_shard_upgraded(Engine& engine, txn::Transaction& transaction, const Catalog& catalog) {
-  const bool marked = catalog.upgraded || catalog.casing != Casing::kAscii;
+  const bool marked = catalog.shuts_out_last_release();
   const Result<> shut = engine.shut_out_last_release(marked);
   if (marked) return false;
   if (!shut)

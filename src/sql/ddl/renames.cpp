@@ -27,10 +27,11 @@ void rename_column(Table& table, const std::string& from, const std::string& to)
                    table.name);
   table.columns[column].name = to;
   const std::vector<std::string> names = table.column_names();
-  const auto write_again = [&](StoredExpr& expr) {
-    if (expr) expr.text = deparse(*expr.bound, names);
+  const auto write_again = [&](StoredExpr& expr, RowNames rows = RowNames::kNone) {
+    if (expr) expr.text = deparse(*expr.bound, names, false, nullptr, rows);
   };
   for (Check& check : table.checks) write_again(check.condition);
+  for (Trigger& trigger : table.triggers) write_again(trigger.condition, RowNames::kOldAndNew);
   for (Membership& membership : table.memberships) write_again(membership.filter);
   for (Index& index : table.indexes) {
     write_again(index.predicate);
@@ -51,6 +52,7 @@ void rename_constraint(SchemaChange& change, Table& table, const std::string& fr
   };
   for (Column& column : table.columns) rename(column.not_null_name);
   for (ForeignKey& key : table.foreign_keys) rename(key.name);
+  for (Trigger& trigger : table.triggers) rename(trigger.constraint_name);
   for (Check& check : table.checks) rename(check.name);
   std::ranges::sort(table.checks, {}, &Check::name);
 }

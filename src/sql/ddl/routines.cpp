@@ -87,6 +87,13 @@ void release_table(SchemaChange& change, Oid oid, Oid routine) {
     if (column.default_value.bound && calls_it(*column.default_value.bound)) column.default_value = {};
   }
   std::erase_if(table.checks, [&](const Check& check) { return calls_it(*check.condition.bound); });
+  std::erase_if(table.triggers, [&](const Trigger& trigger) {
+    if (trigger.function != routine && !(trigger.condition && calls_it(*trigger.condition.bound)))
+      return false;
+    change.runtime.notice(kSuccess,
+                          fmt::format("drop cascades to trigger {} on table {}", trigger.name, table.name));
+    return true;
+  });
   TableEditor editor(change, table, "ALTER TABLE");
   for (const Index& index : before->indexes) {
     if (index.any_expression(calls_it)) editor.drop_index(index.name, true);

@@ -23,7 +23,7 @@ struct QualifiedName {
 // A key is both a relation and a constraint.
 enum class NameOf : std::uint8_t { kRelation, kConstraint, kKey };
 
-// Those that its defaults and checks name.
+// Those that its defaults, checks and triggers name.
 [[nodiscard]] std::set<Oid> relations_used_by(const Table& table);
 void add_relations_used_by(const StoredExpr& expr, std::set<Oid>& relations);
 
@@ -154,7 +154,6 @@ void create_index(SchemaChange& change, const PgQuery__IndexStmt& statement);
 void rename_object(SchemaChange& change, const PgQuery__RenameStmt& statement);
 void reindex(SchemaChange& change, const PgQuery__ReindexStmt& statement);
 void drop_relations(SchemaChange& change, const PgQuery__DropStmt& statement);
-void truncate_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement);
 void set_comment(SchemaChange& change, const PgQuery__CommentStmt& statement);
 
 // An index that writers keep in step once its transaction has committed, but that lacks older rows.

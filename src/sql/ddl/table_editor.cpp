@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/ddl/publications.h"
+#include "sql/ddl/triggers.h"
 #include "sql/parser/parser.h"
 
 namespace tideline::sql {
@@ -51,8 +52,10 @@ void check_attributes(NodeList constraints) {
   }
 }
 
-// Their names were looked up as of the snapshot.
+}  // namespace
+
 void require_newest_relations(const Expr& expr, Runtime& runtime) {
+  if (!runtime.mode.repeatable()) return;
   const Catalog& seen = runtime.catalog();
   (void)any_node(expr, [&](const Expr& node) {
     if (node.kind != ExprKind::kConstant || node.type.id != TypeId::kRegclass ||
@@ -65,8 +68,6 @@ void require_newest_relations(const Expr& expr, Runtime& runtime) {
     return false;
   });
 }
-
-}  // namespace
 
 void check_storage_options(NodeList options, bool of_table) {
   for (const Node* node : options) {
@@ -82,7 +83,8 @@ void check_storage_options(NodeList options, bool of_table) {
   }
 }
 
-StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns, Runtime& runtime) {
+StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns, Runtime& runtime,
+                     RowNames rows) {
   runtime.check_interrupts();
   // Writing out very long numbers cannot be interrupted.
   std::size_t constant_bytes = 0;
@@ -91,7 +93,7 @@ StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
     return value.is_large() && (constant_bytes += value.as_bytes().size()) > 4 * kMaxExpressionBytes;
   };
   if (any_node(*bound, is_too_much)) throw too_much_text();
-  return {deparse(*bound, columns), bound, bound};
+  return {deparse(*bound, columns, false, nullptr, rows), bound, bound};
 }
 
 void drop_if_null(StoredExpr& default_value, Oid domain) {
@@ -123,7 +125,7 @@ StoredExpr TableEditor::bind(const Node& expression, const Table* columns, std::
   ParameterTypes no_parameters;
   ExprBinder binder(scope, no_parameters, change_.runtime);
   const ExprPtr bound = coerce(binder, binder.bind(expression));
-  if (change_.runtime.mode.repeatable()) require_newest_relations(*bound, change_.runtime);
+  require_newest_relations(*bound, change_.runtime);
   return to_stored(bound, (columns != nullptr ? *columns : table_).column_names(), change_.runtime);
 }
 
@@ -141,6 +143,10 @@ void TableEditor::bind_again(Check& check) {
 void TableEditor::bind_again() {
   bind_indexes_again();
   for (Check& check : table_.checks) bind_again(check);
+  for (Trigger& trigger : table_.triggers) {
+    if (trigger.condition)
+      set_condition(trigger, ParsedExpression(trigger.condition.text).node(), table_, change_.runtime);
+  }
   for (Membership& membership : table_.memberships) {
     if (StoredExpr& filter = membership.filter)
       filter = bind_condition(ParsedExpression(filter.text).node(), "publication WHERE expressions");
@@ -247,6 +253,8 @@ void TableEditor::drop_constraint(const std::string& name, bool missing_ok, bool
     return change_.runtime.notice(kSuccess, missing_constraint(name).message + ", skipping");
   }
   if (std::erase_if(table_.checks, [&](const Check& check) { return check.name == name; }) > 0) return;
+  if (std::ranges::count(table_.triggers, name, &Trigger::constraint_name) > 0)
+    throw has_dependents("constraint " + name).with_hint("Drop its trigger instead.");
   if (std::ranges::count(table_.foreign_keys, name, &ForeignKey::name) > 0)
     return drop_foreign_keys([&](const ForeignKey& key) { return key.name == name; });
   const auto index = std::ranges::find(table_.indexes, name, &Index::name);
@@ -264,7 +272,8 @@ void TableEditor::validate_constraint(const std::string& name) {
   add_foreign_keys();
   if (!table_.has_constraint(name)) throw missing_constraint(name);
   const auto index = std::ranges::find(table_.indexes, name, &Index::name);
-  if (index != table_.indexes.end() && index->constraint_oid != 0)
+  if ((index != table_.indexes.end() && index->constraint_oid != 0) ||
+      std::ranges::count(table_.triggers, name, &Trigger::constraint_name) > 0)
     throw SqlError(sqlstate::kWrongObjectType, "cannot validate constraint \"{}\" of relation \"{}\"", name,
                    table_.name);
   for (Check& check : table_.checks) {

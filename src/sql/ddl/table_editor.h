@@ -117,7 +117,9 @@ class TableEditor {
 };
 
 [[nodiscard]] StoredExpr to_stored(const ExprPtr& bound, std::span<const std::string> columns,
-                                   Runtime& runtime);
+                                   Runtime& runtime, RowNames rows = RowNames::kNone);
+// Throws 40001 if an old snapshot has found a relation for it whose name now means another.
+void require_newest_relations(const Expr& expr, Runtime& runtime);
 // As in PostgreSQL, a bare NULL is no default, unless it overrides that of a domain.
 void drop_if_null(StoredExpr& default_value, Oid domain);
 // Every node binds them while all its sessions wait, so their text is limited. What is larger already may

@@ -3,6 +3,7 @@
 
 #include "sql/ddl/publications.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/triggers.h"
 
 namespace tideline::sql {
 namespace {
@@ -61,7 +62,8 @@ txn::LockMode lock_for(const Node* node) {
   if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint) return txn::LockMode::kRead;
   const bool adds_foreign_key = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint &&
                                 command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
-  return adds_foreign_key ? txn::LockMode::kBlockWrites : txn::LockMode::kExclusive;
+  return adds_foreign_key || switches_triggers(command) ? txn::LockMode::kBlockWrites
+                                                        : txn::LockMode::kExclusive;
 }
 
 SqlError unsupported_change(const PgQuery__AlterTableCmd& command) {
@@ -70,6 +72,7 @@ SqlError unsupported_change(const PgQuery__AlterTableCmd& command) {
 
 void apply(SchemaChange& change, TableEditor& editor, const PgQuery__AlterTableCmd& command) {
   Table& table = editor.table();
+  if (switches_triggers(command)) return switch_triggers(table, command);
   switch (command.subtype) {
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
       return drop_column(change, editor, command);

@@ -13,6 +13,7 @@
 namespace tideline::sql {
 
 struct BoundView;
+class ChangedRows;
 class Query;
 class Subquery;
 class TableScan;
@@ -146,6 +147,7 @@ struct Execution {
   txn::Snapshot snapshot;
   const Value* parameters = nullptr;
   std::uint64_t rows_written = 0;
+  std::shared_ptr<ChangedRows> changed_rows;  // Only if it runs statements, and may meet a row twice.
   std::uint32_t checks = 0;  // For interrupts: a measure of its work that no waiting adds to.
 
  private:

@@ -1,5 +1,6 @@
 #include "sql/exec/insert.h"
 
+#include "sql/exec/changed_rows.h"
 #include "sql/exec/scan.h"
 
 namespace tideline::sql {
@@ -8,20 +9,30 @@ namespace {
 class Insert final : public Operator {
  public:
   Insert(Slots& slots, OperatorPtr input, InsertPlan plan)
-      : Operator(slots, std::move(input)), plan_(std::move(plan)), writer_(execution(), *plan_.table) {
+      : Operator(slots, std::move(input)),
+        plan_(std::move(plan)),
+        writer_(execution(), *plan_.table,
+                Trigger::kInsert | (plan_.on_conflict && plan_.on_conflict->updates ? Trigger::kUpdate : 0)) {
     if (plan_.on_conflict && plan_.on_conflict->updates) {
       decoder_.emplace(*plan_.table);
       updater_.emplace(slots, plan_.first, writer_, plan_.values.size(), plan_.on_conflict->assignments);
     }
   }
 
+  void open() override {
+    writer_.begin_statement();
+    input().open();
+  }
+
   bool next() override {
     try {
       if (!execution().may_write_in_batches() || plan_.returns_rows || plan_.on_conflict ||
           !writer_.can_defer_inserts()) {
-        return insert_next();
+        if (insert_next()) return true;
+      } else {
+        insert_rest();
       }
-      insert_rest();
+      writer_.end_statement();
       return false;
     } catch (SqlError& error) {
       if (plan_.origin != nullptr && error.context.empty())
@@ -41,11 +52,14 @@ class Insert final : public Operator {
  private:
   // The pointer itself is null for a table without columns.
   std::optional<const Value*> next_row() {
-    if (!input().next()) return std::nullopt;
-    arena_.reset();
-    Value* row = slots().from(plan_.proposed);
-    for (std::size_t i = 0; i < plan_.values.size(); ++i) row[i] = slots().evaluate(*plan_.values[i], arena_);
-    return row;
+    while (input().next()) {
+      arena_.reset();
+      Value* row = slots().from(plan_.proposed);
+      for (std::size_t i = 0; i < plan_.values.size(); ++i)
+        row[i] = slots().evaluate(*plan_.values[i], arena_);
+      if (writer_.admit(row)) return row;
+    }
+    return std::nullopt;
   }
 
   bool insert_next() {
@@ -110,10 +124,10 @@ class Insert final : public Operator {
                 "Ensure that no rows proposed for insertion within the same command have duplicate "
                 "constrained values.");
       }
-      // The update must be judged and computed on what the row's holder leaves. As in PostgreSQL, it is
-      // enough that SET names a key, whatever the value, for it to wait for those who share that key.
-      if (action.updates && (existing_.may_be_locked || writer_.may_change_keys()) && !lock_existing())
-        continue;
+      // The update must be judged and computed on what the row's holder leaves.
+      const bool fires = writer_.fires_before_row(Trigger::kUpdate);
+      const bool may_wait = existing_.may_be_locked || writer_.update_lock() == txn::RowLock::kUpdate;
+      if (action.updates && (may_wait || fires) && !lock_existing()) continue;
       if (existing_.committed_since_snapshot && runtime().mode.repeatable()) {
         throw SqlError(sqlstate::kSerializationFailure,
                        "could not serialize access due to concurrent update");
@@ -122,12 +136,20 @@ class Insert final : public Operator {
       if (existing_.committed_since_snapshot) runtime().take_newest_labels();
       decoder_->decode(existing_, slots().from(plan_.first), arena_);
       const bool wanted = slots().passes(action.condition);
-      if (wanted ? updater_->update(existing_) == txn::Outcome::kDone : lock_existing()) return wanted;
+      if (wanted ? update_existing(*updater_) : lock_existing()) return wanted;
+      if (fires) return false;  // The row is held, so a trigger has cancelled its update.
     }
   }
 
+  bool update_existing(RowUpdater& updater) {
+    if (updater.update(existing_) != txn::Outcome::kDone) return false;
+    if (execution().runs_statements && execution().has_inner_writes)
+      ChangedRows::of(execution()).add(ChangedRows::name_of(*plan_.table, existing_.key));
+    return true;
+  }
+
   bool lock_existing() {
-    const txn::RowLock mode = updater_ ? updater_->lock_mode() : txn::RowLock::kNoKeyUpdate;
+    const txn::RowLock mode = writer_.update_lock();
     return must(execution().transaction().lock(execution().snapshot, plan_.table->tree, existing_, mode)) ==
            txn::Outcome::kDone;
   }

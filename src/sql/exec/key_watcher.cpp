@@ -21,6 +21,9 @@ class KeyWatcher final : public RowListener {
   struct Watch {
     [[nodiscard]] std::size_t nulls_in(const Value* row) const;
     [[nodiscard]] bool needs_parent(const Value* row) const;
+    [[nodiscard]] QueuedEvent::Head child_written() const {
+      return QueuedEvent::head_for(QueuedEvent::kChildWritten, *key, child, child);
+    }
 
     const ForeignKey* key;
     Oid child;
@@ -89,8 +92,7 @@ void KeyWatcher::add_for_child(const Watch& watch, const Value* row, ByteView ro
   if (!watch.needs_parent(row)) return;
   values_.clear();
   pack(watch, row);
-  execution_.runtime().key_checks.add(
-      *watch.key, {{KeyEvent::kChildWritten, watch.child, watch.key->oid}, row_key, values_});
+  execution_.runtime().events.add({watch.child_written(), row_key, values_});
 }
 
 void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const Value* after) {
@@ -98,15 +100,19 @@ void KeyWatcher::add_for_parent(const Watch& watch, const Value* before, const V
   values_.clear();
   pack(watch, before);
   if (after != nullptr) pack(watch, after);
-  const KeyEvent::Kind kind = after != nullptr ? KeyEvent::kParentUpdated : KeyEvent::kParentErased;
-  execution_.runtime().key_checks.add(*watch.key, {{kind, watch.child, watch.key->oid}, {}, values_});
+  const QueuedEvent::Kind kind = after != nullptr ? QueuedEvent::kParentUpdated : QueuedEvent::kParentErased;
+  QueuedEvent::Head head = QueuedEvent::head_for(kind, *watch.key, watch.child, table_.oid);
+  // Only checks can be put off, not actions.
+  if ((after != nullptr ? watch.key->on_update : watch.key->on_delete) != KeyAction::kNone)
+    head.deferrable = false;
+  execution_.runtime().events.add({head, {}, values_});
 }
 
 void KeyWatcher::row_changed(const RowChange& change) {
   switch (change.kind) {
     case RowChange::Kind::kInsert:
       for (const Watch& watch : as_child_) {
-        execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
+        execution_.runtime().events.mark_pending(watch.child_written());
         add_for_child(watch, change.after, change.key);
       }
       return;
@@ -131,8 +137,7 @@ void KeyWatcher::updated(const RowChange& change) {
       add_for_parent(watch, before, after);
   }
   for (const Watch& watch : as_child_) {
-    if (own && watch.needs_parent(after))
-      execution_.runtime().key_checks.mark_pending(*watch.key, watch.child);
+    if (own && watch.needs_parent(after)) execution_.runtime().events.mark_pending(watch.child_written());
     // An earlier event would not find a row that has moved. PostgreSQL checks any second write, which shows
     // only on a row that was never checked.
     if ((own && (change.moved || watch.key->not_valid)) ||

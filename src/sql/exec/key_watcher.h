@@ -1,4 +1,4 @@
-// Tells the session's KeyChecks of those writes to one table that concern a foreign key.
+// Tells the session's EventQueue of those writes to one table that concern a foreign key.
 #pragma once
 
 #include "sql/exec/execution.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include "sql/exec/changed_rows.h"
 #include "sql/exec/gather.h"
 #include "sql/exec/table_writer.h"
 
@@ -19,12 +19,6 @@ class TargetOperator : public Operator {
         target_(std::move(target)),
         decoder_(table(), target_.source.wanted) {}
 
-  void open() override {
-    input_values_.clear();
-    nested_writes_ = runtime().nested_writes;
-    input().open();
-  }
-
   bool next() override {
     for (;;) {
       // A join below still uses the values that it gave.
@@ -36,12 +30,11 @@ class TargetOperator : public Operator {
 
   void close() noexcept override {
     release_large_buffers(row_);
-    if (!visited_.empty()) visited_ = Hashes();
-    visited_memory_.release();
     Operator::close();
   }
 
  protected:
+  void forget_last_run() { input_values_.clear(); }
   virtual RowOutcome act(txn::Row& row) = 0;
   [[nodiscard]] virtual txn::RowLock lock_mode() const = 0;
   RowOutcome lock(txn::Row& row) {
@@ -62,6 +55,11 @@ class TargetOperator : public Operator {
 
  private:
   bool act_on_newest(txn::Row& row) {
+    return (execution().runs_statements ? act_among_statements(row) : act_until_settled(row)) ==
+           RowOutcome::kDone;
+  }
+
+  RowOutcome act_until_settled(txn::Row& row) {
     RowOutcome outcome = act(row);
     while (outcome == RowOutcome::kChanged) {
       if (still_qualifies(row)) {
@@ -70,23 +68,16 @@ class TargetOperator : public Operator {
         outcome = RowOutcome::kGone;  // As in PostgreSQL, the reason for passing over it must last.
       }
     }
-    if (execution().runs_statements) [[unlikely]]
-      require_not_overtaken(outcome);
-    return outcome == RowOutcome::kDone;
+    return outcome;
   }
 
-  // A join may bring a row again, which is then passed over. To pass over one that a function has changed
-  // would lose this statement's change.
-  void require_not_overtaken(RowOutcome outcome) {
-    if (target_.scan == nullptr && (outcome == RowOutcome::kDone || outcome == RowOutcome::kOwnWrite)) {
-      if (!visited_.insert(std::hash<ByteView>()(slots()[target_.source.key.value_or(0)].as_bytes())).second)
-        return;
-      visited_memory_.resize(visited_.bucket_count() * (sizeof(std::size_t) + 1));
-    }
-    if (outcome == RowOutcome::kOwnWrite && runtime().nested_writes != nested_writes_)
-      throw SqlError(
-          "27000",
-          "tuple to be changed was already modified by an operation triggered by the current command");
+  RowOutcome act_among_statements(txn::Row& row) {
+    const bool may_come_again = target_.scan == nullptr || execution().has_inner_writes;
+    const std::size_t name = ChangedRows::name_of(table(), row.key);
+    const RowOutcome outcome = act_until_settled(row);
+    if (outcome == RowOutcome::kDone && may_come_again) ChangedRows::of(execution()).add(name);
+    if (outcome == RowOutcome::kOwnWrite && !ChangedRows::of(execution()).contains(name)) throw overtaken();
+    return outcome;
   }
 
   txn::Row& read_input_row() {
@@ -110,10 +101,6 @@ class TargetOperator : public Operator {
   RowDecoder decoder_;
   txn::Row row_;
   std::vector<Value> input_values_;
-  using Hashes = boost::unordered_flat_set<std::size_t>;
-  Hashes visited_;  // Of keys.
-  MemoryCharge visited_memory_{memory()};
-  std::uint64_t nested_writes_ = 0;
   Arena arena_{memory()};
 };
 
@@ -128,10 +115,40 @@ bool has_effects(const Execution& execution, std::span<const ColumnAssignment> a
 // UPDATE or DELETE.
 class RowChanger : public TargetOperator {
  public:
-  RowChanger(Slots& slots, OperatorPtr input, Target target)
-      : TargetOperator(slots, std::move(input), std::move(target)), writer_(execution(), table()) {}
+  RowChanger(Slots& slots, OperatorPtr input, Target target, Trigger::Flags operation)
+      : TargetOperator(slots, std::move(input), std::move(target)),
+        writer_(execution(), table(), operation) {}
+
+  void open() final {
+    forget_last_run();
+    writer_.begin_statement();
+    input().open();
+  }
 
   bool next() final {
+    if (change_next()) return true;
+    writer_.end_statement();
+    return false;
+  }
+
+  void close() noexcept override {
+    writer_.release_buffers();
+    TargetOperator::close();
+  }
+
+ protected:
+  [[nodiscard]] virtual bool can_defer() const = 0;
+  virtual void defer() = 0;
+
+  TableWriter& writer() { return writer_; }
+  [[nodiscard]] const TableWriter& writer() const { return writer_; }
+  RowOutcome counted(RowOutcome outcome) {
+    if (outcome == RowOutcome::kDone) ++execution().rows_written;
+    return outcome;
+  }
+
+ private:
+  bool change_next() {
     if (!execution().may_write_in_batches() || target().returns_rows || target().scan == nullptr ||
         !can_defer()) {
       return TargetOperator::next();
@@ -146,22 +163,6 @@ class RowChanger : public TargetOperator {
     return false;
   }
 
-  void close() noexcept override {
-    writer_.release_buffers();
-    TargetOperator::close();
-  }
-
- protected:
-  [[nodiscard]] virtual bool can_defer() const = 0;
-  virtual void defer() = 0;
-
-  TableWriter& writer() { return writer_; }
-  RowOutcome counted(RowOutcome outcome) {
-    if (outcome == RowOutcome::kDone) ++execution().rows_written;
-    return outcome;
-  }
-
- private:
   void flush() {
     writer_.flush([this](std::size_t, const txn::BatchWrite& write) {
       --execution().rows_written;
@@ -175,7 +176,7 @@ class RowChanger : public TargetOperator {
 class Update final : public RowChanger {
  public:
   Update(Slots& slots, OperatorPtr input, Target target, std::vector<ColumnAssignment> assignments)
-      : RowChanger(slots, std::move(input), std::move(target)),
+      : RowChanger(slots, std::move(input), std::move(target), Trigger::kUpdate),
         can_defer_(!has_effects(execution(), assignments)),
         updater_(slots, first_slot(), writer(), table().columns.size(), std::move(assignments)) {
     can_defer_ = can_defer_ && writer().can_defer_updates();
@@ -188,7 +189,7 @@ class Update final : public RowChanger {
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(updater_.update(row)); }
-  [[nodiscard]] txn::RowLock lock_mode() const override { return updater_.lock_mode(); }
+  [[nodiscard]] txn::RowLock lock_mode() const override { return writer().update_lock(); }
   [[nodiscard]] bool can_defer() const override { return can_defer_; }
   void defer() override { updater_.defer(target().scan->row()); }
 
@@ -198,7 +199,8 @@ class Update final : public RowChanger {
 
 class Delete final : public RowChanger {
  public:
-  using RowChanger::RowChanger;
+  Delete(Slots& slots, OperatorPtr input, Target target)
+      : RowChanger(slots, std::move(input), std::move(target), Trigger::kDelete) {}
 
  private:
   RowOutcome act(txn::Row& row) override { return counted(writer().erase(row, values())); }

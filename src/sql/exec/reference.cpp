@@ -136,14 +136,13 @@ bool Reference::child_matches(const txn::Row& row) {
   return encode_child(take_columns(row, child_decoder_, key_.columns), other_key_) && other_key_ == wanted_;
 }
 
-void Reference::lock_other_table(KeyEvent::Kind kind, KeyAction action) {
-  const bool writes = action != KeyAction::kNone && action != KeyAction::kRestrict;
-  must(transaction_.lock_table(kind == KeyEvent::kChildWritten ? parent_.oid : child_.oid,
-                               writes ? txn::LockMode::kWrite : txn::LockMode::kLockRows));
+void Reference::lock_other_table(QueuedEvent::Kind kind, KeyAction action) {
+  must(transaction_.lock_table(kind == QueuedEvent::kChildWritten ? parent_.oid : child_.oid,
+                               changes_children(action) ? txn::LockMode::kWrite : txn::LockMode::kLockRows));
 }
 
-void Reference::handle(const KeyEvent& event, KeyAction action, const txn::Snapshot& snapshot) {
-  const bool of_child = event.head.kind == KeyEvent::kChildWritten;
+void Reference::handle(const QueuedEvent& event, KeyAction action, const txn::Snapshot& snapshot) {
+  const bool of_child = event.head.kind == QueuedEvent::kChildWritten;
   if (runtime_.mode.repeatable())
     runtime_.require_unchanged(*execution_.catalog, of_child ? parent_ : child_);
   arena_.reset();
@@ -153,11 +152,11 @@ void Reference::handle(const KeyEvent& event, KeyAction action, const txn::Snaps
   if (of_child) {
     check_child(event.row, values, snapshot);
   } else if (encode(values, wanted_)) {
-    if (action != KeyAction::kNone && action != KeyAction::kRestrict)
-      change_children(event, action, values, Values(event_values_).subspan(values.size()));
+    const bool all_changed =
+        changes_children(action) &&
+        change_children(event, action, values, Values(event_values_).subspan(values.size()), snapshot);
     // The default may be the very key that has gone.
-    if (action != KeyAction::kCascade && action != KeyAction::kSetNull)
-      forbid_children(values, action, snapshot);
+    if (!all_changed || action == KeyAction::kSetDefault) forbid_children(values, action, snapshot);
   }
   release_large_buffers(found_);
 }
@@ -227,7 +226,7 @@ void Reference::for_each_child(Values of_parent, const txn::Snapshot& snapshot, 
 void Reference::forbid_children(Values of_parent, KeyAction action, const txn::Snapshot& snapshot) {
   const bool restricts = action == KeyAction::kRestrict;
   if (!restricts && lock_parent(snapshot)) return;  // Another row has taken the key over.
-  const bool outdated = runtime_.mode.repeatable() || action == KeyAction::kSetDefault;
+  const bool outdated = runtime_.mode.repeatable() || changes_children(action);
   const txn::Snapshot newer = outdated ? must(transaction_.latest_snapshot()) : txn::Snapshot();
   if (runtime_.mode.repeatable()) runtime_.require_unchanged(*execution_.catalog, child_);  // As of `newer`.
   const txn::Snapshot& latest = outdated ? newer : snapshot;
@@ -250,9 +249,9 @@ void Reference::forbid_children(Values of_parent, KeyAction action, const txn::S
   });
 }
 
-TableWriter& Reference::writer_for(std::optional<TableWriter>& writer,
+TableWriter& Reference::writer_for(std::optional<TableWriter>& writer, Trigger::Flags operation,
                                    std::span<const std::uint16_t> assigned) {
-  if (!writer) writer.emplace(execution_, child_).limit_updates_to(marked(child_, assigned));
+  if (!writer) writer.emplace(execution_, child_, operation).limit_updates_to(marked(child_, assigned));
   return *writer;
 }
 
@@ -266,26 +265,42 @@ void Reference::require_seen_by_transaction(const txn::Row& row) {
   throw SqlError(sqlstate::kSerializationFailure, "could not serialize access due to concurrent update");
 }
 
-void Reference::change_children(const KeyEvent& event, KeyAction action, Values before, Values after) {
-  const bool erased = event.head.kind == KeyEvent::kParentErased;
+bool Reference::change_children(const QueuedEvent& event, KeyAction action, Values before, Values after,
+                                const txn::Snapshot& own) {
+  const bool erased = event.head.kind == QueuedEvent::kParentErased;
   const std::vector<std::uint16_t>& columns =
       erased && !key_.cleared_on_delete.empty() ? key_.cleared_on_delete : key_.columns;
-  TableWriter& writer = writer_for(erased ? on_delete_ : on_update_, columns);
+  const Trigger::Flags operation =
+      erased && action == KeyAction::kCascade ? Trigger::kDelete : Trigger::kUpdate;
+  TableWriter& writer = writer_for(erased ? on_delete_ : on_update_, operation, columns);
   const auto let_go = [&writer](Execution* execution) {
     execution->snapshot = {};
     writer.release_buffers();
   };
   const std::unique_ptr<Execution, decltype(let_go)> held(&execution_, let_go);
   execution_.snapshot = must(transaction_.latest_snapshot());
+  // In PostgreSQL an action is itself a trigger, which runs as the child's owner.
+  const Override deeper(runtime_.trigger_depth, runtime_.trigger_depth + 1);
+  const Override as_owner(runtime_.user_oid, child_.owner);
+  const Override<const txn::Snapshot*> seen(runtime_.frame().callers_snapshot,
+                                            runtime_.mode.repeatable() ? &own : &execution_.snapshot);
+  bool all_changed = true;
+  writer.begin_statement();
   for_each_child(before, execution_.snapshot, [&](txn::Row& row) {
     if (runtime_.mode.repeatable()) require_seen_by_transaction(row);
     txn::Outcome outcome{};
     do {
       whole_child_.decode(row, row_.data(), arena_);
-      outcome = erased && action == KeyAction::kCascade ? writer.erase(row, row_.data())
-                                                        : update_child(row, writer, action, columns, after);
+      outcome = operation == Trigger::kDelete ? writer.erase(row, row_.data())
+                                              : update_child(row, writer, action, columns, after);
     } while (outcome == txn::Outcome::kChanged && child_matches(row));
+    if (outcome == txn::Outcome::kOwnWrite) throw overtaken();
+    if (writer.fires_before_row(operation) &&
+        (outcome != txn::Outcome::kDone || operation == Trigger::kUpdate))
+      all_changed = false;
   });
+  writer.end_statement();
+  return all_changed;
 }
 
 txn::Outcome Reference::update_child(txn::Row& row, TableWriter& writer, KeyAction action,

@@ -12,14 +12,18 @@ inline constexpr SqlState kForeignKeyViolation = "23503";
 // The column of the parent that each of the key's columns refers to.
 [[nodiscard]] std::vector<std::uint16_t> parent_columns(const Table& parent, const ForeignKey& key);
 
+[[nodiscard]] inline bool changes_children(KeyAction action) {
+  return action != KeyAction::kNone && action != KeyAction::kRestrict;
+}
+
 class Reference {
  public:
   Reference(Runtime& runtime, CatalogPtr catalog, const Table& child, const ForeignKey& key);
 
   [[nodiscard]] const ForeignKey& key() const { return key_; }
-  void lock_other_table(KeyEvent::Kind kind, KeyAction action);
+  void lock_other_table(QueuedEvent::Kind kind, KeyAction action);
   // `snapshot` was taken after that lock, and sees this catalog.
-  void handle(const KeyEvent& event, KeyAction action, const txn::Snapshot& snapshot);
+  void handle(const QueuedEvent& event, KeyAction action, const txn::Snapshot& snapshot);
   // Tests every row of the child. It locks none, so the key must already be in force for all writers.
   void verify_all(const txn::Snapshot& snapshot);
 
@@ -44,10 +48,13 @@ class Reference {
   void check_child(ByteView row_key, Values values, const txn::Snapshot& snapshot);
   void for_each_child(Values of_parent, const txn::Snapshot& snapshot, const ChildVisitor& visit);
   void forbid_children(Values of_parent, KeyAction action, const txn::Snapshot& snapshot);
-  void change_children(const KeyEvent& event, KeyAction action, Values before, Values after);
+  // False if a trigger may have kept one with its parent.
+  bool change_children(const QueuedEvent& event, KeyAction action, Values before, Values after,
+                       const txn::Snapshot& own);
   txn::Outcome update_child(txn::Row& row, TableWriter& writer, KeyAction action,
                             std::span<const std::uint16_t> columns, Values of_parent);
-  TableWriter& writer_for(std::optional<TableWriter>& writer, std::span<const std::uint16_t> assigned);
+  TableWriter& writer_for(std::optional<TableWriter>& writer, Trigger::Flags operation,
+                          std::span<const std::uint16_t> assigned);
   void require_seen_by_transaction(const txn::Row& row);
 
   [[nodiscard]] std::string describe(const Table& table, std::span<const std::uint16_t> columns,

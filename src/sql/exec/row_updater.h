@@ -30,10 +30,6 @@ class RowUpdater {
     return outcome;
   }
   void defer(const txn::Row& stored) { writer_.defer_update(stored, evaluate(), after_.data()); }
-  // For a row that it may yet update.
-  [[nodiscard]] txn::RowLock lock_mode() const {
-    return writer_.may_change_keys() ? txn::RowLock::kUpdate : txn::RowLock::kNoKeyUpdate;
-  }
   void release_buffers() noexcept { arena_.reset(); }
 
  private:

@@ -204,7 +204,7 @@ void Runtime::require_unused(const Table& table, std::string_view action) const 
     throw SqlError("55006", "cannot {} \"{}\" because it is being used by active queries in this session",
                    action, table.name);
   }
-  key_checks.require_none_deferred(table, action);
+  events.require_none_pending(table, action);
 }
 
 void Runtime::require_writable(std::string_view action) const {

@@ -11,7 +11,7 @@
 #include "sql/catalog/store.h"
 #include "sql/client.h"
 #include "sql/error.h"
-#include "sql/exec/key_checks.h"
+#include "sql/exec/event_queue.h"
 #include "sql/exec/row_listener.h"
 #include "sql/exec/statement_frame.h"
 #include "sql/settings.h"
@@ -147,7 +147,7 @@ class Runtime final : public Environment {
   [[nodiscard]] const StoredRole& role(const Catalog& in) const;
   [[nodiscard]] bool may(const Catalog& in, const Object& object, Privileges any_of) const;
   void require(const Catalog& in, const Object& table, Privileges any_of) const;
-  // Throws 55006 if the session has a cursor or deferred checks on it.
+  // Throws 55006 if the session has a cursor or queued events on it.
   void require_unused(const Table& table, std::string_view action) const;
   void require_writable(std::string_view action) const;
 
@@ -220,14 +220,14 @@ class Runtime final : public Environment {
   txn::Transaction transaction;
   TransactionMode mode;
   Settings settings;
-  KeyChecks key_checks{*this};
+  EventQueue events{*this};
   std::function<bool(Oid table)> has_cursor_on;
   StatementRunner* runner = nullptr;
   std::map<std::pair<Oid, Oid>, std::weak_ptr<const routine::Program>>
       recent_programs;              // See routine/programs.h.
   std::uint32_t routine_steps = 0;  // At all levels, to check for interrupts now and then.
-  std::uint64_t nested_writes = 0;  // Counts the statements.
-  Instant statement_started;        // The client's. Those inside it share its time, and its timeout.
+  std::int32_t trigger_depth = 0;
+  Instant statement_started;  // The client's. Those inside it share its time, and its timeout.
   std::pair<std::int64_t, std::vector<txn::Activity>> seen_waits;  // By the statement that began then.
   bool claims_leadership = false;  // It has answered for an advisory lock, which only the true primary may.
 

@@ -5,7 +5,7 @@
 
 #include <utility>
 #include "sql/catalog/store.h"
-#include "sql/exec/key_events.h"
+#include "sql/exec/event_list.h"
 
 namespace tideline::sql {
 
@@ -38,23 +38,32 @@ struct CatalogView {
 class StatementFrame {
  public:
   StatementFrame(Workspace& workspace, MemoryAccount& account)
-      : key_events(workspace), running_key_events(workspace), plan_memory_(&account) {}
+      : events(workspace, account), running_events(workspace, account), plan_memory_(&account) {}
 
   std::string_view text;              // In which its locations lie. Only for one that has no plan.
   Execution* execution = nullptr;     // While its operators run.
   const char* stack_start = nullptr;  // That of the client's statement. Null in that one's own frame.
   // These three pass on to the frames inside it.
   const txn::Snapshot* callers_snapshot =
-      nullptr;  // What a STABLE function sees, if there is no `execution`.
-  bool bars_writes =
-      false;  // While DDL or a foreign key's action, which cannot be entered again, calls functions.
+      nullptr;               // What a STABLE function sees, if there is no `execution`.
+  bool bars_writes = false;  // While DDL, which cannot be entered again, calls functions.
   // A function computes an index entry. If it gave another one later, the first would outlive its row. So it
   // is not taken at its word that it is immutable.
   bool is_for_index = false;
 
-  // What its writes have left for KeyChecks to do at its end.
-  KeyEvents key_events;
-  KeyEvents running_key_events;
+  // What its writes have left for EventQueue to do at its end.
+  EventList events;
+  EventList running_events;
+  bool has_undecided_events = false;  // Some of `events` may have to be deferred.
+
+  // However many of its parts and cascades write a table, they count as one statement for the triggers.
+  struct Target {
+    Oid table;
+    Trigger::Flags operation;
+    bool has_begun = false;
+    std::uint32_t endings = 0;  // Each part queues the AFTER triggers, and outdates those that are queued.
+  };
+  std::vector<Target> targets;
 
  private:
   friend class Runtime;

@@ -30,14 +30,25 @@ void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
   mark_columns(index.predicate, columns);
 }
 
-void mark_columns_to_write(const Execution& execution, const Table& table, std::vector<bool>& columns) {
+SqlError overtaken() {
+  return SqlError("27000",
+                  "tuple to be changed was already modified by an operation triggered by the current command")
+      .with_hint("Change other rows from an AFTER trigger, and not from a BEFORE trigger.");
+}
+
+void mark_columns_to_write(const Execution& execution, const Table& table, Trigger::Flags operation,
+                           std::vector<bool>& columns) {
+  if (has_row_triggers(table, operation)) columns.assign(columns.size(), true);
   for (const Index& index : table.secondary_indexes()) mark_indexed_columns(index, columns);
   for (const std::uint16_t column : RowNotes::old_columns(execution, table)) columns[column] = true;
   for (const auto& listener : listeners_of(execution, table)) listener->mark_old_columns(columns);
 }
 
-TableWriter::TableWriter(Execution& execution, const Table& table)
-    : execution_(execution), table_(table), listeners_(listeners_of(execution, table)) {
+TableWriter::TableWriter(Execution& execution, const Table& table, Trigger::Flags operations)
+    : execution_(execution),
+      table_(table),
+      triggers_(TableTriggers::find(execution, table, operations)),
+      listeners_(listeners_of(execution, table)) {
   if (!table.unbound_reason.empty()) {
     throw SqlError(sqlstate::kFeatureNotSupported, "table \"{}\" cannot be written: {}", table.name,
                    table.unbound_reason)
@@ -56,27 +67,75 @@ TableWriter::TableWriter(Execution& execution, const Table& table)
 }
 
 void TableWriter::limit_updates_to(const std::vector<bool>& assigned) {
-  for (const auto& listener : listeners_) listener->limit_updates_to(assigned);
   std::erase_if(updated_domain_columns_, [&](std::uint16_t column) { return !assigned[column]; });
+  find_affected_indexes(assigned);
+  if (!key_may_change_ && assigned_keys_.empty()) update_lock_ = txn::RowLock::kNoKeyUpdate;
+  if (triggers_) triggers_->limit_updates_to(assigned);
+  std::vector<bool> changed = assigned;
+  if (fires_before_row(Trigger::kUpdate)) {
+    changed.assign(changed.size(), true);
+    find_affected_indexes(changed);
+  }
+  for (const auto& listener : listeners_) listener->limit_updates_to(changed);
+}
+
+void TableWriter::find_affected_indexes(const std::vector<bool>& changed) {
+  updated_indexes_.clear();
+  assigned_keys_.clear();
   const auto affected = [&](const Index& index) {
-    std::vector<bool> read(assigned.size());
+    std::vector<bool> read(changed.size());
     mark_indexed_columns(index, read);
     for (std::size_t i = 0; i < read.size(); ++i) {
-      if (read[i] && assigned[i]) return true;
+      if (read[i] && changed[i]) return true;
     }
     return false;
   };
   key_may_change_ = table_.primary_key() != nullptr &&
                     std::ranges::any_of(table_.primary_key()->parts,
-                                        [&](const KeyPart& part) { return assigned[part.column]; });
+                                        [&](const KeyPart& part) { return changed[part.column]; });
   for (const Index& index : table_.secondary_indexes()) {
     if (key_may_change_ || affected(index)) updated_indexes_.push_back(&index);
   }
   for (const Index& index : table_.secondary_indexes()) {
     if (!index.unique || index.predicate || index.has_expressions()) continue;
     for (const KeyPart& part : index.parts) {
-      if (assigned[part.column]) assigned_keys_.push_back(part.column);
+      if (changed[part.column]) assigned_keys_.push_back(part.column);
     }
+  }
+}
+
+// A value belongs to its domain before any trigger sees it.
+bool TableWriter::fire_before_insertion(Value* row) {
+  arena_.reset();
+  check_domains(row, domain_columns_);
+  return triggers_->before_row(Trigger::kInsert, nullptr, row);
+}
+
+// The lock comes first, so that triggers run once, and on the version that will be replaced.
+txn::Outcome TableWriter::lock_and_fire(Trigger::Flags operation, txn::Row& stored, const Value* before,
+                                        Value* after) {
+  const bool updates = operation == Trigger::kUpdate;
+  arena_.reset();
+  if (updates) check_domains(after, updated_domain_columns_);
+  const txn::Outcome outcome = must(transaction().lock(execution_.snapshot, table_.tree, stored,
+                                                       updates ? update_lock_ : txn::RowLock::kUpdate));
+  if (outcome != txn::Outcome::kDone) return outcome;
+  return triggers_->before_row(operation, before, after) ? outcome : txn::Outcome::kGone;
+}
+
+// Only the row's own triggers can have changed it since it was locked for them.
+txn::Outcome TableWriter::unless_overtaken(Trigger::Flags operation, txn::Outcome outcome) const {
+  if (fires_before_row(operation)) throw overtaken();
+  return outcome;
+}
+
+// By the newest catalog: a domain can gain a constraint while its tables' records stay the same.
+void TableWriter::check_domains(const Value* row, Columns of_domains) {
+  for (const std::uint16_t column : of_domains) {
+    if (const CatalogPtr& latest = execution_.runtime().latest_catalog(); latest != domains_)
+      domains_ = latest;
+    check_domain(*domains_, table_.columns[column].domain, row[column],
+                 {&execution_.runtime(), &arena_, row});
   }
 }
 
@@ -91,13 +150,8 @@ void TableWriter::validate(const Value* row, Columns of_domains) {
     fail_row(std::move(error), row);
   }
   arena_.reset();
+  if (!of_domains.empty()) check_domains(row, of_domains);
   EvalContext context{&execution_.runtime(), &arena_, row};
-  // By the newest catalog: a domain can gain a constraint while its tables' records stay the same.
-  for (const std::uint16_t column : of_domains) {
-    if (const CatalogPtr& latest = execution_.runtime().latest_catalog(); latest != domains_)
-      domains_ = latest;
-    check_domain(*domains_, table_.columns[column].domain, row[column], context);
-  }
   for (const Check& check : table_.checks) {
     if (!check.condition.folded->evaluate(context).is_false()) [[likely]]
       continue;
@@ -241,12 +295,16 @@ bool TableWriter::insert_in_order(const Value* row, Arbiters arbiters) {
   return inserted;
 }
 
-txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Value* after) {
+txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* after) {
+  const bool own = !listeners_.empty() && !stored.header.has(txn::RowHeader::kLockOnly) &&
+                   transaction().wrote(stored.header);
+  if (fires_before_row(Trigger::kUpdate)) [[unlikely]] {
+    const txn::Outcome outcome = lock_and_fire(Trigger::kUpdate, stored, before, after);
+    if (outcome != txn::Outcome::kDone) return outcome;
+  }
   prepare(after, updated_domain_columns_, key_may_change_);
   const bool moves = key_may_change_ && key_ != stored.key;
   if (!updated_indexes_.empty()) old_key_ = stored.key;
-  const bool own = !listeners_.empty() && !stored.header.has(txn::RowHeader::kLockOnly) &&
-                   transaction().wrote(stored.header);
   const bool changes_keys = std::ranges::any_of(
       assigned_keys_, [&](std::uint16_t column) { return !identical(before[column], after[column]); });
   const txn::RowLock mode = changes_keys ? txn::RowLock::kUpdate : txn::RowLock::kNoKeyUpdate;
@@ -254,7 +312,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
   const txn::Outcome outcome =
       must(moves ? transaction().erase(execution_.snapshot, table_.tree, stored, key_)
                  : transaction().update(execution_.snapshot, table_.tree, stored, value_, mode));
-  if (outcome != txn::Outcome::kDone) return outcome;
+  if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kUpdate, outcome);
   if (moves) insert_or_fail(table_.indexes[0]);
   notes_.add({action::kUpdate, moves ? key_ : stored.key, moves ? stored.key : ByteView(), value_}, before);
   for (const Index* index : updated_indexes_) {
@@ -269,8 +327,12 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, const Va
 }
 
 txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
+  if (fires_before_row(Trigger::kDelete)) [[unlikely]] {
+    const txn::Outcome outcome = lock_and_fire(Trigger::kDelete, stored, before, nullptr);
+    if (outcome != txn::Outcome::kDone) return outcome;
+  }
   const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored));
-  if (outcome != txn::Outcome::kDone) return outcome;
+  if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kDelete, outcome);
   notes_.add({action::kDelete, stored.key}, before);
   arena_.reset();
   entry_.present = false;
@@ -317,7 +379,8 @@ bool TableWriter::can_defer_inserts() const {
 }
 
 bool TableWriter::can_defer_updates() const {
-  return !key_may_change_ && RowNotes::old_columns(execution_, table_).empty() &&
+  return !key_may_change_ && !has_row_triggers(table_, Trigger::kUpdate) &&
+         RowNotes::old_columns(execution_, table_).empty() &&
          std::ranges::none_of(updated_indexes_, &Index::unique) &&
          std::ranges::all_of(updated_indexes_, &Index::is_valid) &&
          std::ranges::none_of(listeners_, &RowListener::needs_updates);
@@ -325,7 +388,7 @@ bool TableWriter::can_defer_updates() const {
 
 bool TableWriter::can_defer_erasures(const Execution& execution, const Table& table) {
   return std::ranges::none_of(listeners_of(execution, table), &RowListener::needs_erasures) &&
-         RowNotes::old_columns(execution, table).empty() &&
+         !has_row_triggers(table, Trigger::kDelete) && RowNotes::old_columns(execution, table).empty() &&
          std::ranges::all_of(table.indexes, &Index::is_valid) &&
          std::ranges::none_of(table.indexes, &Index::reads_settings);
 }
@@ -397,6 +460,7 @@ void TableWriter::finish_deferred() {
 
 void TableWriter::release_buffers() noexcept {
   deferred_.reset();
+  if (triggers_) triggers_->release_buffers();
   if (value_.capacity() > 64 * kKiB) Bytes().swap(value_);
   value_memory_.release();
   arena_.reset();

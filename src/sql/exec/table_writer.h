@@ -1,9 +1,11 @@
-// Writes rows of one table: checks its constraints, keeps its indexes in step, and tells its listeners.
+// Writes rows of one table: fires its triggers, checks its constraints, keeps its indexes in step, and tells
+// its listeners.
 #pragma once
 
 #include "sql/catalog/rows.h"
 #include "sql/exec/execution.h"
 #include "sql/exec/row_notes.h"
+#include "sql/exec/triggers.h"
 #include "sql/exec/write_batch.h"
 
 namespace tideline::sql {
@@ -14,22 +16,41 @@ class TableWriter {
  public:
   using Arbiters = std::span<const Index* const>;
 
-  TableWriter(Execution& execution, const Table& table);
+  TableWriter(Execution& execution, const Table& table, Trigger::Flags operations);
 
-  // Tells update() that no other columns change.
+  // Tells update() that only a trigger changes other columns.
   void limit_updates_to(const std::vector<bool>& assigned);
-  [[nodiscard]] bool may_change_keys() const { return key_may_change_ || !assigned_keys_.empty(); }
+  // For a row that it may yet update. As in PostgreSQL, it is enough that a key is assigned, whatever the
+  // value.
+  [[nodiscard]] txn::RowLock update_lock() const { return update_lock_; }
+  [[nodiscard]] bool fires_before_row(Trigger::Flags operation) const {
+    return triggers_ && triggers_->fires_before_row(operation);
+  }
 
+  // Around the rows of each statement or cascade, even if there are none.
+  void begin_statement() {
+    if (triggers_) triggers_->begin_statement();
+  }
+  void end_statement() {
+    if (triggers_) triggers_->end_statement();
+  }
+
+  // Once for each new row, before any of the ways to insert it. Triggers may change it, or leave it out.
+  [[nodiscard]] bool admit(Value* row) {
+    return !fires_before_row(Trigger::kInsert) || fire_before_insertion(row);
+  }
   void insert(const Value* row);
   // Inserts unless one of the unique `arbiters` has the key. Then nothing is written, and `existing`
   // is the newest version of the row that has it.
   bool insert_unless_taken(const Value* row, Arbiters arbiters, txn::Row& existing);
-  txn::Outcome update(txn::Row& stored, const Value* before, const Value* after);
+  // Triggers may change `after`. If one cancels the change, these two give kGone.
+  txn::Outcome update(txn::Row& stored, const Value* before, Value* after);
   txn::Outcome erase(txn::Row& stored, const Value* before);
 
   // The same, for a statement that writes many rows: they are only checked now, and written by flush().
   // That is not possible where a unique secondary index or a changed key decides the order of waits, nor
-  // for updates and erasures that a listener needs: some of a batch's are given up and made again.
+  // for updates and erasures that a listener or a trigger needs: some of a batch's are given up and made
+  // again.
   [[nodiscard]] bool can_defer_inserts() const;
   [[nodiscard]] bool can_defer_updates() const;
   [[nodiscard]] static bool can_defer_erasures(const Execution& execution, const Table& table);
@@ -63,11 +84,18 @@ class TableWriter {
   Deferred& deferred();
   // The one place where a changed row is made known. `describe` is not called unless somebody listens.
   void report(const auto& describe) {
+    if (triggers_) triggers_->after_row(describe(), TableTriggers::Turn::kBeforeKeys);
     for (const auto& listener : listeners_) listener->row_changed(describe());
+    if (triggers_) triggers_->after_row(describe(), TableTriggers::Turn::kAfterKeys);
   }
   void report_insertion(const Value* row) {
     report([&] { return RowChange{.after = row, .key = key_, .kind = RowChange::Kind::kInsert}; });
   }
+  void find_affected_indexes(const std::vector<bool>& changed);
+  bool fire_before_insertion(Value* row);
+  txn::Outcome lock_and_fire(Trigger::Flags operation, txn::Row& stored, const Value* before, Value* after);
+  [[nodiscard]] txn::Outcome unless_overtaken(Trigger::Flags operation, txn::Outcome outcome) const;
+  void check_domains(const Value* row, Columns of_domains);
   void prepare(const Value* row, Columns of_domains, bool with_key);
   void validate(const Value* row, Columns of_domains);
   void build_entry(IndexEntry& entry, const Index& index, const Value* row, ByteView row_key);
@@ -98,6 +126,8 @@ class TableWriter {
   std::vector<const Index*> updated_indexes_;
   std::vector<std::uint16_t> assigned_keys_;  // Columns of unique secondary indexes.
   bool key_may_change_ = true;
+  txn::RowLock update_lock_ = txn::RowLock::kUpdate;
+  std::unique_ptr<TableTriggers> triggers_;  // Null without any.
   RowListeners listeners_;
   RowNotes notes_{execution_, table_};
 
@@ -115,6 +145,9 @@ class TableWriter {
 // Marks the columns that a secondary index reads.
 void mark_indexed_columns(const Index& index, std::vector<bool>& columns);
 // Marks those whose old values update() and erase() need, whatever the statement does.
-void mark_columns_to_write(const Execution& execution, const Table& table, std::vector<bool>& columns);
+void mark_columns_to_write(const Execution& execution, const Table& table, Trigger::Flags operation,
+                           std::vector<bool>& columns);
+// 27000, for a row that a statement inside the present one has changed.
+[[nodiscard]] SqlError overtaken();
 
 }  // namespace tideline::sql

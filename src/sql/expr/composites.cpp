@@ -139,7 +139,7 @@ const Function* composite_comparison(std::string_view name, TypeId left, TypeId 
 }
 
 ExprPtr test_all_fields(ExprPtr row, bool for_null) {
-  static const Function function{.name = "ALL FIELDS", .result = kBool, .body = all_fields, .strict = false};
+  static const Function function{.name = kAllFields, .result = kBool, .body = all_fields, .strict = false};
   return finish({.kind = ExprKind::kCall,
                  .type = kBool,
                  .args = {std::move(row), make_constant(kBool, Value::boolean(for_null))},

@@ -10,6 +10,7 @@ namespace tideline::sql {
 // those of the second the row, the field's name, and the number of fields.
 inline constexpr std::string_view kMakeRow = "MAKE ROW";
 inline constexpr std::string_view kSelectField = "SELECT FIELD";
+inline constexpr std::string_view kAllFields = "ALL FIELDS";
 
 [[nodiscard]] ExprPtr make_row(TypeId type, const RowFields& row, int location = -1);
 // A record must have `count` fields, and this one in its place.

@@ -39,8 +39,9 @@ bool needs_parentheses(const Expr& node, const Expr& parent, bool first) {
 
 class Deparser {
  public:
-  Deparser(std::span<const std::string> columns, bool pretty, const FormatContext* names)
-      : columns_(columns), pretty_(pretty), names_(names) {}
+  Deparser(std::span<const std::string> columns, bool pretty, const FormatContext* names,
+           RowNames rows = RowNames::kNone)
+      : columns_(columns), pretty_(pretty), names_(names), rows_(rows) {}
 
   std::function<std::string(const Expr&)> leaf_name;
 
@@ -119,6 +120,8 @@ class Deparser {
       if (names_ == nullptr) return fmt::format("{}.\"{}\"({})", kNumberedTypes, node.index, list(node));
       return fmt::format("{}({})", object_name(TypeId::kRegproc, node.index, *names_), list(node));
     }
+    if (!leaf_name && (name == kSelectField || name == kAllFields))
+      throw unsupported("this use of a row in a stored expression");
     if (name == kSelectField) return fmt::format("({}).f{}", text(*node.args[0]), node.index + 1);
     if (name == kMakeRow) return "ROW(...)";
     if (name == kUnboundExpression) return std::string(node.args[0]->constant.get().as_bytes());
@@ -153,6 +156,9 @@ class Deparser {
 
   [[nodiscard]] std::string bare(const Expr& node) const {
     constexpr std::array<std::string_view, 3> kTruths = {"TRUE", "FALSE", "UNKNOWN"};
+    if (rows_ == RowNames::kOldAndNew && node.kind == kParameter) return node.index == 0 ? "new.*" : "old.*";
+    if (rows_ == RowNames::kOldAndNew && node.kind == kColumn)
+      return (node.levels_up == 0 ? "new." : "old.") + quote_identifier(columns_[node.index]);
     if (!leaf_name && holds_composites(node.type.id)) throw unsupported("a row in a stored expression");
     if (leaf_name && (node.kind == kColumn || node.kind == kSubquery)) return leaf_name(node);
     switch (node.kind) {
@@ -220,15 +226,16 @@ class Deparser {
   std::span<const std::string> columns_;
   bool pretty_;
   const FormatContext* names_;
+  RowNames rows_;
 };
 
 }  // namespace
 
 std::string deparse(const Expr& root, std::span<const std::string> columns, bool pretty,
-                    const FormatContext* names) {
+                    const FormatContext* names, RowNames rows) {
   // The cast that assigns a default to its column is added again when the text is bound.
   const Expr& shown = root.kind == kCast && !root.explicit_cast ? *root.args[0] : root;
-  return Deparser(columns, pretty, names).text(shown);
+  return Deparser(columns, pretty, names, rows).text(shown);
 }
 
 std::string deparse(const Expr& root, std::function<std::string(const Expr&)> name,

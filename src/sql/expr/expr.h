@@ -146,10 +146,12 @@ void split_and(const ExprPtr& condition, std::vector<ExprPtr>& terms);
 // The name of any call of a user's function or procedure. Its `index` is that routine's oid.
 inline constexpr std::string_view kRoutineCall = "ROUTINE";
 [[nodiscard]] inline bool calls_routine(const Expr& node) { return function_name(node) == kRoutineCall; }
+// The second is for the condition of a trigger: see catalog/triggers.h.
+enum class RowNames : std::uint8_t { kNone, kOldAndNew };
 // SQL that binds to the same tree again, as pg_get_expr() writes it; for DEFAULT, CHECK and index
 // predicates. `columns` are names by index. Without `names`, a relation is written as its oid.
 [[nodiscard]] std::string deparse(const Expr& root, std::span<const std::string> columns, bool pretty = false,
-                                  const FormatContext* names = nullptr);
+                                  const FormatContext* names = nullptr, RowNames rows = RowNames::kNone);
 // For people. `name` writes each column and subquery.
 [[nodiscard]] std::string deparse(const Expr& root, std::function<std::string(const Expr&)> name,
                                   const FormatContext* names);

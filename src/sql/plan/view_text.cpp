@@ -11,8 +11,6 @@
 namespace tideline::sql {
 namespace {
 
-constexpr SqlState kInvalidObjectDefinition = "42P17";
-
 const ListedRelation& mentioned_relation(const View& view, const Mention& mention, const Catalog& catalog) {
   if (const ListedRelation* relation = relation_with_oid(catalog, mention.oid)) return *relation;
   throw SqlError(sqlstate::kUndefinedTable, "a relation of view \"{}\" does not exist", view.name);
@@ -178,7 +176,8 @@ Relation& add_view(QueryScope& scope, const View& view) {
   Execution& execution = planning.execution;
   planning.use(view, txn::LockMode::kRead, privilege::kSelect);
   if (++planning.view_depth > execution.catalog->views.size() + 1)
-    throw SqlError(kInvalidObjectDefinition, "infinite recursion detected in view \"{}\"", view.name);
+    throw SqlError(sqlstate::kInvalidObjectDefinition, "infinite recursion detected in view \"{}\"",
+                   view.name);
   planning.common_tables = nullptr;
   planning.view_recorder = nullptr;
   planning.owner = planning.defines_view ? listing_of(*execution.catalog).system_owner

@@ -445,7 +445,7 @@ PlannedStatement plan_update(Planning planning, const PgQuery__UpdateStmt& updat
   for (std::size_t i = 0; i < used.size(); ++i) {
     if (std::ranges::count(assignments, i, &ColumnAssignment::column) == 0) used[i] = true;
   }
-  mark_columns_to_write(planning.execution, write.table, used);
+  mark_columns_to_write(planning.execution, write.table, Trigger::kUpdate, used);
   auto [rows, target] = write.plan_rows();
   return write.finish(
       make_update(write.scope.slots(), std::move(rows), std::move(target), std::move(assignments)), "UPDATE");
@@ -458,7 +458,7 @@ PlannedStatement plan_delete(Planning planning, const PgQuery__DeleteStmt& erase
   write.bind_rows(NODES(erase, using_clause), erase.where_clause);
   write.bind_returning(NODES(erase, returning_list));
   write.require_right_to_read();
-  mark_columns_to_write(planning.execution, write.table, write.target.used);
+  mark_columns_to_write(planning.execution, write.table, Trigger::kDelete, write.target.used);
   auto [rows, target] = write.plan_rows();
   return write.finish(make_delete(write.scope.slots(), std::move(rows), std::move(target)), "DELETE");
 }

@@ -1,6 +1,8 @@
 #include "sql/routine/calls.h"
 
 #include "sql/catalog/namespaces.h"
+#include "sql/catalog/triggers.h"
+#include "sql/expr/composites.h"
 #include "sql/routine/activation.h"
 #include "sql/routine/programs.h"
 #include "sql/types/array.h"
@@ -141,11 +143,19 @@ std::unique_ptr<ValueSet> open_function(const Call& call) {
   return rows;
 }
 
-Value row_of(const Table& table, const Value* values, Arena& arena) {
-  if (values == nullptr) return {};
-  CompositeBuilder row;
-  for (const Column& column : table.columns) row.add({column.name, column.type.id, *values++});
-  return row.finish(arena);
+std::vector<Value> columns_of(Value returned, const Table& table) {
+  std::vector<Value> row;
+  row.reserve(table.columns.size());
+  CompositeReader fields(returned);
+  bool fits = fields.size() == table.columns.size();
+  while (fits && !fields.done()) {
+    const FieldValue field = fields.next();
+    fits = field.type == table.columns[row.size()].type.id;
+    row.push_back(field.value);
+  }
+  if (fits) return row;
+  throw SqlError(sqlstate::kDatatypeMismatch,
+                 "returned row structure does not match the structure of the triggering table");
 }
 
 }  // namespace
@@ -206,8 +216,8 @@ std::optional<std::vector<Value>> call_trigger(Runtime& runtime, Oid function, c
   for (const std::string& argument : event.arguments) texts.add(Value::bytes(argument));
   const bool is_for_row = event.old_row != nullptr || event.new_row != nullptr;
   // In the order of trigger_variables().
-  const std::array variables = {row_of(table, event.new_row, arena),
-                                row_of(table, event.old_row, arena),
+  const std::array variables = {whole_row(table, event.new_row, arena),
+                                whole_row(table, event.old_row, arena),
                                 Value::bytes(event.name),
                                 Value::bytes(event.when),
                                 Value::bytes(is_for_row ? "ROW" : "STATEMENT"),
@@ -218,11 +228,19 @@ std::optional<std::vector<Value>> call_trigger(Runtime& runtime, Oid function, c
                                 Value::bytes(schema_name(runtime.catalog(), table.schema)),
                                 Value::integer(texts.size()),
                                 event.arguments.empty() ? Value() : texts.finish(arena)};
+  const Override deeper(runtime.trigger_depth, runtime.trigger_depth + 1);
   const Value returned =
       invoke(runtime, function, {.arguments = variables, .trigger_table = table.oid}, arena);
   if (returned.is_null()) return std::nullopt;
-  std::vector<Value> row;
-  for (CompositeReader fields(returned); !fields.done();) row.push_back(fields.next().value);
+  std::vector<Value> row = columns_of(returned, table);
+  if (event.new_row == nullptr || event.when != "BEFORE") return row;
+  EvalContext context{&runtime, &arena};
+  for (std::size_t i = 0; i < row.size(); ++i) {
+    const Column& column = table.columns[i];
+    // A domain tests a value only when it is assigned.
+    if (!identical(row[i], event.new_row[i]))
+      row[i] = assign_value(row[i], column.type.id, {column.type, column.domain}, context);
+  }
   return row;
 }
 

@@ -359,6 +359,9 @@ std::string Commands::run(Portal& portal, bool among_others) {
                       "SET CONSTRAINTS can only be used in transaction blocks");
       set_constraints(runtime_, *node.constraints_set_stmt);
       return "SET CONSTRAINTS";
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      truncate_tables(runtime_, *node.truncate_stmt);
+      return "TRUNCATE TABLE";
     default:
       break;
   }

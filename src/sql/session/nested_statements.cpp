@@ -47,7 +47,6 @@ class NestedStatements::Running final : public NestedStatement {
       if (frame_.bars_writes)
         throw unsupported("a write by a function that a schema change or a foreign key's action has called");
       runtime_.require_not_for_index();
-      ++runtime_.nested_writes;
     } else if (const Execution& query = portal_.plan().execution;
                !query.is_immutable || query.is_volatile || !query.tables.empty()) {
       runtime_.require_not_for_index();

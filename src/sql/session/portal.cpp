@@ -128,7 +128,7 @@ const Value* Portal::next() {
     at_end_ = !query.next();
   }
   if (at_end_) {
-    runtime_.key_checks.end_statement(runtime_.frame());
+    runtime_.events.end_statement(runtime_.frame(), plan_->execution.snapshot);
     return nullptr;
   }
   return query.row().empty() ? &kNoColumns : query.row().data();
@@ -144,6 +144,7 @@ void Portal::close_execution() noexcept {
   // The innermost first, as its helper threads may be reading the rows of those around it.
   for (const auto& part : plan_->execution.parts) part->close();
   plan_->statement.query->close();
+  plan_->execution.changed_rows.reset();
   plan_->execution.snapshot = {};
 }
 

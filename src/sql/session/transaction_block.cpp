@@ -19,8 +19,8 @@ void TransactionBlock::commit() {
   savepoints_.clear();
   state_ = State::kImplicit;  // A commit that fails ends the block too.
   portals_.hold_or_close();
-  runtime_.key_checks.before_commit();
-  runtime_.key_checks.end_transaction();
+  runtime_.events.before_commit();
+  runtime_.events.end_transaction();
   const bool wrote = runtime_.transaction.has_written();
   if (wrote && killed_.stop_requested()) throw terminated();
   must(runtime_.transaction.commit());
@@ -33,7 +33,7 @@ void TransactionBlock::commit() {
 void TransactionBlock::roll_back() noexcept {
   portals_.close_since(0);
   savepoints_.clear();
-  runtime_.key_checks.end_transaction();
+  runtime_.events.end_transaction();
   runtime_.transaction.rollback();
   runtime_.settings.roll_back_to(0);
   gate_.transaction_ended(false);
@@ -41,10 +41,9 @@ void TransactionBlock::roll_back() noexcept {
 }
 
 TransactionBlock::Savepoint TransactionBlock::savepoint(std::string name) const {
-  return {std::move(name),           runtime_.transaction.savepoint(),
-          runtime_.settings.mark(),  portals_.next_serial(),
-          runtime_.mode.read_only,   {runtime_.memory, 2 * sizeof(Savepoint)},
-          runtime_.key_checks.mark()};
+  return {std::move(name),        runtime_.transaction.savepoint(), runtime_.settings.mark(),
+          portals_.next_serial(), runtime_.mode.read_only,          {runtime_.memory, 2 * sizeof(Savepoint)},
+          runtime_.events.mark()};
 }
 
 void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
@@ -52,7 +51,7 @@ void TransactionBlock::roll_back_to(const Savepoint& savepoint) {
   if (runtime_.transaction.changed_catalog()) runtime_.catalog_changed();
   runtime_.settings.roll_back_to(savepoint.settings);
   runtime_.mode.read_only = savepoint.read_only;
-  runtime_.key_checks.roll_back_to(savepoint.key_checks);
+  runtime_.events.roll_back_to(savepoint.events);
   must(runtime_.transaction.rollback_to(savepoint.writes));
 }
 

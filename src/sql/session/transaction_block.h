@@ -48,7 +48,7 @@ class TransactionBlock {
     std::uint64_t portals;
     bool read_only;
     MemoryCharge memory;
-    KeyChecks::Mark key_checks;
+    EventQueue::Mark events;
   };
   [[nodiscard]] Savepoint savepoint(std::string name = {}) const;
   void roll_back_to(const Savepoint& savepoint);

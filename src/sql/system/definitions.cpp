@@ -62,6 +62,11 @@ std::string check_text(const ListedConstraint& constraint, Spelling spelling) {
                  &spelling.names);
 }
 
+std::string_view deferral_clause(const ListedConstraint& constraint) {
+  if (constraint.initially_deferred) return " DEFERRABLE INITIALLY DEFERRED";
+  return constraint.deferrable ? " DEFERRABLE" : "";
+}
+
 std::string foreign_key_definition(const ListedConstraint& constraint, const FormatContext& names) {
   const ForeignKey& key = *constraint.key;
   std::string text =
@@ -72,9 +77,7 @@ std::string foreign_key_definition(const ListedConstraint& constraint, const For
   if (key.on_update != KeyAction::kNone) text.append(" ON UPDATE ").append(words_of(key.on_update));
   if (key.on_delete != KeyAction::kNone) text.append(" ON DELETE ").append(words_of(key.on_delete));
   if (!key.cleared_on_delete.empty()) text += " " + column_list(*constraint.table, key.cleared_on_delete);
-  if (key.deferrable) text += " DEFERRABLE";
-  if (key.initially_deferred) text += " INITIALLY DEFERRED";
-  return text;
+  return text.append(deferral_clause(constraint));
 }
 
 std::string name_in_access_list(const Catalog& catalog, Oid role) {
@@ -93,11 +96,16 @@ std::string_view words_of(KeyAction action) {
   return action == KeyAction::kSetDefault ? "SET DEFAULT" : "NO ACTION";
 }
 
-std::string expression_text(const StoredExpr& expr, const Table* table, Spelling spelling) {
+std::string expression_text(const StoredExpr& expr, const Table* table, Spelling spelling, RowNames rows) {
   if (table == nullptr) return deparse(*expr.bound, {}, spelling.pretty, &spelling.names);
   const ExprPtr shown = with_domains_cast(
       expr.bound, [table](std::uint32_t column) { return table->columns[column].domain != 0; });
-  return deparse(*shown, table->column_names(), spelling.pretty, &spelling.names);
+  return deparse(*shown, table->column_names(), spelling.pretty, &spelling.names, rows);
+}
+
+std::string table_name(const Table& table, Spelling spelling) {
+  return spelling.pretty ? to_text(TypeId::kRegclass, Value::integer(table.oid), spelling.names)
+                         : qualified_name(spelling.names.catalog(), table.schema, table.name);
 }
 
 std::string constraint_definition(const ListedConstraint& constraint, Spelling spelling) {
@@ -109,6 +117,8 @@ std::string constraint_definition(const ListedConstraint& constraint, Spelling s
                               : "NOT NULL " + quote_identifier(table->columns[constraint.columns[0]].name);
     case 'c':
       return fmt::format("CHECK ({}){}", check_text(constraint, spelling), validity);
+    case 't':
+      return fmt::format("TRIGGER{}", deferral_clause(constraint));
     case 'f':
       return foreign_key_definition(constraint, spelling.names).append(validity);
     default:
@@ -137,12 +147,9 @@ std::string index_definition(const Table& table, const Index& index, Spelling sp
     if (part.order.nulls_first != part.order.descending)
       keys += part.order.nulls_first ? " NULLS FIRST" : " NULLS LAST";
   }
-  const std::string on = spelling.pretty
-                             ? to_text(TypeId::kRegclass, Value::integer(table.oid), spelling.names)
-                             : qualified_name(spelling.names.catalog(), table.schema, table.name);
   return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}", index.unique ? "UNIQUE " : "",
-                     quote_identifier(index.name), on, keys, included_clause(table, index),
-                     nulls_clause(index),
+                     quote_identifier(index.name), table_name(table, spelling), keys,
+                     included_clause(table, index), nulls_clause(index),
                      index.predicate ? " WHERE " + expression_text(index.predicate, &table, spelling) : "");
 }
 
@@ -172,6 +179,7 @@ Value access_list(const Catalog& catalog, char kind, Oid owner, const std::map<O
                                       {kDelete, 'd'},
                                       {kTruncate, 'D'},
                                       {kReferences, 'x'},
+                                      {kTrigger, 't'},
                                       {kUsage, 'U'},
                                       {kCreate, 'C'},
                                       {kExecute, 'X'}}) {

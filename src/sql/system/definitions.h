@@ -11,7 +11,9 @@ struct Spelling {
 };
 
 // Without a table, it is a domain's.
-[[nodiscard]] std::string expression_text(const StoredExpr& expr, const Table* table, Spelling spelling);
+[[nodiscard]] std::string expression_text(const StoredExpr& expr, const Table* table, Spelling spelling,
+                                          RowNames rows = RowNames::kNone);
+[[nodiscard]] std::string table_name(const Table& table, Spelling spelling);
 [[nodiscard]] std::string constraint_definition(const ListedConstraint& constraint, Spelling spelling);
 [[nodiscard]] std::string index_definition(const Table& table, const Index& index, Spelling spelling);
 // The column or expression alone. From 0, and on into INCLUDE.

@@ -4,6 +4,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/expr/function.h"
 #include "sql/parser/tokens.h"
+#include "sql/system/trigger_views.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/text.h"
 
@@ -39,6 +40,7 @@ class Dependencies {
     for (const auto& [oid, relation] : listing_of(catalog).relations) found.add_relation(relation);
     for (const auto& [oid, constraint] : listing_of(catalog).constraints) found.add_constraint(constraint);
     for (const auto& [oid, view] : catalog.views) found.add_view(*view);
+    for (const auto& [oid, each] : listing_of(catalog).triggers) found.add_trigger(*each.first, *each.second);
     return std::move(found.all_);
   }
 
@@ -95,7 +97,18 @@ class Dependencies {
           {std::ranges::count(view.grouping_keys, needed) > 0 ? kPgConstraintOid : kPgClassOid, needed});
   }
 
+  void add_trigger(const Table& table, const Trigger& trigger) {
+    const Address self{kPgTriggerOid, trigger.oid};
+    add(self, {kPgProcOid, trigger.function});
+    add(self, {kPgClassOid, table.oid}, 'a');
+    for (const std::uint16_t column : trigger.columns)
+      add(self, {kPgClassOid, table.oid, table.number_of(column) + 1});
+    add_expression(self, trigger.condition);
+    if (trigger.is_constraint()) add({kPgConstraintOid, trigger.constraint_oid}, self, 'i');
+  }
+
   void add_constraint(const ListedConstraint& constraint) {
+    if (constraint.kind == 't') return;
     const Address self{kPgConstraintOid, constraint.oid};
     if (constraint.domain != nullptr) return add(self, {kPgTypeOid, constraint.domain->oid}, 'a');
     if (constraint.columns.empty()) add(self, {kPgClassOid, constraint.table->oid}, 'a');

@@ -10,7 +10,6 @@ struct EmptyView {
   Oid oid;
   std::string_view name;
   std::string_view columns;  // Each type, with a colon, comes before its columns.
-  Oid schema = kCatalogSchemaOid;
 };
 
 constexpr auto kEmptyViews = std::to_array<EmptyView>({
@@ -50,32 +49,23 @@ constexpr auto kEmptyViews = std::to_array<EmptyView>({
     {2607, "pg_conversion", "oid: oid connamespace conowner name: conname"},
     {3466, "pg_event_trigger",
      "oid: oid evtowner evtfoid name: evtname evtevent char: evtenabled _text: evttags"},
-    {2620, "pg_trigger",
-     "oid: oid tgrelid tgparentid tgfoid tgconstraint name: tgname int2: tgtype char: tgenabled bool: "
-     "tgisinternal"},
     {2995, "pg_largeobject_metadata", "oid: oid lomowner _text: lomacl"},
     {2396, "pg_shdescription", "oid: objoid classoid text: description"},
     {3592, "pg_shseclabel", "oid: objoid classoid text: provider label"},
     {6243, "pg_parameter_acl", "oid: oid text: parname _text: paracl"},
     {12006, "pg_seclabels", "oid: objoid classoid int4: objsubid text: provider label"},
     {12007, "pg_matviews", "name: schemaname matviewname matviewowner text: definition"},
-
-    {13051, "triggers",
-     "name: trigger_catalog trigger_schema trigger_name event_object_schema event_object_table varchar: "
-     "event_manipulation action_statement action_timing",
-     kInformationSchemaOid},
 });
 
 }  // namespace
 
 void add_empty_views(std::vector<SystemView>& views) {
-  for (const auto& [oid, name, columns, schema] : kEmptyViews) {
+  for (const auto& [oid, name, columns] : kEmptyViews) {
     SystemView view{
         oid,
         name,
         {},
-        [](const Catalog&, Environment&, const SystemView::Selection&, const SystemView::Emit&) {},
-        schema};
+        [](const Catalog&, Environment&, const SystemView::Selection&, const SystemView::Emit&) {}};
     TypeId type = TypeId::kUnknown;
     for (const auto piece : std::views::split(columns, ' ')) {
       const std::string_view word(piece.begin(), piece.end());

@@ -6,6 +6,7 @@
 #include "sql/parser/keywords.h"
 #include "sql/system/definitions.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/trigger_views.h"
 #include "sql/types/array.h"
 #include "sql/types/text.h"
 
@@ -247,12 +248,10 @@ void add_catalog_functions(FunctionTable& table) {
                    {{.name = "option_name", .result = kText, .open = option_parts},
                     {.name = "option_value", .result = kText, .open = option_parts}});
   add_publication_functions(table);
+  add_trigger_functions(table);
 
-  // There are no extended statistics, triggers or partitions, and no comments on shared
-  // objects.
+  // There are no extended statistics or partitions, and no comments on shared objects.
   table.add("pg_get_statisticsobjdef_columns", {kOid}, kText, nothing).stable();
-  table.add("pg_get_triggerdef", {kOid}, kText, nothing).stable();
-  table.add("pg_get_triggerdef", {kOid, kBool}, kText, nothing).stable();
   table.add("shobj_description", {kOid, kName}, kText, nothing).stable();
   table.add("pg_partition_ancestors", {kRegclass}, kRegclass).stable().open = [](const Call& /*call*/) {
     return empty_set();

@@ -319,8 +319,9 @@ SystemView table_constraints() {
 SystemView check_constraints() {
   const auto checks = [](const Catalog& catalog, Environment& environment) {
     std::vector<Constraint> all = all_constraints(catalog, environment);
-    std::erase_if(
-        all, [&](Constraint r) { return r->index != nullptr || !may_see(catalog, environment, r->table); });
+    std::erase_if(all, [&](Constraint r) {
+      return r->index != nullptr || r->kind == 't' || !may_see(catalog, environment, r->table);
+    });
     return all;
   };
   return Builder<Constraint>(13007, "check_constraints", checks)

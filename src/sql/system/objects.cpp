@@ -7,6 +7,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/exec/runtime.h"
 #include "sql/system/publication_views.h"
+#include "sql/system/trigger_views.h"
 
 namespace tideline::sql {
 namespace {
@@ -139,6 +140,20 @@ class Lister {
       add({check.oid, check.name, 'c', check.comment, &table, nullptr, columns_read_by(check.condition),
            nullptr, &check});
     for (const ForeignKey& key : table.foreign_keys) add_foreign_key(table, key);
+    for (const Trigger& trigger : table.triggers) add_trigger(table, trigger);
+  }
+
+  void add_trigger(const Table& table, const Trigger& trigger) {
+    all_.triggers[trigger.oid] = {&table, &trigger};
+    describe(trigger.oid, kPgTriggerOid, trigger.comment);
+    if (!trigger.is_constraint()) return;
+    add({.oid = trigger.constraint_oid,
+         .name = trigger.constraint_name,
+         .kind = 't',
+         .comment = trigger.constraint_comment,
+         .table = &table,
+         .deferrable = trigger.deferrable,
+         .initially_deferred = trigger.initially_deferred});
   }
 
   void add_index(const Table& table, const Index& index) {
@@ -168,6 +183,8 @@ class Lister {
   void add_foreign_key(const Table& table, const ForeignKey& key) {
     ListedConstraint constraint{key.oid, key.name, 'f', key.comment, &table, nullptr, key.columns};
     constraint.key = &key;
+    constraint.deferrable = key.deferrable;
+    constraint.initially_deferred = key.initially_deferred;
     constraint.parent = catalog_.find_table(key.parent);
     if (constraint.parent == nullptr) return;  // Halfway through a DROP.
     const auto index = std::ranges::find(constraint.parent->indexes, key.parent_index, &Index::oid);

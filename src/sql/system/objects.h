@@ -73,6 +73,8 @@ struct ListedConstraint {
   const ForeignKey* key = nullptr;
   const Table* parent = nullptr;
   std::vector<std::uint16_t> parent_columns;
+  bool deferrable = false;
+  bool initially_deferred = false;
 };
 
 // The object, its catalog, and its column from 1 or else 0.
@@ -82,6 +84,7 @@ using DescribedObject = std::tuple<Oid, Oid, int>;
 struct Listing {
   std::map<Oid, ListedRelation> relations;
   std::map<Oid, ListedConstraint> constraints;
+  std::map<Oid, std::pair<const Table*, const Trigger*>> triggers;
   std::map<DescribedObject, std::string_view> descriptions;
   mutable std::map<Oid, std::vector<Oid>>
       view_domains;      // Filled as needed, under the catalog's listing_mutex.

@@ -28,7 +28,7 @@ constexpr auto kTableRights = std::to_array<Right>({{"select", may::kSelect},
                                                     {"references", may::kReferences},
                                                     {"delete", may::kDelete},
                                                     {"truncate", may::kTruncate},
-                                                    {"trigger", kOfOwner},
+                                                    {"trigger", may::kTrigger},
                                                     {"maintain", kOfOwner}});
 constexpr auto kColumnRights = std::span(kTableRights).first<4>();
 constexpr auto kSequenceRights =

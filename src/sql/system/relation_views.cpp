@@ -22,7 +22,8 @@ ViewValue owner_of(Relation r, const Reader& reader) { return role_name(reader.c
 bool has_indexes(Relation r) { return r->kind == 'r' && !r->table->indexes.empty(); }
 // PostgreSQL keeps foreign keys by triggers, so clients look for them only where there are some.
 bool has_triggers(Relation r) {
-  return r->kind == 'r' && !(r->table->foreign_keys.empty() && r->table->children.empty());
+  return r->kind == 'r' &&
+         !(r->table->triggers.empty() && r->table->foreign_keys.empty() && r->table->children.empty());
 }
 
 SystemView pg_class() {
@@ -177,8 +178,8 @@ SystemView pg_constraint() {
       .column("conindid", kOid, [](R r) { return r->index != nullptr ? r->index->oid : 0; })
       .column("conkey", array_of(kInt2), [](R r) { return attribute_numbers(r->table, r->columns); })
       .column("convalidated", kBool, &ListedConstraint::is_valid)
-      .column("condeferrable", kBool, of_key(&ForeignKey::deferrable, false))
-      .column("condeferred", kBool, of_key(&ForeignKey::initially_deferred, false))
+      .column("condeferrable", kBool, &ListedConstraint::deferrable)
+      .column("condeferred", kBool, &ListedConstraint::initially_deferred)
       .column("confrelid", kOid, of_key(&ForeignKey::parent, Oid{0}))
       .column("confupdtype", kChar, of_key(&ForeignKey::on_update, ' '))
       .column("confdeltype", kChar, of_key(&ForeignKey::on_delete, ' '))
@@ -190,7 +191,7 @@ SystemView pg_constraint() {
                 return r->key != nullptr ? attribute_numbers(r->table, r->key->cleared_on_delete)
                                          : ViewValue();
               })
-      .column("connoinherit", kBool, [](R r) { return r->index != nullptr; })
+      .column("connoinherit", kBool, [](R r) { return r->index != nullptr || r->kind == 't'; })
       .column("conperiod", kBool, false)
       .columns({"conenforced", "conislocal"}, kBool, true)
       .column("coninhcount", kInt2, 0)

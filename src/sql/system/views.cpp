@@ -1,6 +1,7 @@
 #include "sql/system/views.h"
 
 #include "sql/system/publication_views.h"
+#include "sql/system/trigger_views.h"
 #include "sql/system/view_builder.h"
 #include "sql/types/object_names.h"
 
@@ -84,6 +85,7 @@ std::span<const SystemView> system_views() {
     add_type_views(all);
     add_routine_views(all);
     add_publication_views(all);
+    add_trigger_views(all);
     add_dependency_views(all);
     add_session_views(all);
     add_slot_view(all);

@@ -1,0 +1,113 @@
+// TRUNCATE gives tables new trees. The old ones stay readable for older snapshots.
+#include <algorithm>
+
+#include "sql/ddl/ddl.h"
+#include "sql/ddl/publications.h"
+#include "sql/exec/row_notes.h"
+#include "sql/exec/triggers.h"
+
+namespace tideline::sql {
+namespace {
+
+void add_children(SchemaChange& change, const Table& table, bool cascade, std::vector<Oid>& emptied) {
+  for (const Oid oid : table.children) {
+    if (std::ranges::count(emptied, oid) > 0) continue;
+    const Table& child = *change.catalog().find_table(oid);
+    if (!cascade) {
+      throw SqlError(sqlstate::kFeatureNotSupported,
+                     "cannot truncate a table referenced in a foreign key constraint")
+          .with_detail(fmt::format("Table \"{}\" references \"{}\".", child.name, table.name))
+          .with_hint(fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                                 child.name));
+    }
+    change.runtime.require(change.catalog(), child, privilege::kTruncate);
+    change.runtime.notice(kSuccess, fmt::format("truncate cascades to table \"{}\"", child.name));
+    change.lock(oid, txn::LockMode::kExclusive);
+    emptied.push_back(oid);
+  }
+}
+
+std::vector<Oid> lock_named_tables(SchemaChange& change, const PgQuery__TruncateStmt& statement) {
+  hold_off_wide_publications(change);
+  std::vector<Oid> named;
+  for (const Node* name : NODES(statement, relations)) {
+    const Oid oid = change.lock_table({change.runtime, *name->range_var}, txn::LockMode::kExclusive).oid;
+    if (std::ranges::count(named, oid) == 0) named.push_back(oid);
+  }
+  return named;
+}
+
+// Adds the tables that refer to these, and gives the sequences to restart.
+std::vector<Sequence> lock_dependents(SchemaChange& change, const PgQuery__TruncateStmt& statement,
+                                      std::vector<Oid>& emptied) {
+  std::vector<Sequence> restarted;
+  for (std::size_t next = 0; next < emptied.size(); ++next) {
+    const Table& table = *change.catalog().find_table(emptied[next]);
+    change.runtime.require_unused(table, "TRUNCATE");
+    add_children(change, table, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE, emptied);
+    if (statement.restart_seqs != 0)
+      std::ranges::move(change.lock_owned_sequences(table.oid), std::back_inserter(restarted));
+  }
+  for (const Sequence& sequence : restarted) change.require_owner(sequence, "sequence");
+  return restarted;
+}
+
+bool any_fires_before(const Catalog& catalog, const std::vector<Oid>& tables) {
+  return std::ranges::any_of(tables, [&](Oid table) {
+    return std::ranges::any_of(catalog.tables.at(table)->triggers, [](const Trigger& trigger) {
+      return trigger.fires_on(Trigger::kBefore | Trigger::kTruncate);
+    });
+  });
+}
+
+void replace_trees(SchemaChange& change, const PgQuery__TruncateStmt& statement,
+                   const std::vector<Oid>& emptied, std::vector<Sequence> restarted) {
+  const Catalog& locked = change.catalog();
+  for (const Oid oid : emptied) {
+    const SchemaChange::Round round(change);
+    Table table = *locked.find_table(oid);
+    change.drop_tree(table.tree, table.name);  // First, so that a nearly full disk admits the rest.
+    table.tree = change.create_tree();
+    for (Index& index : table.indexes) {
+      if (!index.primary) change.drop_tree(index.tree);
+      index.tree = index.primary ? table.tree : change.create_tree();
+      index.state = IndexState::kValid;
+    }
+    change.save(table);
+  }
+  note_truncation(change.runtime.transaction, change.catalog(), emptied,
+                  statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE, statement.restart_seqs != 0);
+  for (Sequence& sequence : restarted) {
+    const SchemaChange::Round round(change);
+    renew_sequence(change, sequence, std::nullopt);
+    change.save(sequence);
+  }
+}
+
+}  // namespace
+
+// A schema change may be undone and made again, so no trigger fires inside one.
+void truncate_tables(Runtime& runtime, const PgQuery__TruncateStmt& statement) {
+  runtime.require_writable("TRUNCATE TABLE");
+  std::vector<Oid> tables;
+  bool awaits_triggers = false;
+  SchemaChange::run(runtime, [&](SchemaChange& change) {
+    tables = lock_named_tables(change, statement);
+    std::vector<Sequence> restarted = lock_dependents(change, statement, tables);
+    awaits_triggers = any_fires_before(change.catalog(), tables);
+    if (!awaits_triggers) replace_trees(change, statement, tables, std::move(restarted));
+  });
+  if (awaits_triggers) {
+    fire_truncate_triggers(runtime, tables, Trigger::kBefore);
+    SchemaChange::run(runtime, [&](SchemaChange& change) {
+      const std::size_t fired = tables.size();
+      std::vector<Sequence> restarted = lock_dependents(change, statement, tables);
+      if (tables.size() != fired)
+        throw unsupported("a trigger that adds a foreign key to a table that is being truncated");
+      replace_trees(change, statement, tables, std::move(restarted));
+    });
+  }
+  fire_truncate_triggers(runtime, tables, Trigger::kAfter);
+}
+
+}  // namespace tideline::sql

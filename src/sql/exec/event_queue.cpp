@@ -1,0 +1,177 @@
+#include "sql/exec/event_queue.h"
+
+#include <algorithm>
+
+#include "sql/exec/reference.h"
+#include "sql/exec/triggers.h"
+
+namespace tideline::sql {
+namespace {
+
+constexpr SqlState kObjectInUse = "55006";
+
+KeyAction action_for(const ForeignKey& key, QueuedEvent::Kind kind) {
+  if (kind == QueuedEvent::kChildWritten) return KeyAction::kNone;
+  return kind == QueuedEvent::kParentErased ? key.on_delete : key.on_update;
+}
+
+}  // namespace
+
+EventQueue::EventQueue(Runtime& runtime)
+    : runtime_(runtime), deferred_(runtime.services.workspace, runtime.account) {}
+
+EventQueue::~EventQueue() = default;
+
+bool EventQueue::Choices::defer(const QueuedEvent::Head& head) const {
+  if (!head.deferrable) return false;
+  const auto found = named.find(head.source);
+  return found != named.end() ? found->second : all.value_or(head.initially_deferred);
+}
+
+// What is deferred is decided when the statement ends, and then follows what the statements inside it have
+// deferred. Where there can be none of those, that need not wait.
+void EventQueue::add(const QueuedEvent& event) {
+  used_ = true;
+  StatementFrame& frame = runtime_.frame();
+  if (frame.execution == nullptr || frame.execution->runs_statements) {
+    frame.has_undecided_events = frame.has_undecided_events || event.head.deferrable;
+  } else if (choices_.defer(event.head)) {
+    return defer(event);
+  }
+  frame.events.add(event);
+}
+
+void EventQueue::defer(const QueuedEvent& event) {
+  open_backlog(event.head);
+  deferred_.add(event);
+}
+
+void EventQueue::open_backlog(const QueuedEvent::Head& head) {
+  used_ = true;
+  const auto same = [&](const Backlog& backlog) {
+    return backlog.source == head.source && backlog.written == head.written;
+  };
+  if (std::ranges::none_of(backlogs_, same))
+    backlogs_.push_back({head.source, head.written, deferred_.size()});
+}
+
+// What an action's own writes cause comes after all that was already waiting, as in PostgreSQL.
+void EventQueue::run_immediate(const txn::Snapshot& snapshot) {
+  StatementFrame& frame = runtime_.frame();
+  const Override<const txn::Snapshot*> seen_by_stable_triggers(frame.callers_snapshot, &snapshot);
+  const InUse cascaded_to(*this);
+  while (frame.events.size() > 0) {
+    std::swap(frame.events, frame.running_events);
+    std::optional<Choices> chosen;  // A copy, since a trigger may choose anew.
+    if (std::exchange(frame.has_undecided_events, false)) {
+      chosen = choices_;
+      frame.running_events.for_each([this](std::uint64_t, const QueuedEvent& event) {
+        if (choices_.defer(event.head)) defer(event);
+      });
+    }
+    frame.running_events.for_each([&](std::uint64_t, const QueuedEvent& event) {
+      if (!chosen || !chosen->defer(event.head)) run(event);
+    });
+    frame.running_events.truncate(0);
+  }
+  frame.targets.clear();
+}
+
+// A trigger may defer more, for the next round. Its own SET CONSTRAINTS does not find those of this one.
+void EventQueue::run_deferred(Sources sources) {
+  const auto is_due = [&](const Backlog& backlog) {
+    return !sources || std::ranges::count(*sources, backlog.source) > 0;
+  };
+  std::optional<Runtime::SeenByCallees> seen_by_stable_triggers;
+  for (std::vector<Backlog> due;; due.clear()) {
+    std::ranges::copy_if(backlogs_, std::back_inserter(due), is_due);
+    if (std::erase_if(backlogs_, is_due) == 0) return;
+    const InUse pending(*this);
+    std::ranges::transform(due, std::back_inserter(in_use_), &Backlog::written);
+    const std::uint64_t first = std::ranges::min(due, {}, &Backlog::first).first;
+    deferred_.for_each_so_far(first, [&](std::uint64_t number, const QueuedEvent& event) {
+      const auto covers = [&](const Backlog& backlog) {
+        return backlog.source == event.head.source && backlog.first <= number;
+      };
+      if (std::ranges::none_of(due, covers)) return;
+      if (event.head.kind == QueuedEvent::kTrigger && !seen_by_stable_triggers)
+        seen_by_stable_triggers.emplace(runtime_);
+      run(event);
+    });
+  }
+}
+
+void EventQueue::set_deferred(Sources sources, bool deferred) {
+  used_ = true;
+  if (sources) {
+    for (const Oid source : *sources) choices_.named[source] = deferred;
+  } else {
+    choices_ = {.all = deferred};
+  }
+  if (!deferred) run_deferred(sources);
+}
+
+void EventQueue::require_none_pending(const Table& table, std::string_view action) const {
+  if (std::ranges::count(backlogs_, table.oid, &Backlog::written) + std::ranges::count(in_use_, table.oid) ==
+      0)
+    return;
+  throw SqlError(kObjectInUse, "cannot {} \"{}\" because it has pending trigger events", action, table.name)
+      .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+}
+
+void EventQueue::end_transaction() noexcept {
+  if (std::exchange(used_, false) || !runtime_.frame().targets.empty()) [[unlikely]]
+    roll_back_to({});
+}
+
+void EventQueue::roll_back_to(Mark mark) noexcept {
+  StatementFrame& frame = runtime_.frame();
+  frame.events.truncate(0);
+  frame.running_events.truncate(0);
+  frame.has_undecided_events = false;
+  frame.targets.clear();
+  deferred_.truncate(mark.deferred_events);
+  choices_ = std::move(mark.choices);
+  backlogs_ = std::move(mark.backlogs);
+}
+
+Reference* EventQueue::find(const QueuedEvent::Head& head) {
+  if (catalog_ != runtime_.shared_catalog()) {
+    references_.clear();
+    catalog_ = runtime_.shared_catalog();
+  }
+  if (const auto known = references_.find(head.source); known != references_.end())
+    return known->second.get();
+  const Table* child = catalog_->find_table(head.table);
+  if (child == nullptr) return nullptr;
+  const auto key = std::ranges::find(child->foreign_keys, head.source, &ForeignKey::oid);
+  if (key == child->foreign_keys.end()) return nullptr;
+  return (references_[key->oid] = std::make_unique<Reference>(runtime_, catalog_, *child, *key)).get();
+}
+
+void EventQueue::run(const QueuedEvent& event) {
+  runtime_.check_interrupts();
+  event.head.kind == QueuedEvent::kTrigger ? fire_queued_trigger(runtime_, event) : run_for_key(event);
+}
+
+void EventQueue::run_for_key(const QueuedEvent& event) {
+  // As for a statement, the snapshot follows the lock on the other table, and decides the catalog.
+  for (Reference* reference = find(event.head);; reference = find(event.head)) {
+    const KeyAction action =
+        reference != nullptr ? action_for(reference->key(), event.head.kind) : KeyAction::kNone;
+    if (reference != nullptr) reference->lock_other_table(event.head.kind, action);
+    const txn::Snapshot snapshot = runtime_.take_snapshot();
+    if (catalog_ != runtime_.shared_catalog()) continue;
+    if (reference == nullptr) return;
+    if (!changes_children(action)) return reference->handle(event, action, snapshot);
+    // The children's triggers may cause this key's action again, which then needs buffers of its own.
+    if (std::ranges::count(in_use_, event.head.table) == 0) in_use_.push_back(event.head.table);
+    const Catalog* const bound_to = catalog_.get();
+    auto busy = references_.extract(event.head.source);
+    reference->handle(event, action, snapshot);
+    if (catalog_.get() == bound_to) references_.insert(std::move(busy));
+    return;
+  }
+}
+
+}  // namespace tideline::sql

@@ -1,0 +1,106 @@
+// When a session's foreign keys are checked, their actions taken and its AFTER triggers fired: after each
+// statement, or if they are deferred, at the commit.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+
+#include "sql/catalog/store.h"
+#include "sql/exec/statement_frame.h"
+
+namespace tideline::sql {
+
+class Reference;
+class Runtime;
+
+class EventQueue {
+  // The deferred events of one key or trigger that the writes to one table have caused, from this number on.
+  struct Backlog {
+    Oid source;
+    Oid written;
+    std::uint64_t first;
+  };
+
+  // As SET CONSTRAINTS has made them.
+  struct Choices {
+    [[nodiscard]] bool defer(const QueuedEvent::Head& head) const;
+
+    std::optional<bool> all;
+    std::map<Oid, bool> named;
+  };
+
+ public:
+  struct Mark {
+    std::uint64_t deferred_events = 0;
+    Choices choices;
+    std::vector<Backlog> backlogs;
+  };
+
+  // While it lives, no trigger may alter these tables, nor any that a cascade writes meanwhile.
+  class InUse {
+   public:
+    explicit InUse(EventQueue& queue, std::span<const Oid> tables = {})
+        : all_(queue.in_use_), before_(all_.size()) {
+      all_.insert(all_.end(), tables.begin(), tables.end());
+    }
+    InUse(const InUse&) = delete;
+    InUse& operator=(const InUse&) = delete;
+    ~InUse() { all_.resize(before_); }
+
+   private:
+    std::vector<Oid>& all_;
+    std::size_t before_;
+  };
+
+  explicit EventQueue(Runtime& runtime);
+  EventQueue(const EventQueue&) = delete;
+  EventQueue& operator=(const EventQueue&) = delete;
+  ~EventQueue();
+
+  void add(const QueuedEvent& event);
+  // For a write that may leave the key nothing to check. PostgreSQL queues a check anyway, which bars DDL.
+  void mark_pending(const QueuedEvent::Head& head) {
+    if (choices_.defer(head)) open_backlog(head);
+  }
+  // Only for its own writes: a statement around it may be halfway through some that belong together.
+  void end_statement(const StatementFrame& frame, const txn::Snapshot& snapshot) {
+    if (frame.events.size() > 0 || !frame.targets.empty()) [[unlikely]]
+      run_immediate(snapshot);
+  }
+  void before_commit() {
+    if (!backlogs_.empty()) [[unlikely]]
+      run_deferred(std::nullopt);
+  }
+  void end_transaction() noexcept;
+
+  // SET CONSTRAINTS, for these keys and triggers. Nothing stands for ALL.
+  using Sources = std::optional<std::span<const Oid>>;
+  void set_deferred(Sources sources, bool deferred);
+  // Throws 55006 while the table's writes have events, which its present definition shaped.
+  void require_none_pending(const Table& table, std::string_view action) const;
+
+  [[nodiscard]] Mark mark() const { return {deferred_.size(), choices_, backlogs_}; }
+  void roll_back_to(Mark mark) noexcept;
+
+ private:
+  void open_backlog(const QueuedEvent::Head& head);
+  void defer(const QueuedEvent& event);
+  void run_immediate(const txn::Snapshot& snapshot);
+  void run_deferred(Sources sources);
+  void run(const QueuedEvent& event);
+  void run_for_key(const QueuedEvent& event);
+  // Null if the key has been dropped.
+  Reference* find(const QueuedEvent::Head& head);
+
+  Runtime& runtime_;
+  bool used_ = false;
+  EventList deferred_;
+  Choices choices_;
+  std::vector<Backlog> backlogs_;
+  std::vector<Oid> in_use_;
+  CatalogPtr catalog_;  // That of references_.
+  std::map<Oid, std::unique_ptr<Reference>> references_;
+};
+
+}  // namespace tideline::sql
