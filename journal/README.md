@@ -14,6 +14,8 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Routes](routes.md) | Two copies from the primary, and standbys that feed each other |
 | [The mesh](mesh.md) | One copy in shares when links are full; late shares; the pace of catching up |
 | [Flow control](flow-control.md) | To admit only what replay, checkpoints and the archive can carry |
+| [Row notes](row-notes.md) | How changed rows get into the log for the stream of changes, and what that costs |
+| [Replication slots](replication-slots.md) | Slots as rows, one reader for each, and keeping 0.4.0 out |
 | [Order on the links](order-on-links.md) | Commits first, then the archive and rejoins, then backups |
 
 ## Failover and repair
@@ -49,6 +51,9 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Frames on a saturated disk](saturated-disk.md) | That reading ahead gives way while eviction is behind |
 | [Returning space](returning-space.md) | How fast a dropped table's space returns |
 | [Large values](large-values.md) | Two prototypes that write a value once, head to head: [to its page](value-in-page.md), or [to the log](value-in-log.md) |
+| [Logged pages](logged-pages.md) | That a page which one record filled stays in that record |
+| [Collecting kept log](collecting-kept-log.md) | How to find and free such records without a table of them |
+| [Packed pages](packed-pages.md) | Compressed copies beneath the frames, with a share that follows the load |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -68,6 +73,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Foreign keys](foreign-keys.md) | Shared row locks in memory, which log nothing |
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
+| [Functions](functions.md) | PL/pgSQL's parser, rows as values, and functions in indexes |
 | [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
 | [The common functions](common-functions.md) | Rows as JSON without a row type, which captures are refused, and speed beside PostgreSQL |
 | [Applications](applications.md) | To build what real frameworks send |
@@ -94,6 +100,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [A grace before expiry](grace-before-expiry.md) | Why a copy of whole disks cannot be detected, and what limits the harm |
 | [A backup's pace](backup-pace.md) | To back up on a standby, and give way on a primary |
 | [A sorted restore](sorted-restore.md) | To replay by page, not through the cache |
+| [Rollback as a rewind](rollback-as-a-rewind.md) | That a standby stages the old pages, and one swap of the record decides |
 | [A restore without barriers](restore-without-barriers.md) | One pool of threads; resuming; reusing a folder; short chains |
 
 ## Operating

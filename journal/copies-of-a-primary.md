@@ -42,7 +42,7 @@ While a primary saves on one disk, each flush also writes the position that was 
 | A record in the log | 0.4.0 takes an unknown kind for damage, in the stream and the archive too. Past a bad record it must be searched for among users' bytes |
 | The padding after a flush's end | It is free, but the next flush overwrites it, and may be torn before its own mark lands. One bad sector takes several small flushes together with their mark |
 | The control file | Two more syncs for each flush |
-| **The segment's header** | Chosen. One more block for each flush, submitted with the log's and under the same sync. No user's byte gets there, nothing is searched, and older releases ignore what follows the header |
+| **The segment's header** | Chosen. One more block for each flush, submitted with the log's and under the same sync. No user's byte gets there, nothing is searched, and neither the stream nor the archive carries it |
 
 Only the last was built. A primary with a synchronous standby writes no marks.
 On a crowded machine, one client's median commit on a single node took 910, 814 and 1,136 µs, against 841, 1,035 and 986 µs under 0.4.0. That noise hides the cost.

@@ -273,6 +273,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [A switchover shut clients out for 30 s, took effect later, or left a commit in doubt](switchover-outlived-its-failure.md)
 - [Temporary files took the log's descriptors](temporary-files-took-descriptors.md)
 - [A test's etcd could lose its port](test-etcd-lost-its-port.md)
+- [A test left its set-up to a race](test-left-its-set-up-to-a-race.md)
 - [A test read a standby's position before that had stopped moving](test-read-a-need-too-early.md)
 - [A test took log from before a swap of the repository for log from after it](test-took-older-log-for-newer.md)
 - [Tests of SQL and clients depended on the clock](tests-of-sql-met-failovers.md)
@@ -286,6 +287,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [After an unfinished restore the new shard started empty](unfinished-restore-empty-shard.md)
 - [A UNION without a select list always gave a row](union-without-columns.md)
 - [A node that stopped before it had noted its archive did not mend it](unnoted-archive-was-not-mended.md)
+- [What could not be read counted as absent](unreadable-counted-as-absent.md)
 - [A sector that gave EIO was never mended](unreadable-sectors.md)
 - [Unrelated DDL made a statement change its parameters' types at a later migration](unrelated-ddl-left-a-statement-provisional.md)
 - [A commit that was under way at the stop held a rollback up](unsaved-commit-held-a-rollback-up.md)
