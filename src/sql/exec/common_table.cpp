@@ -9,19 +9,23 @@ namespace {
 
 class StoredRows : public Operator {
  public:
-  StoredRows(Slots& slots, Slot first, std::size_t columns)
-      : Operator(slots), first_(first), columns_(columns) {}
+  StoredRows(Slots& slots, Slot first, std::size_t columns, OperatorPtr input = nullptr)
+      : Operator(slots, std::move(input)), first_(first), columns_(columns) {}
 
-  void close() noexcept final { reader_.reset(); }
+  void close() noexcept override {
+    reader_.reset();
+    Operator::close();
+  }
 
  protected:
+  [[nodiscard]] std::span<Value> values() const { return {slots().from(first_), columns_}; }
   void start(const RowStore& rows) { reader_.emplace(rows); }
   bool read_row() {
     tick();
     const std::optional<ByteView> row = reader_ ? reader_->next() : std::nullopt;
     if (!row) return false;
     Decoder in(*row);
-    for (Value& value : std::span(slots().from(first_), columns_)) value = unpack_value(in);
+    for (Value& value : values()) value = unpack_value(in);
     return true;
   }
 
@@ -53,6 +57,37 @@ class WorkingTableScan final : public StoredRows {
 
  private:
   std::shared_ptr<const WorkingTable> table_;
+};
+
+class Replay final : public StoredRows {
+ public:
+  using StoredRows::StoredRows;
+
+  void open() override {
+    start(rows_);
+    if (!std::exchange(is_open_, true)) input().open();
+  }
+  bool next() override { return read_row() || (fetch() && read_row()); }
+  void close() noexcept override {
+    StoredRows::close();
+    rows_.reset();
+    is_open_ = has_ended_ = false;
+  }
+
+ private:
+  bool fetch() {
+    has_ended_ = has_ended_ || !input().next();
+    if (has_ended_) return false;
+    packed_.clear();
+    for (const Value value : values()) execution().pack(value, packed_);
+    rows_.add(packed_);
+    return true;
+  }
+
+  RowStore rows_{workspace(), overseer()};
+  Bytes packed_;
+  bool is_open_ = false;
+  bool has_ended_ = false;
 };
 
 class With final : public Operator {
@@ -187,6 +222,10 @@ void Spool::close() noexcept {
 
 OperatorPtr make_spool_scan(Slots& slots, Slot first, Spool& spool) {
   return std::make_unique<SpoolScan>(slots, first, spool);
+}
+
+OperatorPtr make_replay(Slots& slots, OperatorPtr input, Slot first, std::size_t columns) {
+  return std::make_unique<Replay>(slots, first, columns, std::move(input));
 }
 
 OperatorPtr make_with(Slots& slots, OperatorPtr input, std::vector<Spool*> correlated,

@@ -1,4 +1,4 @@
-// The rows of a WITH query that is run once, however often it is read.
+// The rows of a WITH query, or of a function in FROM, that is run once, however often it is read.
 #pragma once
 
 #include "sql/exec/execution.h"
@@ -34,6 +34,9 @@ class Spool final : public StatementPart {
 };
 
 [[nodiscard]] OperatorPtr make_spool_scan(Slots& slots, Slot first, Spool& spool);
+
+// Runs `input` once in each execution, however often it is opened. That fills the slots from `first` on.
+[[nodiscard]] OperatorPtr make_replay(Slots& slots, OperatorPtr input, Slot first, std::size_t columns);
 
 // Goes above the query that a WITH belongs to. Restarts the `correlated` spools whenever it opens, and runs
 // those that write to their end, read or not, once `input` has ended.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/catalog/routine.h"
+#include "sql/exec/common_table.h"
 #include "sql/expr/composites.h"
 #include "sql/expr/function.h"
 
@@ -144,6 +145,12 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
     relation.source = make_values(slots, first, {calls});
     relation.rows = 1;
   }
+  // As in PostgreSQL, it runs again only for other arguments.
+  const auto must_not_repeat = [](const ExprPtr& call) {
+    return call->volatility == Volatility::kVolatile || any_node(*call, calls_routine);
+  };
+  if (!relation.needs.any() && std::ranges::any_of(calls, must_not_repeat))
+    relation.source = make_replay(slots, std::move(relation.source), first, calls.size());
   if (record)
     relation.source =
         make_projection(slots, std::move(relation.source), assignments(relation.first, unpacked));

@@ -97,3 +97,13 @@ SELECT count(*) FROM (SELECT due FROM chores WHERE nextval('calls') + id > 0 UNI
 SELECT count(*) FROM steps JOIN (SELECT * FROM chores WHERE nextval('calls') + id > 0) c ON chore = id WHERE due < clock_timestamp()
 SELECT count(*) FROM steps, LATERAL (SELECT * FROM chores WHERE id = chore AND nextval('calls') + id > 0) c WHERE due < clock_timestamp()
 DROP TABLE chores, steps; DROP SEQUENCE calls
+-- A function in FROM runs again only for other arguments.
+CREATE SEQUENCE rounds; CREATE FUNCTION two_rounds(n int) RETURNS TABLE (r bigint, t text) LANGUAGE plpgsql AS $$BEGIN RETURN QUERY SELECT nextval('rounds'), 'n' || n FROM generate_series(1, 2); END$$
+SELECT g, (SELECT sum(r) + g FROM two_rounds(0)), (SELECT v + g FROM nextval('rounds') v) FROM generate_series(1, 3) g
+SELECT g, (SELECT max(t || r) FROM two_rounds(g)), (SELECT (SELECT max(t || r) FROM two_rounds((SELECT g)))) FROM generate_series(1, 3) g
+SELECT * FROM generate_series(1, 3) g, LATERAL (SELECT * FROM two_rounds(0) WITH ORDINALITY LIMIT g) some_rows
+SELECT g, (SELECT max(t || r) || g FROM generate_series(1, 2) h, two_rounds(h)) FROM generate_series(1, 3) g
+SELECT g, (WITH w AS MATERIALIZED (SELECT g AS h) SELECT max(t) FROM two_rounds((SELECT h FROM w))) FROM generate_series(1, 3) g
+WITH RECURSIVE up (n, v) AS (SELECT 1, 0::bigint UNION ALL SELECT n + 1, x FROM up, nextval('rounds') x WHERE n < 4) TABLE up
+PREPARE twice(int) AS SELECT g, (SELECT max(t || r) || g FROM two_rounds($1)) FROM generate_series(1, 2) g; EXECUTE twice(1); EXECUTE twice(2)
+DEALLOCATE twice; DROP FUNCTION two_rounds; DROP SEQUENCE rounds
