@@ -19,6 +19,7 @@ from planning import Planning
 from psycopg import pq
 from schedules import Schedules, advisory_step, step
 from statements import Statements
+from triggers import CascadingTriggerSchedules, Triggers, TriggerSchedules
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("TIDELINE_SEEDS", "1-3").split("-"))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
@@ -113,6 +114,37 @@ def test_queries_writes_and_schema_changes(servers, generator, count):
     conclude(tally)
 
 
+def test_triggers_fire_in_the_same_order_and_see_the_same(servers):
+    pair = Pair(*servers)
+    ours, theirs, fired = [], [], 0
+    for peer, heard in ((pair.ours, ours), (pair.theirs, theirs)):
+        peer.connection.notice_handler = lambda notice, heard=heard: heard.append(
+            notice.error_field(pq.DiagnosticField.MESSAGE_PRIMARY)
+        )
+    # So that it takes rows in the order of their keys too.
+    pair.theirs.run("SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off")
+    for seed in SEEDS:
+        source = Triggers(random.Random(seed))
+        for _ in range(20):
+            story = list(source.tables())
+            assert all(map(pair.check, story)), pair.tally
+            for _ in range(40):
+                story.append(
+                    source.next(pair.theirs.connection.transaction_status == pq.TransactionStatus.INERROR)
+                )
+                ours.clear()
+                theirs.clear()
+                agreed = pair.check(story[-1])
+                calls = [[each for each in heard if each.startswith(b"fired")] for heard in (ours, theirs)]
+                assert calls[0] == calls[1], "\n".join(map(str, story[2:] + pair.tally.differences))
+                assert agreed, "\n".join(map(str, story[2:] + pair.tally.differences))
+                fired += len(calls[0])
+            pair.check("ROLLBACK")
+    print(f"\n{fired} triggers fired")
+    assert fired > 0
+    conclude(pair.tally)
+
+
 @pytest.mark.parametrize(
     ("kind", "steps"),
     [
@@ -121,8 +153,10 @@ def test_queries_writes_and_schema_changes(servers, generator, count):
         (KeySchedules, key_step),
         (Schedules, table_lock_step),
         (Schedules, further_lock_step),
+        (TriggerSchedules, step),
+        (CascadingTriggerSchedules, key_step),
     ],
-    ids=["rows", "advisory", "keys", "tables", "further locks"],
+    ids=["rows", "advisory", "keys", "tables", "further locks", "triggers", "cascading triggers"],
 )
 def test_concurrent_schedules(servers, lone_node, kind, steps):
     def waits(pid):

@@ -48,6 +48,19 @@ TEST_F(TriggerTest, CreatingOneWaitsForWritersButNotForReaders) {
   given(create);
 }
 
+TEST_F(TriggerTest, APipelineFiresWhatItDeferredAtItsSync) {
+  given(
+      "CREATE CONSTRAINT TRIGGER late AFTER DELETE ON entry INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION "
+      "forbid()");
+  ASSERT_TRUE(sql.session->parse("", "DELETE FROM entry", {}));
+  ASSERT_TRUE(sql.session->bind("", "", {}, {}));
+  ASSERT_TRUE(sql.session->execute("", 0));
+  const auto synced = sql.session->sync();
+  ASSERT_FALSE(synced);
+  EXPECT_EQ(synced.error().sqlstate, "P0001");
+  EXPECT_EQ(sql("TABLE entry"), "1");
+}
+
 TEST_F(TriggerTest, NoTriggerMakesAnOrphan) {
   given(
       "CREATE TRIGGER skips BEFORE DELETE ON entry FOR EACH ROW EXECUTE FUNCTION tally();"
@@ -139,8 +152,7 @@ TEST_F(TriggerTest, WhatIsNotBuiltIsRefused) {
         "CREATE CONSTRAINT TRIGGER t AFTER INSERT ON account FROM entry FOR EACH ROW EXECUTE FUNCTION who()",
         "CREATE TRIGGER t AFTER INSERT ON account FOR EACH ROW WHEN ((NEW).id > 0) EXECUTE FUNCTION who()",
         "CREATE TRIGGER t AFTER INSERT ON account FOR EACH ROW WHEN (NEW IS NULL) EXECUTE FUNCTION who()",
-        "CREATE TRIGGER t BEFORE UPDATE ON account FOR EACH ROW EXECUTE FUNCTION "
-        "suppress_redundant_updates_trigger()",
+        "CREATE TRIGGER t BEFORE UPDATE ON account EXECUTE FUNCTION suppress_redundant_updates_trigger()",
         "SET session_replication_role = replica"})
     EXPECT_EQ(sql(text), "0A000") << text;
 }
