@@ -1,0 +1,55 @@
+# What holds a rejoin back once receipts stay in the log
+
+## Problem
+
+[Before](rejoin-intake.md), replay waited for frames for receipts. Now such a page [stays in its record](large-values.md), and replay only notes its version.
+To rejoin in 3 s after 10 s away at peak, a node must take in about 1.7 GB of log a second from its start. What is the limit next?
+
+## How it was found
+
+A throw-away build skipped the receipts' pages in replay, and had a stopwatch around each stage and each wait. It ran the rigs' fill, load, loss and rejoin, without their
+top rate and backup, on a quiet 32-core EPYC, once each.
+
+| Rig and rate | Rejoin, s | Clients' p99, ms | Log fetched; replayed; read from files, GB | Core-seconds |
+|---|--:|--:|--:|--:|
+| Disk, 20,000 | 3.95 | 42 | 2.8; 3.1; 2.4 | 18.6 |
+| Memory, 40,000, with no horizon | 7.1 | 170 | 6.4; 6.7; 7.2 | 33.4 |
+| Memory, 40,000, the first to use that much of the machine's memory | 15.6 | 9,600 | 6.6; 7.1; 2.4 | 44.3 |
+
+The last row measures the virtual machine. Memory that it touches for the first time costs ten times as much: the log's files took 3 to 4 ms for a MB there, and 0.3 in the next run.
+
+| Stage | Threads | ms for a MB | So at most, GB/s |
+|---|---|--:|--:|
+| Copying into the window | Many, under one lock | 0.2 | 5 |
+| Verifying, and copying into the ring | **One**, which also waits for that lock, and receives | 0.5 | 1.3 was seen |
+| Writing the log, in memory; on the disk | One | 0.3; 0.6 | 3.3; 1.7 |
+| Reading it back and verifying it; dealing edits out | **One** | 0.5; 0.15 | 1.5 |
+| Applying edits | Eight | 1.7 | 4.7 |
+
+Two waits came on top.
+
+- **The node passed for starved.** On the disk it replayed its own log for 1.3 s, while the horizon held the missed log back. It then ran past the horizon, and read nearly all of that log back.
+  The primary judged gain by flushed log alone, each second, which explains that; its verdict was not recorded.
+- **Replay waited at `redo_distance`,** for 1.1 s in memory and 0.24 s on the disk. A late checkpoint step passed only 128 MiB of log, and each has several syncs.
+
+## What was changed
+
+| Change | Why |
+|---|---|
+| Conduits copy into the window side by side | Only two that bring the same bytes wait for each other |
+| The log verifies and copies 4 MiB or more on up to four threads | A standby that keeps up never has that much, and starts no thread |
+| The horizon holds back appending, and not fetching | Claims may take 48 MiB, which left 16 for flushing and replay |
+| A free worker deals a batch out | The reader only reads. At the log's end it still does all itself |
+| Gain in replay counts against being starved | See above |
+| A late step takes the oldest pages that would fill a sixteenth of `redo_distance`, however much log they span | Its cost is its pages |
+| A feed reads old log straight into the buffer that it sends | One copy of three fewer on the standbys that serve it |
+
+## Weighed, and not built
+
+| Idea | Why not |
+|---|---|
+| Replay from the ring, with no copy | It saves 0.2 ms a MB, or 1.7 µs a payment. But a worker that waits for the disk would hold the ring, and so the flushes that commits wait for |
+| Receive straight into the ring | It saves as much. A late or damaged duplicate could overwrite verified bytes, and the ring may be as small as 4 MiB |
+| Larger writes of the log than 2 MiB | With `dd` on a crowded machine's disk, 2, 8 and 32 MiB all gave 1.1 to 1.2 GB/s |
+| Let a node that catches up pass `redo_distance` | That setting promises the most that a crash leaves to replay |
+| Weigh a copied page twice, now that log is cheaper | On four cores, after the same absence, pages took 2.7 s and log 2.4 s, and the choice fell once on each side. So the line is about right |
