@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Before](rejoin-intake.md), replay waited for frames for receipts. Now such a page [stays in its record](large-values.md), and replay only notes its version.
+[Before](rejoin-intake.md), replay waited for frames for receipts. Now such a page [stays in its record](logged-pages.md), and replay only notes its version.
 To rejoin in 3 s after 10 s away at peak, a node must take in about 1.7 GB of log a second from its start. What is the limit next?
 
 ## How it was found
@@ -53,3 +53,31 @@ Two waits came on top.
 | Larger writes of the log than 2 MiB | With `dd` on a crowded machine's disk, 2, 8 and 32 MiB all gave 1.1 to 1.2 GB/s |
 | Let a node that catches up pass `redo_distance` | That setting promises the most that a crash leaves to replay |
 | Weigh a copied page twice, now that log is cheaper | On four cores, after the same absence, pages took 2.7 s and log 2.4 s, and the choice fell once on each side. So the line is about right |
+
+## With all of that, and real logged pages
+
+The same shortened rigs and stopwatches, on another such machine, whose memory was touched beforehand. The changes were not timed one by one, so each has only its stage's figure.
+
+| Disk rig, 20,000 a second; one run each | Receipts skipped | Now | Target |
+|---|--:|--:|--:|
+| Rejoin, s | 3.95 | 2.5 | 3 |
+| Clients' p99, ms | 42 | 66 | 25 |
+| Bytes through the disk for each byte fetched | 2.4 | 1.8 | 1.6 |
+| Core-seconds for each GB fetched | 6.6 | 5.0 | 2 |
+| The appending thread, ms a MB | 0.5 | 0.25 | |
+| The reading thread, ms a MB | 0.7 | 0.3 | |
+| Log read from files, GB | 2.4 | 1.2 | |
+| Waiting at `redo_distance`, s | 0.24 | 0.14 | |
+
+The first run also paid for untouched memory, with 29% of its processor time. So it is not shown how much of the 1.45 s these changes gain.
+
+Of the 2.5 s, the start and the node's own log take 0.7. After that **the thread that writes the log is busy for nine tenths of the time,** at 1.5 GB/s: the disk is the limit.
+Half of what is read is the node's own log. The rest is read until the discarded rows are listed. Applying edits takes a third of the processor time, and copying memory 18%.
+
+**The memory rig at 40,000 did not finish.** In one run the node was not seen current within 30 s, and a second passed its limit of 110 s. Neither left the nodes' logs, and the shortened rig
+does not watch for the machine's memory running out.
+
+## Not done
+
+A rewind still reads nearly all page versions at 2 TB, for the reasons in [the earlier entry](rejoin-intake.md#page-versions-at-2-tb).
+A standby that keeps up spent 26 to 37 µs on a payment, at 7,000 a second on four crowded cores. No function has more than 7% of that, and nothing here aims at it, or at the archive.
