@@ -13,6 +13,8 @@ inline constexpr const char* kNewControl = "control.new";
 inline constexpr const char* kDamagedControl = "control.damaged";
 
 inline constexpr const char* kLog = "log";
+// In kLog. Without this file or a kept one, no record was ever needed, and segments go as they come.
+inline constexpr const char* kKeepsRecords = "keeps-records";
 inline constexpr const char* kPages = "pages";
 inline constexpr const char* kResumePoint = "pages/restored";
 inline constexpr const char* kPatches = "patches";

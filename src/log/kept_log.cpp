@@ -62,6 +62,7 @@ class FolderKeptLog final : public KeptLog {
            !(may_end_with_record(edits) && record_ending_at(edits, end, *history()));
   }
   void keep(Lsn end) override { files_.note_needed(end); }
+  Result<> begin_keeping() override { return files_.begin_keeping(); }
   void note_unneeded(std::uint64_t records) override {
     files_.uncounted_bytes() += records * kMostValueRecordBytes;
   }

@@ -50,6 +50,8 @@ class KeptLog {
   [[nodiscard]] virtual bool can_keep(Lsn start, Lsn end, ByteView edits) const = 0;
   // Call it before the redo pointer passes the record, also when that is replayed again. It does no I/O.
   virtual void keep(Lsn end) = 0;
+  // Call it before relying, with no owner set, on a record that was merely found in the log.
+  [[nodiscard]] virtual Result<> begin_keeping() = 0;
   // So many kept records have ceased to be listed as needed. Only a hint of when to collect.
   virtual void note_unneeded(std::uint64_t records) = 0;
 

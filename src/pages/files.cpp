@@ -223,6 +223,12 @@ Result<> PageFiles::write(std::span<const PageBuffer> pages) {
   return {};
 }
 
+Result<> PageFiles::affirm(PageId page, Lsn position) {
+  // Its record may have been fetched anew, into a folder that has never kept any.
+  if (TRY(version_of(page)).logged) TRY(kept_->begin_keeping());
+  return positions_->record(page, position);
+}
+
 Result<PageVersion> PageFiles::version_of(PageId page) {
   PageVersion version;
   if (number_of(page) < page_count()) TRY(positions_->read(page, {&version, 1}));

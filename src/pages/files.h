@@ -44,6 +44,8 @@ class PageFiles {
   [[nodiscard]] Result<> write(std::span<const PageBuffer> pages);
   // Takes disk space for all pages below `page_count`.
   [[nodiscard]] Result<> grow(std::uint64_t page_count);
+  // In place of a write, for a page that was read and is right as it is stored.
+  [[nodiscard]] Result<> affirm(PageId page, Lsn position);
   // Takes disk space for a page that is about to be used, be it past the end or a hole.
   [[nodiscard]] Result<> take_room(PageId page);
   // In place of that, for a page that will be logged.

@@ -117,7 +117,7 @@ Result<> PageCopier::copy_differing_batch(PageRange range, ByteSpan buffer) {
     const bool same =
         page_is_intact(own[i].id, own[i].page) && PageSource::Digest::of(own[i].page) == theirs[i];
     if (same) {
-      TRY(files_.positions().record(own[i].id, theirs[i].position));
+      TRY(files_.affirm(own[i].id, theirs[i].position));
     } else {
       pages.push_back(own[i].id);
     }

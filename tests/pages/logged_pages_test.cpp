@@ -1,4 +1,5 @@
 // Pages of large values, for which their records stand.
+#include "log/data_folder.h"
 #include "pages/parts.h"
 #include "pages/stored_version.h"
 #include "runtime/fault.h"
@@ -142,6 +143,21 @@ TEST_F(Logged, ADamagedRecordIsNeverServedAndItsPageIsMendedInPlace) {
   checkpoint(node_);
   restart();
   EXPECT_EQ(contents(), expected);
+}
+
+TEST_F(Logged, ARecordThatAResyncAffirmsIsKeptInAFolderThatKeptNone) {
+  put(kVictim, value_of(0, 'a'));
+  checkpoint(node_);
+  const Lsn position = victim().position;
+  node_.close();
+  must(remove_file(node_.dir.path() / data_folder::kLog / data_folder::kKeepsRecords));
+  const auto control = must(Control::open(node_.dir.path()));
+  const auto files = must(PageFiles::open(*control, control->state().page_count));
+  must(files->affirm(kVictim, position));
+  must(Log::restart_closed(*control, Lsn(kGiB), control->state().history));
+  const AlignedBuffer page(kPageBytes);
+  must(files->read(std::array{PageBuffer{kVictim, page.data()}}));
+  EXPECT_TRUE(page_is_intact(kVictim, page.data()));
 }
 
 TEST_F(Logged, PlacesOfOlderCopiesAreGivenBack) {

@@ -11,9 +11,6 @@
 namespace tideline {
 namespace {
 
-// Without this file or a kept one, no record was ever needed, and segments go as they come.
-constexpr const char* kInUseName = "keeps-records";
-
 SharedRecordFile as_segment(Segments::Extent extent) {
   return std::make_shared<const RecordFile>(extent.start, extent.end, 0,
                                             Segments::kHeaderBytes + extent.size(), false);
@@ -58,7 +55,7 @@ Result<std::vector<RecordFile>> KeptFiles::list_folder() {
   Files segments;
   bool marked = false;
   for (const std::string& name : TRY(list_directory(folder_))) {
-    marked = marked || name == kInUseName;
+    marked = marked || name == data_folder::kKeepsRecords;
     if (const std::optional<RecordFile> file = RecordFile::parse_kept(name)) found.push_back(*file);
     if (const std::optional<Lsn> start = Segments::start_in(name)) {
       const std::uint64_t bytes = std::max(TRY(examine(folder_ / name)).bytes, Segments::kHeaderBytes);
@@ -143,9 +140,10 @@ Result<> KeptFiles::rename(const SharedRecordFile& from, const RecordFile& to) {
 }
 
 Result<> KeptFiles::begin_keeping() {
+  if (in_use_) return {};
   const MutexLock moving(moving_mutex_);
   if (in_use_) return {};
-  TRY(File::open(folder_ / kInUseName, {.create = true}));
+  TRY(File::open(folder_ / data_folder::kKeepsRecords, {.create = true}));
   TRY(sync_directory(folder_));
   in_use_ = true;
   return {};
