@@ -370,7 +370,10 @@ class RewindAfterRollback : public Rewind {
 };
 
 TEST_F(RewindAfterRollback, GoesByVersions) {
+  // The first 500 did not change. Two of them were never written, and a page without a version is copied.
+  const std::uint64_t most_pages = old_.control->state().page_count - 498;
   must(follow());
+  EXPECT_LE(progress_.bytes_copied, most_pages * kPageBytes);
   expect_it_rejoins(next_);
 }
 

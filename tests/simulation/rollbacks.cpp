@@ -49,6 +49,11 @@ struct Point {
 class Rollbacks {
  public:
   void play() {
+    for (Host& host : shard_.hosts) {
+      host.on_report = [this](std::string_view event, std::string_view /*message*/) {
+        if (event == "health.gave_way") given_way_ = shard_.record().timeline;
+      };
+    }
     await_health();
     run("CREATE TABLE IF NOT EXISTS payments (id bigint PRIMARY KEY, number bigserial)");
     for (std::size_t table = 0; table < kTables; ++table) run(creation_of(table));
@@ -76,12 +81,12 @@ class Rollbacks {
                  [&] { return !shard_.record().electing() && shard_.primary().is(NodeState::kPrimary); });
       const Timeline timeline = shard_.record().claimed;
       auto outcome = work(shard_.primary());
-      if (outcome || !is_succeeded(timeline)) return must(what, std::move(outcome));
+      if (outcome || !gave_way(timeline)) return must(what, std::move(outcome));
     }
   }
 
-  bool is_succeeded(Timeline timeline) const {
-    return eventually(5s, [&] { return shard_.record().claimed != timeline; });
+  bool gave_way(Timeline timeline) const {
+    return eventually(5s, [&] { return given_way_ >= timeline && shard_.record().claimed != timeline; });
   }
 
   void run(const std::string& sql) {
@@ -129,12 +134,13 @@ class Rollbacks {
   void back_up() {
     const repo::BackupRequest request{.id = repo::new_backup_id(), .incremental = dice().one_in(2)};
     Host& host = shard_.primary();
+    const Timeline timeline = shard_.record().timeline;
     if (!host.ask<void>(kPatience, [request](Node& node) { return node.start_backup(request); })) return;
     if (dice().one_in(4)) return;  // A rollback may then meet it.
     const auto ask = [id = request.id](Node& node) { return node.backup_progress(id); };
     eventually(kPatience, [&] {
       const auto progress = host.ask<repo::BackupProgress>(kPatience, ask);
-      return !progress || progress->finished();
+      return (!progress && gave_way(timeline)) || must("a backup", progress).finished();
     });
   }
 
@@ -239,7 +245,7 @@ class Rollbacks {
     tell("ROLLBACK {}", outcome ? "done" : outcome.error().message);
     if (outcome && notice_rollback() == before) broken("wrong rollback", "it is done, but not recorded");
     // A schedule may have expired the target.
-    if (!outcome && traps.empty() && !cancels && !shard_.settings.backup_at && !is_succeeded(timeline))
+    if (!outcome && traps.empty() && !cancels && !shard_.settings.backup_at && !gave_way(timeline))
       must("the rollback", outcome);
 
     for (Host* host : shard_.members()) host->down_until = std::min(host->down_until, true_time() + 3s);
@@ -298,6 +304,7 @@ class Rollbacks {
   Faults faults_{shard_};
   std::vector<Point> points_;
   Point aimed_at_;
+  Timeline given_way_;  // The last whose primary gave way by itself.
   std::uint64_t noticed_ = 0;
   // What the shard must hold.
   Client::Rows rows_;
