@@ -58,6 +58,12 @@ Only the last was built.
   51 simulated runs without that rule did not meet the case; a test of the plan holds it.
 - A second attempt seemed able to make its list anew, as after a failover. But a version may fall before its page is synced. 119 simulated runs without the stored list passed, since that takes 262,144 pages;
   `RewindAfterRollback.CopiesAgain...` fails without it.
+- The guard against a forced failover seemed to cover both ways, but it read only the restored folder's field. With the leader lost, `failover --accept-data-loss` brought the mistake back in silence.
+  If the leader had claimed the repository, the command called that an old copy, and advised the one flag that skips the guard.
+- A standby looked for a rollback only as its turn began. The leader's fence begins that turn before the record arrives, so it served the given-up rows for as long as the leader was down.
+- A history that was given up before the target seemed to have had its numbers passed. But that rollback's state may have lacked the sequence: back too far, forth past a `DROP TABLE`, and back
+  to the right point gave 5,000 numbers again. Now only a rollback that the target's own history holds counts.
+- One request to stop writes seemed enough. A leader that stalled missed the stop, and waited a minute for it, while a shard with no other standby saved nothing. It now asks again each second.
 
 ## What is left
 

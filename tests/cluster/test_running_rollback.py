@@ -2,6 +2,7 @@
 
 import re
 import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import PROGRAM, STEADY, Payments, eventually
@@ -110,6 +111,52 @@ def test_a_recorded_rollback_ends_without_its_command_and_reaches_a_node_that_wa
         shard.await_state(name, "down")
     shard.run("cluster", "up")
     check_every_node(shard, before)
+
+
+@pytest.mark.parametrize("step", ["pages_back", "applied"])
+def test_a_forced_failover_does_not_bring_the_mistake_back(steady_shard, step):
+    shard = steady_shard
+    shard.run("cluster", "stop", "n3")
+    shard.run("cluster", "start", "n3", env={"TIDELINE_FAULTS": f"rollback.{step}=crash"})
+    make_a_mistake(shard)
+    shard.await_state("n3", "standby")
+    shard.await_replay()
+    assert "The rollback is recorded" in shard.heard(*ROLL_BACK, "n3").stderr
+    for name in ("n1", "n2"):
+        eventually("it waits for n3", lambda name=name: "waiting for n3" in shard.reason(name))
+        eventually("it serves no more", lambda name=name: shard.node(name)["state"] != "standby")
+    refusal = shard.heard("failover", "--accept-data-loss", "--yes", "--without", "n3")
+    assert refusal.returncode == 1 and "`tideline rollback" in refusal.stderr, refusal
+
+
+def test_numbers_are_passed_that_an_earlier_rollback_had_no_sequence_for(lone_node):
+    shard = lone_node
+    make_a_mistake(shard)
+    shard.run("restore-point", "later")
+    shard.sql("DROP TABLE accounts")
+    said = roll_back(shard, "--to-name", "good", "--yes")
+    [(given,)] = shard.sql("SELECT max(nextval('accounts_id_seq')) FROM generate_series(1, 50000)")
+    roll_back(shard, "--timeline", re.findall(r"--timeline (\S+)", said)[0], "--yes")
+    roll_back(shard, "--to-name", "later", "--yes")
+    assert shard.sql(OPEN_ONE)[0][0] > given
+
+
+def test_a_leader_that_stalls_does_not_wait_for_a_stop_that_has_ended(new_shard):
+    shard = new_shard().up(standbys=1)
+    make_a_mistake(shard)
+    primary, [leader] = shard.primary(), shard.standbys()
+    shard.run("cluster", "stop", leader)
+    shard.run("cluster", "start", leader, env={"TIDELINE_FAULTS": "rollback.staged=sleep:3000"})
+    shard.await_state(leader, "standby")
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(shard.heard, *ROLL_BACK)
+        eventually("writes stop", lambda: command.done() or "is rolling" in shard.reason(primary))
+        shard.signal(leader, signal.SIGSTOP)
+        try:
+            eventually("it gives up", lambda: "is rolling" not in shard.reason(primary))
+        finally:
+            shard.signal(leader, signal.SIGCONT)
+        assert not re.search("did not record|stopped while waiting", command.result().stderr)
 
 
 def test_it_is_refused_while_a_member_may_run_unheard(steady_shard):

@@ -45,6 +45,8 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
   Result<ArchivedLog> archive = read_within(kLongestRead, *repository, record, known, Witnesses::kAll, stop);
   for (const NodeReport& report : reports) {
     if (!archive || report.archived <= archive->end) continue;
+    // Such a node speaks of the history that was given up.
+    if (predates_rollback(record, report) && !predates_rollback(record, archive->as_report())) continue;
     archive = fail(ErrorCode::kCorrupt, "{} is an old copy: it ends at {}, but {} knows that {} was archived",
                    repository->url(), archive->end, report.name, report.archived);
   }

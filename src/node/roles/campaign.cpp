@@ -188,8 +188,8 @@ Result<> check_could_take(const ArchivedLog& archive, const ShardRecord& record,
 Result<> check_keeps_rollback(const ShardRecord& record, Reports probed, const ArchivedLog& archive) {
   const auto predates = [&](const NodeReport& node) { return predates_rollback(record, node); };
   // In the first case, `recover-etcd` was told to undo it.
-  if (record.timeline.number < record.restored_timeline || !std::ranges::all_of(probed, predates)) return {};
-  if (archive.history.timeline_until(archive.end).number >= record.restored_timeline) return {};
+  if (record.timeline.number < record.last_rollback() || !std::ranges::all_of(probed, predates)) return {};
+  if (archive.history.timeline_until(archive.end).number >= record.last_rollback()) return {};
   return fail(ErrorCode::kDenied,
               "the shard was rolled back, and none of these nodes has that state. Bring back {}, or restore "
               "into another node's folder and run `tideline rollback` for that one",

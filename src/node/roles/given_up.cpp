@@ -36,7 +36,10 @@ Result<> GivenUpReader::read(const ArchivedLog& present, const std::stop_token& 
   const Lsn parted = std::min(present.history.fork_from(kept_), kept_.entries().back().start);
   for (const repo::AbandonedHistory& other : std::views::reverse(others)) {
     const bool is_present = other.log.history().fork_from(present.history) >= other.log.end();
-    if (!is_present && other.fork >= parted) TRY(read_on({other.log.history(), other.log.end()}, stop));
+    // Only a rollback that both histories keep has surely moved the target's sequences past its numbers.
+    const bool was_passed =
+        other.fork < parted && other.log.history().newest() < kept_.timeline_until(parted);
+    if (!is_present && !was_passed) TRY(read_on({other.log.history(), other.log.end()}, stop));
     at_ = {};
   }
   return read_on(present, stop);

@@ -290,6 +290,7 @@ Result<> Leader::tend(const std::string& reason, Order* order) {
   for (bool open = false; !turn_.stop.stop_requested();) {
     if (const std::string asker = take_stop_asker(); !asker.empty()) {
       stop_writes_for(asker, *this, storage_, standing_, links_, service_, turn_.stop);
+      (void)take_stop_asker();  // Whoever still wants a stop asks again.
       open = false;
       continue;
     }

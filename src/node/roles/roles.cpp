@@ -22,6 +22,11 @@ namespace {
 
 constexpr Duration kRetryAfterError = 500ms;
 
+void close_if_rolled_back(const ShardRecord& record, Standing& standing, Service& service) {
+  if (service.instance() != nullptr && predates_rollback(record, standing.report()))
+    service.close_instance(NodeState::kRewinding, "the shard was rolled back");
+}
+
 // Carries out what the machine of shard/role.h decides, for one turn.
 class Driver {
  public:
@@ -68,6 +73,7 @@ class Driver {
   Result<role::Event> perform(const role::AskMembers& ask) {
     const Duration patience = ask.deadline - now();
     const ShardRecord record = *links_.records.known();
+    close_if_rolled_back(record, standing_, service_);  // Its fence may have come before the record.
     TRY(confirm_own_address(links_, record, turn_.stop));
     // With an empty sync set it would need nobody to win, and a copy that won would shut the member out.
     const bool needs_nobody =
@@ -193,8 +199,7 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
     service.close_instance(NodeState::kCatchingUp, reason);
     return fail(ErrorCode::kDenied, "{}", reason);
   }
-  if (service.instance() != nullptr && predates_rollback(*links.records.known(), standing.report()))
-    service.close_instance(NodeState::kRewinding, "the shard was rolled back");
+  close_if_rolled_back(*links.records.known(), standing, service);
   return {};
 }
 

@@ -25,6 +25,7 @@ namespace {
 constexpr Duration kLongestDecision = 1min;  // Writes are stopped meanwhile.
 constexpr Duration kLongestClaim = 5s;
 constexpr Duration kLookGap = 10ms;
+constexpr Duration kAskGap = 1s;
 
 // Where the node's history leaves the way to the target.
 Lsn fork_of(const History& own, const repo::RestorePlan& plan) {
@@ -134,15 +135,22 @@ class Preparation {
                                config_.cache_size, progress);
   }
 
+  // A primary that misses this node's answers goes on, so it may have to be asked again.
+  Result<> ask_to_stop(const ShardRecord& record, const std::stop_token& stop) {
+    if (before_.primary == config_.name) return {};
+    if (asked_at_ && (record.stopped_at || now() < *asked_at_ + kAskGap)) return {};
+    TRY(links_.peers->call(*before_.member(before_.primary), Request::kStopWrites, config_.name,
+                           now() + kLongestDecision, stop));
+    asked_at_ = now();
+    return {};
+  }
+
   // Gives a record that shows the stop. The primary takes no write without changing that record.
   Result<ShardRecord> stop_writes(const std::stop_token& stop) {
-    if (before_.primary != config_.name && !std::exchange(asked_to_stop_, true)) {
-      TRY(links_.peers->call(*before_.member(before_.primary), Request::kStopWrites, config_.name,
-                             now() + kLongestDecision, stop));
-    }
     do {
       ShardRecord record = TRY(links_.records.refresh(stop));
       if (record.claimed != before_.claimed) return fail(ErrorCode::kConflict, "the primary changed");
+      TRY(ask_to_stop(record, stop));
       if (record.stopped_at) return record;
     } while (before_.primary != config_.name && sleep_for(kLookGap, stop));
     return fail(ErrorCode::kTimeout, "{} did not record that it has stopped", before_.primary);
@@ -192,7 +200,7 @@ class Preparation {
   const std::shared_ptr<repo::Repository> repository_ = links_.repo.repository()->patient();
   ShardRecord before_;
   StagedRollback staged_;
-  bool asked_to_stop_ = false;
+  std::optional<Instant> asked_at_;
 };
 
 // A swap that began the timeline may still be on its way, so the answer is no only after another swap.
