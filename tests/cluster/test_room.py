@@ -4,6 +4,7 @@ import shutil
 
 import psycopg
 import pytest
+from control_file import begin_log_at_redo
 from harness import connect, eventually, position
 
 MIB = 1 << 20
@@ -80,17 +81,20 @@ def test_savepoints_outlast_a_refused_write(new_shard):
     assert shard.sql("SELECT count(*) FROM entry") == [(1,)]
 
 
-@pytest.mark.parametrize("part", ["log", "pages"])
-def test_a_node_waits_for_a_volume_that_is_not_mounted_yet(lone_node, part):
+@pytest.mark.parametrize(("part", "was_idle"), [("log", False), ("log", True), ("pages", False)])
+def test_a_node_waits_for_a_volume_that_is_not_mounted_yet(lone_node, part, was_idle):
     shard, point = lone_node, lone_node.dir / "n1" / part
     shard.sql("CREATE TABLE entry (id bigserial PRIMARY KEY, note text)")
     shard.run("backup", "create", "--checkpoint-spread", "1ms")
     shard.sql(ROWS % 100)
     shard.run("cluster", "stop", "n1")
+    if was_idle:
+        begin_log_at_redo(shard.dir / "n1")
     point.rename(shard.dir / "volume")
     point.mkdir()
     shard.run("cluster", "start", "n1", check=False)
     shard.await_state("n1", "unusable")
+    assert not list(point.iterdir())
     (shard.dir / "volume").rename(point)
     shard.await_state("n1", "primary")
     assert shard.sql("SELECT count(*) FROM entry") == [(100,)]

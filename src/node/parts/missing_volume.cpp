@@ -14,15 +14,31 @@ Result<> require_files(const Path& folder, std::string_view suffix) {
               folder.string());
 }
 
+// An idle node's log may begin at its very end. Only one that was just restarted there has no segment yet,
+// and that is at or below the consistency point, or in a rewind.
+bool has_retired_log(const ControlState& state) {
+  return state.condition == Condition::kSound && state.log_start > state.consistency_point;
+}
+
+bool trusts_its_files(const ControlState& state) {
+  return state.condition == Condition::kSound || state.condition == Condition::kRewinding;
+}
+
 }  // namespace
 
-Result<> require_volumes(const Control& control) {
+Result<> require_log_volume(const Control& control) {
   const ControlState state = control.state();
-  if (state.condition != Condition::kSound && state.condition != Condition::kRewinding) return {};
-  if (std::max({state.log_reached, state.redo, state.ceiling}) > state.log_start)
-    TRY(require_files(control.data_dir() / data_folder::kLog, ".log"));
-  return state.page_count > 0 ? require_files(control.data_dir() / data_folder::kPages, ".pages")
-                              : Result<>();
+  const Path log = control.data_dir() / data_folder::kLog;
+  const bool had_segments = std::max({state.log_reached, state.redo, state.ceiling}) > state.log_start ||
+                            (has_retired_log(state) && !path_exists(log / data_folder::kKeepsRecords));
+  return trusts_its_files(state) && had_segments ? require_files(log, ".log") : Result<>();
+}
+
+Result<> require_volumes(const Control& control) {
+  TRY(require_log_volume(control));
+  const ControlState state = control.state();
+  if (!trusts_its_files(state) || state.page_count == 0) return {};
+  return require_files(control.data_dir() / data_folder::kPages, ".pages");
 }
 
 }  // namespace tideline

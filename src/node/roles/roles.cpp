@@ -267,7 +267,8 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
     standing.set_reason(joined.error().message);
     if (!sleep_for(pause.next(), stopping)) return;
   }
-  (void)storage.open_log();  // So that the first report is whole. get_ready() handles a failure.
+  // So that the first report is whole. get_ready() handles a failure.
+  if (require_log_volume(storage.control())) (void)storage.open_log();
   const std::unique_ptr<PeerService> answers = serve_members(storage, standing, links, service);
   const HealthWatch health(links.config, storage, standing, links.records, *links.peers, *links.others);
 
