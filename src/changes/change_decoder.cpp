@@ -15,6 +15,7 @@ class ChangeDecoder::State {
         marks_{{options_.restart, options_.restart}} {}
 
   [[nodiscard]] Lsn position() const { return marks_.back().position; }
+  [[nodiscard]] Lsn timeline_start() const { return timeline_start_; }
 
   void feed(ByteView records, const MessageSink& sink) {
     RecordCursor cursor(records, position());
@@ -22,6 +23,7 @@ class ChangeDecoder::State {
       if (record->kind == RecordKind::kCommit) {
         commit(*record, sink);
       } else if (record->kind == RecordKind::kTimelineStart) {
+        timeline_start_ = record->end;
         // No transaction outlives its primary.
         while (!open_.empty()) forget(open_.begin());
       } else if (record->kind == RecordKind::kPages && txn::NotePiece::is_one(record->payload)) {
@@ -101,6 +103,7 @@ class ChangeDecoder::State {
   Open open_;
   std::size_t memory_bytes_ = 0;  // Of `open_`.
   std::vector<Mark> marks_;
+  Lsn timeline_start_;
 };
 
 ChangeDecoder::ChangeDecoder(sql::Services& services, const sql::FormatContext& format,
@@ -110,6 +113,7 @@ ChangeDecoder::~ChangeDecoder() = default;
 
 void ChangeDecoder::feed(ByteView records, const MessageSink& sink) { state_->feed(records, sink); }
 Lsn ChangeDecoder::position() const { return state_->position(); }
+Lsn ChangeDecoder::timeline_start() const { return state_->timeline_start(); }
 Lsn ChangeDecoder::restart_for(Lsn confirmed) const { return state_->restart_for(confirmed); }
 
 }  // namespace tideline::changes

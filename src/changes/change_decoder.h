@@ -44,6 +44,8 @@ class ChangeDecoder {
   void feed(ByteView records, const MessageSink& sink);
   // Every commit up to here has gone to the sink, so a keepalive may report it.
   [[nodiscard]] Lsn position() const;
+  // That of the last timeline that began in the log that it was fed, or zero.
+  [[nodiscard]] Lsn timeline_start() const;
   // Where a later decoder must begin, to give all commits that end after `confirmed`.
   [[nodiscard]] Lsn restart_for(Lsn confirmed) const;
 

@@ -40,6 +40,10 @@ Result<Slot> SlotKeeper::answer(const SlotRequest& request, Instant deadline, co
   Result<Slot> outcome = decide(request);
   turn.unlock();
   TRY(await_saved(deadline, stop));
+  while (request.kind == Kind::kCreate && outcome && outcome->restart < spared_from_.load()) {
+    if (now() > deadline || !sleep_for(10ms, stop))
+      return fail(ErrorCode::kTimeout, "the repository has not been told to keep the log for the new slot");
+  }
   TRY(tenure_.confirm_role(deadline, stop));
   return outcome;
 }
@@ -51,10 +55,11 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
   if (!found) return fail(ErrorCode::kNotFound, "replication slot \"{}\" does not exist", asked.name);
 
   Slot slot = judged(*found);
+  const bool renews = request.kind == Kind::kRenew || request.kind == Kind::kRenewIdle;
   if (slot.holder.token != asked.holder.token) {
     if (request.kind == Kind::kCreate)
       return fail(ErrorCode::kExists, "replication slot \"{}\" already exists", slot.name);
-    if ((request.kind == Kind::kRenew && !slot.lost()) || request.kind == Kind::kRelease)
+    if ((renews && !slot.lost()) || request.kind == Kind::kRelease)
       return fail(ErrorCode::kConflict, "this session no longer holds replication slot \"{}\"", slot.name);
     if (is_held(slot, slot.temporary ? kAbandonedAfter : kLeaseTime)) {
       return fail(ErrorCode::kConflict, "replication slot \"{}\" is active for PID {} on node {}", slot.name,
@@ -66,14 +71,16 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
     return slot;
   }
   slot.holder = request.kind == Kind::kRelease || slot.lost() ? sql::SlotHolder() : asked.holder;
-  if (!slot.lost()) {
+  if (request.kind == Kind::kRenewIdle) {
+    const MutexLock lock(mutex_);
+    idle_progress_[slot.name] = std::max(idle_progress_[slot.name], asked.confirmed);
+  } else if (!slot.lost()) {
     slot.restart = std::max(slot.restart, asked.restart);
     slot.confirmed = std::max(slot.confirmed, asked.confirmed);
   }
   const Result<> stored = store(slot);
   // A full disk stops no stream. Its progress is stored later.
-  if (!stored && (request.kind != Kind::kRenew || stored.error().code != ErrorCode::kDiskFull))
-    return fail(stored.error());
+  if (!stored && (!renews || stored.error().code != ErrorCode::kDiskFull)) return fail(stored.error());
   heard_[slot.name] = now();
   return stored ? slot : *found;
 }
@@ -81,11 +88,21 @@ Result<Slot> SlotKeeper::decide(const SlotRequest& request) {
 Result<Slot> SlotKeeper::create(Slot wanted) {
   if (slots().size() >= kMaxSlots)
     return fail(ErrorCode::kTooLarge, "all {} replication slots are in use; drop one", kMaxSlots);
+  MutexLock lock(mutex_);
+  wanted.restart = next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
+  creating_ = true;
+  lock.unlock();
+  Result<Slot> created = store_new(std::move(wanted));
+  lock.lock();
+  creating_ = false;
+  return created;
+}
+
+Result<Slot> SlotKeeper::store_new(Slot wanted) {
   txn::Transaction transaction(database_);
   transaction.begin();
   TRY(tenure_.require_upgraded_shard(transaction));
-  // In this order, so that no transaction that commits after the second has a change before the first.
-  wanted.restart = database_.start_of_open_notes();
+  // After `restart` was chosen, so that no transaction that commits later has a change before that.
   wanted.confirmed = TRY(transaction.latest_snapshot()).position();
   (void)TRY(transaction.commit());
   wanted.shard_id = tenure_.shard_id;
@@ -120,6 +137,7 @@ Result<> SlotKeeper::erase(const std::string& name) {
   heard_.erase(name);
   const MutexLock lock(mutex_);
   slots_.erase(name);
+  idle_progress_.erase(name);
   last_commit_ = commit;
   return {};
 }
@@ -148,7 +166,16 @@ bool SlotKeeper::is_held(const Slot& slot, Duration patience) const {
          now() < (heard == heard_.end() ? began_ : heard->second) + patience;
 }
 
-std::vector<Slot> SlotKeeper::slots() const {
+std::vector<Slot> SlotKeeper::with_idle_progress(std::vector<Slot> slots) const {
+  const MutexLock lock(mutex_);
+  for (Slot& slot : slots) {
+    if (const auto shown = idle_progress_.find(slot.name); shown != idle_progress_.end())
+      slot.confirmed = std::max(slot.confirmed, shown->second);
+  }
+  return slots;
+}
+
+std::vector<Slot> SlotKeeper::stored_slots() const {
   std::vector<Slot> all;
   const MutexLock lock(mutex_);
   all.reserve(slots_.size());
@@ -164,9 +191,11 @@ Lsn SlotKeeper::present_need() const {
   return oldest;
 }
 
-Lsn SlotKeeper::need() const {
+Lsn SlotKeeper::need(bool expects_slots) {
   const MutexLock lock(mutex_);
-  return need_;
+  if (!expects_slots && slots_.empty()) return need_;
+  if (!creating_) next_restart_ = std::max(next_restart_, database_.start_of_open_notes());
+  return std::min(need_, next_restart_);
 }
 
 Result<> SlotKeeper::await_saved(Instant deadline, const std::stop_token& stop) {
@@ -193,7 +222,7 @@ void SlotKeeper::start_sweeping() {
 // What cannot be written now is found again by the next sweep.
 void SlotKeeper::sweep() {
   const MutexLock turn(turn_);
-  for (const Slot& stored : slots()) {
+  for (const Slot& stored : stored_slots()) {
     Slot slot = judged(stored);
     if (!is_held(slot, kAbandonedAfter)) slot.holder = {};
     (void)(slot.temporary && !slot.holder ? erase(slot.name) : store(slot));

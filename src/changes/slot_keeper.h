@@ -17,7 +17,8 @@ inline constexpr Duration kLeaseTime = 5s;
 inline constexpr Duration kAbandonedAfter = 30s;
 
 struct SlotRequest {
-  enum class Kind : std::uint8_t { kCreate, kTake, kRenew, kRelease, kDrop };
+  // The progress in a kRenewIdle is shown, but not stored.
+  enum class Kind : std::uint8_t { kCreate, kTake, kRenew, kRenewIdle, kRelease, kDrop };
 
   [[nodiscard]] Bytes encode() const { return static_cast<char>(kind) + encode_slot(slot); }
   static Result<SlotRequest> decode(ByteView bytes);
@@ -46,17 +47,23 @@ class SlotKeeper {
   [[nodiscard]] Result<Slot> answer(const SlotRequest& request, Instant deadline,
                                     const std::stop_token& stop);
 
-  // These two never wait for a disk.
-  [[nodiscard]] std::vector<Slot> slots() const;
-  // The oldest log that a slot needs, here or after a failover. Lsn::max() if none does.
-  [[nodiscard]] Lsn need() const;
+  // The rest never wait for a disk.
+  [[nodiscard]] std::vector<Slot> slots() const { return with_idle_progress(stored_slots()); }
+  [[nodiscard]] std::vector<Slot> with_idle_progress(std::vector<Slot> slots) const;
+  // The oldest log that a slot needs, here or after a failover, or that a later one will. Lsn::max() if there
+  // is none, and none is expected.
+  [[nodiscard]] Lsn need(bool expects_slots);
+  // Expiry has been told of this need(). A creation is answered only once that covers its slot.
+  void note_spared(Lsn need) { spared_from_ = need; }
 
  private:
   [[nodiscard]] Result<Slot> decide(const SlotRequest& request) REQUIRES(turn_);
   [[nodiscard]] Result<Slot> create(Slot wanted) REQUIRES(turn_);
+  [[nodiscard]] Result<Slot> store_new(Slot wanted) REQUIRES(turn_);
   [[nodiscard]] Result<> store(const Slot& slot) REQUIRES(turn_);
   [[nodiscard]] Result<> erase(const std::string& name) REQUIRES(turn_);
   [[nodiscard]] std::optional<Slot> find(const std::string& name) const;
+  [[nodiscard]] std::vector<Slot> stored_slots() const;
   [[nodiscard]] Slot judged(Slot slot) const;
   [[nodiscard]] bool is_held(const Slot& slot, Duration patience) const REQUIRES(turn_);
   [[nodiscard]] Lsn present_need() const REQUIRES(mutex_);
@@ -74,7 +81,11 @@ class SlotKeeper {
   mutable Mutex mutex_;
   std::map<std::string, Slot> slots_ GUARDED_BY(mutex_);  // As committed.
   Lsn last_commit_ GUARDED_BY(mutex_);
-  Lsn need_ GUARDED_BY(mutex_);  // It falls at once, and rises when that is saved.
+  Lsn need_ GUARDED_BY(mutex_);               // It falls at once, and rises when that is saved.
+  Lsn next_restart_ GUARDED_BY(mutex_);       // No later slot needs older log.
+  bool creating_ GUARDED_BY(mutex_) = false;  // That stands still meanwhile.
+  std::map<std::string, Lsn> idle_progress_ GUARDED_BY(mutex_);
+  std::atomic<Lsn> spared_from_ = Lsn::max();
 
   Task sweeper_;  // Once there is a slot.
 };

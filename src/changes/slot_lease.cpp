@@ -7,10 +7,7 @@ using sql::SqlError;
 
 constexpr sql::SqlState kObjectInUse = "55006";
 constexpr Duration kRenewalGap = 1s;
-constexpr Duration kIdleProgressGap = 10s;
 constexpr std::uint64_t kIdleProgressBytes = 256 * kKiB;
-// A node that stops or steps down waits for its sessions.
-constexpr Duration kReleasePatience = 500ms;
 
 }  // namespace
 
@@ -34,11 +31,11 @@ void require_usable(const Slot& slot) {
       .with_hint("Drop it, create it again, and copy the tables anew.");
 }
 
-SlotLease::SlotLease(AskKeeper ask, const Slot& granted, Instant asked_at)
+SlotLease::SlotLease(AskKeeper ask, GiveBack give_back, const Slot& granted, Instant asked_at)
     : ask_(std::move(ask)),
+      give_back_(std::move(give_back)),
       wanted_(granted),
       stored_(granted),
-      stored_at_(asked_at),
       renewed_at_(asked_at),
       renewer_(start_task("slot-lease", [this](const std::stop_token& stop) {
         while (sleep_for(kRenewalGap, stop)) renew(stop);
@@ -46,7 +43,7 @@ SlotLease::SlotLease(AskKeeper ask, const Slot& granted, Instant asked_at)
 
 SlotLease::~SlotLease() {
   renewer_ = {};
-  (void)ask_({SlotRequest::Kind::kRelease, wanted_}, now() + kReleasePatience, {});
+  give_back_(wanted_);
 }
 
 Slot SlotLease::slot() const {
@@ -59,6 +56,11 @@ bool SlotLease::is_fresh() const {
   require_usable(stored_);
   if (refusal_) throw refusal_of(*refusal_);
   return now() < renewed_at_ + kLeaseTime;
+}
+
+Instant SlotLease::renewed_at() const {
+  const MutexLock lock(mutex_);
+  return renewed_at_;
 }
 
 void SlotLease::advance(Lsn restart, Lsn confirmed, bool passes_commit) {
@@ -86,10 +88,9 @@ void SlotLease::store_now(const std::stop_token& stop) {
 void SlotLease::renew(const std::stop_token& stop) {
   const Instant asked_at = now();
   MutexLock lock(mutex_);
-  const bool stores = urgent_ > stored_.confirmed || asked_at > stored_at_ + kIdleProgressGap ||
+  const bool stores = urgent_ > stored_.confirmed || wanted_.restart > stored_.restart + kIdleProgressBytes ||
                       wanted_.confirmed > stored_.confirmed + kIdleProgressBytes;
-  SlotRequest request{SlotRequest::Kind::kRenew, wanted_};
-  if (!stores) request.slot.restart = request.slot.confirmed = Lsn();
+  SlotRequest request{stores ? SlotRequest::Kind::kRenew : SlotRequest::Kind::kRenewIdle, wanted_};
   lock.unlock();
   const Result<Slot> answer = ask_(std::move(request), asked_at + kLeaseTime / 2, stop);
   lock.lock();
@@ -102,7 +103,6 @@ void SlotLease::renew(const std::stop_token& stop) {
   }
   stored_ = *answer;
   renewed_at_ = asked_at;
-  if (stores) stored_at_ = asked_at;
 }
 
 }  // namespace tideline::changes

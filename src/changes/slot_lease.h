@@ -9,6 +9,8 @@ namespace tideline::changes {
 
 // SlotKeeper::answer() of whichever node leads.
 using AskKeeper = std::function<Result<Slot>(SlotRequest, Instant deadline, const std::stop_token&)>;
+// Has a SlotRequest::Kind::kRelease made, now or later.
+using GiveBack = std::function<void(const Slot&)>;
 
 [[nodiscard]] sql::SqlError refusal_of(const Error& error);
 // Throws 55000 for one that is lost.
@@ -18,7 +20,7 @@ void require_usable(const Slot& slot);
 class SlotLease {
  public:
   // `granted` answered a request that was made at `asked_at`.
-  SlotLease(AskKeeper ask, const Slot& granted, Instant asked_at);
+  SlotLease(AskKeeper ask, GiveBack give_back, const Slot& granted, Instant asked_at);
   SlotLease(const SlotLease&) = delete;
   SlotLease& operator=(const SlotLease&) = delete;
   // Stores the progress and frees the slot, or drops a temporary one. If that fails, the lease runs out.
@@ -27,8 +29,10 @@ class SlotLease {
   [[nodiscard]] Slot slot() const;
   // Whether nobody else can have been given the slot. Throws once it is lost or gone.
   [[nodiscard]] bool is_fresh() const;
-  // Progress past a commit that was sent is stored within a second. Other progress can wait, and must: it may
-  // be only over the last record of progress, and an idle shard would never rest.
+  // When it made the last request that a primary granted.
+  [[nodiscard]] Instant renewed_at() const;
+  // Progress past a commit that was sent is stored within a second. A little other progress is only shown: it
+  // may be over the last record of progress, and an idle shard would never rest.
   void advance(Lsn restart, Lsn confirmed, bool passes_commit);
   void store_now(const std::stop_token& stop);
   // Whether the slot goes with this lease.
@@ -38,11 +42,11 @@ class SlotLease {
   void renew(const std::stop_token& stop);
 
   const AskKeeper ask_;
+  const GiveBack give_back_;
   mutable Mutex mutex_;
   Slot wanted_ GUARDED_BY(mutex_);
   Slot stored_ GUARDED_BY(mutex_);
   Lsn urgent_ GUARDED_BY(mutex_);  // Progress up to here does not wait.
-  Instant stored_at_ GUARDED_BY(mutex_);
   Instant renewed_at_ GUARDED_BY(mutex_);
   std::optional<Error> refusal_ GUARDED_BY(mutex_);
   Task renewer_;

@@ -23,6 +23,9 @@ namespace sqlstate = sql::sqlstate;
 // A client that has just closed one connection may be quicker than that session's end.
 constexpr Duration kPatienceWithHolder = 1s;
 constexpr Duration kPatienceWithReplay = 5s;
+// A node that stops or steps down waits for its sessions.
+constexpr Duration kReleasePatience = 500ms;
+constexpr Duration kReleaseGap = 200ms;
 
 struct Field {
   std::string name;
@@ -87,6 +90,31 @@ Result<Slot> SlotService::ask(SlotRequest request, Instant deadline, const std::
   return keeper->answer(request, deadline, either.token());
 }
 
+bool SlotService::try_release(const Slot& slot, const std::stop_token& stop) {
+  const Result<Slot> answer = ask({Kind::kRelease, slot}, now() + kReleasePatience, stop);
+  return answer || answer.error().code == ErrorCode::kConflict || answer.error().code == ErrorCode::kNotFound;
+}
+
+// A new primary keeps the slot for its holder for a while, so the last confirmations outlast an election.
+void SlotService::give_back(const Slot& slot) {
+  if (try_release(slot, {})) return;
+  const MutexLock lock(owed_mutex_);
+  owed_[slot.holder.token] = slot;
+  if (!releaser_.joinable())
+    releaser_ = start_task("slot-release", std::bind_front(&SlotService::release_owed, this));
+}
+
+void SlotService::release_owed(const std::stop_token& stop) {
+  while (sleep_for(kReleaseGap, stop)) {
+    MutexLock lock(owed_mutex_);
+    auto owed = std::exchange(owed_, {});
+    lock.unlock();
+    std::erase_if(owed, [&](const auto& entry) { return try_release(entry.second, stop); });
+    lock.lock();
+    owed_.merge(owed);
+  }
+}
+
 SlotRequest SlotService::request_of(Runtime& session, Kind kind, std::string_view name) const {
   sql::require_replication_right(session);
   check_slot_name(name);
@@ -107,7 +135,8 @@ std::pair<Slot, Instant> SlotService::insist(Runtime& session, const SlotRequest
 SlotService::Lease SlotService::lease(Runtime& session, const SlotRequest& request) {
   const auto [slot, asked_at] = insist(session, request, now() + kPatienceWithHolder);
   require_usable(slot);
-  return std::make_shared<SlotLease>(std::bind_front(&SlotService::ask, this), slot, asked_at);
+  return std::make_shared<SlotLease>(std::bind_front(&SlotService::ask, this),
+                                     std::bind_front(&SlotService::give_back, this), slot, asked_at);
 }
 
 SlotService::Lease SlotService::own_temporary(Runtime& session, std::string_view name) {
@@ -284,6 +313,7 @@ Lsn SlotService::advance(Runtime& session, std::string_view name, Lsn to) {
 
 std::vector<Slot> SlotService::list(Runtime& session) {
   std::vector<Slot> slots = must(read_slots(session.transaction));
+  if (const SlotKeeper* keeper = keeper_) slots = keeper->with_idle_progress(std::move(slots));
   // Here, the number of another node's session would name a stranger, whom someone might then terminate.
   for (Slot& slot : slots) {
     if (slot.holder.node != links_.node || slot.holder.token >> 32 != run_) slot.holder.session = 0;

@@ -24,7 +24,7 @@ class SlotService final : public sql::ReplicationSlots {
   // Once the database is writable.
   [[nodiscard]] Result<> lead(SlotKeeper::Tenure tenure);
   // Null until then.
-  [[nodiscard]] const SlotKeeper* keeper() const { return keeper_; }
+  [[nodiscard]] SlotKeeper* keeper() const { return keeper_; }
   [[nodiscard]] Result<Bytes> answer(ByteView request, const std::stop_token& stop);
   // Fails every wait for the primary or for a standby, now and later.
   void interrupt() { interrupted_.request_stop(); }
@@ -72,6 +72,10 @@ class SlotService final : public sql::ReplicationSlots {
   std::pair<Slot, Instant> insist(sql::Runtime& session, const SlotRequest& request, Instant deadline);
   [[nodiscard]] Lease lease(sql::Runtime& session, const SlotRequest& request);
   [[nodiscard]] Result<Slot> ask(SlotRequest request, Instant deadline, const std::stop_token& stop);
+  void give_back(const Slot& slot);
+  // False if no primary answered.
+  [[nodiscard]] bool try_release(const Slot& slot, const std::stop_token& stop);
+  void release_owed(const std::stop_token& stop);
   void await_replay(sql::Runtime& session, Lsn position) const;
   void require_own_history(const Slot& slot) const;
 
@@ -85,6 +89,10 @@ class SlotService final : public sql::ReplicationSlots {
 
   Mutex mutex_;
   std::map<std::int64_t, Belongings> sessions_ GUARDED_BY(mutex_);
+
+  Mutex owed_mutex_;
+  std::map<std::uint64_t, Slot> owed_ GUARDED_BY(owed_mutex_);  // Releases that no primary took, by token.
+  Task releaser_ GUARDED_BY(owed_mutex_);                       // Once there was one.
 };
 
 }  // namespace tideline::changes

@@ -59,6 +59,7 @@ Result<> put_slot(txn::Transaction& transaction, const Slot& slot) {
   const Bytes value = encode_slot(slot);
   txn::Row existing;
   if (TRY(transaction.insert(snapshot, tree, slot.name, value, &existing))) return {};
+  transaction.leave_out_of_summaries(tree);  // So lists of commits show only creations and drops.
   if (TRY(transaction.update(snapshot, tree, existing, value)) == txn::Outcome::kDone) return {};
   return fail(ErrorCode::kConflict, "replication slot \"{}\" was changed concurrently", slot.name);
 }

@@ -12,6 +12,8 @@ using sql::SqlError;
 
 constexpr Duration kListeningGap = 50ms;
 constexpr Duration kLongestKeepaliveGap = 10s;
+// For the confirmation of what was sent. Well within the time that a switchover leaves to sessions.
+constexpr Duration kLastWordPatience = 250ms;
 constexpr std::size_t kBytesBetweenLooks = 256 * kKiB;
 
 // Not an error: the client has ended the copy, perhaps in the middle of a transaction.
@@ -41,7 +43,7 @@ class StreamSender {
       attend();
       const ByteView records = read_for_slot(log_, decoder_.position());
       decoder_.feed(records, sink);
-      sent_ = std::max(sent_, decoder_.position());
+      pass_decoded_log();
       if (!records.empty()) continue;
       if (sent_ > announced_ && now() >= announced_at_ + kListeningGap) send_keepalive(false);
       must(client_.copy_both_flush());
@@ -49,9 +51,20 @@ class StreamSender {
     }
   } catch (const CopyEnded&) {
     must(client_.copy_out_done());
+  } catch (const SqlError&) {
+    hear_leftovers();
+    throw;
   }
 
  private:
+  // A timeline whose primary has let no client in may be abandoned, and its positions used again, while
+  // slots stay valid. Such a primary renews no lease.
+  void pass_decoded_log() {
+    if (std::exchange(timeline_start_, decoder_.timeline_start()) != decoder_.timeline_start())
+      timeline_met_at_ = now();
+    if (lease_.renewed_at() >= timeline_met_at_) sent_ = std::max(sent_, decoder_.position());
+  }
+
   void send_change(Lsn position, ByteView change) {
     message_.clear();
     put_fields(message_, 'w', position.offset(), position.offset(), clock_);
@@ -80,14 +93,34 @@ class StreamSender {
     attended_at_ = now();
   }
 
-  void converse() {
-    session_.check_interrupts();
-    sql::require_replication_right(session_);
-    while (must(client_.copy_both_poll())) {
+  void hear_all() {
+    while (client_.copy_both_poll()) {
       const std::optional<ByteView> feedback = must(client_.copy_in_read());
       if (!feedback) throw CopyEnded();
       hear(*feedback);
     }
+  }
+
+  // A client may confirm and hang up while it is being sent more.
+  void hear_leftovers() try { hear_all(); } catch (const CopyEnded&) {
+    return;
+  } catch (const SqlError&) {
+    return;
+  }
+
+  void take_leave() {
+    send_keepalive(true);
+    must(client_.copy_both_flush());
+    const Instant deadline = now() + kLastWordPatience;
+    for (; received_ < last_commit_ && now() < deadline; hear_all()) session_.sleep(1ms);
+    must(client_.copy_both_hang_up());
+  }
+
+  void converse() {
+    session_.check_interrupts();
+    sql::require_replication_right(session_);
+    hear_all();
+    if (client_.copy_both_must_end()) take_leave();
     // Counted from the question, so that a stall of this node is not held against the client.
     if (asked_at_ && now() > *asked_at_ + timeout_ / 2)
       throw SqlError(sql::sqlstate::kAdminShutdown, "terminating connection due to wal_sender_timeout");
@@ -104,12 +137,13 @@ class StreamSender {
     Decoder in(feedback);
     const char kind = in.get<char>();
     if (kind == 'h') return;  // A standby's oldest transaction, which means nothing here.
-    in.get<std::uint64_t>();  // What it has written.
+    const Lsn written(std::byteswap(in.get<std::uint64_t>()));
     const Lsn flushed(std::byteswap(in.get<std::uint64_t>()));
     in.get_raw(2 * sizeof(std::uint64_t));  // What it has applied, and its clock.
     const bool wants_reply = in.get<char>() != 0;
     if (kind != 'r' || !in.ok())
       throw SqlError(sql::sqlstate::kProtocolViolation, "unexpected message in a replication stream");
+    received_ = std::max({received_, written, flushed});
     // It cannot have what was never sent.
     if (const Lsn confirmed = std::min(flushed, sent_); confirmed >= confirmed_) {
       lease_.advance(decoder_.restart_for(confirmed), confirmed, last_commit_ > confirmed_);
@@ -128,6 +162,9 @@ class StreamSender {
   ChangeDecoder decoder_;
 
   Lsn last_commit_;
+  Lsn received_;
+  Lsn timeline_start_;
+  Instant timeline_met_at_;
   Lsn announced_;
   Instant announced_at_;
   Instant attended_at_;

@@ -259,8 +259,8 @@ Result<> Conversation::flush() {
   owed_ = false;
   link_.set_activity(Activity::kSending);
   // Link::cut_off() may have seen an earlier activity, and left writes open.
-  const Instant deadline = link_.closing() == Closing::kNow ? now() + 1s : kNever;
-  ended_ = !release_replies() || !link_.send(std::min(deadline, stall_deadline()));
+  const Instant deadline = std::min(link_.closing() == Closing::kNow ? now() + 1s : kNever, stall_deadline());
+  ended_ = !release_replies() || !(streams_ ? link_.send_and_keep_reading(deadline) : link_.send(deadline));
   link_.set_activity(Activity::kWorking);
   if (ended_) return session_over();
   return {};
@@ -351,7 +351,7 @@ Result<> Conversation::copy_in_start(sql::WireFormat format, std::size_t columns
 }
 
 Result<std::optional<ByteView>> Conversation::copy_in_read() {
-  while (!ended_) {
+  while (!ended_ || streams_) {
     const auto message = link_.inbox().read(stall_deadline());
     if (!message) {
       end_for_read_failure(message.error());
@@ -374,6 +374,7 @@ Result<std::optional<ByteView>> Conversation::copy_in_read() {
         end(fatal(kProtocolViolation, fmt::format("unexpected message type 0x{:02X} during COPY from stdin",
                                                   static_cast<unsigned char>(message->type)))
                 .error());
+        return session_over();
     }
   }
   return session_over();
@@ -390,21 +391,22 @@ Result<> Conversation::copy_out_data(ByteView data) {
 }
 
 Result<> Conversation::copy_out_done() {
+  streams_ = false;
   replies_.copy_done();
   return flush_if_full();
 }
 
 Result<> Conversation::copy_both_start(Duration patience) {
   link_.inbox().keep_message();
+  streams_ = true;
   stream_patience_ = patience;
   replies_.copy_both_start();
   return flush();
 }
 
-Result<bool> Conversation::copy_both_poll() {
-  if (link_.closing() != Closing::kNo) end_for_closing();
-  if (ended_) return session_over();
-  return link_.inbox().poll();
+Result<> Conversation::copy_both_hang_up() {
+  end_for_closing();
+  return session_over();
 }
 
 }  // namespace tideline::pgwire

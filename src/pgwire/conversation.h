@@ -37,7 +37,9 @@ class Conversation final : public sql::Client {
   Result<> copy_out_done() override;
   Result<> copy_both_start(Duration patience) override;
   Result<> copy_both_flush() override { return flush(); }
-  Result<bool> copy_both_poll() override;
+  bool copy_both_poll() override { return link_.inbox().poll(); }
+  [[nodiscard]] bool copy_both_must_end() const override { return link_.closing() != Link::Closing::kNo; }
+  Result<> copy_both_hang_up() override;
   [[nodiscard]] std::uint64_t arrivals() const override { return link_.inbox().arrivals(); }
   void send_overdue(Instant working_since) override;
   void disconnect() override { link_.cut_off(); }
@@ -72,6 +74,7 @@ class Conversation final : public sql::Client {
   Link& link_;
   Replies& replies_;
   std::function<std::string()> closing_reason_;
+  bool streams_ = false;  // A copy in both directions is under way.
   std::unique_ptr<sql::Session> session_;
   ParseRequest parse_;
   BindRequest bind_;

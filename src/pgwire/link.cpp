@@ -9,9 +9,14 @@ Link::Link(std::unique_ptr<Stream> accepted, MemoryBudget& budget)
       inbox_(*stream_, budget),
       cancel_secret_(static_cast<std::uint32_t>(random_id())) {}
 
-Result<> Link::send(Instant deadline) {
+Result<> Link::send_and_keep_reading(Instant deadline) {
   auto written = stream_->write(replies_.bytes(), deadline);
   replies_.clear();
+  return written;
+}
+
+Result<> Link::send(Instant deadline) {
+  auto written = send_and_keep_reading(deadline);
   // Nothing may follow half a message.
   if (!written) stream_->shutdown();
   return written;

@@ -31,6 +31,8 @@ class Link {
   Replies& replies() { return replies_; }
   // Writes the buffered replies. With a session, only Conversation::flush() may call this.
   [[nodiscard]] Result<> send(Instant deadline = kNever);
+  // What has arrived stays readable after a failure, and the caller must send no more.
+  [[nodiscard]] Result<> send_and_keep_reading(Instant deadline);
   // The same, with a FATAL error last, and without waiting long for the client.
   void send_farewell(const sql::Diagnostic& why);
   void set_activity(Activity activity) { activity_ = activity; }

@@ -70,6 +70,8 @@ Result<ShardRecord> record_of(const Json& sealed) {
   record.lossy_timeline = json.at("lossy_timeline");
   record.rollback_timeline = json.value("rollback_timeline", std::uint64_t{0});
   record.restored_timeline = json.value("restored_timeline", std::uint64_t{0});
+  record.abandoning_timeline = json.value("abandoning_timeline", std::uint64_t{0});
+  record.loss_before_abandoning = json.value("loss_before_abandoning", std::uint64_t{0});
   record.awaits_archive = json.value("awaits_archive", false);
   if (const std::string stopped_at = json.value("stopped_at", ""); !stopped_at.empty())
     record.stopped_at = Lsn(std::stoull(stopped_at));
@@ -204,6 +206,8 @@ Bytes ShardRecord::encode() const {
                      {"lossy_timeline", lossy_timeline},
                      {"rollback_timeline", rollback_timeline},
                      {"restored_timeline", restored_timeline},
+                     {"abandoning_timeline", abandoning_timeline},
+                     {"loss_before_abandoning", loss_before_abandoning},
                      {"awaits_archive", awaits_archive},
                      {"stopped_at", stopped_at ? std::to_string(stopped_at->offset()) : ""},
                      {"generation", generation}};

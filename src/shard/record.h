@@ -79,6 +79,9 @@ struct ShardRecord {
   std::uint64_t rollback_timeline = 0;  // The same for the newest that a rollback began,
   std::uint64_t restored_timeline =
       0;  // and for the newest whose pages all must copy, as from a restored folder.
+  // The newest that counts as lossy only since it abandoned a timeline that had let no client in.
+  std::uint64_t abandoning_timeline = 0;
+  std::uint64_t loss_before_abandoning = 0;  // last_loss() until then.
   // These two hold until the next timeline is recorded.
   bool awaits_archive = false;  // The archive has saved log that no member has, which the winner must fetch.
   std::optional<Lsn> stopped_at;  // The primary has stopped, and acknowledged nothing past here.
@@ -96,6 +99,10 @@ struct ShardRecord {
   [[nodiscard]] bool is_barred(std::string_view node) const;
   [[nodiscard]] Seat seat(const std::string& node) const;
   [[nodiscard]] Seats sync_seats() const;
+  // The newest timeline that may have given up commits of clients.
+  [[nodiscard]] std::uint64_t last_loss() const {
+    return lossy_timeline == abandoning_timeline ? loss_before_abandoning : lossy_timeline;
+  }
   [[nodiscard]] bool electing() const { return claimed != timeline; }
   // A record that 0.4.0 wrote has only the second.
   [[nodiscard]] std::uint64_t last_rollback() const { return std::max(rollback_timeline, restored_timeline); }

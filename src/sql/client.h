@@ -78,8 +78,11 @@ class Client {
     return fail(ErrorCode::kUnsupported, "this client takes no replication stream");
   }
   [[nodiscard]] virtual Result<> copy_both_flush() { return {}; }
-  // Whether copy_in_read() has something. Fails when the server closes its doors, as a stream never rests.
-  [[nodiscard]] virtual Result<bool> copy_both_poll() { return false; }
+  // Whether copy_in_read() has something. What has arrived can be read even after a write has failed.
+  [[nodiscard]] virtual bool copy_both_poll() { return false; }
+  // Whether the server has closed its doors. A stream never rests, so it must then call the second.
+  [[nodiscard]] virtual bool copy_both_must_end() const { return false; }
+  [[nodiscard]] virtual Result<> copy_both_hang_up() { return {}; }
 
   // Has risen whenever a request has come in since the last call. Requests that came together may share a
   // confirmation of leadership.

@@ -1,7 +1,10 @@
 """Replication slots, through the clients of PostgreSQL's logical replication."""
 
+import contextlib
 import shutil
+import signal
 import subprocess
+import threading
 
 import harness
 import psycopg
@@ -112,7 +115,7 @@ def test_an_absent_consumer_holds_the_archive_and_no_disk(new_shard):
 
     eventually("both have deleted that log", gone_from_disks)
     shard.run("backup", "create")
-    assert "a replication slot needs the log" in eventually("an expiry", expire)
+    assert "replication slot needs the log" in eventually("an expiry", expire)
     pay(shard, 2)
     shard.await_state("n1", "standby")
     with replication(shard.conninfo("n1")) as cursor:
@@ -163,17 +166,123 @@ def test_a_slot_has_one_reader_and_keeps_what_was_confirmed(steady_shard):
         assert "is read on n2" in shard.heard("status").stdout
         shard.kill("n2")
 
-    def taken_over():
-        try:
-            return first_transaction(shard.conninfo("n3"))
-        except psycopg2.errors.ObjectInUse:
-            return None
-
-    assert eventually("the lease runs out", taken_over) == [2]
+    assert once_free(shard.conninfo("n3")) == [2]
     eventually("the slot is free", lambda: not of_slot(shard, "active"))
     moved = shard.sql(f"SELECT * FROM pg_replication_slot_advance('s', '0/{second:X}')")
     assert moved == [("s", f"0/{second:X}")]
     assert first_transaction(shard.conninfo()) == [3]
+
+
+def once_free(conninfo):
+    def attempt():
+        try:
+            return first_transaction(conninfo)
+        except psycopg2.errors.ObjectInUse:
+            return None
+
+    return eventually("the slot can be read", attempt)
+
+
+def test_a_confirmation_counts_though_the_consumer_hangs_up_on_a_full_connection(lone_node):
+    lone_node.sql(f"{PUBLISHED}; ALTER PUBLICATION feed ADD TABLE receipts")
+    create_slot(lone_node)
+    pay(lone_node, 1)
+    lone_node.sql("INSERT INTO receipts VALUES (repeat('x', 8000000)::bytea)")
+    with replication(lone_node.conninfo()) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        paid_at = read_transaction(cursor)[1]
+        for _ in ("Begin", "Relation"):  # These leave with the large row, which the socket cannot hold.
+            eventually("a message", lambda: next_message(cursor))
+        cursor.send_feedback(flush_lsn=paid_at, force=True)
+    eventually("the slot is free", lambda: not of_slot(lone_node, "active"))
+    assert position(of_slot(lone_node, "confirmed_flush_lsn")) == paid_at
+
+
+def test_a_confirmation_counts_though_the_consumer_leaves_during_an_election(steady_shard):
+    shard = steady_shard
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    for number in (1, 2):
+        pay(shard, number)
+    shard.run("pause")
+    with replication(shard.conninfo("n3")) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        paid_at = read_transaction(cursor)[1]
+        shard.kill("n1")
+        cursor.send_feedback(flush_lsn=paid_at, force=True)
+    shard.await_state("n1", "down")
+    shard.run("resume")
+    assert once_free(shard.conninfo(shard.primary(other_than="n1"))) == [2]
+
+
+def test_an_idle_consumer_writes_nothing_and_its_progress_is_not_listed(lone_node):
+    shard = lone_node
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    pay(shard, 1)
+    with replication(shard.conninfo()) as cursor:
+        cursor.start_replication("s", options=OPTIONS)
+        paid_at = read_transaction(cursor)[1]
+
+        def at_the_end():  # Never, if storing that made more log.
+            next_message(cursor)
+            cursor.send_feedback(flush_lsn=cursor.wal_end, force=True)
+            return of_slot(shard, "confirmed_flush_lsn = pg_current_wal_lsn()")
+
+        eventually("the slot is at the log's end", at_the_end)
+    shard.await_archive()
+    assert max(position(commit["lsn"]) for commit in shard.json("log")) == paid_at
+
+
+def test_expiry_spares_a_slot_from_its_creation_on(new_shard):
+    shard = new_shard().up(standbys=0, settings=["archive_interval=30s"])
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    pay(shard, 1)
+    for _ in range(3):
+        shard.sql(FILL)
+        shard.run("backup", "create")
+    shard.run("backup", "expire", "--keep", 1, "--grace", "0s")
+    assert "insert payments" in shard.run("log").stdout
+
+
+def kill_ahead_of_the_standbys(shard):
+    """Leaves n1 in need of a rewind."""
+
+    def overflow_the_cache(connection):
+        with contextlib.suppress(psycopg.OperationalError), connection:
+            connection.execute(FILL.replace("500", "40000"))
+
+    connection, goal = connect(shard.conninfo("n1")), shard.saved() + 35_000_000
+    for name in ("n2", "n3"):
+        shard.signal(name, signal.SIGSTOP)
+    threading.Thread(target=overflow_the_cache, args=[connection], daemon=True).start()
+    eventually("n1 is far ahead", lambda: position(shard.node("n1")["flushed_lsn"] or "0/0") > goal)
+    shard.kill("n1")
+    for name in ("n2", "n3"):
+        shard.signal(name, signal.SIGCONT)
+
+
+def test_slots_outlive_a_primary_that_let_no_client_in_and_lost_its_disk(new_shard):
+    shard = new_shard().up(settings=[STEADY, "cache_size=16MiB"])
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    kill_ahead_of_the_standbys(shard)
+    second = shard.primary(other_than="n1")
+    [third] = {"n2", "n3"} - {second}
+    pay(shard, 1)
+    eventually("the log rests, so that both have all of it", lambda: shard.saved() == shard.saved())
+    shard.kill(second)
+    shard.run("cluster", "start", "n1", env={"TIDELINE_FAULTS": "rewind.planned=fail"})
+    eventually("the third leads alone", lambda: "once a standby has caught up" in shard.reason(third))
+    for name in (third, "n1"):
+        shard.run("cluster", "stop", name)
+    shutil.rmtree(shard.dir / third)
+    for name in ("n1", "n2", "n3"):
+        shard.run("cluster", "start", name)
+    shard.primary()
+    assert of_slot(shard, "invalidation_reason") is None
+    assert first_transaction(shard.conninfo()) == [1]
 
 
 def test_rights_and_refusals(lone_node):

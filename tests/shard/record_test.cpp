@@ -30,6 +30,8 @@ TEST(ShardRecord, SurvivesEncoding) {
   record.paused = true;
   record.lossy_timeline = 3;
   record.restored_timeline = 2;
+  record.abandoning_timeline = 3;
+  record.loss_before_abandoning = 2;
   record.closed_at = {{6, 66}, Lsn(100)};
   EXPECT_EQ(must(ShardRecord::decode(record.encode())), record);
 }
@@ -42,6 +44,15 @@ TEST(ShardRecord, RefusesEveryAlteredByteAndAnotherVersion) {
     EXPECT_FALSE(ShardRecord::decode(altered)) << altered;
   }
   EXPECT_TRUE(fails_with(ShardRecord::decode(R"({"version": 3})"), ErrorCode::kUnsupported));
+}
+
+TEST(ShardRecord, AnAbandonmentHidesNoLossBeforeOrAfterIt) {
+  ShardRecord record = two_nodes();
+  record.lossy_timeline = record.abandoning_timeline = 5;
+  record.loss_before_abandoning = 4;
+  EXPECT_EQ(record.last_loss(), 4);
+  record.lossy_timeline = 6;
+  EXPECT_EQ(record.last_loss(), 6);
 }
 
 TEST(ShardRecord, GuardsItsMembers) {

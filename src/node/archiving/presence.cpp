@@ -29,10 +29,15 @@ std::unique_ptr<repo::Presence> start_presence(Storage& storage, Links& links, R
       .place = FolderIdentity::of_path(links.config.data_dir).value_or(FolderIdentity()),
       .seen_before =
           storage.released() != Lsn() ? storage.released() : link.tally_keeper().seen_at_least(log.start())};
-  primary.slots_need = [&service] {
+  primary.slots_need = [&service, &links] {
     const auto instance = service.replaying.borrow();
-    const changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
-    return keeper != nullptr ? std::optional(keeper->need()) : std::nullopt;
+    changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr;
+    return keeper != nullptr ? std::optional(keeper->need(links.records.known()->upgraded)) : std::nullopt;
+  };
+  primary.slots_are_spared = [&service](Lsn need) {
+    const auto instance = service.replaying.borrow();
+    if (changes::SlotKeeper* keeper = instance ? instance->slots().keeper() : nullptr)
+      keeper->note_spared(need);
   };
   return std::make_unique<repo::Presence>(link.repository(), std::move(primary));
 }

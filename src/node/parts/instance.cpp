@@ -120,7 +120,7 @@ Result<> Instance::promote(LogSender& sender, const ShardRecord& record) {
   return slots_.lead(
       {.shard_id = record.id,
        .timeline = cache_->log().history().newest(),
-       .lossy_timeline = record.lossy_timeline,
+       .lossy_timeline = record.last_loss(),
        .require_upgraded_shard = std::bind_front(&sql::Engine::require_upgraded_shard, sql_.get()),
        .confirm_role = [&sender](Instant deadline, const std::stop_token& stop) {
          return sender.confirm_leadership(sender.ask_leadership(), deadline, stop);

@@ -234,6 +234,10 @@ Result<Victory> campaign(Storage& storage, Standing& standing, Links& links, Ser
   // It is part of the claim, since followers cut their logs before the timeline is recorded.
   const bool abandons = may_abandon_timeline(record, probed);
   if (mandate == Mandate::kAcceptDataLoss || abandons) claim.lossy_timeline = claim.claimed.number;
+  if (mandate != Mandate::kAcceptDataLoss && abandons) {
+    claim.abandoning_timeline = claim.claimed.number;
+    claim.loss_before_abandoning = record.last_loss();
+  }
   TRY(fault_point("election.before_claim"));
   claim = TRY(links.records.swap(claim, standing.stopping()));
   Victory victory{.turn = TRY(standing.begin_own_turn(claim.claimed))};

@@ -46,9 +46,22 @@ void Presence::run(const std::stop_token& stop) {
     if (!std::exchange(reported, error.has_value()) && error)
       report_warning("archive.unguarded", "archived log is kept until this works: {}", error->message);
     connected = beaten.value_or(false);
-    if (connected) retry.reset();
-    sleep_for(connected ? began + primary_.interval - now() : retry.next(), stop);
+    if (connected) {
+      retry.reset();
+      rest_until(began + primary_.interval, stop);
+    } else {
+      sleep_for(retry.next(), stop);
+    }
   }
+}
+
+// A shard's first slot waits for the next pulse.
+void Presence::rest_until(Instant due, const std::stop_token& stop) const {
+  constexpr Duration kLookGap = 2s;
+  while (due > now() + kLookGap && sleep_for(kLookGap, stop)) {
+    if (primary_.slots_need && primary_.slots_need().value_or(Lsn::max()) < pulse_.slots_need) return;
+  }
+  sleep_for(due - now(), stop);
 }
 
 Result<bool> Presence::beat(const std::stop_token& stop) {
@@ -82,6 +95,7 @@ Result<bool> Presence::beat(const std::stop_token& stop) {
   if (pulse_.admitted) TRY(clock_.store_steps(*repository_, stop));
   ++pulse_.count;
   TRY(store_pulse(*repository_, pulse_, stop));
+  if (primary_.slots_are_spared) primary_.slots_are_spared(pulse_.slots_need);
   // A copy that is refused must not take the word of an original that is only late.
   if (pulse_.admitted) {
     for (const Timeline timeline : silent_) TRY(remove_pulses(*repository_, timeline, stop));

@@ -33,6 +33,7 @@ class Presence {
     std::optional<Lsn> seen_before;  // With `archived`, this gives it a SecondLook.
     // Optional. Until it knows, what its predecessors said holds.
     std::function<std::optional<Lsn>()> slots_need;
+    std::function<void(Lsn)> slots_are_spared;  // Optional. Hears that need once it is stored.
   };
 
   Presence(std::shared_ptr<Repository> repository, Primary primary);
@@ -55,6 +56,7 @@ class Presence {
   };
 
   void run(const std::stop_token& stop);
+  void rest_until(Instant due, const std::stop_token& stop) const;
   void keep_tally(const std::stop_token& stop);
   // False if no pulse is due, since the node may not be the primary.
   Result<bool> beat(const std::stop_token& stop);

@@ -58,7 +58,7 @@ class Expirer {
     }
     if (primary) {
       spare_log(primary->members_need, "a replica");
-      spare_log(primary->slots_need, "a replication slot");
+      spare_log(primary->slots_need, "a present or future replication slot");
     } else if (TRY(Tally::was_begun(repository_.store(), stop_))) {
       spare_log(Lsn(), "the primary's pulse is missing, and so perhaps a replica");
     }
