@@ -7,6 +7,7 @@
 #include "changes/message.h"
 #include "changes/stream_sender.h"
 #include "runtime/either_stop.h"
+#include "sql/catalog/publications.h"
 #include "sql/exec/runtime.h"
 #include "sql/types/text.h"
 
@@ -283,6 +284,11 @@ std::string_view SlotService::run(Runtime& session, const StartReplication& comm
   const Lease held = take(session, command.slot);
   // A position of another history would make the stream skip all commits up to it.
   await_replay(session, command.from);
+  for (const std::string& name : command.publications) {
+    if (sql::find_publication(*session.latest_catalog(), name) != nullptr) continue;
+    session.warn(sqlstate::kNotInPrerequisiteState,
+                 fmt::format("publication \"{}\" does not exist, so it has no new changes", name));
+  }
   step_aside();
   SavedLog log(database_.cache(), links_.open_archive, session.killed());
   send_stream(session, *held, log, command);

@@ -310,7 +310,9 @@ def test_rights_and_refusals(lone_node):
             "SELECT * FROM payments": "42501",
         }.items():
             assert refusal(lambda text=command: cursor.execute(text)) == state, command
-        cursor.start_replication("s", options=OPTIONS)
+        cursor.start_replication("s", options=OPTIONS | {"publication_names": "feed,fed"})
+        [warning] = cursor.connection.notices
+        assert '"fed" does not exist' in warning
         cursor.send_feedback(flush_lsn=9 << 32, force=True)  # More than it can have.
         shard.sql("ALTER ROLE feeder NOREPLICATION")
         with pytest.raises(psycopg2.Error, match="permission denied"):
