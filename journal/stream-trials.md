@@ -36,6 +36,7 @@ a schema change and a switchover; 8 pauses of the primary; and 2 absences, with 
 | 1 | Before the fixes | | Stopped after 50 faults, unchecked. The subscriber had never connected, through a mistake in the script |
 | 2 | Before | 19,631 | All four copies equal the shard. But the old primaries only cut their logs, so later runs overflow their caches first |
 | 3 | With all but the warning | 19,042 | All equal, with 9 rewinds and 64 timelines |
+| 4 | With all fixes | 20,253 | All equal, with 9 rewinds and 63 timelines |
 
 The client that named its position saw nothing twice. The others saw commits again around crashes and cuts, as the manual says, and always the same ones.
 
