@@ -114,6 +114,53 @@ TEST_F(RoutineTest, ADropWaitsForWhoeverIsAboutToNeedIt) {
   EXPECT_EQ(dropped.get(), "2BP01");
 }
 
+TEST_F(RoutineTest, ARowKeepsItsFieldsWhenItsTableIsAlteredDuringTheCall) {
+  TestSession other(node);
+  for (const std::string_view change :
+       {"DROP fee", "DROP fee, ADD z int", "ADD z int", "ALTER fee TYPE text"}) {
+    for (const std::string_view definition :
+         {"t LANGUAGE plpgsql AS 'DECLARE r t; BEGIN SELECT * INTO r FROM t; RETURN r; END'",
+          "SETOF t LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT * FROM t; END'",
+          "t LANGUAGE plpgsql AS 'BEGIN RETURN first(); END'"}) {
+      given(
+          fmt::format("CREATE TABLE t (fee int, cents int, most int); INSERT INTO t VALUES (2, 100, 9999);"
+                      "CREATE FUNCTION first() RETURNS t LANGUAGE sql AS 'SELECT * FROM t'; CREATE FUNCTION "
+                      "f() RETURNS {}",
+                      definition));
+      given(fmt::format("BEGIN; LOCK t; ALTER TABLE t {}", change));
+      auto read = blocked(other, "SELECT cents FROM f()");
+      given("COMMIT");
+      EXPECT_EQ(read.get(), "100") << change << ": " << definition;
+      given("DROP TABLE t CASCADE");
+    }
+  }
+  given(R"(DO $$DECLARE early account; late account; kept record; BEGIN
+      SELECT * INTO kept FROM account WHERE id = 1;
+      ALTER TABLE account DROP id, ADD note text DEFAULT 'new';
+      SELECT * INTO late FROM account WHERE cents = 20;
+      early := kept;
+      late.cents := late.cents + early.cents;
+      INSERT INTO account SELECT late.*;
+    END$$)");
+  expect({{"SELECT note FROM account WHERE cents = 30", "new"}});
+}
+
+TEST_F(RoutineTest, AnUpsertFailsIfItsOwnFunctionChangesTheRow) {
+  given("CREATE FUNCTION erase() RETURNS int LANGUAGE sql AS 'DELETE FROM account RETURNING 1'");
+  expect({{"INSERT INTO account VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET cents = erase()", "27000"}});
+}
+
+TEST_F(RoutineTest, AStrictQueryThatFindsNothingClearsFound) {
+  expect(
+      {{"DO $$DECLARE n int; BEGIN PERFORM 1; SELECT id INTO STRICT n FROM account WHERE id = 3;"
+        "EXCEPTION WHEN no_data_found THEN GET DIAGNOSTICS n = ROW_COUNT; ASSERT NOT FOUND AND n = 0; END$$",
+        "DO"}});
+}
+
+TEST_F(RoutineTest, ACastInASubscriptIsNoSlice) {
+  expect({{"DO $$DECLARE a int[]; BEGIN a[1.2::int] := 5; ASSERT a = '{5}'; END$$", "DO"}});
+}
+
 TEST_F(RoutineTest, AnIndexsFunctionCannotComeToGiveAnotherEntry) {
   given(
       "CREATE FUNCTION inner_(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT -n';"

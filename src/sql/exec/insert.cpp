@@ -142,7 +142,9 @@ class Insert final : public Operator {
   }
 
   bool update_existing(RowUpdater& updater) {
-    if (updater.update(existing_) != txn::Outcome::kDone) return false;
+    const txn::Outcome outcome = updater.update(existing_);
+    if (outcome == txn::Outcome::kOwnWrite) throw overtaken();
+    if (outcome != txn::Outcome::kDone) return false;
     if (execution().runs_statements && execution().has_inner_writes)
       ChangedRows::of(execution()).add(ChangedRows::name_of(*plan_.table, existing_.key));
     return true;

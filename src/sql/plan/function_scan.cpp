@@ -151,9 +151,12 @@ Relation& add_function_scan(QueryScope& scope, const PgQuery__RangeFunction& ite
   };
   if (!relation.needs.any() && std::ranges::any_of(calls, must_not_repeat))
     relation.source = make_replay(slots, std::move(relation.source), first, calls.size());
-  if (record)
+  if (shape) {
+    relation.packed = assignments(relation.first, unpacked);
+  } else if (record) {
     relation.source =
         make_projection(slots, std::move(relation.source), assignments(relation.first, unpacked));
+  }
   if (item.ordinality != 0) {
     relation.source = make_row_numbers(slots, std::move(relation.source), {},
                                        static_cast<Slot>(relation.first + relation.columns.size() - 1));

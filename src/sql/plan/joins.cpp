@@ -202,6 +202,10 @@ class JoinBuilder {
       derived_ = choice.estimate = planned.estimate;
       derived_.ordered = derived_.ordered && !demand.order.keys.empty();
     }
+    std::erase_if(relation.packed,
+                  [&](const Assignment& field) { return !relation.used[field.slot - relation.first]; });
+    if (!relation.packed.empty())
+      relation.source = make_projection(slots_, std::move(relation.source), std::move(relation.packed));
     const ExprPtr filter = all_of(left);
     return explained(make_filter(slots_, std::move(relation.source), filter), [&](PlanNode& node) {
       node.type = relation.kind;

@@ -42,6 +42,8 @@ struct Relation {
   std::unique_ptr<Derived> derived;
   // or anything else.
   OperatorPtr source;
+  // Its first columns, if `source` gives them as one value. The row of a table may since have lost some.
+  std::vector<Assignment> packed;
   double rows = 100;
   ExprPtr set_call;  // Whose arguments may tell better.
 

@@ -27,10 +27,6 @@ SqlError not_assigned(const Variable& record) {
   return {sqlstate::kNotInPrerequisiteState, "record \"{}\" is not assigned yet", record.name};
 }
 
-const std::vector<CompositeField>* shape_of(const Variable& row) {
-  return row.type.type.id == TypeId::kRecord ? nullptr : &row.fields;
-}
-
 }  // namespace
 
 Activation::Activation(Runtime& runtime, const Program& program, RowStore* rows, bool may_commit)
@@ -71,15 +67,47 @@ Value Activation::run(std::span<const Value> arguments) try {
 
 // --- Variables
 
-FieldValue Activation::read(const Place& place) const {
+const Activation::Shape* Activation::shape_in(const CatalogPtr& catalog, TypeId type, const Shape& compiled) {
+  if (type == TypeId::kRecord) return nullptr;
+  if (program_.meaning.has_catalog(catalog)) return &compiled;
+  std::optional<Shape> fields = fields_of_row(*catalog, type);
+  if (!fields) return &compiled;
+  const auto are_same = [](const CompositeField& a, const CompositeField& b) {
+    return a.name == b.name && a.type == b.type && a.domain == b.domain;
+  };
+  for (const auto& [of, shape] : later_shapes_) {
+    if (of == type && std::ranges::equal(shape, *fields, are_same)) return &shape;
+  }
+  charge(fields->size() * sizeof(CompositeField));
+  return &later_shapes_.emplace_front(type, *std::move(fields)).second;
+}
+
+const Activation::Shape* Activation::shape_for(const Fields& row, TypeId type, const Shape& compiled) {
+  const Shape* latest = shape_in(runtime_.latest_catalog(), type, compiled);
+  if (latest == nullptr || latest == &compiled) [[likely]]
+    return latest;
+  const auto fits = [&](const Shape& shape) {
+    return std::ranges::equal(row, shape, [](const FieldValue& given, const CompositeField& field) {
+      return given.name == field.name && given.type == field.type.id;
+    });
+  };
+  if (fits(*latest)) return latest;
+  for (const auto& [of, shape] : later_shapes_) {
+    if (of == type && fits(shape)) return &shape;
+  }
+  return fits(compiled) ? &compiled : shape_in(runtime_.shared_catalog(), type, compiled);
+}
+
+FieldValue Activation::read(const Place& place) {
   const Variable& variable = program_.variables[place.variable];
   const Value value = cells_[place.variable].value;
   if (place.field.empty()) return {variable.name, variable.type.type.id, value};
   const FieldValue missing{place.field, TypeId::kVoid, {}};
   if (!value.is_null()) return find_field(value, place.field).value_or(missing);
-  if (shape_of(variable) == nullptr) throw not_assigned(variable);
-  const auto field = std::ranges::find(variable.fields, place.field, &CompositeField::name);
-  return field == variable.fields.end() ? missing : FieldValue{place.field, field->type.id, {}};
+  const Shape* shape = shape_in(runtime_.shared_catalog(), variable.type.type.id, variable.fields);
+  if (shape == nullptr) throw not_assigned(variable);
+  const auto field = std::ranges::find(*shape, place.field, &CompositeField::name);
+  return field == shape->end() ? missing : FieldValue{place.field, field->type.id, {}};
 }
 
 void Activation::charge(std::size_t more_bytes) {
@@ -117,7 +145,7 @@ Activation::Fields Activation::fields_in(std::span<const OutputColumn> columns, 
   return all;
 }
 
-Value Activation::make_row(const std::vector<CompositeField>* shape, const Fields& given) {
+Value Activation::make_row(const Shape* shape, const Fields& given) {
   CompositeBuilder row;
   if (shape == nullptr) {
     for (const FieldValue& field : given) row.add(field);
@@ -132,7 +160,12 @@ Value Activation::make_row(const std::vector<CompositeField>* shape, const Field
   return row.finish(arena_);
 }
 
-TypeId Activation::type_wanted_by(const Place& target) const {
+void Activation::store_row(VariableId variable, const Fields& row) {
+  const Variable& declared = program_.variables[variable];
+  store(variable, make_row(shape_for(row, declared.type.type.id, declared.fields), row));
+}
+
+TypeId Activation::type_wanted_by(const Place& target) {
   const TypeId type = read(target).type;
   if (type != TypeId::kVoid) return type;
   throw SqlError(sqlstate::kUndefinedColumn, R"(record "{}" has no field "{}")",
@@ -144,13 +177,15 @@ void Activation::assign(const Place& target, const FieldValue& given) {
   const TypeId type = variable.type.type.id;
   if (target.field.empty()) {
     if (given.type != type && is_composite(given.type) && is_composite(type) && !given.value.is_null())
-      return store(target.variable, make_row(shape_of(variable), fields_in(given.value)));
+      return store_row(target.variable, fields_in(given.value));
     return store(target.variable, assign_value(given.value, given.type, variable.type, context_));
   }
   NamedType wanted{type_wanted_by(target)};
   Fields row = fields_in(cells_[target.variable].value);
   const bool was_null = row.empty();
-  for (const CompositeField& field : variable.fields) {
+  const Shape* shape = was_null ? shape_in(runtime_.shared_catalog(), type, variable.fields)
+                                : shape_for(row, type, variable.fields);
+  for (const CompositeField& field : shape != nullptr ? *shape : variable.fields) {
     if (was_null) row.push_back({field.name, field.type.id, {}});
     if (field.name == target.field) wanted = {field.type, field.domain};
   }
@@ -162,7 +197,7 @@ void Activation::assign(const Place& target, const FieldValue& given) {
 void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
   const Variable& first = program_.variables[targets[0].variable];
   if (targets.size() == 1 && targets[0].field.empty() && is_composite(first.type.type.id))
-    return store(targets[0].variable, make_row(shape_of(first), row));
+    return store_row(targets[0].variable, row);
   for (std::size_t i = 0; i < targets.size(); ++i)
     assign(targets[i], i < row.size() ? row[i] : FieldValue{{}, TypeId::kUnknown, {}});
 }

@@ -1,6 +1,8 @@
 // One run of a program: its variables, and where it stands.
 #pragma once
 
+#include <forward_list>
+
 #include <boost/container/small_vector.hpp>
 
 #include "sql/exec/statement_runner.h"
@@ -23,6 +25,7 @@ class Activation {
   template <class T>
   using Few = boost::container::small_vector<T, 12>;
   using Fields = Few<FieldValue>;
+  using Shape = std::vector<CompositeField>;
   enum class Flow : std::uint8_t { kOn, kExit, kContinue, kReturn };
 
   struct Cell {
@@ -31,14 +34,19 @@ class Activation {
   };
 
   // activation.cpp: variables, expressions and statements. What they give lasts until the next step begins.
-  [[nodiscard]] FieldValue read(const Place& place) const;
+  [[nodiscard]] FieldValue read(const Place& place);
   void store(VariableId variable, Value value);
   void charge(std::size_t more_bytes);
   void assign(const Place& target, const FieldValue& given);
   void assign_row(std::span<const Place> targets, const Fields& row);
-  [[nodiscard]] TypeId type_wanted_by(const Place& target) const;
+  [[nodiscard]] TypeId type_wanted_by(const Place& target);
+  // A table may be altered during a call, so its row type has several shapes. Both give null for `record`.
+  const Shape* shape_in(const CatalogPtr& catalog, TypeId type, const Shape& compiled);
+  // The one that `row` was read with, lest its values land in other fields. If none, the present one.
+  const Shape* shape_for(const Fields& row, TypeId type, const Shape& compiled);
+  void store_row(VariableId variable, const Fields& row);
   // With no `shape`, the fields stay as they are. Otherwise those that are missing are NULL.
-  Value make_row(const std::vector<CompositeField>* shape, const Fields& given);
+  Value make_row(const Shape* shape, const Fields& given);
   [[nodiscard]] static Fields fields_in(Value row);
   // Without values, all are NULL.
   [[nodiscard]] static Fields fields_in(std::span<const OutputColumn> columns, const Value* values);
@@ -86,10 +94,10 @@ class Activation {
   // results.cpp
   Flow perform(const Return& step);
   Flow perform(const ReturnRows& step);
-  [[nodiscard]] const std::vector<CompositeField>* result_shape() const;
+  const Shape* result_shape(const Fields& row);
   // Whether the one column is the whole result, and not its first field.
   [[nodiscard]] bool is_whole_result(const Fields& columns) const;
-  void require_result_types(const Fields& columns) const;
+  void require_result_types(const Fields& columns);
   Value result_of(const FieldValue& given);
   Value result_of(const Fields& row);
   Value outputs();
@@ -119,6 +127,7 @@ class Activation {
   std::optional<Meaning> own_meaning_;
   std::map<const Fragment*, std::unique_ptr<Formula>> own_formulas_;
   bool must_catch_up_;
+  std::forward_list<std::pair<TypeId, Shape>> later_shapes_;
 
   int line_ = 0;
   LabelId jump_to_ = 0;

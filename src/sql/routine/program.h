@@ -176,6 +176,7 @@ class Meaning {
  public:
   explicit Meaning(const Runtime& runtime);
   [[nodiscard]] bool holds_for(const Runtime& runtime) const;
+  [[nodiscard]] bool has_catalog(const CatalogPtr& catalog) const { return is_same(catalog_, catalog); }
   [[nodiscard]] bool is_obsolete() const { return catalog_.expired(); }
 
  private:

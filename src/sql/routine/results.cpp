@@ -4,9 +4,11 @@
 
 namespace tideline::sql::routine {
 
-const std::vector<CompositeField>* Activation::result_shape() const {
-  return program_.result.type.id == TypeId::kRecord && program_.outputs.empty() ? nullptr
-                                                                                : &program_.result_fields;
+const Activation::Shape* Activation::result_shape(const Fields& row) {
+  const TypeId type = program_.result.type.id;
+  if (type == TypeId::kRecord && !program_.outputs.empty()) return &program_.result_fields;
+  // A trigger's table is locked, and its writer takes the fields by their places.
+  return program_.trigger_table != 0 ? &program_.result_fields : shape_for(row, type, program_.result_fields);
 }
 
 bool Activation::is_whole_result(const Fields& columns) const {
@@ -18,16 +20,18 @@ bool Activation::is_whole_result(const Fields& columns) const {
 }
 
 // A function in SQL casts its columns, and one in PL/pgSQL must have the very types.
-void Activation::require_result_types(const Fields& columns) const {
+void Activation::require_result_types(const Fields& columns) {
   const bool casts = program_.routine.language == Language::kSql;
   const auto fits = [&](TypeId given, Type wanted) {
     return given == wanted.id || (casts && can_cast(given, wanted.id, Coercion::kAssignment));
   };
-  if (is_whole_result(columns)
-          ? columns.size() == 1 && fits(columns[0].type, program_.result.type)
-          : result_shape() == nullptr || std::ranges::equal(columns, program_.result_fields, fits,
-                                                            &FieldValue::type, &CompositeField::type))
+  if (is_whole_result(columns)) {
+    if (columns.size() == 1 && fits(columns[0].type, program_.result.type)) return;
+  } else if (const Shape* shape = result_shape(columns);
+             shape == nullptr ||
+             std::ranges::equal(columns, *shape, fits, &FieldValue::type, &CompositeField::type)) {
     return;
+  }
   throw SqlError(casts ? sqlstate::kInvalidFunctionDefinition : sqlstate::kDatatypeMismatch,
                  "the returned columns do not match the function's result type {}",
                  type_name(program_.result.type.id, &runtime_));
@@ -43,11 +47,11 @@ Value Activation::result_of(const FieldValue& given) {
   if (program_.trigger_table != 0) return given.value;  // call_trigger() tests it.
   const Fields row = fields_in(given.value);
   require_result_types(row);
-  return make_row(result_shape(), row);
+  return make_row(result_shape(row), row);
 }
 
 Value Activation::result_of(const Fields& row) {
-  return is_whole_result(row) ? result_of(row[0]) : make_row(result_shape(), row);
+  return is_whole_result(row) ? result_of(row[0]) : make_row(result_shape(row), row);
 }
 
 Value Activation::outputs() {
@@ -55,7 +59,7 @@ Value Activation::outputs() {
     return cells_[program_.outputs[0]].value;
   Fields row;
   for (const VariableId output : program_.outputs) row.push_back(read({output}));
-  return make_row(result_shape(), row);
+  return make_row(result_shape(row), row);
 }
 
 void Activation::add_to_set(Value value) {

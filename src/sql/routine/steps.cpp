@@ -220,12 +220,15 @@ Activation::Flow Activation::perform(const Jump& jump) {
 void Activation::select_into(const RunSql& step, NestedStatement& statement) {
   const bool only_one = step.strict || (statement.writes() && !step.source.is_dynamic);
   const Value* first = statement.next();
+  // A handler of the two errors below sees these.
+  row_count_ = first != nullptr ? 1 : 0;
+  if (!step.source.is_dynamic && step.source.sql->sets_found) set_found(first != nullptr);
   if (first == nullptr && step.strict) throw SqlError("P0002", "query returned no rows");
   // The variables keep their values if the rest of the statement fails.
   Fields row = fields_in(statement.columns(), first);
   for (FieldValue& field : row) field.value = field.value.copy_to(arena_);
   if (only_one && statement.next() != nullptr) {
-    statement.finish();
+    row_count_ = statement.finish();
     throw SqlError("P0003", "query returned more than one row")
         .with_hint("Make sure the query returns a single row, or use LIMIT 1.");
   }

@@ -20,7 +20,7 @@ Words::Words(std::string_view body, MemoryAccount* account)
   Tokens tokens(body);
   for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
     const std::string_view pair = tokens_.empty() ? "" : spanning(tokens_.back(), token);
-    if (pair == ":=" || pair == ".." || pair == "<<" || pair == ">>") {
+    if (pair == ":=" || pair == "::" || pair == ".." || pair == "<<" || pair == ">>") {
       tokens_.back() = pair;
       continue;
     }
