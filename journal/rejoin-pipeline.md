@@ -75,7 +75,12 @@ Of the 2.5 s, the start and the node's own log take 0.7. After that **the thread
 Half of what is read is the node's own log. The rest is read until the discarded rows are listed. Applying edits takes a third of the processor time, and copying memory 18%.
 
 **The memory rig at 40,000 did not finish.** In one run the node was not seen current within 30 s, and a second passed its limit of 110 s. Neither left the nodes' logs, and the shortened rig
-does not watch for the machine's memory running out.
+does not watch for the machine's memory running out. A third, of the whole rig on a later build, failed while it loaded the accounts.
+
+## Broken rejoins
+
+On four cores, an old primary missed 150 to 170 MiB, and was disturbed before it served: killed once or twice, paused, overtaken by a failover, or had sources killed or paused.
+All 77 such rejoins ended with the same pages on every node and no resync, and the books of all six shards held.
 
 ## Not done
 
