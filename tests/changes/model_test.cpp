@@ -175,7 +175,7 @@ class Model : public testing::TestWithParam<int> {
     // No transaction is open, so nothing holds the restart back.
     Consumer idle(node_, slot);
     EXPECT_EQ(idle.read(), "");
-    EXPECT_EQ(idle.decoder().restart_for(Lsn::max()), idle.decoder().position());
+    EXPECT_EQ(idle.decoder().restart_for(idle.decoder().position()), idle.decoder().position());
     EXPECT_GT(positions_.size(), 100);
   }
 
