@@ -161,6 +161,16 @@ TEST_F(RoutineTest, ACastInASubscriptIsNoSlice) {
   expect({{"DO $$DECLARE a int[]; BEGIN a[1.2::int] := 5; ASSERT a = '{5}'; END$$", "DO"}});
 }
 
+TEST_F(RoutineTest, AKeyThatAFunctionAddsIsNotBrokenByItsCaller) {
+  given(
+      "CREATE TABLE card (holder int); INSERT INTO card VALUES (1); CREATE FUNCTION link() RETURNS int "
+      "LANGUAGE plpgsql AS 'BEGIN ALTER TABLE card ADD FOREIGN KEY (holder) REFERENCES account; RETURN 7; "
+      "END'");
+  expect({{"DELETE FROM account WHERE id = 1 AND link() = 7", "0A000"},
+          {"UPDATE account SET id = link() WHERE id = 1", "0A000"},
+          {"INSERT INTO account VALUES (link(), 0)", "INSERT 0 1"}});
+}
+
 TEST_F(RoutineTest, AnIndexsFunctionCannotComeToGiveAnotherEntry) {
   given(
       "CREATE FUNCTION inner_(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT -n';"

@@ -19,6 +19,15 @@ RowListeners listeners_of(const Execution& execution, const Table& table) {
   return listeners;
 }
 
+// The plan would not check a key that one of its own functions has added.
+void require_no_new_children(const Execution& execution, const Table& table) {
+  if (!execution.runs_statements || !execution.transaction().changed_catalog()) [[likely]]
+    return;
+  const Table* now = execution.runtime().latest_catalog()->find_table(table.oid);
+  if (now != nullptr && now->newest_child_key > table.newest_child_key)
+    throw unsupported("adding a foreign key during a statement that updates or deletes its parents");
+}
+
 }  // namespace
 
 void mark_indexed_columns(const Index& index, std::vector<bool>& columns) {
@@ -303,6 +312,7 @@ txn::Outcome TableWriter::update(txn::Row& stored, const Value* before, Value* a
     if (outcome != txn::Outcome::kDone) return outcome;
   }
   prepare(after, updated_domain_columns_, key_may_change_);
+  require_no_new_children(execution_, table_);
   const bool moves = key_may_change_ && key_ != stored.key;
   if (!updated_indexes_.empty()) old_key_ = stored.key;
   const bool changes_keys = std::ranges::any_of(
@@ -331,6 +341,7 @@ txn::Outcome TableWriter::erase(txn::Row& stored, const Value* before) {
     const txn::Outcome outcome = lock_and_fire(Trigger::kDelete, stored, before, nullptr);
     if (outcome != txn::Outcome::kDone) return outcome;
   }
+  require_no_new_children(execution_, table_);
   const txn::Outcome outcome = must(transaction().erase(execution_.snapshot, table_.tree, stored));
   if (outcome != txn::Outcome::kDone) return unless_overtaken(Trigger::kDelete, outcome);
   notes_.add({action::kDelete, stored.key}, before);
