@@ -41,7 +41,7 @@ The whole disk rig ran once with each, at 20,000 a second. That machine was slow
 None of the three losses was isolated. These are the likely causes.
 
 - **The backup** goes by page numbers, and replaced values lie in the order of time. So each takes a transfer of 12 KB, where 32 pages shared one. `compare`, the background check and
-  the source of a resync read in the same way. The cure is to read logged pages in the order of their positions, which a backup's pieces do not allow for.
+  the source of a resync read in the same way. [A later trace](disk-at-peak.md) bore that out, and weighs reading them in the order of their positions.
 - **The machine's time.** A kept segment is not recycled, and in memory a fresh one must be cleared.
 - **The p99.** The new primary's cache holds no values, and the collector began in those phases.
 
