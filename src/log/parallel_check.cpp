@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "runtime/fault.h"
 #include "runtime/task.h"
 
 namespace tideline {
@@ -24,7 +25,9 @@ std::size_t intact_prefix_in_parallel(ByteView bytes, Lsn start, const History& 
     }
     return from;
   };
-  const std::size_t threads = std::min(bytes.size() / kBytesWorthAThread, kMostThreads);
+  const std::size_t threads = fault_point("stream.threads_by_size")
+                                  ? std::min(bytes.size() / kBytesWorthAThread, kMostThreads)
+                                  : kMostThreads;
   if (threads < 2) return check(0, bytes.size());
 
   // The parts are cut by lengths that are not verified yet. So each counts only if all before it are intact.

@@ -7,7 +7,7 @@ BasePages::BasePages(PageFiles& files, std::size_t cache_bytes, std::optional<Du
     : files_(files),
       read_time_(read_time),
       share_(cache_bytes, std::move(taken), rebalance),
-      packed_(PackedShare::most_of(cache_bytes), rebalance) {}
+      packed_(share_.most(), rebalance) {}
 
 // The checks are those of a read, so a copy that is stale or spoilt is only a miss.
 bool BasePages::unpack(PageId id, char* page) {

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "runtime/fault.h"
+
 namespace tideline {
 namespace {
 
@@ -31,18 +33,26 @@ std::size_t PackedShare::most_of(std::size_t bytes) {
 
 PackedShare::PackedShare(std::size_t bytes, std::function<std::size_t()> taken, std::function<void()> changed)
     : bytes_(bytes),
-      one_in_(std::max(bytes / kPageBytes / kSampledFrames, kLeastOneIn)),
-      sampled_below_(most_of(bytes) == 0 ? 0 : UINT64_MAX / one_in_),
+      wanders_(!fault_point("pages.share_by_cost")),
+      most_(wanders_ ? bytes / 2 : most_of(bytes)),
+      one_in_(wanders_ ? 1 : std::max(bytes / kPageBytes / kSampledFrames, kLeastOneIn)),
+      sampled_below_(most_ == 0 ? 0 : UINT64_MAX / one_in_),
       most_sampled_(kRememberedCaches * bytes / kPageBytes / one_in_),
       taken_(std::move(taken)),
       changed_(std::move(changed)) {}
 
 std::size_t PackedShare::bytes_at(std::size_t share, std::size_t taken) const {
-  const std::size_t most = most_of(bytes_);
-  return std::min(most / (kShares - 1) * share, most - std::min(most, taken));
+  return std::min(most_ / (kShares - 1) * share, most_ - std::min(most_, taken));
+}
+
+void PackedShare::wander() {
+  constexpr std::size_t kStride = 7;  // Reaches every share, by steps both up and down.
+  const std::size_t share = static_cast<std::size_t>((now() - Instant()) / 500ms) * kStride % kShares;
+  if (chosen_.exchange(share) != share) changed_();
 }
 
 void PackedShare::note_use(PageId page) {
+  if (wanders_) return wander();
   const auto number = static_cast<std::uint32_t>(number_of(page));
   if (std::ranges::any_of(latest_, [&](auto& one) { return one.load(std::memory_order_relaxed) == number; }))
     return;

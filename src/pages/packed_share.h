@@ -34,6 +34,7 @@ class PackedShare {
   void note_use(PageId page);
   void note_read(PageId page, Duration time, std::size_t bytes);
 
+  [[nodiscard]] std::size_t most() const { return most_; }
   [[nodiscard]] std::size_t bytes() const { return bytes_at(chosen_, taken_()); }
 
  private:
@@ -50,6 +51,7 @@ class PackedShare {
   };
 
   [[nodiscard]] std::size_t bytes_at(std::size_t share, std::size_t taken) const;
+  void wander();
   Reach move_to_front(std::uint32_t page) REQUIRES(mutex_);
   // False if all shares would have had the page in a frame.
   bool charge(Reach reach) REQUIRES(mutex_);
@@ -57,6 +59,8 @@ class PackedShare {
   bool choose() REQUIRES(mutex_);
 
   const std::size_t bytes_;
+  const bool wanders_;  // By a fault point: it takes each share in turn, so that tests with little data pack.
+  const std::size_t most_;
   const std::size_t one_in_;
   const std::uint64_t sampled_below_;
   const std::size_t most_sampled_;

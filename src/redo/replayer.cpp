@@ -79,7 +79,7 @@ class ParallelReplayer final : public Replayer {
       target_.note_dispatched(next);
       short_batches = next == limit && size < kBatchBytes / 2 ? short_batches + 1 : 0;
       if (short_batches == kShortBatchesWhenCaughtUp) target_.note_caught_up();
-      TRY(run(*batch, next == limit));
+      TRY(run(*batch, next == limit && fault_point("replay.reader_deals")));
       if (next == limit) sleep_for(began + kGatherTime - now(), stop);
     }
     return {};

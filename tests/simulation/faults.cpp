@@ -67,7 +67,13 @@ Faults::Faults(Shard& shard) : shard_(shard) {
   }
   // So little log never fills a link, so it is said to, for three spells in four.
   const Duration spell = dice().one_in(3) ? Duration::max() : dice().spread(300ms, 20s);
-  world().at_fault_point = [this, spell](std::string_view point) -> Result<> {
+  // Nor is so little worth packing, or sharing among threads, so half of the runs force each of those.
+  std::set<std::string_view> overruled;
+  for (const char* point : {"pages.share_by_cost", "stream.threads_by_size", "replay.reader_deals"}) {
+    if (dice().one_in(2)) overruled.insert(point);
+  }
+  world().at_fault_point = [this, spell, overruled](std::string_view point) -> Result<> {
+    if (overruled.contains(point)) return fail(ErrorCode::kUnavailable, "overruled");
     if (point == "routes.links_have_room" && true_time() / spell % 4 != 0)
       return fail(ErrorCode::kUnavailable, "full");
     if (point.starts_with("stream.relay.") || point == "stream.fetch")

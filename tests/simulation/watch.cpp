@@ -15,6 +15,8 @@ void Watch::note(const Host& host, const NodeStatus& status) {
   if (status.state == NodeState::kUnusable && !host.damaged)
     broken("needless resync", "{} is unusable: {}", host.machine.name, status.reason);
   if (!host.is(status.state)) count(fmt::format("nodes became {}", name_of(status.state)));
+  if (host.status && status.pages.pages_unpacked > host.status->pages.pages_unpacked)
+    count("pages unpacked", status.pages.pages_unpacked - host.status->pages.pages_unpacked);
   check_second_copy(host, status);
   archived_ = std::max(archived_, status.archived);
   if (!host.is(status.state) || !host.serves() || host.status->role_changes != status.role_changes) return;
