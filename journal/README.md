@@ -28,6 +28,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Rejoin](rejoin.md) | To write only saved pages, so that most rewinds copy nothing |
 | [The way back](way-back.md) | To take log at once, and weigh a catch-up by pages meanwhile |
 | [A rejoin's intake](rejoin-intake.md) | Where a rejoin's time goes, three changes to it, and why it still reads all page versions |
+| [A rejoin's pipeline](rejoin-pipeline.md) | What holds a rejoin back once receipts stay in the log |
 | [Resuming a resync](resuming-a-resync.md) | A mark in the control file, and no empty pages on the link |
 | [Catching up on a saturated disk](catching-up-under-overload.md) | What share of the disk a returning node gets |
 | [Comparing pages](compare.md) | How to compare nodes that are never at one position |
@@ -54,6 +55,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Logged pages](logged-pages.md) | That a page which one record filled stays in that record |
 | [Collecting kept log](collecting-kept-log.md) | How to find and free such records without a table of them |
 | [Packed pages](packed-pages.md) | Compressed copies beneath the frames, with a share that follows the load |
+| [One disk at peak](disk-at-peak.md) | Where its time goes, and why a backup of replaced values is slow |
 | [Stalls](stalls.md) | To free old log slowly |
 | [Disk space](disk-space.md) | What a full disk refuses, and holes for free pages |
 
@@ -74,6 +76,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [Schema changes](online-ddl.md) | How to build an index while writes go on |
 | [Nested statements](nested-statements.md) | A frame for each statement, and listeners to changed rows |
 | [Functions](functions.md) | PL/pgSQL's parser, rows as values, and functions in indexes |
+| [Triggers](triggers.md) | One path for all writes, and one queue with the foreign keys |
 | [Casing](unicode-casing.md) | To case text as in Unicode, by a rule that the shard stores |
 | [The common functions](common-functions.md) | Rows as JSON without a row type, which captures are refused, and speed beside PostgreSQL |
 | [Applications](applications.md) | To build what real frameworks send |
@@ -89,6 +92,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 | [A guided build](profile-guided-build.md) | A profile for the package; no huge pages, and no link-time optimization |
 | [The convoy on busy rows](row-convoy.md) | To leave row queues alone: there is no convoy with 64 clients, and no bounded waking gained |
 | [Workers and cores](workers-and-cores.md) | Against pinning; fewer workers gain only on a shared machine |
+| [Transfers on a tmpfs](copies-on-tmpfs.md) | To copy on the calling thread |
 | [Other schemas](other-ledgers.md) | Which costs the drill's workloads hid |
 
 ## Backup and restore
@@ -118,6 +122,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 |---|---|
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
+| [Trials of the stream](stream-trials.md) | Three consumers through 100 faults |
 | [The checks of 0.4.0](checks-0.4.0.md) | Its fault runs, each failed one, and its figures beside those of 0.3.0 |
 | [The outside scripts on 0.4.0](scripts-0.4.0.md) | Which of them do not pass, and why |
 | [The leads of 0.3.0](leads.md) | What became of each suspected bug |

@@ -233,6 +233,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [Room that was not measured, or not kept](room-on-other-disks.md)
 - [A `rollback` that root ran left a shard that could not start](root-ran-a-rollback.md)
 - [A node that ran as root did not start while the repository hung](root-waited-for-the-repository.md)
+- [A row's values landed in other fields when its table was altered during a call](row-shape-during-a-call.md)
 - [Safeguards of the repository turned themselves off](safeguards-that-turned-themselves-off.md)
 - [A scan waited for a thread for ever](scan-waited-for-a-thread.md)
 - [Damage that a scheduled verification met did not hold expiry back](scheduled-verification-named-no-object.md)
