@@ -58,6 +58,78 @@ TEST_F(Kept, AValueThatEndsWithAForgedRecordCannotBeKept) {
   EXPECT_TRUE(forge({7, 7}));
 }
 
+// Needs a few records of each segment, so that all files are worth packing.
+struct MovedAway : testing::Test, RecordOwner {
+  MovedAway() {
+    node.options.largest_segment_bytes = node.options.smallest_segment_bytes;
+    node.reopen();
+    must(make_directories(node.dir.path() / "pages"));
+    kept().set_owner(&silent);
+    node.log->retention().set_archived(Lsn::max());
+    for (int count = 0; count < 600; ++count) {
+      const Lsn start = node.log->end();
+      const Lsn end = node.write(Bytes(7000, 'v'));
+      const bool straddles = start.offset() / (256 * kKiB) != end.offset() / (256 * kKiB);
+      if (count % 20 == 0 || straddles) kept().keep(needed.emplace_back(end));
+    }
+    std::mt19937_64 random(1);
+    const Lsn end = node.write_random(2 * kMiB, random);
+    must(node.control->update([&](ControlState& state) { state.redo = end; }));
+    CHECK(eventually([&] { return kept().files().ending_at(needed.back())->kept; }));
+  }
+
+  Result<> list_needed(const Visit& visit, const std::stop_token& /*stop*/) override {
+    visit(needed);
+    ++censuses;
+    return {};
+  }
+  [[nodiscard]] KeptLog& kept() const { return node.control->kept(); }
+  // Each round asks at most twice, so one that began after the call has then ended.
+  void collect() {
+    kept().set_owner(this);
+    CHECK(eventually([&, goal = censuses + 5] {
+      kept().note_unneeded(1000);
+      return censuses >= goal;
+    }));
+  }
+  [[nodiscard]] std::size_t count_readable() const {
+    std::size_t count = 0;
+    must(kept().read(needed, Urgency::kMiss, [&](std::size_t, const Record&) { ++count; }));
+    return count;
+  }
+  void collect_without_a_file(bool restarts) {
+    const Path place = kept().files().folder() / kept().files().ending_at(Lsn(kMiB))->name();
+    must(rename_file(place, node.dir.path() / "away"));
+    if (restarts) node.reopen();
+    collect();
+    EXPECT_TRUE(std::ranges::any_of(kept().files().list_kept(), &RecordFile::is_pack)) << "the rest goes on";
+    node.close();
+    must(rename_file(node.dir.path() / "away", place));
+    node.reopen();
+  }
+
+  SilentOwner silent;
+  std::vector<Lsn> needed;
+  std::atomic<int> censuses = 0;
+  LogNode node;
+};
+
+TEST_F(MovedAway, AFileThatWasMissingAtAStartCanBePutBack) {
+  collect_without_a_file(true);
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(MovedAway, AFileThatLeftARunningNodeCanBePutBack) {
+  collect_without_a_file(false);
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(Kept, TheNumberOfAPackThatIsAwayIsNotGivenAgain) {
+  const std::uint64_t number = node.control->kept().files().next_pack_number();
+  node.reopen();
+  EXPECT_NE(node.control->kept().files().next_pack_number(), number);
+}
+
 TEST(Pack, EitherCopyOfItsIndexWillDo) {
   const ScratchDir dir;
   const auto open = [&] { return must(File::open(dir.path() / "pack", {.create = true})); };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 
 #include "base/logging.h"
 #include "log/kept/pack.h"
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kTick = 200ms;
 constexpr Duration kOpenTime = 10s;
 constexpr Duration kRetryPause = 1s;
+constexpr Duration kSparedTime = 60s;
 // A census costs by the size of the database. So one is taken when this share of it may have become garbage,
 constexpr std::uint64_t kUncountedShare = 32;
 // or for less once that takes no more than this share of a processor.
@@ -141,7 +143,9 @@ Result<> Collector::collect(const std::stop_token& stop) {
       TRY(files_.give_up(listed[index], bin_));
       continue;
     }
-    uses.push_back({listed[index]->bytes, counts[index]});
+    // With more records than a pack holds, a file is in no run.
+    uses.push_back(
+        {listed[index]->bytes, is_spared(*listed[index]) ? PackWriter::kMostRecords + 1 : counts[index]});
     stretches.push_back({listed[index]->start, listed[index]->end});
     all.bytes += listed[index]->bytes;
   }
@@ -191,16 +195,39 @@ Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfi
   std::ranges::sort(ends);
   ends.erase(std::ranges::unique(ends).begin(), ends.end());
   RecordFile pack{stretch.start, stretch.end, files_.next_pack_number()};
-  const Result<std::uint64_t> bytes = write_pack(pack, ends, unfinished, stop);
-  pack.bytes = bytes.value_or(0);
+  const auto bytes = write_pack(pack, ends, unfinished, stop);
+  pack.bytes = bytes.value_or(std::nullopt).value_or(0);
+  if (bytes && !*bytes) {
+    spare(stretch);
+    return bin_.discard(unfinished);
+  }
   const Result<> installed = bytes ? files_.install(pack, unfinished, bin_) : fail(bytes.error());
   if (!installed) (void)bin_.discard(unfinished);
   return installed;
 }
 
+// The missing file may be put back, and a pack in its place would then have it deleted.
+void Collector::spare(Extent stretch) {
+  report_warning("log.collection_failed",
+                 "{} lacks a file with large values, between about {} and {}; put it back and restart this "
+                 "node, or resync it",
+                 files_.folder().string(), stretch.start, stretch.end);
+  const MutexLock lock(mutex_);
+  spared_.emplace_back(stretch, now() + kSparedTime);
+}
+
+bool Collector::is_spared(const RecordFile& file) {
+  const MutexLock lock(mutex_);
+  std::erase_if(spared_, [time = now()](const Spared& spared) { return spared.until < time; });
+  return std::ranges::any_of(spared_, [&](const Spared& spared) {
+    return file.start < spared.stretch.end && spared.stretch.start < file.end;
+  });
+}
+
 // A record that does not verify is left out, and so stays as unreadable as it was.
-Result<std::uint64_t> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
-                                            const Path& unfinished, const std::stop_token& stop) {
+Result<std::optional<std::uint64_t>> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+                                                           const Path& unfinished,
+                                                           const std::stop_token& stop) {
   constexpr std::size_t kBatchRecords = 128;
   if (const std::optional<Path> spare = bin_.take_within(PackWriter::most_bytes(ends.size()) / 8 * 7)) {
     if (!rename_file(*spare, unfinished)) TRY(bin_.discard(*spare));
@@ -210,15 +237,18 @@ Result<std::uint64_t> Collector::write_pack(const RecordFile& pack, std::span<co
   for (std::size_t first = 0; first < ends.size(); first += kBatchRecords) {
     if (stop.stop_requested()) return fail(ErrorCode::kStopped, "the collection was stopped");
     const auto batch = ends.subspan(first, std::min(kBatchRecords, ends.size() - first));
+    std::bitset<kBatchRecords> found;
     TRY(kept_.read(batch, Urgency::kBulk, [&](std::size_t index, const Record& record) {
+      found.set(index);
       if (record.start < pack.end) records.at(index) = stored_bytes(record);
     }));
     for (std::size_t index = 0; index < batch.size(); ++index) {
+      if (!found[index] && files_.lacks_file_for(batch[index])) return std::nullopt;
       if (!records.at(index).empty()) TRY(writer.add(batch[index], records.at(index)));
       records.at(index).clear();
     }
   }
-  return writer.finish();
+  return TRY(writer.finish());
 }
 
 }  // namespace tideline

@@ -14,6 +14,10 @@ class Collector {
 
  private:
   using Extent = Segments::Extent;
+  struct Spared {
+    Extent stretch;
+    Instant until;
+  };
 
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_due(Duration since_last) const;
@@ -24,8 +28,11 @@ class Collector {
   Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
   Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
   Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
-  Result<std::uint64_t> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
-                                   const std::stop_token& stop);
+  // Gives its size, or nothing if one of the records needs a file that is missing.
+  Result<std::optional<std::uint64_t>> write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+                                                  const Path& unfinished, const std::stop_token& stop);
+  void spare(Extent stretch);
+  [[nodiscard]] bool is_spared(const RecordFile& file);
   [[nodiscard]] Result<ReservedDisk> disk() const;
 
   KeptLog& kept_;
@@ -33,6 +40,8 @@ class Collector {
   Bin& bin_;
   const LogOptions options_;
   Duration census_time_;
+  Mutex mutex_;
+  std::vector<Spared> spared_ GUARDED_BY(mutex_);
   Task thread_;
 };
 

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "log/data_folder.h"
+#include "runtime/clock.h"
 #include "runtime/fault.h"
 #include "runtime/task.h"
 
@@ -80,6 +81,9 @@ Result<std::vector<RecordFile>> KeptFiles::list_folder() {
   kept_ = std::move(kept);
   segments_ = std::move(segments);
   if (!found.empty()) raise_to(last_pack_, found.front().pack);
+  // A pack that is away now may be put back, so its number must not be given again.
+  raise_to(last_pack_,
+           static_cast<std::uint64_t>(std::max<std::int64_t>(wall_now().time_since_epoch() / 1us, 0)));
   bytes_ = bytes;
   in_use_ = marked;
   loaded_ = true;
@@ -233,6 +237,15 @@ Result<> KeptFiles::fit_to_log(Lsn log_start, Segments::Extent chain, Bin& bin) 
 std::vector<SharedRecordFile> KeptFiles::list_kept() const {
   const MutexLock lock(mutex_);
   return values_of(kept_);
+}
+
+bool KeptFiles::lacks_file_for(Lsn end) const {
+  for (Lsn until = end; until > Lsn(end.bytes_since(Lsn(kMostValueRecordBytes)));) {
+    const SharedRecordFile file = ending_at(until);
+    if (!file || !path_exists(folder_ / file->name())) return true;
+    until = file->start;
+  }
+  return false;
 }
 
 Result<> KeptFiles::install(const RecordFile& pack, const Path& written, Bin& bin) {
