@@ -96,9 +96,11 @@ Result<RewindPlan> rewind(DataFolder& folder, Sources sources, CopyProgress& pro
 
   folder.discarded_rows.await_pages();
   TRY(fault_point("rewind.before_cut"));
-  const Lsn consistency_point = std::max(std::min(before.consistency_point, before.history.fork_from(target)),
-                                         copied.consistency_point);
+  Lsn consistency_point = std::max(std::min(before.consistency_point, before.history.fork_from(target)),
+                                   copied.consistency_point);
   if (fork < folder.log().start()) {
+    // This tells a log that has no segment yet from a volume that is not mounted.
+    consistency_point = std::max(consistency_point, fork);
     TRY(control.update([&](ControlState& state) { state.consistency_point = consistency_point; }));
     TRY(folder.restart_log(fork, copied.history));
   }

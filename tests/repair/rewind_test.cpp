@@ -94,7 +94,7 @@ class Rewind : public testing::Test {
     old_.close();
     old_.open_log();
     next_.lead();
-    change_pages(*next_.cache, random_, {PageId{0}, 1200}, 3000);
+    change_pages(*next_.cache, random_, {PageId{0}, 1200}, records_of_next_);
   }
 
   Result<RewindPlan> rewind_from(TestStorage& source) {
@@ -125,6 +125,7 @@ class Rewind : public testing::Test {
     old_.stop_following();
   }
 
+  int records_of_next_ = 3000;
   std::mt19937_64 random_{1};
   TestStorage next_;
   TestStorage old_{{.cache_bytes = 2 * kMiB, .redo_time = 24h}};
@@ -380,6 +381,20 @@ TEST_F(RewindAfterRollback, GoesByVersions) {
 TEST_F(RewindAfterRollback, StartsItsLogAnewForAStarvedPrimary) {
   must(follow(true));
   expect_it_rejoins(next_);
+}
+
+class RewindToAnIdlePrimary : public RewindAfterRollback {
+ protected:
+  RewindToAnIdlePrimary() { records_of_next_ = 0; }
+};
+
+// Otherwise a node that stops before its first segment takes its empty folder for a volume that is missing.
+TEST_F(RewindToAnIdlePrimary, RestartsItsLogNoLaterThanItsConsistencyPoint) {
+  const ArmedFault power_cut("rewind.finished", [] { return fail(ErrorCode::kIo, "no power"); });
+  ASSERT_FALSE(follow());
+  const ControlState state = old_.control->state();
+  EXPECT_EQ(state.condition, Condition::kSound);
+  EXPECT_LE(state.log_start, state.consistency_point);
 }
 
 TEST_F(RewindAfterRollback, CopiesAgainThePagesWhoseVersionsFellBeforeTheyWereSynced) {
