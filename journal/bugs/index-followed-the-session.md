@@ -15,3 +15,16 @@ have other keys, so before one of such an index is erased it must point to the r
 
 **Cost.** An index whose zone comes from a column serves only sessions in UTC or at a fixed offset. Deletes from a table with such an index are not batched.
 An older index that was filled under other settings must be built again.
+
+## The same in users' functions
+
+A function's body binds under its session's settings. With a partial index on one that held `t >= '2020-01-01'`, a delete from New York left
+the entry behind, and `count(*)` of the empty table was 1. A helper that was found through `search_path` made deletes fail with `XX001`.
+
+| Option | Verdict |
+|---|---|
+| Run it under the defaults | Where all sessions are in one other zone, the index would disagree with every query |
+| That, and such sessions do not read the index | Right, but a body does not tell whether it needs a setting. Most Java clients would lose every such index |
+| A session with other settings runs it twice, and the write is refused if the results differ | Chosen. Each entry is what its writer and the defaults both give. It costs those sessions a second call and a switch of settings for each entry |
+
+Dropping or renaming a helper let another take its name, so that is refused as replacing it was. A new overload can still do so.

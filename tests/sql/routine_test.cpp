@@ -191,6 +191,33 @@ TEST_F(RoutineTest, AnIndexsFunctionCannotComeToGiveAnotherEntry) {
        {"UPDATE account SET cents = cents + 10; SELECT id FROM account WHERE outer_(cents) = '-20'", "1"}});
 }
 
+TEST_F(RoutineTest, AnIndexsFunctionCannotFollowTheSession) {
+  given(R"(CREATE SCHEMA own;
+      CREATE FUNCTION own.cut() RETURNS timestamptz LANGUAGE sql IMMUTABLE AS $$SELECT timestamptz '2030-01-01'$$;
+      CREATE FUNCTION cut() RETURNS timestamptz LANGUAGE sql IMMUTABLE AS $$SELECT timestamptz '2020-01-01'$$;
+      CREATE FUNCTION late(t timestamptz) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT t >= cut()';
+      CREATE TABLE paid (id int, t timestamptz); CREATE INDEX ON paid (t) WHERE late(t);
+      INSERT INTO paid VALUES (1, '2020-01-01 01:00+00'), (2, '2025-01-01 00:00+00'))");
+  expect({{"SET search_path = own, public; DELETE FROM paid", "0A000"},
+          {"SET TimeZone = 'America/New_York'", "SET"},
+          {"DELETE FROM paid WHERE id = 1", "0A000"},
+          {"DELETE FROM paid WHERE id = 2; SHOW TimeZone", "America/New_York"},
+          {"RESET TimeZone; DELETE FROM paid", "DELETE 1"},
+          {"SET enable_seqscan = off; SELECT count(*) FROM paid WHERE late(t)", "0"},
+          {"DROP FUNCTION cut", "0A000"},
+          {"ALTER FUNCTION cut RENAME TO old_cut", "0A000"},
+          {"ALTER FUNCTION late RENAME TO tardy", "ALTER FUNCTION"},
+          {"DROP FUNCTION cut, tardy CASCADE", "DROP FUNCTION"}});
+}
+
+TEST_F(RoutineTest, ADefinersGrantToTheSessionUserGoesToItsCaller) {
+  given(
+      "CREATE USER teller; CREATE PROCEDURE enrol() SECURITY DEFINER LANGUAGE sql AS "
+      "'GRANT SELECT ON account TO SESSION_USER'");
+  TestSession teller(node, "teller");
+  EXPECT_EQ(teller("CALL enrol(); SELECT count(*) FROM account"), "2");
+}
+
 TEST_F(RoutineTest, WhatIsNotBuiltIsRefused) {
   given("CREATE FUNCTION wiped() RETURNS int LANGUAGE sql AS 'DELETE FROM account RETURNING 1'");
   for (const std::string_view text :

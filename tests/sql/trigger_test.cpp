@@ -106,6 +106,16 @@ TEST_F(TriggerTest, ItRunsAsWhoeverWroteTheRow) {
   }
 }
 
+TEST_F(TriggerTest, AKeysActionLendsTheChildNoRights) {
+  given(
+      "CREATE USER teller; ALTER TABLE entry ADD CHECK (account < 3 OR nextval('calls') > 0);"
+      "CREATE TRIGGER t BEFORE DELETE ON entry FOR EACH ROW WHEN (setval('calls', 7) > 0) "
+      "EXECUTE FUNCTION who(); ALTER TABLE entry OWNER TO teller");
+  expect({{"DELETE FROM account", "42501"},
+          {"UPDATE account SET id = id + 2", "42501"},
+          {"GRANT ALL ON calls TO teller; DELETE FROM account", "DELETE 2"}});
+}
+
 TEST_F(TriggerTest, EventsSpillAndFollowSavepoints) {
   given(
       "CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account INITIALLY DEFERRED FOR EACH ROW EXECUTE "

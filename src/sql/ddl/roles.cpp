@@ -104,8 +104,12 @@ void require_unused(const std::map<Oid, Pointer>& objects, const StoredRole& rol
 
 const StoredRole& find_role(SchemaChange& change, const PgQuery__RoleSpec& role) {
   const bool named = role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING;
-  if (!named && role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) return change.user();
-  const std::string_view name = named ? role.rolename : "public";
+  std::string name = named ? role.rolename : "public";
+  if (role.roletype == PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER) {
+    name = change.runtime.setting("session_authorization").value_or("");
+  } else if (!named && role.roletype != PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC) {
+    return change.user();
+  }
   const StoredRole* found = change.catalog().find_role(name);
   if (found == nullptr) throw SqlError(sqlstate::kUndefinedObject, "role \"{}\" does not exist", name);
   return *found;

@@ -73,6 +73,28 @@ std::set<Oid> callers_of(Runtime& runtime, const Catalog& catalog, const Routine
   return all;
 }
 
+void require_no_index_on(SchemaChange& change, const std::set<Oid>& callers) {
+  const auto calls_one = [&](const Expr& root) {
+    return any_node(root,
+                    [&](const Expr& node) { return calls_routine(node) && callers.contains(node.index); });
+  };
+  for (const auto& [oid, table] : change.catalog().tables) {
+    for (const Index& index : table->indexes) {
+      if (!index.any_expression(calls_one)) continue;
+      throw unsupported(fmt::format("changing a function that index {} uses", index.name))
+          .with_hint("Drop the index first, and make it again afterwards.");
+    }
+  }
+}
+
+// A body calls by name, so its index's entries would change if the name came to mean another function.
+void require_not_named_for_index(SchemaChange& change, const Routine& routine) {
+  if (routine.volatility != Volatility::kImmutable) return;
+  std::set<Oid> callers = callers_of(change.runtime, change.catalog(), routine);
+  callers.erase(routine.oid);
+  require_no_index_on(change, callers);
+}
+
 void release_table(SchemaChange& change, Oid oid, Oid routine) {
   const SchemaChange::Round round(change);
   change.lock(oid, txn::LockMode::kExclusive);
@@ -128,12 +150,13 @@ void drop_routine(SchemaChange& change, Oid oid, bool cascade) {
 void drop(SchemaChange& change, const Node& node) {
   const PgQuery__DropStmt& statement = *node.drop_stmt;
   std::set<Oid, std::greater<>> doomed;  // One whose default calls another is mostly the newer.
+  std::vector<Routine> named;
   for (const Node* object : NODES(statement, objects)) {
     std::string absent;
     try {
-      doomed.insert(
-          lock_routine(change, *object->object_with_args, statement.remove_type, txn::LockMode::kExclusive)
-              .oid);
+      named.push_back(
+          lock_routine(change, *object->object_with_args, statement.remove_type, txn::LockMode::kExclusive));
+      doomed.insert(named.back().oid);
     } catch (const SqlError& error) {
       const bool is_missing = error.state == sqlstate::kUndefinedFunction ||
                               error.state == sqlstate::kUndefinedObject ||
@@ -145,6 +168,7 @@ void drop(SchemaChange& change, const Node& node) {
   }
   for (const Oid oid : doomed)
     drop_routine(change, oid, statement.behavior == PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
+  for (const Routine& routine : named) require_not_named_for_index(change, routine);
 }
 
 void alter(SchemaChange& change, const Node& node) {
@@ -173,6 +197,7 @@ void rename_or_move(SchemaChange& change, const Node& node) {
   const Node& object = renames ? *node.rename_stmt->object : *node.alter_object_schema_stmt->object;
   Routine routine =
       lock_routine(change, *object.object_with_args, subject_of(node), txn::LockMode::kExclusive);
+  require_not_named_for_index(change, routine);
   change.release(routine.schema, claimed_name(routine));
   if (renames) {
     // A column or a relation in its query may go by the function's name.
@@ -204,18 +229,7 @@ void require_same_entries(SchemaChange& change, const Routine& before, const Rou
   };
   if (before.volatility != Volatility::kImmutable || meaning(before) == meaning(after)) return;
   change.lock(before.oid, txn::LockMode::kExclusive);
-  const std::set<Oid> callers = callers_of(change.runtime, change.catalog(), before);
-  const auto calls_one = [&](const Expr& root) {
-    return any_node(root,
-                    [&](const Expr& node) { return calls_routine(node) && callers.contains(node.index); });
-  };
-  for (const auto& [oid, table] : change.catalog().tables) {
-    for (const Index& index : table->indexes) {
-      if (!index.any_expression(calls_one)) continue;
-      throw unsupported(fmt::format("changing a function that index {} uses", index.name))
-          .with_hint("Drop the index first, and make it again afterwards.");
-    }
-  }
+  require_no_index_on(change, callers_of(change.runtime, change.catalog(), before));
 }
 
 bool names_routines(PgQuery__ObjectType kind) {

@@ -282,6 +282,7 @@ bool Reference::change_children(const QueuedEvent& event, KeyAction action, Valu
   // In PostgreSQL an action is itself a trigger, which runs as the child's owner.
   const Override deeper(runtime_.trigger_depth, runtime_.trigger_depth + 1);
   const Override as_owner(runtime_.user_oid, child_.owner);
+  const ActingRole acting(runtime_, child_.owner);  // A default, a check or a WHEN may use a sequence.
   const Override<const txn::Snapshot*> seen(runtime_.frame().callers_snapshot,
                                             runtime_.mode.repeatable() ? &own : &execution_.snapshot);
   bool all_changed = true;
@@ -308,7 +309,6 @@ txn::Outcome Reference::update_child(txn::Row& row, TableWriter& writer, KeyActi
   new_row_ = row_;
   EvalContext context{&runtime_, &arena_, of_parent.data()};
   for (std::size_t i = 0; i < columns.size(); ++i) {
-    const ActingRole acting(runtime_, child_.owner);  // A default may draw from a sequence.
     ExprPtr value;
     if (action == KeyAction::kCascade) value = to_child_[i];
     if (action == KeyAction::kSetDefault) value = child_.columns[columns[i]].default_value.folded;

@@ -108,14 +108,46 @@ Arguments arguments_of(const Expr& call, EvalContext& context) {
   return values;
 }
 
+bool has_default_settings(Runtime& runtime) {
+  return runtime.extra_float_digits > 0 && !runtime.iso_intervals &&
+         runtime.first_in_date == DateField::kMonth &&
+         runtime.settings.show("TimeZone").value_or(Settings::Shown()).value == "UTC" &&
+         std::ranges::equal(runtime.search_path(runtime.catalog(), true),
+                            std::array{kCatalogSchemaOid, kPublicSchemaOid});
+}
+
+// An entry is erased by computing it again, perhaps in another session. So all must get what the defaults
+// give.
+Value invoke_for_index(Runtime& runtime, Oid oid, std::span<const Value> arguments, Arena& arena) {
+  const Invocation call{.arguments = arguments, .is_for_index = true};
+  const Value own = invoke(runtime, oid, call, arena);
+  if (has_default_settings(runtime)) return own;
+  const std::size_t mark = runtime.settings.mark();
+  for (const auto& [name, value] : {std::pair("extra_float_digits", "1"),
+                                    {"IntervalStyle", "postgres"},
+                                    {"DateStyle", "ISO, MDY"},
+                                    {"TimeZone", "UTC"},
+                                    {"search_path", "public"}})
+    runtime.settings.set(name, value, true);
+  try {
+    if (identical(own, invoke(runtime, oid, call, arena))) {
+      runtime.settings.roll_back_to(mark);
+      return own;
+    }
+  } catch (const SqlError& error) {
+    if (error.state != sqlstate::kUndefinedFunction && error.state != sqlstate::kUndefinedObject) throw;
+  }
+  throw unsupported("in an index, a function whose result follows the session's settings")
+      .with_hint("Give the function a SET clause for search_path, TimeZone or whichever it needs.");
+}
+
 Value call_function(const Expr& call, EvalContext& context) {
   const Arguments values = arguments_of(call, context);
   Runtime& runtime = context.environment->session();
   // Only an index's expressions are evaluated in an environment of their own.
-  return invoke(
-      runtime, call.index,
-      {.arguments = {values.data(), values.size()}, .is_for_index = context.environment != &runtime},
-      *context.arena);
+  if (context.environment != &runtime)
+    return invoke_for_index(runtime, call.index, {values.data(), values.size()}, *context.arena);
+  return invoke(runtime, call.index, {.arguments = {values.data(), values.size()}}, *context.arena);
 }
 
 // As in PostgreSQL, the function runs to its end before the first row is read.
