@@ -63,3 +63,19 @@ Not run: the scripts for 2 TiB, the one for the limit on timelines, the two `.sq
 **The archive's delay starts again with each primary.** In seed 50832 nothing had been archived for over two minutes, yet just after a failover `status` said "2.3 s behind". It still reported that archiving fails.
 `ArchiveDuty` counts from when it first saw a position saved, as it does in 0.4.0. So `tideline_archive_delay_seconds` is too low after a failover. That is not mended.
 That failover had no injected fault. The primary was silent for 0.8 s, while another shard on the machine also logged slow statements.
+
+## Logged pages, rollback, functions and the stream
+
+Each was tried on the real programs by someone who wrote none of it, between `c34033b` and `f7a14e8`, on a crowded machine. [The stream](stream-trials.md) has its own entry.
+
+| Tried | Runs | Found, and fixed |
+|---|---|---|
+| Values in kept log | About 1.15 million values with their own hash, through kills, power cuts, rewinds, resyncs, rollbacks and an upgrade. Then damage on a primary, and six accepted losses | An idle node started on an unmounted `log/`. A resync onto an empty log disk lost that node's values. [A file that was moved away was deleted on its return](bugs/kept-file-moved-away.md) |
+| Rejoins | 300, at 300 payments a second; 278 were killed, paused, cut off, lost power or were overtaken. Each node then led, and `compare` passed | Nothing |
+| A running rollback | 78 beside a plain restore, and 115 more with expiries | A forced failover undid it, in two ways. A standby served undone rows. Numbers came again after three rollbacks. A stalled leader waited for a minute |
+| A single node's flush marks | 270 power cuts | No false alarm |
+| Functions and triggers | 60,175 transfers of pgledger through 34 faults; 12,800 random programs | [Values in the wrong fields after an `ALTER`](bugs/row-shape-during-a-call.md). [An indexed function followed its session](bugs/index-followed-the-session.md). A cascade had the writer's rights. Six smaller ones |
+| Outside scripts | 39 of 40 on storage; 14 of 15 on backups | The two others failed their set-up |
+
+Seven other runs failed because of the testers' own scripts, and one because of a first attempt at a fix. Three failures have no known cause: one random program that differed from PostgreSQL, MinIO refusing connections after a freeze,
+and a fill of the memory rig whose error was lost. Simulated rollback seed 19 failed because a primary gave way for its own load, and that run now allows just this cause.

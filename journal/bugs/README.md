@@ -116,6 +116,7 @@ Each entry says who found it, how it showed, its cause, the fix, its test and it
 - [An index's keys depended on the session that wrote them](index-followed-the-session.md)
 - [A parameter without a type did not take its domain](inferred-domain-was-ignored.md)
 - [`init` froze credentials that were to be renewed](init-froze-renewed-credentials.md)
+- [A kept file that was moved away, and put back](kept-file-moved-away.md)
 - [What a restore kept, and should not have](kept-pages.md)
 - [A renamed label kept its old name](label-kept-its-old-name.md)
 - [A lagging standby grew every node's pages, or failed its queries](lag-cost-pages-or-queries.md)

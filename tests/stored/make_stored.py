@@ -27,6 +27,7 @@ CREATE TABLE accounts (
 CREATE INDEX ON accounts (opened, balance DESC) WHERE active;
 CREATE TABLE receipts (id int PRIMARY KEY, body text, scan bytea);
 CREATE TABLE notes (line text);
+CREATE TABLE scans (id int PRIMARY KEY, image text);
 CREATE SCHEMA audit;
 CREATE TYPE audit.verdict AS ENUM ('open', 'cleared');
 CREATE DOMAIN audit.score AS int CHECK (VALUE >= 0);
@@ -37,6 +38,13 @@ CREATE INDEX ON audit.cases (lower(title)) INCLUDE (score);
 INSERT INTO audit.cases VALUES (1, NULL, 'x', 'First', 'cleared', 3), (2, 1, 'y', 'Second', 'open', 0);
 ALTER TABLE audit.cases DROP COLUMN dropped;
 CREATE VIEW audit.open_cases AS SELECT id, title FROM audit.cases WHERE verdict = 'open';
+CREATE TYPE audit.pair AS (low int, high int);
+CREATE FUNCTION audit.around(n int, step int DEFAULT 1) RETURNS audit.pair LANGUAGE sql
+    AS 'SELECT n - step, n + step';
+CREATE FUNCTION audit.refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''%'', TG_ARGV[0]; END';
+CREATE TRIGGER kept BEFORE DELETE ON audit.cases FOR EACH ROW WHEN (OLD.score > 0)
+    EXECUTE FUNCTION audit.refuse('scored');
+CREATE PUBLICATION owners FOR TABLE accounts (id, owner) WHERE (id > 5);
 CREATE ROLE auditor;
 GRANT SELECT ON accounts TO auditor
 """
@@ -59,6 +67,11 @@ QUERIES = [
     "SELECT * FROM audit.cases ORDER BY verdict",
     "SELECT score FROM audit.cases WHERE lower(title) = 'first'",
     "SELECT * FROM audit.open_cases",
+    "SELECT id, md5(image) FROM scans ORDER BY id",
+    "SELECT audit.around(4), upper('é')",
+    "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE NOT tgisinternal",
+    "SELECT * FROM pg_publication_tables",
+    "SELECT slot_name FROM pg_replication_slots",
     "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'",
     "SELECT rolname FROM pg_roles WHERE rolname <> 'pg_database_owner' ORDER BY rolname",
 ]
@@ -74,17 +87,29 @@ def answers(conninfo: str, queries: list[str]) -> dict[str, str]:
         return found
 
 
+def await_sweep(shard: LocalShard, *names: str) -> None:
+    goal = position(shard.status()["saved_lsn"])
+    eventually("the sweep", lambda: all(position(shard.node(name)["redo_lsn"]) >= goal for name in names))
+
+
 def leave_to_patches(shard: LocalShard, small_change: str, *names: str) -> None:
     """Waits until these nodes hold the change only in patches, which last for another round of the sweep."""
-
-    def swept() -> bool:
-        return all(position(shard.node(name)["redo_lsn"]) >= goal for name in names)
-
     for _ in range(2):  # The first round writes the pages that had changed much.
         shard.sql(small_change)
-        goal = position(shard.status()["saved_lsn"])
-        eventually("the sweep", swept)
+        await_sweep(shard, *names)
     assert all(any((shard.dir / name / "patches").iterdir()) for name in names)
+
+
+def leave_in_kept_log(shard: LocalShard) -> None:
+    """Leaves large values in segments that were kept, and others in packs."""
+
+    def collected() -> bool:
+        shard.sql("UPDATE scans SET image = 'y' || image WHERE id % 100 > 0 AND id > 1000")
+        await_sweep(shard, *NODES)
+        return any(file.name.split("-")[2] != "0" for file in shard.dir.glob("n?/log/*.kept"))
+
+    shard.sql("INSERT INTO scans SELECT n, n || repeat('x', 7000) FROM generate_series(1, 2500) AS n")
+    eventually("a collection", collected, patience_s=120)
 
 
 def diverge(shard: LocalShard) -> None:
@@ -114,6 +139,8 @@ def diverge(shard: LocalShard) -> None:
 def play(shard: LocalShard) -> dict[str, dict[str, str]]:
     """Gives the answers at the restore point and at the end."""
     shard.sql(SCHEMA)
+    shard.sql("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')")
+    leave_in_kept_log(shard)
     shard.sql(ACCOUNTS.format(1, 600))
     shard.sql(
         "INSERT INTO receipts VALUES (1, repeat('receipt ', 9000), decode(repeat('00ff', 9000), 'hex'))"
