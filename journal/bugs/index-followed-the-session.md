@@ -27,4 +27,6 @@ the entry behind, and `count(*)` of the empty table was 1. A helper that was fou
 | That, and such sessions do not read the index | Right, but a body does not tell whether it needs a setting. Most Java clients would lose every such index |
 | A session with other settings runs it twice, and the write is refused if the results differ | Chosen. Each entry is what its writer and the defaults both give. It costs those sessions a second call and a switch of settings for each entry |
 
-Dropping or renaming a helper let another take its name, so that is refused as replacing it was. A new overload can still do so.
+Dropping or renaming a helper let another take its name, so that is refused as replacing it was. So is a function that could take over such a call,
+by its creation, a rename or a move. Advising `REINDEX` came first, but left wrong answers until then. Refusing the name in every schema would
+stop tenants from having a schema each, so a call's own schema and its function's `SET search_path` count.

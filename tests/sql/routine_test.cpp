@@ -210,6 +210,31 @@ TEST_F(RoutineTest, AnIndexsFunctionCannotFollowTheSession) {
           {"DROP FUNCTION cut, tardy CASCADE", "DROP FUNCTION"}});
 }
 
+TEST_F(RoutineTest, NoFunctionTakesOverACallOfAnIndexsFunction) {
+  const auto create = [](std::string_view head, std::string_view result, std::string_view options = "") {
+    return fmt::format("CREATE OR REPLACE FUNCTION {} RETURNS int8 LANGUAGE sql IMMUTABLE {} AS 'SELECT {}';",
+                       head, options, result);
+  };
+  given("CREATE SCHEMA one; CREATE SCHEMA two;" + create("fee(int8)", "$1") + create("one.tax(int8)", "$1") +
+        create("one.tip(int8)", "$1") + create("tipped(int8)", "tip($1)", "SET search_path = one") +
+        create("base()", "1") + create("least_(n int8 = base())", "n") +
+        create("total(net int8)", "fee(net::int) + one.tax(net) + tipped(net) + least_()") +
+        create("spare(int)", "0"));
+  given("BEGIN; CREATE INDEX ON account (total(id))");
+  TestSession other(node);
+  auto overload = blocked(other, "CREATE FUNCTION fee(int) RETURNS int8 LANGUAGE sql AS 'SELECT 0'");
+  given("COMMIT");
+  EXPECT_EQ(overload.get(), "0A000");
+  for (const char* head : {"fee(int)", "two.fee(int8)", "one.tax(int)", "one.tip(int)", "base()"})
+    EXPECT_EQ(other(create(head, "0")), "0A000") << head;
+  for (const char* head : {"net(int)", "two.tax(int8)", "two.tip(int8)", "total(int)"})
+    EXPECT_EQ(other(create(head, "0")), "CREATE FUNCTION") << head;
+  expect({{"ALTER FUNCTION spare RENAME TO fee", "0A000"},
+          {"ALTER FUNCTION spare RENAME TO tax", "ALTER FUNCTION"},
+          {"ALTER FUNCTION tax SET SCHEMA one", "0A000"},
+          {"DELETE FROM account", "DELETE 2"}});
+}
+
 TEST_F(RoutineTest, ADefinersGrantToTheSessionUserGoesToItsCaller) {
   given(
       "CREATE USER teller; CREATE PROCEDURE enrol() SECURITY DEFINER LANGUAGE sql AS "

@@ -51,10 +51,33 @@ const Routine& find_named(SchemaChange& change, const PgQuery__ObjectWithArgs& w
   return *found[0];
 }
 
+bool spells(std::string_view token, const std::string& name) {
+  return lowercase(token) == name || token == '"' + name + '"';
+}
+
 bool has_word(std::string_view body, const std::string& name) {
   Tokens tokens(body);
   for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
-    if (lowercase(token) == name || token == '"' + name + '"') return true;
+    if (spells(token, name)) return true;
+  }
+  return false;
+}
+
+// Whether a call in its body could come to mean `routine`.
+bool may_resolve_to(const Routine& caller, const Routine& routine, const std::string& schema) {
+  const auto leaves_it_out = [&](const std::string& setting) {
+    const std::string text = lowercase(setting);
+    return text.starts_with("search_path=") && routine.schema != kCatalogSchemaOid &&
+           text.find(lowercase(schema)) == std::string::npos && text.find("$user") == std::string::npos;
+  };
+  const bool in_path = std::ranges::none_of(caller.settings, leaves_it_out);
+  Tokens tokens(caller.body);
+  std::array<std::string_view, 3> last;
+  for (std::string_view token = tokens.next(); !token.empty(); token = tokens.next()) {
+    const auto [qualifier, dot, name] = last;
+    if (token == "(" && spells(name, routine.name) && (dot == "." ? spells(qualifier, schema) : in_path))
+      return true;
+    last = {dot, name, token};
   }
   return false;
 }
@@ -63,17 +86,26 @@ bool has_word(std::string_view body, const std::string& name) {
 std::set<Oid> callers_of(Runtime& runtime, const Catalog& catalog, const Routine& routine) {
   std::set<Oid> all{routine.oid};
   for (std::vector<const Routine*> next{&routine}; !next.empty();) {
-    const std::string& name = next.back()->name;
+    const Routine& called = *next.back();
     next.pop_back();
     for (const auto& [oid, other] : catalog.routines) {
       runtime.check_interrupts();
-      if (has_word(other->body, name) && all.insert(oid).second) next.push_back(other.get());
+      const bool calls_it =
+          has_word(other->body, called.name) || std::ranges::count(other->needs, called.oid) > 0;
+      if (calls_it && all.insert(oid).second) next.push_back(other.get());
     }
   }
   return all;
 }
 
-void require_no_index_on(SchemaChange& change, const std::set<Oid>& callers) {
+void require_no_index_on(SchemaChange& change, const std::set<Oid>& callers,
+                         std::string_view doing = "changing") {
+  for (const Oid oid : callers) {
+    // Waits for a transaction that is making an index on it.
+    const Routine* caller = find_routine(change.catalog(), oid);
+    if (caller != nullptr && caller->volatility == Volatility::kImmutable)
+      change.lock(oid, txn::LockMode::kExclusive);
+  }
   const auto calls_one = [&](const Expr& root) {
     return any_node(root,
                     [&](const Expr& node) { return calls_routine(node) && callers.contains(node.index); });
@@ -81,7 +113,7 @@ void require_no_index_on(SchemaChange& change, const std::set<Oid>& callers) {
   for (const auto& [oid, table] : change.catalog().tables) {
     for (const Index& index : table->indexes) {
       if (!index.any_expression(calls_one)) continue;
-      throw unsupported(fmt::format("changing a function that index {} uses", index.name))
+      throw unsupported(fmt::format("{} a function that index {} uses", doing, index.name))
           .with_hint("Drop the index first, and make it again afterwards.");
     }
   }
@@ -93,6 +125,20 @@ void require_not_named_for_index(SchemaChange& change, const Routine& routine) {
   std::set<Oid> callers = callers_of(change.runtime, change.catalog(), routine);
   callers.erase(routine.oid);
   require_no_index_on(change, callers);
+}
+
+// Likewise if it comes to fit a call better, or to stand earlier in a path.
+void require_takes_no_call_of_index(SchemaChange& change, const Routine& routine) {
+  const Catalog& catalog = change.catalog();
+  const std::string schema(schema_name(catalog, routine.schema));
+  std::set<Oid> callers;
+  for (const auto& [oid, other] : catalog.routines) {
+    change.runtime.check_interrupts();
+    if (other->volatility == Volatility::kImmutable && !callers.contains(oid) &&
+        may_resolve_to(*other, routine, schema))
+      callers.merge(callers_of(change.runtime, catalog, *other));
+  }
+  require_no_index_on(change, callers, "overloading or hiding");
 }
 
 void release_table(SchemaChange& change, Oid oid, Oid routine) {
@@ -218,6 +264,7 @@ void rename_or_move(SchemaChange& change, const Node& node) {
 
 void claim_signature(SchemaChange& change, const Routine& routine) try {
   (void)change.claim(routine.schema, claimed_name(routine));
+  require_takes_no_call_of_index(change, routine);
 } catch (const SqlError& error) {
   if (error.state != sqlstate::kDuplicateTable) throw;
   throw SqlError(kDuplicateFunction, "function \"{}\" already exists with same argument types", routine.name);
