@@ -114,6 +114,22 @@ TEST_F(RoutineTest, ADropWaitsForWhoeverIsAboutToNeedIt) {
   EXPECT_EQ(dropped.get(), "2BP01");
 }
 
+TEST_F(RoutineTest, ARowVariableFollowsItsTablesColumns) {
+  TestSession other(node);
+  for (const auto& [change, row] : {std::pair("DROP b", "(1)"),
+                                    {"ADD c int", "(1,2,)"},
+                                    {"DROP b, ADD b int DEFAULT 5", "(1,5)"},
+                                    {"DROP a, ADD c text DEFAULT 'new'", "(2,new)"},
+                                    {"DROP a; ALTER TABLE t RENAME b TO a", "(2)"}}) {
+    given(fmt::format(R"(CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 2);
+        CREATE OR REPLACE FUNCTION f() RETURNS text LANGUAGE plpgsql AS $$DECLARE r t; BEGIN
+          SELECT * INTO r FROM t; ALTER TABLE t {}; RETURN (r = (SELECT t FROM t)) || r::text; END$$)",
+                      change));
+    EXPECT_EQ(other("SELECT f()"), fmt::format("true{}", row)) << change;
+    given("DROP TABLE t");
+  }
+}
+
 TEST_F(RoutineTest, ARowKeepsItsFieldsWhenItsTableIsAlteredDuringTheCall) {
   TestSession other(node);
   for (const std::string_view change :

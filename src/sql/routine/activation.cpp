@@ -27,6 +27,25 @@ SqlError not_assigned(const Variable& record) {
   return {sqlstate::kNotInPrerequisiteState, "record \"{}\" is not assigned yet", record.name};
 }
 
+// Leaves alone a row that `before` did not shape.
+Value follow_columns(Value row, const Table& before, const Table& after, Arena& arena) {
+  CompositeReader fields(row);
+  if (fields.size() != before.columns.size()) return row;
+  std::map<std::uint16_t, FieldValue> by_number;
+  for (std::uint16_t place = 0; const Column& column : before.columns) {
+    const FieldValue field = fields.next();
+    if (field.name != column.name) return row;
+    by_number.emplace(before.number_of(place++), field);
+  }
+  CompositeBuilder followed;
+  for (std::uint16_t place = 0; const Column& column : after.columns) {
+    const auto held = by_number.find(after.number_of(place++));
+    followed.add(held == by_number.end() ? FieldValue{column.name, column.type.id, column.missing.get()}
+                                         : FieldValue{column.name, held->second.type, held->second.value});
+  }
+  return followed.finish(arena);
+}
+
 }  // namespace
 
 Activation::Activation(Runtime& runtime, const Program& program, RowStore* rows, bool may_commit)
@@ -48,6 +67,7 @@ Value Activation::run(std::span<const Value> arguments) try {
   for (std::size_t i = 0; i < arguments.size(); ++i) {
     const VariableId variable = program_.arguments[i];
     cells_[variable].value = arguments[i];
+    note_catalog(variable);
     if (const Oid domain = program_.variables[variable].type.domain;
         domain != 0 && parameters[variable].is_input())
       runtime_.check_domain(domain, arguments[i], arena_);
@@ -98,9 +118,29 @@ const Activation::Shape* Activation::shape_for(const Fields& row, TypeId type, c
   return fits(compiled) ? &compiled : shape_in(runtime_.shared_catalog(), type, compiled);
 }
 
+void Activation::note_catalog(VariableId variable) {
+  const Variable& declared = program_.variables[variable];
+  if (declared.fields.empty() || !is_volatile() ||
+      definer_of_row(declared.type.type.id) == program_.trigger_table)
+    return;
+  cells_[variable].stored_under = present_catalog();
+}
+
+// The cell stays as it is, since the change may yet be rolled back.
+Value Activation::value_of(VariableId variable) {
+  const Cell& cell = cells_[variable];
+  if (!cell.stored_under || cell.value.is_null() || cell.stored_under == present_catalog()) [[likely]]
+    return cell.value;
+  const Oid table = definer_of_row(program_.variables[variable].type.type.id);
+  const Table* before = cell.stored_under->find_table(table);
+  const Table* after = runtime_.catalog().find_table(table);
+  if (before == nullptr || after == nullptr || before == after) return cell.value;
+  return follow_columns(cell.value, *before, *after, arena_);
+}
+
 FieldValue Activation::read(const Place& place) {
   const Variable& variable = program_.variables[place.variable];
-  const Value value = cells_[place.variable].value;
+  const Value value = value_of(place.variable);
   if (place.field.empty()) return {variable.name, variable.type.type.id, value};
   const FieldValue missing{place.field, TypeId::kVoid, {}};
   if (!value.is_null()) return find_field(value, place.field).value_or(missing);
@@ -129,6 +169,7 @@ void Activation::store(VariableId variable, Value value) {
   if (const std::size_t capacity = cell.bytes.capacity(); value.as_bytes().size() > capacity)
     charge(std::max(value.as_bytes().size() - capacity, capacity));
   cell.value = Value::bytes(cell.bytes.assign(value.as_bytes()));
+  note_catalog(variable);
 }
 
 Activation::Fields Activation::fields_in(Value row) {
@@ -181,7 +222,7 @@ void Activation::assign(const Place& target, const FieldValue& given) {
     return store(target.variable, assign_value(given.value, given.type, variable.type, context_));
   }
   NamedType wanted{type_wanted_by(target)};
-  Fields row = fields_in(cells_[target.variable].value);
+  Fields row = fields_in(value_of(target.variable));
   const bool was_null = row.empty();
   const Shape* shape = was_null ? shape_in(runtime_.shared_catalog(), type, variable.fields)
                                 : shape_for(row, type, variable.fields);
@@ -204,9 +245,15 @@ void Activation::assign_row(std::span<const Place> targets, const Fields& row) {
 
 // --- Expressions
 
+const CatalogPtr& Activation::present_catalog() {
+  if (must_catch_up_ && is_volatile() && !runtime_.has_newest_catalog()) (void)runtime_.take_snapshot();
+  return runtime_.shared_catalog();
+}
+
 void Activation::catch_up() {
-  if (!std::exchange(must_catch_up_, false)) return;
-  if (is_volatile() && !runtime_.has_newest_catalog()) (void)runtime_.take_snapshot();
+  if (!must_catch_up_) return;
+  (void)present_catalog();
+  must_catch_up_ = false;
   if ((own_meaning_ ? *own_meaning_ : program_.meaning).holds_for(runtime_)) return;
   own_meaning_.emplace(runtime_);
   own_formulas_.clear();

@@ -30,11 +30,15 @@ class Activation {
 
   struct Cell {
     Value value;
-    Bytes bytes;  // Unless it is an argument that has not been assigned to.
+    Bytes bytes;              // Unless it is an argument that has not been assigned to.
+    CatalogPtr stored_under;  // For a row whose table this call could alter.
   };
 
   // activation.cpp: variables, expressions and statements. What they give lasts until the next step begins.
   [[nodiscard]] FieldValue read(const Place& place);
+  void note_catalog(VariableId variable);
+  // A row has the columns that its table has now.
+  [[nodiscard]] Value value_of(VariableId variable);
   void store(VariableId variable, Value value);
   void charge(std::size_t more_bytes);
   void assign(const Place& target, const FieldValue& given);
@@ -68,6 +72,7 @@ class Activation {
   std::unique_ptr<NestedStatement> start_query(const Source& source);
   // After anything that may have changed the catalog or the settings.
   void catch_up();
+  const CatalogPtr& present_catalog();
   [[nodiscard]] bool is_volatile() const { return program_.routine.volatility == Volatility::kVolatile; }
   void set_found(bool found) { cells_[program_.found].value = Value::boolean(found); }
 

@@ -55,8 +55,7 @@ Value Activation::result_of(const Fields& row) {
 }
 
 Value Activation::outputs() {
-  if (program_.outputs.size() == 1 && !program_.routine.is_procedure)
-    return cells_[program_.outputs[0]].value;
+  if (program_.outputs.size() == 1 && !program_.routine.is_procedure) return value_of(program_.outputs[0]);
   Fields row;
   for (const VariableId output : program_.outputs) row.push_back(read({output}));
   return make_row(result_shape(row), row);

@@ -128,3 +128,9 @@ DO LANGUAGE plpgsql $a$BEGIN DO $b$BEGIN RAISE SQLSTATE '22012'; END$b$; END$a$
 DO LANGUAGE sql 'SELECT 1'
 SELECT pg_get_functiondef('shift'::regproc), pg_get_function_result('stamp'::regproc)
 DROP PROCEDURE shift(int, int, bigint, bigint), emptied; DROP ROUTINE in_batches, try, forgiving, steps, tills, swapped, fact, nothing, stamp; DROP TABLE slip, till; DROP DOMAIN positive
+CREATE TABLE altered (a int, b int); INSERT INTO altered VALUES (1, 2); CREATE FUNCTION across(change text) RETURNS text LANGUAGE plpgsql AS $$DECLARE r altered; seen text; BEGIN SELECT * INTO r FROM altered; BEGIN EXECUTE 'ALTER TABLE altered ' || change; seen := to_jsonb(r)::text || (r = (SELECT altered FROM altered)); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN seen; END; END$$
+SELECT across('DROP b')
+SELECT across('RENAME b TO c')
+SELECT across('DROP b, ADD b int DEFAULT 5')
+SELECT across('DROP a, ADD c text')
+DROP FUNCTION across; DROP TABLE altered
