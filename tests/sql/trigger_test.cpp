@@ -116,6 +116,18 @@ TEST_F(TriggerTest, AKeysActionLendsTheChildNoRights) {
           {"GRANT ALL ON calls TO teller; DELETE FROM account", "DELETE 2"}});
 }
 
+TEST_F(TriggerTest, WhatATriggerDefersAnewWaitsForTheCommit) {
+  given(R"(CREATE TABLE hold (account int CONSTRAINT held REFERENCES account DEFERRABLE);
+      CREATE FUNCTION hold_next() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN SET CONSTRAINTS held DEFERRED; INSERT INTO hold VALUES (3); RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER late AFTER INSERT ON entry INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION hold_next())");
+  expect({{"BEGIN; INSERT INTO entry VALUES (1); SET CONSTRAINTS ALL IMMEDIATE", "SET CONSTRAINTS"},
+          {"COMMIT", "23503"},
+          {"BEGIN; INSERT INTO entry VALUES (1); SET CONSTRAINTS late, held IMMEDIATE", "SET CONSTRAINTS"},
+          {"INSERT INTO account VALUES (3); COMMIT; TABLE hold", "3"}});
+}
+
 TEST_F(TriggerTest, EventsSpillAndFollowSavepoints) {
   given(
       "CREATE CONSTRAINT TRIGGER late AFTER INSERT ON account INITIALLY DEFERRED FOR EACH ROW EXECUTE "

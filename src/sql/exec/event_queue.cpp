@@ -80,7 +80,11 @@ void EventQueue::run_immediate(const txn::Snapshot& snapshot) {
 // A trigger may defer more, for the next round. Its own SET CONSTRAINTS does not find those of this one.
 void EventQueue::run_deferred(Sources sources) {
   const auto is_due = [&](const Backlog& backlog) {
-    return !sources || std::ranges::count(*sources, backlog.source) > 0;
+    if (!sources) return true;
+    // What a trigger has deferred anew waits for the commit.
+    const auto named = choices_.named.find(backlog.source);
+    const bool deferred = named != choices_.named.end() ? named->second : choices_.all.value_or(false);
+    return !deferred && std::ranges::count(*sources, backlog.source) > 0;
   };
   std::optional<Runtime::SeenByCallees> seen_by_stable_triggers;
   for (std::vector<Backlog> due;; due.clear()) {
@@ -108,7 +112,10 @@ void EventQueue::set_deferred(Sources sources, bool deferred) {
   } else {
     choices_ = {.all = deferred};
   }
-  if (!deferred) run_deferred(sources);
+  if (deferred) return;
+  std::vector<Oid> waiting;
+  std::ranges::transform(backlogs_, std::back_inserter(waiting), &Backlog::source);
+  run_deferred(sources.value_or(waiting));
 }
 
 void EventQueue::require_none_pending(const Table& table, std::string_view action) const {
