@@ -143,7 +143,8 @@ def test_numbers_are_passed_that_an_earlier_rollback_had_no_sequence_for(lone_no
 
 def test_a_leader_that_stalls_does_not_wait_for_a_stop_that_has_ended(new_shard):
     shard = new_shard().up(standbys=1)
-    make_a_mistake(shard)
+    before = make_a_mistake(shard)
+    after = shard.sql(ACCOUNTS)
     primary, [leader] = shard.primary(), shard.standbys()
     shard.run("cluster", "stop", leader)
     shard.run("cluster", "start", leader, env={"TIDELINE_FAULTS": "rollback.staged=sleep:3000"})
@@ -157,6 +158,8 @@ def test_a_leader_that_stalls_does_not_wait_for_a_stop_that_has_ended(new_shard)
         finally:
             shard.signal(leader, signal.SIGCONT)
         assert not re.search("did not record|stopped while waiting", command.result().stderr)
+    # A stall after the decision has begun fails the command, which must then have changed nothing.
+    check_every_node(shard, before if command.result().returncode == 0 else after)
 
 
 def test_it_is_refused_while_a_member_may_run_unheard(steady_shard):
