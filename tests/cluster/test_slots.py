@@ -1,10 +1,12 @@
 """Replication slots, through the clients of PostgreSQL's logical replication."""
 
 import contextlib
+import json
 import shutil
 import signal
 import subprocess
 import threading
+import tomllib
 
 import harness
 import psycopg
@@ -19,7 +21,7 @@ from consumers import (
     read_transaction,
     replication,
 )
-from harness import RELEASED, STEADY, Payments, connect, eventually, position, sql
+from harness import RELEASED, STEADY, Payments, connect, eventually, position, require_tool, sql
 from postgres import postgres_program
 
 PUBLISHED = (
@@ -263,6 +265,25 @@ def kill_ahead_of_the_standbys(shard):
         shard.signal(name, signal.SIGCONT)
 
 
+def stored_in_etcd(shard):
+    [url], keys = (
+        tomllib.loads((shard.dir / "shard.toml").read_text())["etcd_endpoints"],
+        shard.dir / "secrets",
+    )
+    flags = [
+        f"--endpoints={url}",
+        f"--cacert={keys}/etcd-ca.crt",
+        f"--cert={keys}/etcd.crt",
+        f"--key={keys}/etcd.key",
+    ]
+    words = ["get", "--prefix", "/tideline/shards/", "--print-value-only"]
+    return json.loads(
+        subprocess.check_output(
+            [require_tool("etcdctl"), *flags, "--dial-timeout=60s", "--command-timeout=60s", *words]
+        )
+    )
+
+
 def test_slots_outlive_a_primary_that_let_no_client_in_and_lost_its_disk(new_shard):
     shard = new_shard().up(settings=[STEADY, "cache_size=16MiB"])
     shard.sql(PUBLISHED)
@@ -281,6 +302,7 @@ def test_slots_outlive_a_primary_that_let_no_client_in_and_lost_its_disk(new_sha
     for name in ("n1", "n2", "n3"):
         shard.run("cluster", "start", name)
     shard.primary()
+    assert stored_in_etcd(shard)["record"]["abandoning_timeline"] > 0
     assert of_slot(shard, "invalidation_reason") is None
     assert first_transaction(shard.conninfo()) == [1]
 
