@@ -248,6 +248,9 @@ TEST_F(RoutineTest, NoFunctionTakesOverACallOfAnIndexsFunction) {
   expect({{"ALTER FUNCTION spare RENAME TO fee", "0A000"},
           {"ALTER FUNCTION spare RENAME TO tax", "ALTER FUNCTION"},
           {"ALTER FUNCTION tax SET SCHEMA one", "0A000"},
+          {"ALTER SCHEMA one RENAME TO old; ALTER SCHEMA two RENAME TO one", "0A000"},
+          {"DROP SCHEMA one CASCADE; ALTER SCHEMA two RENAME TO one", "0A000"},
+          {"ALTER SCHEMA two RENAME TO three", "ALTER SCHEMA"},
           {"DELETE FROM account", "DELETE 2"}});
 }
 

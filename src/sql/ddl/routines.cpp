@@ -279,6 +279,14 @@ void require_same_entries(SchemaChange& change, const Routine& before, const Rou
   require_no_index_on(change, callers_of(change.runtime, change.catalog(), before));
 }
 
+void require_no_index_calls_into(SchemaChange& change, Oid schema) {
+  std::vector<Routine> inside;  // Copies, since a wait for a lock renews the catalog.
+  for (const auto& [oid, routine] : change.catalog().routines) {
+    if (routine->schema == schema) inside.push_back(*routine);
+  }
+  for (const Routine& routine : inside) require_takes_no_call_of_index(change, routine);
+}
+
 bool names_routines(PgQuery__ObjectType kind) {
   return kind == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION || kind == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ||
          kind == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE;

@@ -15,6 +15,8 @@ void create_routine(SchemaChange& change, const Node& node);
 void apply_routine_options(SchemaChange& change, Routine& routine, NodeList options);
 // Throws 0A000 if that may change what an index holds for its rows.
 void require_same_entries(SchemaChange& change, const Routine& before, const Routine& after);
+// Throws 0A000 if an index's function may find another through this schema's present name.
+void require_no_index_calls_into(SchemaChange& change, Oid schema);
 // Waits for a transaction that is making one like it. Throws 42723, or 0A000 if an index might come to call
 // it.
 void claim_signature(SchemaChange& change, const Routine& routine);

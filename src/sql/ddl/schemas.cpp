@@ -97,8 +97,10 @@ void drop(SchemaChange& change, const Node& node) {
 void rename(SchemaChange& change, const Node& node) {
   Schema schema = lock_schema(change, node.rename_stmt->subname, txn::LockMode::kRead);
   claim_name(change, node.rename_stmt->newname);
+  require_no_index_calls_into(change, schema.oid);
   change.release(kNoSchema, std::exchange(schema.name, node.rename_stmt->newname));
   change.save(schema);
+  require_no_index_calls_into(change, schema.oid);
 }
 
 void set_owner(SchemaChange& change, const Node& node) {
