@@ -11,7 +11,7 @@ No run showed a gap, a reordering, a partial or discarded transaction, a wrong v
 | An abandoned timeline that let no client in lost every slot | The claim counts as lossy | The record also keeps the loss before it, which is what slots go by |
 | Expiry removed log that a new slot needed | The pulse did not know the slot yet, for up to a minute | The pulse of an upgraded shard covers later slots too, and a creation waits for a pulse that covers it |
 | An idle shard committed every 10 s for each consumer | Storing progress made log, which was then confirmed | Such progress is kept in the primary's memory |
-| `tideline log` filled with slots' progress | | It and `discarded` leave out commits that changed no table. Creations and drops of slots still show |
+| `tideline log` filled with slots' progress | | It and `discarded` [leave those out](#which-commits-lists-leave-out). Creations and drops of slots still show |
 | A misspelt publication gave an empty stream without a word | | A warning |
 
 ## Options and wrong guesses
@@ -46,3 +46,8 @@ The client that named its position saw nothing twice. The others saw commits aga
   Meanwhile a publication and two slots were made, on any node, and the first copy with its stream had to equal the second. All 103 rounds did, over 193,489 changes.
 - These held: rights, a filter with a column list, keys of eight types, a writer with an old snapshot, a restore to an idle time, and a second reader through three failovers.
   That script stopped three times on refusals that were right: `CREATEROLE`, `CREATE TABLE AS`, and 40001 for a writer whose snapshot was older than a change of its table.
+
+## Which commits lists leave out
+
+The first fix hid every commit with an empty summary. The test of a week's archive then timed out, since `tideline log` searched all of it for a commit to show. That also hid commits which 0.4.0 listed.
+Now a slot's progress has a summary of its own, and only that one is left out.

@@ -60,6 +60,7 @@ Result<> put_slot(txn::Transaction& transaction, const Slot& slot) {
   txn::Row existing;
   if (TRY(transaction.insert(snapshot, tree, slot.name, value, &existing))) return {};
   transaction.leave_out_of_summaries(tree);  // So lists of commits show only creations and drops.
+  transaction.mark_as_unlisted();
   if (TRY(transaction.update(snapshot, tree, existing, value)) == txn::Outcome::kDone) return {};
   return fail(ErrorCode::kConflict, "replication slot \"{}\" was changed concurrently", slot.name);
 }

@@ -344,7 +344,7 @@ Result<> list_log(const LogFlags& flags) {
   Lsn all_perhaps_before;
   bool any_certain = false;
   const auto wanted = [&](const repo::ArchivedCommit& commit) -> Result<bool> {
-    if (commit.summary.empty()) return false;  // It changed no table, as with a slot's progress.
+    if (commit.summary == CommitSummary::kUnlisted) return false;
     if (flags.min_rows >= CommitSummary::kManyWrites && !CommitSummary::is_large(commit.summary))
       return false;
     const CommitSummary summary = TRY(CommitSummary::decode(commit.summary));

@@ -66,7 +66,7 @@ Bytes hide_created_trees(ByteView encoded, Discarded& discarded) {
 Result<> add_commit(Discarded& discarded, const Record& record) {
   if (record.kind != RecordKind::kCommit) return {};
   const CommitPayload note = TRY(CommitPayload::decode(record.payload));
-  if (note.summary.empty()) return {};  // It changed no table, as with a slot's progress.
+  if (note.summary == txn::CommitSummary::kUnlisted) return {};
   discarded.commits.push_back(
       {record.end, note.time, note.transaction, hide_created_trees(note.summary, discarded)});
   return {};

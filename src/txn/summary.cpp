@@ -46,9 +46,11 @@ void SummaryBuilder::truncate(Mark to) {
     std::erase_if(later_kinds_, [&](const auto& kind) { return kind.second > to.writes; });
   bytes_.resize(to.bytes);
   writes_ = to.writes;
+  unlisted_ = false;
 }
 
 ByteView SummaryBuilder::finish() {
+  if (unlisted_ && writes_ == 0) return CommitSummary::kUnlisted;
   if (writes_ <= CommitSummary::kMaxWrites) return bytes_;
   Encoder(bytes_).put_varint(writes_).put_varint(later_kinds_.size());
   std::size_t listed = 0;

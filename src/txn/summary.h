@@ -21,6 +21,8 @@ struct CommitSummary {
   static constexpr std::size_t kMaxKeyBytes = 64;
   static constexpr std::size_t kMaxLaterKinds = 1024;
   static constexpr std::size_t kMaxLaterCatalogKeys = 256;
+  // That of a commit which lists leave out, such as a slot's progress. It reads as an update of no tree.
+  static constexpr ByteView kUnlisted{"\1\0", 2};
 
   struct Write {
     std::uint32_t tree_serial;  // serial_of() its tree.
@@ -54,6 +56,8 @@ class SummaryBuilder {
 
   // For all later transactions too.
   void leave_out(TreeId tree) { left_out_.insert(tree); }
+  // Counts unless the transaction has writes to list.
+  void mark_as_unlisted() { unlisted_ = true; }
   void add(TreeId tree, Operation operation, ByteView key);
   [[nodiscard]] Mark mark() const { return {bytes_.size(), writes_}; }
   void truncate(Mark to);
@@ -66,6 +70,7 @@ class SummaryBuilder {
   std::map<std::pair<std::uint64_t, Bytes>, std::uint64_t> later_kinds_;
   Bytes bytes_;
   std::uint64_t writes_ = 0;
+  bool unlisted_ = false;
 };
 
 }  // namespace tideline::txn

@@ -273,6 +273,7 @@ Result<> Transaction::rollback_to(const Savepoint& savepoint) {
 }
 
 void Transaction::leave_out_of_summaries(TreeId tree) { state_->summary.leave_out(tree); }
+void Transaction::mark_as_unlisted() { state_->summary.mark_as_unlisted(); }
 
 Result<TreeId> Transaction::create_tree() {
   TransactionState& state = *state_;

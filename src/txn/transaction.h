@@ -278,6 +278,8 @@ class Transaction {
   // This session's commits will not list their writes to the tree, which follow from others, as an index's
   // do.
   void leave_out_of_summaries(TreeId tree);
+  // Lists of commits leave this one out, if it wrote only to such trees.
+  void mark_as_unlisted();
 
   // Leaves these two parts as one note (notes.h), which shares the fate of the write that it must follow.
   [[nodiscard]] Result<> note(ByteView head, ByteView rest = {});
