@@ -1,0 +1,79 @@
+# The rigs: 0.5.0 beside 0.4.0
+
+**Question.** Does 0.5.0 meet its targets for peak and for rejoin? It meets those for the disk's traffic and for a rejoin on a disk, in single runs.
+It misses those for the top rate, the processor, most latencies, and a rejoin in memory.
+
+## Method
+
+Each rig had its own quiet 32-core EPYC with 128 GiB. Both programs are from `make build`, and the newer `bench/rig.py` drove both. 0.4.0 is abed9a6.
+Untouched memory is slow there, so 104 GiB were written to `/dev/shm` and removed before the first timed run. The runs are listed in their order.
+
+## The memory rig
+
+`bench/rig.py memory --rate 40000 --seconds 8 --repo-dir DIR`, with the repository on the disk. 0.5.0 is db1beced3. All six runs passed every check, and rejoined by rewind.
+
+| | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 | 0.4.0 | 0.5.0 |
+|---|--:|--:|--:|--:|--:|--:|
+| Top rate | 51,444 | 64,163 | 53,112 | 31,076 | 49,599 | 61,090 |
+| Rate, quiet | 40,007 | 39,998 | 39,998 | **23,005** | 39,984 | 40,016 |
+| In the backup | 40,003 | 39,998 | 39,991 | **25,269** | 39,963 | 40,004 |
+| In the rejoin | 39,945 | 39,886 | 39,927 | 49,318 | 39,968 | 40,116 |
+| p99, quiet, ms | 7.0 | 6.6 | 6.3 | 5,013 | 7.9 | 7.0 |
+| In the backup | 8.0 | 6.5 | 6.6 | 22,138 | 10.8 | 7.3 |
+| In the rejoin | 180 | 38 | 228 | 16,448 | 252 | 31 |
+| Rejoin, s | 12.52 | 3.76 | 12.22 | 12.15 | 13.36 | 5.38 |
+| Backup, s | 26.2 | 19.3 | 26.9 | 41.6 | 27.8 | 19.7 |
+| Restore, s | 16.8 | 13.2 | 15.9 | 20.4 | 16.7 | 15.3 |
+| The primary's µs for a payment | 194 | 160 | 188 | 189 | 190 | 175 |
+| The machine's | 463 | 376 | 448 | 339 | 477 | 390 |
+| Least free memory, GiB | 54 | 48 | 54 | 32 | 54 | 47 |
+| The virtual cores waited for the host, s | 10 | 15 | 8 | **1,129** | 10 | 4 |
+
+**The second run of 0.5.0 did not hold the rate.** Its cores waited for the host a hundred times as long as in the others. That is the likely cause, but it was not shown, and the run counts.
+
+An earlier fill had failed on a cold machine. So before memory was touched, 0.5.0 ran with `--seconds 1 --warm-s 1`, and was stopped after 60 s, just before the rejoin.
+The fill passed, so that failure is still unexplained. The top rate was 10,576, and n4 warned that its log disk delayed work by 68 ms.
+
+## The disk rig
+
+`bench/rig.py disk --rate RATE --seconds 8`. 0.5.0 is 776d4e78e. **There was time for one run of each, not three,** and only the first reached its checks.
+
+| | 0.5.0 at 20,000 | 0.5.0 at 40,000 | 0.4.0 at 20,000 |
+|---|--:|--:|--:|
+| Top rate | 59,965 | 52,882 | 20,312 |
+| Rate: quiet; backup; rejoin | 20,002; 19,989; 20,390 | 40,019; 40,024; 40,199 | 19,994; 19,985; 20,028 |
+| p99 in those, ms | 7.4; 13; 42 | 13; 59; 15 | 23; 32; 23 |
+| Rejoin: s; GB through the disk | 1.81; 3.5 | 5.42; 8.7 | 7.49; 11.9 |
+| Backup, s | 17.9 | 27.2 | 11.3 |
+| The disk, for a payment: KB; transfers | 17.4; 0.73 | 18.2; 0.59 | 32.3; 2.54 |
+| µs for a payment: the primary; the machine | 175; 394 | 175; 388 | 225; 464 |
+| Worst lag, s: a standby; the archive | 0.15; 0.1 | 3.9; 3.0 | 0.16; 0.09 |
+| Least free memory, GiB | 48 | 0 | 62 |
+| The virtual cores waited for the host, s | 5 | 48 | 66 |
+| Outcome | Passed | **Failed** | Stopped for time, before its checks |
+
+At 40,000 the machine ran out of memory after the rejoin, while pages were compared under load. Four nodes and the repository keep their files in that memory; which of them took how much was not recorded.
+The new primary's log said "writes wait for checkpoints on n2, at 190.6 MB of log a second", so by then it was limiting the rate. The comparison had not ended after more than a minute.
+
+0.4.0's top was 26,000 to 29,000 in earlier runs, so the gain is nearer two times than three. The backups are not of equal size, since a faster build makes more payments before its backup.
+
+## Beside the targets
+
+For the memory rig: median and range.
+
+| | 0.4.0 | 0.5.0 | Target | |
+|---|--:|--:|--:|---|
+| Disk: rate held through backup, failover and rejoin | 20,000 | 40,000 | 40,000 | Not shown: that run failed before its checks |
+| Disk: KB; transfers for a payment | 32.3; 2.54 | 17.4; 0.73 | 22; 1.6 | Met, in one run |
+| Memory: top rate | 51,400 (49,600 to 53,100) | 61,100 (31,100 to 64,200) | Twice | Missed: 1.19 times |
+| Memory: the machine's µs at peak | 463 (448 to 477) | 376 (339 to 390) | Half | Missed: 0.81 |
+| Memory: p99, quiet, ms | 7.0 (6.3 to 7.9) | 7.0 (6.6 to 5,013) | 5 | Missed |
+| In a backup | 8.0 (6.6 to 10.8) | 7.3 (6.5 to 22,138) | 10 | Met in two runs of three |
+| In a rejoin | 228 (180 to 252) | 38 (31 to 16,448) | 25 | Missed |
+| Memory: rejoin at 40,000, s | 12.5 (12.2 to 13.4) | 5.4 (3.8 to 12.2) | 3 | Missed |
+| Disk: rejoin at 20,000, s | 7.5 | 1.8 | 3 | Met, in one run |
+| Disk: rejoin at 40,000, s | | 5.4 | 7 | Within it, in the run that failed later |
+| Disk: bytes in a rejoin for a byte of log | About 4.1 | About 1.8 | 1.6 | Missed |
+
+The last row is an estimate: it takes the log as 167 MB/s for the 10 s away and the rejoin.
+The rigs do not measure a rejoin's core-seconds for a GB of log (target 2), or the page versions read at 2 TiB (target 0.5 GB). No run was profiled, so these runs do not say what ran out in each miss.
