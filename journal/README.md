@@ -122,6 +122,7 @@ names. [The manual](../docs/architecture.md) and the `README.md` of each folder 
 |---|---|
 | [The torture run](torture.md) | The design of an independent checker, and its runs up to 0.3.0 |
 | [The checks of 0.5.0](checks-0.5.0.md) | Its fault runs, and each failed one |
+| [The rigs on 0.5.0](rigs-0.5.0.md) | Every run beside 0.4.0, and each target |
 | [Trials of the stream](stream-trials.md) | Three consumers through 100 faults |
 | [The checks of 0.4.0](checks-0.4.0.md) | Its fault runs, each failed one, and its figures beside those of 0.3.0 |
 | [The outside scripts on 0.4.0](scripts-0.4.0.md) | Which of them do not pass, and why |
