@@ -9,4 +9,5 @@ The test now stops the merger first, and logs edits until a third is left. Its a
 ## A second of the kind
 
 The test that replaced values are collected made six turns of replacements, and then waited for the first kept file to become a pack. Beside the C++ tests it failed twice in three runs.
-The collector works only while the files are over their budget, and how much garbage six turns leave depends on how soon clean-up frees pages. The test now replaces values until that file is a pack.
+The collector works only while the files are over their budget, and how much garbage six turns leave depends on how soon clean-up frees pages. The test now replaces values until that file is a pack, and the packs hold 1 MiB.
+A second reader saw the old test stick in 6 of 42 runs, with the files under their budget, and asked for that size.

@@ -35,15 +35,21 @@ def test_replaced_values_are_collected_and_the_others_outlive_crashes_and_a_rest
     shard = new_shard().up(standbys=0, settings=SETTINGS)
     shard.sql(CREATE)
     shard.run("backup", "create")
-    for turn in range(1, 7):  # Each leaves a twentieth behind, in every one of its files.
-        shard.sql(REPLACE.format(f"id % 20 >= {turn}"))
-    turns = sum(ROWS // 20 * (20 - turn) for turn in range(1, 7))
+    replaced = []
 
-    def first_file_is_a_pack():
-        firsts = (shard.dir / "n1/log").glob("0000000000000000-*.kept")
-        return any(file.name.split("-")[2] != "0" for file in firsts)
+    def replace_more():  # Each turn leaves a hundredth behind, in every one of its files.
+        turn = min(len(replaced) + 1, 100)
+        shard.sql(REPLACE.format(f"id % 100 >= {turn}"))
+        replaced.append(ROWS // 100 * (100 - turn))
+
+    def first_file_is_a_pack():  # Files are collected only while they are over their budget.
+        replace_more()
+        names = [file.stem.split("-") for file in (shard.dir / "n1/log").glob("*.kept")]
+        packs = {int(start, 16): int(size, 16) for start, _, number, size in names if number != "0"}
+        return 0 in packs and sum(packs.values()) >= 1 << 20
 
     eventually("the survivors have moved", first_file_is_a_pack)
+    turns = sum(replaced)
     shard.kill("n1")
     shard.run("cluster", "start", "n1")
     shard.await_state("n1", "primary")
