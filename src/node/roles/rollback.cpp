@@ -1,6 +1,7 @@
 #include "node/roles/rollback.h"
 
 #include "base/logging.h"
+#include "log/data_folder.h"
 #include "node/common/time_limit.h"
 #include "node/peers/last_release.h"
 #include "node/roles/archived_log.h"
@@ -129,10 +130,13 @@ class Preparation {
                          std::min(fork, control.state().redo), plan_.target, staged_.pages));
     summary_.pages = staged_.pages.size();
 
-    const repo::PastPages past = TRY(repo::PastPages::open(repository_, plan_, stop));
-    staged_.backed_up_pages = past.backed_up_pages();
-    return staged_.store_pages(config_.data_dir, std::bind_front(&repo::PastPages::read, &past),
-                               config_.cache_size, progress);
+    const auto past = TRY(repo::PastPages::open(repository_, repo::PastMoment::of(plan_),
+                                                {config_.data_dir / data_folder::kRestoreScratch}, stop));
+    staged_.backed_up_pages = past->backed_up_pages();
+    const auto read = [&](std::span<const PageId> pages, ByteSpan into) {
+      return past->read(pages, into, stop);
+    };
+    return staged_.store_pages(config_.data_dir, read, config_.cache_size, progress);
   }
 
   // A primary that misses this node's answers goes on, so it may have to be asked again.

@@ -161,6 +161,13 @@ Result<BackupFolder::Contents> BackupFolder::contents() const {
   return contents;
 }
 
+Result<> BackupFolder::require_unexpired(bool damaged) const {
+  const Contents found = TRY(contents());
+  if (!found.expired && (found.has_plan || damaged)) return {};
+  return fail(ErrorCode::kConflict, "backup {} has just expired; see what is left with `backup list`",
+              Path(path_).filename().string());
+}
+
 Result<std::optional<BackupPlan>> BackupFolder::plan() const { return read<BackupPlan>(kPlan); }
 Result<std::optional<Outcome>> BackupFolder::outcome() const { return read<Outcome>(kOutcome); }
 Result<BackupPlan> BackupFolder::propose(const BackupPlan& plan) const { return write_once(kPlan, plan); }

@@ -129,6 +129,8 @@ class BackupFolder {
   [[nodiscard]] std::string pieces_key(std::uint64_t nonce) const;
 
   [[nodiscard]] Result<Contents> contents() const;
+  // For a reader that has just taken its lease. A backup that lists as damaged may lack its plan anyway.
+  [[nodiscard]] Result<> require_unexpired(bool damaged = false) const;
   [[nodiscard]] Result<std::optional<BackupPlan>> plan() const;
   [[nodiscard]] Result<std::optional<Outcome>> outcome() const;
   // The outcome of a backup that must be complete.

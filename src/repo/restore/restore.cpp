@@ -93,13 +93,8 @@ class Restore {
   Result<> hold(Lsn from) {
     lease_ = TRY(ReaderLease::take(repository_, from, stop_));
     if (!lease_) progress_.unprotected = true;
-    for (const BackupInfo& backup : plan_.backups) {
-      const BackupFolder::Contents contents = TRY(BackupFolder(*repository_, backup.id, stop_).contents());
-      if (contents.expired || (!contents.has_plan && !backup.damaged)) {
-        return fail(ErrorCode::kConflict, "backup {} has just expired; see what is left with `backup list`",
-                    backup.id);
-      }
-    }
+    for (const BackupInfo& backup : plan_.backups)
+      TRY(BackupFolder(*repository_, backup.id, stop_).require_unexpired(backup.damaged));
     return {};
   }
 

@@ -1,0 +1,60 @@
+#include "repo/restore/pin.h"
+
+#include "repo/store/names.h"
+
+namespace tideline::repo {
+namespace {
+
+constexpr const char* kPinsFolder = "pins";
+
+std::string key_of(const Pin& pin) {
+  return fmt::format("{}/{}", kPinsFolder, numbered_name<2>({pin.from.offset(), pin.id}));
+}
+
+Result<std::vector<Pin>> named_pins(Repository& repository, const std::stop_token& stop) {
+  std::vector<Pin> pins;
+  for (const auto& object : TRY(repository.list(kPinsFolder, stop)).objects) {
+    if (const auto numbers = numbers_in<2>(object.name))
+      pins.push_back({numbers->back(), Lsn(numbers->front())});
+  }
+  return pins;
+}
+
+}  // namespace
+
+Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64_t id,
+                   std::string_view holder, const std::stop_token& stop) {
+  Bytes contents;
+  Encoder(contents).put(wall_now()).put_raw(holder);
+  TRY(repository.prepare(stop));
+  const std::string key = key_of({id, moment.needs_from});
+  const Result<> placed = repository.put(key, contents, stop);
+  if (!placed && placed.error().code != ErrorCode::kExists) return placed;
+  Result<> present = moment.require_backups(repository, stop);
+  if (placed && !present) (void)repository.remove(key, stop);
+  return present;
+}
+
+Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop) {
+  std::vector<std::string> keys;
+  for (const Pin& pin : TRY(named_pins(repository, stop))) {
+    if (pin.id == id) keys.push_back(key_of(pin));
+  }
+  if (!keys.empty()) TRY(repository.remove_all(keys, stop));
+  return !keys.empty();
+}
+
+Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop) {
+  std::vector<Pin> pins = TRY(named_pins(repository, stop));
+  for (Pin& pin : pins) {
+    const Result<Bytes> contents = repository.get(key_of(pin), stop);
+    if (!contents && is_about_contents(contents.error())) continue;
+    if (!contents) return fail(contents.error());
+    Decoder in(*contents);
+    pin.placed_at = in.get<WallTime>();
+    pin.holder = in.rest();
+  }
+  return pins;
+}
+
+}  // namespace tideline::repo

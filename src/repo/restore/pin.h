@@ -1,0 +1,27 @@
+// Makes expiry spare what an unfilled node has yet to fetch: pins/<position>-<id>. Unlike a reader's lease it
+// never lapses, since that node may be down for long and still hold saved writes.
+#pragma once
+
+#include "repo/restore/past_moment.h"
+
+namespace tideline::repo {
+
+// Holds all log from a position on, and every backup that starts there or later.
+struct Pin {
+  std::uint64_t id = 0;
+  Lsn from;
+  std::string holder;  // For people. Empty if the object cannot be read, which holds all the same.
+  WallTime placed_at{};
+
+  // As an operator gives it.
+  [[nodiscard]] std::string name() const { return fmt::format("{:016x}", id); }
+};
+
+// `id` is the caller's, from random_id(). It may be repeated. kConflict if a backup has just expired.
+[[nodiscard]] Result<> place_pin(Repository& repository, const PastMoment& moment, std::uint64_t id,
+                                 std::string_view holder, const std::stop_token& stop);
+// False if there was none.
+[[nodiscard]] Result<bool> release_pin(Repository& repository, std::uint64_t id, const std::stop_token& stop);
+[[nodiscard]] Result<std::vector<Pin>> list_pins(Repository& repository, const std::stop_token& stop);
+
+}  // namespace tideline::repo
