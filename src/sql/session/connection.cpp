@@ -5,23 +5,13 @@
 #include <algorithm>
 
 #include "sql/replication_slots.h"
+#include "sql/session/parameter.h"
 #include "sql/types/text.h"
 
 namespace tideline::sql {
 namespace {
 
-constexpr SqlState kIdleInTransactionTimeout = "25P03";
-constexpr SqlState kTransactionTimeout = "25P04";
-constexpr SqlState kIdleSessionTimeout = "57P05";
 constexpr std::uint32_t kChecksOfLongRun = 8;  // About two thousand rows.
-
-Diagnostic fatal(SqlState state, std::string message) {
-  return {.severity = "FATAL", .sqlstate = std::string(state), .message = std::move(message)};
-}
-
-Instant deadline_after(Instant start, Duration timeout) {
-  return timeout == Duration() ? kNever : start + timeout;
-}
 
 void set_tag(std::string_view command, std::uint64_t rows, std::string& tag) {
   tag = command;
@@ -29,8 +19,6 @@ void set_tag(std::string_view command, std::uint64_t rows, std::string& tag) {
   const fmt::format_int count(rows);
   tag.append(1, ' ').append(count.data(), count.size());
 }
-
-bool is_read_by_catalog(TypeId type) { return is_user_type(type) || (is_oid(type) && type != TypeId::kOid); }
 
 }  // namespace
 
@@ -85,13 +73,13 @@ Diagnostic Connection::handle_failure(const SqlError& error, std::string_view ro
       !error_text_.empty()) {
     diagnostic.position = static_cast<int>(count_characters(error_text_.substr(0, error.location))) + 1;
   }
-  if (error.state == sqlstate::kQueryCanceled && now() >= transaction_deadline()) {
-    diagnostic = fatal(kTransactionTimeout, "terminating connection due to transaction timeout");
+  if (error.state == sqlstate::kQueryCanceled && now() >= timeouts_.transaction_deadline()) {
+    diagnostic = timeouts_.last_words(running_);
   }
   // The node is stopping, or the client is gone.
   if (error.state == sqlstate::kAdminShutdown || error.state == sqlstate::kCannotConnectNow)
     diagnostic.severity = "FATAL";
-  if (killed_.stop_requested()) diagnostic = fatal(sqlstate::kAdminShutdown, terminated().message);
+  if (killed_.stop_requested()) diagnostic = terminated().to_diagnostic("FATAL");
   if (running_) end_statement(diagnostic.sqlstate);
   abort_transaction();
   return diagnostic;
@@ -103,7 +91,7 @@ void Connection::abort_transaction() {
   // That forgot the cancel of a kill, which must stop a long rollback to a savepoint.
   if (killed_.stop_requested()) runtime_.transaction.cancel();
   // The error may have to wait until what it shows is saved, and that wait must time out too.
-  const Instant deadline = deadline_after(now(), runtime_.settings.effects().statement_timeout);
+  const Instant deadline = timeouts_.statement_deadline(now());
   block_.fail();
   runtime_.transaction.set_limits({.deadline = deadline});
   become_idle();
@@ -137,26 +125,15 @@ Outcome<> Connection::log_in(const Login& login) {
   return outcome;
 }
 
-Instant Connection::transaction_deadline() const {
-  if (block_.state() == TransactionBlock::State::kNone) return kNever;
-  return deadline_after(block_.started_at(), runtime_.settings.effects().transaction_timeout);
-}
-
 void Connection::heed_interrupts() const {
   if (killed_.stop_requested()) throw terminated();
   if (cancelled_) throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to user request");
-  if (const Instant deadline = transaction_deadline(); deadline != kNever && now() >= deadline)
+  if (const Instant deadline = timeouts_.transaction_deadline(); deadline != kNever && now() >= deadline)
     throw SqlError(sqlstate::kQueryCanceled, "canceling statement due to transaction timeout");
 }
 
-txn::WaitLimits Connection::limits_from(Instant start) const {
-  const Settings::Effects& effects = runtime_.settings.effects();
-  return {effects.lock_timeout,
-          std::min(deadline_after(start, effects.statement_timeout), transaction_deadline())};
-}
-
 void Connection::set_limits(Instant start) {
-  runtime_.transaction.set_limits(limits_from(start));
+  runtime_.transaction.set_limits(timeouts_.limits_from(start));
   heed_interrupts();  // Only now, as the transaction has just forgotten any cancel.
 }
 
@@ -282,7 +259,7 @@ Portal* Connection::bind_shape(std::shared_ptr<const Shape>& shape, std::string_
   Portal& portal = portals_.create("", shape->prepared);
   for (const TypeId type : shape->prepared->parameters.types) {
     const std::string_view value = shape->parameter(portal.parameters.size(), literals_, portal.arena);
-    portal.parameters.push_back(read_parameter(type, {value}, portal.arena));
+    portal.parameters.push_back(read_parameter(type, {value}, runtime_, portal.arena));
   }
   return shape->folds_alike({&runtime_, &portal.arena, nullptr, portal.parameters.data()}) ? &portal
                                                                                            : nullptr;
@@ -296,7 +273,7 @@ bool Connection::run_by_shape(std::shared_ptr<const Shape> shape, std::string_vi
   Portal* portal = shape->rests() ? nullptr : bind_shape(shape, text);
   if (portal == nullptr) return false;
   if (const auto known = shape->prepared->known_keys(); known && known->keys.size() > 1) {
-    expect(*known, portal->parameters.data());
+    read_ahead_.expect(*known, portal->parameters.data());
     read_anticipated();
   }
   try {
@@ -413,15 +390,6 @@ Outcome<const std::vector<ColumnDescription>*> Connection::describe_portal(std::
   });
 }
 
-Value Connection::read_parameter(Type type, const BoundParameter& parameter, Arena& arena) {
-  if (!parameter.bytes) return {};
-  if (is_read_by_catalog(type.id)) (void)runtime_.take_snapshot();
-  const ByteView bytes = arena.copy(*parameter.bytes);
-  if (parameter.format == WireFormat::kBinary) return parse_binary(type, bytes, runtime_, arena);
-  check_utf8(bytes);
-  return sql::parse_text(type, bytes, runtime_, arena);
-}
-
 void Connection::bind_portal(std::string_view name, std::string_view statement,
                              const std::shared_ptr<Prepared>& prepared,
                              std::span<const BoundParameter> parameters,
@@ -446,7 +414,7 @@ void Connection::bind_portal(std::string_view name, std::string_view statement,
   portal.formats.assign(result_formats.begin(), result_formats.end());
   for (std::size_t i = 0; i < types.size(); ++i)
     portal.parameters.push_back(
-        read_parameter(prepared->parameters.declared(i), parameters[i], portal.arena));
+        read_parameter(prepared->parameters.declared(i), parameters[i], runtime_, portal.arena));
   if (prepared->plannable) {
     error_text_ = prepared->script->text();
     portal.bind();
@@ -479,55 +447,6 @@ Outcome<> Connection::bind(std::string_view name, std::string_view statement,
       parse_again(prepared, *untold);
     }
   });
-}
-
-void Connection::anticipate(std::string_view statement, std::span<const BoundParameter> parameters,
-                            bool alone) try {
-  if (parameters.empty()) return;
-  const Prepared* prepared = statement.empty() && anticipated_unnamed_
-                                 ? anticipated_unnamed_->get()
-                                 : commands_.statement_if_any(statement);
-  if (prepared == nullptr) return;
-  const std::vector<TypeId>& types = prepared->parameters.types;
-  const std::shared_ptr<const KnownKeys> known = prepared->known_keys();
-  if (!known || parameters.size() != types.size() || (alone && known->keys.size() == 1)) return;
-  anticipated_arena_.reset();
-  anticipated_values_.resize(std::max(types.size(), anticipated_values_.size()));
-  for (const std::uint32_t at : known->parameters) {
-    // Taking a snapshot would be an effect.
-    if (is_read_by_catalog(types[at]) || parameters[at].bytes.value_or("").size() > kMaxKeyBytes) return;
-    anticipated_values_[at] = read_parameter(types[at], parameters[at], anticipated_arena_);
-  }
-  expect(*known, anticipated_values_.data());
-} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): bind() reports it, in its turn.
-}
-
-void Connection::expect(const KnownKeys& known, const Value* parameters) try {
-  EvalContext context{&runtime_, &anticipated_arena_, nullptr, parameters};
-  for (const KnownKey& key : known.keys) {
-    key_.clear();
-    for (const KnownKey::Part& part : key.parts) {
-      const Value value = part.value->evaluate(context);
-      if (value.is_large()) return;
-      append_key(part.type, value, part.order, key_);
-    }
-    const std::size_t known_bytes = key_.size();
-    // New rows mostly come last among those that share the start of a key.
-    if (!key.whole) key_ += kAfterKeyPrefix;
-    runtime_.transaction.expect(key.tree, key_, known_bytes);
-  }
-} catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): the statement reports it, if it comes so far.
-}
-
-void Connection::anticipate_unnamed(std::string_view text, std::span<const std::uint32_t> types) {
-  SharedStatements::key_of_parse(runtime_, text, types, key_);
-  anticipated_unnamed_ = shared_.find(key_);
-}
-
-void Connection::read_anticipated() {
-  anticipated_unnamed_.reset();
-  anticipated_arena_.reset();
-  runtime_.transaction.read_expected();
 }
 
 Outcome<PortalState> Connection::execute(std::string_view portal, std::uint32_t row_limit) {
@@ -652,42 +571,10 @@ TransactionStatus Connection::status() const {
                                                           : TransactionStatus::kOpen;
 }
 
-Instant Connection::idle_deadline() const {
-  // A driver may prepare a statement, and send the Sync only with its next request.
-  if (block_.state() == TransactionBlock::State::kImplicit && !has_executed_) return transaction_deadline();
-  const Settings::Effects& effects = runtime_.settings.effects();
-  const bool idle = block_.state() == TransactionBlock::State::kNone;
-  const Duration timeout = idle ? effects.idle_session_timeout : effects.idle_in_transaction_timeout;
-  return std::min(timeout == Duration() ? kNever : now() + timeout, transaction_deadline());
-}
-
-Instant Connection::stall_deadline() const {
-  if (block_.state() == TransactionBlock::State::kNone) return kNever;
-  if (!running_) {
-    return std::min(deadline_after(now(), runtime_.settings.effects().idle_in_transaction_timeout),
-                    transaction_deadline());
-  }
-  // A client that is only slow gets an error instead, and keeps its session.
-  constexpr Duration kGrace = 1s;
-  const Instant timeout =
-      deadline_after(runtime_.statement_started, runtime_.settings.effects().statement_timeout);
-  return std::min(timeout == kNever ? kNever : std::max(timeout, now()) + kGrace, transaction_deadline());
-}
-
-Diagnostic Connection::idle_timeout() const {
-  if (now() >= transaction_deadline())
-    return fatal(kTransactionTimeout, "terminating connection due to transaction timeout");
-  if (running_) return fatal(sqlstate::kQueryCanceled, "terminating connection due to statement timeout");
-  if (block_.state() == TransactionBlock::State::kNone) {
-    return fatal(kIdleSessionTimeout, "terminating connection due to idle-session timeout");
-  }
-  return fatal(kIdleInTransactionTimeout, "terminating connection due to idle-in-transaction timeout");
-}
-
 void Connection::client_paused() {
   paused_ = true;
   // The last statement's time ran out with it, but its answer may have yet to wait.
-  runtime_.transaction.set_limits(limits_from(now()));
+  runtime_.transaction.set_limits(timeouts_.limits_from(now()));
 }
 
 void Connection::cancel() {

@@ -4,9 +4,11 @@
 #include "sql/engine.h"
 #include "sql/session/commands.h"
 #include "sql/session/nested_statements.h"
+#include "sql/session/read_ahead.h"
 #include "sql/session/result_encoder.h"
 #include "sql/session/shared_statements.h"
 #include "sql/session/shown_activity.h"
+#include "sql/session/timeouts.h"
 
 namespace tideline::sql {
 
@@ -29,9 +31,13 @@ class Connection final : public Session {
                  std::span<const BoundParameter> parameters,
                  std::span<const WireFormat> result_formats) override;
   void anticipate(std::string_view statement, std::span<const BoundParameter> parameters,
-                  bool alone) override;
-  void anticipate_unnamed(std::string_view text, std::span<const std::uint32_t> types) override;
-  void read_anticipated() override;
+                  bool alone) override {
+    read_ahead_.anticipate(statement, parameters, alone);
+  }
+  void anticipate_unnamed(std::string_view text, std::span<const std::uint32_t> types) override {
+    read_ahead_.anticipate_unnamed(text, types);
+  }
+  void read_anticipated() override { read_ahead_.read(); }
   Outcome<const std::vector<ColumnDescription>*> describe_portal(std::string_view portal) override;
   Outcome<PortalState> execute(std::string_view portal, std::uint32_t row_limit) override;
   void close_statement(std::string_view statement) override { commands_.close_statement(statement); }
@@ -43,9 +49,9 @@ class Connection final : public Session {
   [[nodiscard]] bool has_just_committed() const override { return gate_.has_just_committed(); }
   [[nodiscard]] bool holds_row_locks() const override { return runtime_.transaction.has_written(); }
   [[nodiscard]] bool last_answer_was_a_read() const override { return gate_.released_a_read(); }
-  [[nodiscard]] Instant idle_deadline() const override;
-  [[nodiscard]] Instant stall_deadline() const override;
-  [[nodiscard]] Diagnostic idle_timeout() const override;
+  [[nodiscard]] Instant idle_deadline() const override { return timeouts_.idle_deadline(has_executed_); }
+  [[nodiscard]] Instant stall_deadline() const override { return timeouts_.stall_deadline(running_); }
+  [[nodiscard]] Diagnostic idle_timeout() const override { return timeouts_.last_words(running_); }
   void cancel() override;
   void client_paused() override;
   [[nodiscard]] std::uint32_t id() const override { return id_; }
@@ -76,7 +82,6 @@ class Connection final : public Session {
 
   // Throws for a kill, a cancel or the transaction's timeout, which short statements never stop to look for.
   void heed_interrupts() const;
-  [[nodiscard]] txn::WaitLimits limits_from(Instant start) const;
   void set_limits(Instant start);
   void begin_statement(const Node* statement);
   // Around Parse, Describe and Bind, which may wait for locks. Their time counts as their statement's.
@@ -84,7 +89,6 @@ class Connection final : public Session {
   void end_preparing() { spent_preparing_ = now() - runtime_.statement_started; }
   void end_statement(std::string_view outcome);
   void become_idle();
-  [[nodiscard]] Instant transaction_deadline() const;
   std::shared_ptr<Script> parse_text(std::string_view text);
   std::shared_ptr<Prepared> prepare(std::string_view text, std::span<const std::uint32_t> parameter_types,
                                     bool named);
@@ -97,8 +101,6 @@ class Connection final : public Session {
   void bind_portal(std::string_view name, std::string_view statement,
                    const std::shared_ptr<Prepared>& prepared, std::span<const BoundParameter> parameters,
                    std::span<const WireFormat> result_formats);
-  void expect(const KnownKeys& known, const Value* parameters);
-  Value read_parameter(Type type, const BoundParameter& parameter, Arena& arena);
 
   // False if the text is SQL.
   bool run_replication_command(std::string_view text);
@@ -127,6 +129,8 @@ class Connection final : public Session {
   SharedStatements& shared_;
   NestedStatements nested_;
   ResultEncoder results_{runtime_};
+  Timeouts timeouts_{runtime_, block_};
+  ReadAhead read_ahead_{runtime_, commands_, shared_};
 
   std::string_view error_text_;  // What an error's location refers to.
   Instant statement_ended_ = now();
@@ -137,13 +141,10 @@ class Connection final : public Session {
   bool replicates_ = false;
   bool was_in_recovery_ = false;
   std::string tag_;
-  std::vector<Value> anticipated_values_;
-  Arena anticipated_arena_{runtime_.memory};
-  std::optional<std::shared_ptr<Prepared>> anticipated_unnamed_;  // Null if its text is new.
   std::optional<Untold> untold_;
   std::optional<Told> told_;
   Literals literals_;
-  Bytes key_;  // Of a shared statement, or of an anticipated row.
+  Bytes key_;  // Of a shared statement.
 
   SlowLog& slow_log_;
   ShownActivity shown_;
