@@ -30,3 +30,19 @@ the entry behind, and `count(*)` of the empty table was 1. A helper that was fou
 Dropping or renaming a helper let another take its name, so that is refused as replacing it was. So is a function that could take over such a call,
 by its creation, a rename or a move. Advising `REINDEX` came first, but left wrong answers until then. Refusing the name in every schema would
 stop tenants from having a schema each, so a call's own schema and its function's `SET search_path` count.
+
+## Readers, and roles
+
+That left readers. One whose `search_path` found another helper, or whose zone gave a literal another time, got other rows through the index than without it.
+Writers had a gap too: `SET search_path = "$user", public` on the function, or a path with a schema that a role may not use, gave each role its own entries, and both runs agreed.
+
+| Option | Verdict |
+|---|---|
+| Bind a body's names when the function is created | PostgreSQL binds them at each call, and a dump may create the helper later |
+| Run an indexed function under one path everywhere | `CREATE INDEX` would change what queries answer |
+| Refuse bare names | Schemas that PostgreSQL loads would not load |
+| Read the words of the bodies when planning, and pass the index over if one may mean something else here | Chosen (`routine/session_reliance.h`). A session in another zone keeps each index whose bodies have no time literal and compute no zone |
+
+The same reading refuses a write whose names depend on the role. It errs towards a scan: a variable that is named like two schemas' functions counts too.
+
+A `CHECK` stores nothing that could disagree with its table, so its function still runs under the writer's path, as in PostgreSQL.

@@ -226,6 +226,48 @@ TEST_F(RoutineTest, AnIndexsFunctionCannotFollowTheSession) {
           {"DROP FUNCTION cut, tardy CASCADE", "DROP FUNCTION"}});
 }
 
+TEST_F(RoutineTest, ASessionReadsNoIndexWhoseFunctionMeansSomethingElseToIt) {
+  given(R"(CREATE SCHEMA own; CREATE SCHEMA empty;
+      CREATE FUNCTION own.cut() RETURNS timestamptz LANGUAGE sql IMMUTABLE AS $$SELECT timestamptz '2030-01-01'$$;
+      CREATE FUNCTION cut() RETURNS timestamptz LANGUAGE sql IMMUTABLE AS $$SELECT timestamptz '2020-01-01'$$;
+      CREATE FUNCTION past(t timestamptz) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT t >= "cut"()';
+      CREATE FUNCTION late(t timestamptz) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT public.past(t)';
+      CREATE TABLE paid (t timestamptz); CREATE INDEX ON paid (t) WHERE late(t); CREATE INDEX ON paid (past(t));
+      INSERT INTO paid VALUES ('2020-01-01 01:00+00'), ('2025-01-01 00:00+00'); SET enable_seqscan = off;
+      PREPARE counts AS SELECT (SELECT count(*) FROM paid WHERE late(t)) * 10 +
+                               (SELECT count(*) FROM paid WHERE past(t) > false))");
+  expect({{"EXECUTE counts", "22"},
+          {"SET search_path = own, public; EXECUTE counts", "0"},
+          {"SET search_path = empty, public; EXECUTE counts", "22"},
+          {"SET TimeZone = 'America/New_York'; EXECUTE counts", "11"}});
+}
+
+TEST_F(RoutineTest, SettingsThatAFunctionDoesNotFollowLeaveItsIndexInUse) {
+  given(
+      R"(CREATE SCHEMA own; CREATE FUNCTION own.tag(int8) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT ''$$;
+      CREATE FUNCTION tag(int8) RETURNS text LANGUAGE sql IMMUTABLE AS $$SELECT 'no. 100' || $1::text$$;
+      CREATE FUNCTION label(int8) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(public.tag($1))';
+      CREATE INDEX labelled ON account (label(cents)))");
+  TestSession other(node);
+  EXPECT_TRUE(other("SET search_path = own, public; SET TimeZone = 'Asia/Tokyo'; SET enable_seqscan = off;"
+                    "EXPLAIN SELECT * FROM account WHERE label(cents) = 'x'")
+                  .contains("labelled"));
+}
+
+TEST_F(RoutineTest, AnIndexsFunctionCannotFollowTheRole) {
+  given(R"(CREATE SCHEMA AUTHORIZATION CURRENT_USER;
+      CREATE FUNCTION fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 1';
+      CREATE FUNCTION public.fee() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2';
+      CREATE FUNCTION tip() RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 3';
+      CREATE FUNCTION charged(int) RETURNS int LANGUAGE sql IMMUTABLE SET search_path = "$user", public
+        AS 'SELECT $1 + fee()';
+      CREATE FUNCTION tipped(int) RETURNS int LANGUAGE sql IMMUTABLE SET search_path = "$user", public
+        AS 'SELECT $1 + tip()';
+      CREATE TABLE charges (n int); CREATE INDEX ON charges (charged(n));
+      CREATE TABLE tips (n int); CREATE INDEX ON tips (tipped(n)))");
+  expect({{"INSERT INTO charges VALUES (1)", "0A000"}, {"INSERT INTO tips VALUES (1)", "INSERT 0 1"}});
+}
+
 TEST_F(RoutineTest, NoFunctionTakesOverACallOfAnIndexsFunction) {
   const auto create = [](std::string_view head, std::string_view result, std::string_view options = "") {
     return fmt::format("CREATE OR REPLACE FUNCTION {} RETURNS int8 LANGUAGE sql IMMUTABLE {} AS 'SELECT {}';",

@@ -7,6 +7,7 @@
 #include "sql/plan/implication.h"
 #include "sql/plan/restrictions.h"
 #include "sql/plan/sizes.h"
+#include "sql/routine/session_reliance.h"
 
 namespace tideline::sql {
 namespace {
@@ -208,8 +209,10 @@ class PathFinder {
 
   // Its entries were made under the default settings.
   [[nodiscard]] bool means_the_same_here(const Index& index) const {
-    return !index.reads_settings || !index.any_expression([&](const Expr& expr) {
-      return departs_from_defaults(expr, scope_.planning.execution.runtime());
+    if (!index.reads_settings && !table_.calls_routines) return true;
+    Runtime& runtime = scope_.planning.execution.runtime();
+    return !index.any_expression([&](const Expr& expr) {
+      return departs_from_defaults(expr, runtime) || calls_follow_session(runtime, expr);
     });
   }
 

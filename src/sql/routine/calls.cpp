@@ -5,6 +5,7 @@
 #include "sql/expr/composites.h"
 #include "sql/routine/activation.h"
 #include "sql/routine/programs.h"
+#include "sql/routine/session_reliance.h"
 #include "sql/types/array.h"
 
 namespace tideline::sql {
@@ -92,6 +93,11 @@ Value invoke(Runtime& runtime, Oid oid, const Invocation& call, Arena& arena) {
   if (definer != 0) surroundings.become(definer);
   if (call.is_for_index) runtime.frame().is_for_index = true;
   OwnSettings settings(runtime, routine);
+  if (runtime.frame().is_for_index && (definer != 0 || !routine.settings.empty()) &&
+      names_follow_role(runtime, routine)) {
+    throw unsupported("in an index, a function whose names mean other objects for other roles")
+        .with_hint("Qualify the names in its body with their schemas.");
+  }
   const Value result = without_location([&] {
     const std::shared_ptr<const Program> program =
         runtime.services.programs->get(runtime, routine, call.trigger_table);
