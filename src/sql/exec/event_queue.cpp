@@ -78,13 +78,12 @@ void EventQueue::run_immediate(const txn::Snapshot& snapshot) {
 }
 
 // A trigger may defer more, for the next round. Its own SET CONSTRAINTS does not find those of this one.
-void EventQueue::run_deferred(Sources sources) {
+void EventQueue::run_deferred(bool commits) {
   const auto is_due = [&](const Backlog& backlog) {
-    if (!sources) return true;
+    if (commits) return true;
     // What a trigger has deferred anew waits for the commit.
     const auto named = choices_.named.find(backlog.source);
-    const bool deferred = named != choices_.named.end() ? named->second : choices_.all.value_or(false);
-    return !deferred && std::ranges::count(*sources, backlog.source) > 0;
+    return !(named != choices_.named.end() ? named->second : choices_.all.value_or(true));
   };
   std::optional<Runtime::SeenByCallees> seen_by_stable_triggers;
   for (std::vector<Backlog> due;; due.clear()) {
@@ -107,15 +106,13 @@ void EventQueue::run_deferred(Sources sources) {
 
 void EventQueue::set_deferred(Sources sources, bool deferred) {
   used_ = true;
+  earlier_choices_.try_emplace(level_, choices_);
   if (sources) {
     for (const Oid source : *sources) choices_.named[source] = deferred;
   } else {
     choices_ = {.all = deferred};
   }
-  if (deferred) return;
-  std::vector<Oid> waiting;
-  std::ranges::transform(backlogs_, std::back_inserter(waiting), &Backlog::source);
-  run_deferred(sources.value_or(waiting));
+  if (!deferred) run_deferred(false);
 }
 
 void EventQueue::require_none_pending(const Table& table, std::string_view action) const {
@@ -127,8 +124,10 @@ void EventQueue::require_none_pending(const Table& table, std::string_view actio
 }
 
 void EventQueue::end_transaction() noexcept {
-  if (std::exchange(used_, false) || !runtime_.frame().targets.empty()) [[unlikely]]
+  if (std::exchange(used_, false) || !runtime_.frame().targets.empty()) [[unlikely]] {
     roll_back_to({});
+    choices_ = {};
+  }
 }
 
 void EventQueue::roll_back_to(Mark mark) noexcept {
@@ -138,8 +137,16 @@ void EventQueue::roll_back_to(Mark mark) noexcept {
   frame.has_undecided_events = false;
   frame.targets.clear();
   deferred_.truncate(mark.deferred_events);
-  choices_ = std::move(mark.choices);
+  const auto undone = earlier_choices_.lower_bound(mark.level);
+  if (undone != earlier_choices_.end()) choices_ = std::move(undone->second);
+  earlier_choices_.erase(undone, earlier_choices_.end());
+  level_ = mark.level;
   backlogs_ = std::move(mark.backlogs);
+}
+
+void EventQueue::release(const Mark& mark) noexcept {
+  earlier_choices_.erase(earlier_choices_.lower_bound(mark.level), earlier_choices_.end());
+  level_ = mark.level - 1;
 }
 
 Reference* EventQueue::find(const QueuedEvent::Head& head) {

@@ -33,7 +33,7 @@ class EventQueue {
  public:
   struct Mark {
     std::uint64_t deferred_events = 0;
-    Choices choices;
+    std::uint64_t level = 0;
     std::vector<Backlog> backlogs;
   };
 
@@ -70,7 +70,7 @@ class EventQueue {
   }
   void before_commit() {
     if (!backlogs_.empty()) [[unlikely]]
-      run_deferred(std::nullopt);
+      run_deferred(true);
   }
   void end_transaction() noexcept;
 
@@ -80,14 +80,17 @@ class EventQueue {
   // Throws 55006 while the table's writes have events, which its present definition shaped.
   void require_none_pending(const Table& table, std::string_view action) const;
 
-  [[nodiscard]] Mark mark() const { return {deferred_.size(), choices_, backlogs_}; }
+  // Begins a savepoint's level, which lasts until it is released.
+  [[nodiscard]] Mark mark() { return {deferred_.size(), ++level_, backlogs_}; }
   void roll_back_to(Mark mark) noexcept;
+  // As in PostgreSQL, an outer savepoint then undoes its SET CONSTRAINTS only with an earlier one of its own.
+  void release(const Mark& mark) noexcept;
 
  private:
   void open_backlog(const QueuedEvent::Head& head);
   void defer(const QueuedEvent& event);
   void run_immediate(const txn::Snapshot& snapshot);
-  void run_deferred(Sources sources);
+  void run_deferred(bool commits);
   void run(const QueuedEvent& event);
   void run_for_key(const QueuedEvent& event);
   // Null if the key has been dropped.
@@ -97,6 +100,8 @@ class EventQueue {
   bool used_ = false;
   EventList deferred_;
   Choices choices_;
+  std::uint64_t level_ = 0;
+  std::map<std::uint64_t, Choices> earlier_choices_;  // By level: those before its first SET CONSTRAINTS.
   std::vector<Backlog> backlogs_;
   std::vector<Oid> in_use_;
   CatalogPtr catalog_;  // That of references_.

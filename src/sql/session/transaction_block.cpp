@@ -143,6 +143,7 @@ std::string_view TransactionBlock::run(const PgQuery__TransactionStmt& statement
       require_explicit("RELEASE SAVEPOINT");
       const std::size_t released = find_savepoint(statement.savepoint_name);
       runtime_.mode.read_only = savepoints_[released].read_only;  // Unlike a setting, it ends here.
+      runtime_.events.release(savepoints_[released].events);
       savepoints_.resize(released);
       runtime_.mode.in_savepoint = !savepoints_.empty();
       return "RELEASE";
