@@ -91,12 +91,10 @@ bool rejects_nulls_of(const QueryScope& scope, const ExprPtr& term, RelationSet 
 
 bool is_equality(const Expr& term) { return term.kind == kCompare && term.op == CompareOp::kEqual; }
 bool is_own_column(const ExprPtr& expr) { return expr->kind == kColumn && expr->levels_up == 0; }
+bool is_fixed(const ExprPtr& value) { return value->kind == kConstant || value->kind == kParameter; }
 
 // The constant or parameter that a column equals in each row of the group. Null if none is known.
 ExprPtr fixed_value_of(const QueryScope& scope, const JoinGroup& group, const Expr& column) {
-  const auto is_fixed = [](const ExprPtr& value) {
-    return value->kind == kConstant || value->kind == kParameter;
-  };
   for (const ExprPtr& term : group.conditions) {
     for (std::size_t side = 0; side < 2 && is_equality(*term); ++side) {
       if (same_expr(*term->args[side], column) && is_fixed(term->args[1 - side])) return term->args[1 - side];
@@ -123,6 +121,36 @@ void carry_values_to_effects(const QueryScope& scope, JoinGroup& group) {
     }
   }
   std::ranges::move(carried, std::back_inserter(group.conditions));
+}
+
+// A comparison with each column's fixed value in its place. Null unless all have one.
+ExprPtr with_fixed_values(const QueryScope& scope, const JoinGroup& group, const Expr& node) {
+  if (node.kind != kCompare || std::ranges::none_of(node.args, is_own_column)) return nullptr;
+  Expr fixed = node;
+  for (ExprPtr& side : fixed.args) {
+    if (is_own_column(side)) side = fixed_value_of(scope, group, *side);
+    if (!side || !is_fixed(side)) return nullptr;
+  }
+  return finish(std::move(fixed));
+}
+
+// What the fixed values decide is tested before any row is read, so that it costs no calls.
+void decide_ahead_of_effects(const QueryScope& scope, JoinGroup& group) {
+  const auto calls = [&](const ExprPtr& term) { return calls_effect(scope.planning.execution, *term); };
+  if (group.items.size() < 2 && std::ranges::none_of(group.conditions, calls)) return;
+  std::vector<ExprPtr> terms;
+  if (is_plainly_empty(scope, group)) terms.push_back(make_constant(TypeId::kBool, Value::boolean(false)));
+  const auto holds = [&](const ExprPtr& arm) {
+    const ExprPtr fixed = with_fixed_values(scope, group, *arm);
+    return fixed && is_true(scope.fold(fixed));
+  };
+  for (const ExprPtr& term : group.conditions) {
+    scope.planning.execution.runtime().check_interrupts();
+    const ExprPtr gate = with_fixed_values(scope, group, *term);
+    if (gate && !same_expr(*gate->args[0], *gate->args[1])) terms.push_back(gate);
+    if (term->kind != kOr || !calls(term) || std::ranges::none_of(term->args, holds)) terms.push_back(term);
+  }
+  group.conditions = std::move(terms);
 }
 
 bool is_indexed(const QueryScope& scope, Slot slot) {
@@ -233,6 +261,29 @@ void add_terms(const QueryScope& scope, const ExprPtr& condition, std::vector<Ex
   add_simplified(scope, simplify_condition(scope.fold(condition)), terms);
 }
 
+bool is_plainly_empty(const QueryScope& scope, const JoinGroup& group) {
+  if (std::ranges::any_of(group.conditions, is_untrue)) return true;
+  return std::ranges::any_of(group.items, [&](const JoinGroup::Item& item) {
+    const Relation* relation = item.relation;
+    if (relation == nullptr) return false;
+    std::vector<ExprPtr> nulls;
+    for (const ExprPtr& term : group.conditions) {
+      if (term->kind != kIsNull || !is_own_column(term->args[0]) ||
+          scope.relation_of(term->args[0]->index) != relation)
+        continue;
+      const Slot column = term->args[0]->index - relation->first;
+      if (relation->table != nullptr && column < relation->table->columns.size() &&
+          relation->table->columns[column].not_null)
+        return true;
+      Expr inside = *term;
+      inside.args = {make_column(term->args[0]->type, column)};
+      nulls.push_back(finish(std::move(inside)));
+    }
+    const BoundSelect* query = relation->derived ? relation->derived->as_select() : nullptr;
+    return query != nullptr && query->is_empty_under(nulls);
+  });
+}
+
 JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group) {
   JoinGroup simple{group.items, {}, group.hints};
   for (const ExprPtr& condition : group.conditions) add_terms(scope, condition, simple.conditions);
@@ -248,7 +299,10 @@ JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group) {
     for (const ExprPtr& condition : side->conditions) add_terms(scope, condition, simple.conditions);
     i += side->items.size();
   }
-  if (scope.planning.execution.effects > 0) carry_values_to_effects(scope, simple);
+  if (scope.planning.execution.effects > 0) {
+    carry_values_to_effects(scope, simple);
+    decide_ahead_of_effects(scope, simple);
+  }
   simple.conditions = with_effects_postponed(scope.planning.execution, std::move(simple.conditions));
   for (const ExprPtr& term : simple.conditions) add_time_hints(scope, *term, simple.hints);
   return simple;

@@ -20,5 +20,7 @@ void add_hints(QueryScope& scope, const Node* where, JoinGroup& group);
 // The group with its conditions as such terms, and with inner joins for those outer joins whose unmatched
 // rows the conditions would remove.
 [[nodiscard]] JoinGroup simplify_joins(const QueryScope& scope, const JoinGroup& group);
+// Whether it has no rows whatever the data: a condition is false, or seeks a NULL in a NOT NULL column.
+[[nodiscard]] bool is_plainly_empty(const QueryScope& scope, const JoinGroup& group);
 
 }  // namespace tideline::sql

@@ -22,6 +22,7 @@ class Derived {
   // It calls a volatile function or locks rows, so it matters how often it is run.
   [[nodiscard]] virtual bool has_effects() const { return false; }
   [[nodiscard]] virtual bool has_joins() const { return false; }
+  [[nodiscard]] virtual const BoundSelect* as_select() const { return nullptr; }
   // Whether it is sure to test this volatile condition of a Demand, which spares calls of its own effects or
   // of the condition's. The reader then must not.
   [[nodiscard]] virtual bool takes_over(const ExprPtr& /*condition*/) const { return false; }
@@ -36,6 +37,7 @@ class DerivedSelect final : public Derived {
                 Untyped untyped = Untyped::kAsText);
 
   [[nodiscard]] const BoundSelect& bound() const { return *bound_; }
+  [[nodiscard]] const BoundSelect* as_select() const override { return planned_ ? nullptr : bound_.get(); }
   void convert_output(std::size_t column, Type type);
   [[nodiscard]] bool has_effects() const override { return has_effects_; }
   // As a query of its own, and only once.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/exec/join.h"
+#include "sql/exec/window.h"
 #include "sql/plan/conditions.h"
 #include "sql/plan/effects.h"
 #include "sql/plan/explained.h"
@@ -194,6 +195,9 @@ class JoinBuilder {
     }
     Conjuncts left = conjuncts;
     std::erase_if(left, [&](const Conjunct* conjunct) { return order_.is_taken_over(relation, *conjunct); });
+    Conjuncts shared;
+    for (; !left.empty() && is_effect_of_joined_row(relation, *left.back()); left.pop_back())
+      shared.insert(shared.begin(), left.back());
     if (relation.derived) {
       const Demand demand = order_.demand_of(relation, conjuncts, order);
       PlannedSource planned = relation.derived->plan(slots_, relation.first, demand);
@@ -206,13 +210,48 @@ class JoinBuilder {
                   [&](const Assignment& field) { return !relation.used[field.slot - relation.first]; });
     if (!relation.packed.empty())
       relation.source = make_projection(slots_, std::move(relation.source), std::move(relation.packed));
+    OperatorPtr rows = make_filter(slots_, std::move(relation.source), all_of(left));
+    for (const Conjunct* effect : shared) rows = test_once_for_repeats(std::move(rows), effect->expr);
+    left.insert(left.end(), shared.begin(), shared.end());
     const ExprPtr filter = all_of(left);
-    return explained(make_filter(slots_, std::move(relation.source), filter), [&](PlanNode& node) {
+    return explained(std::move(rows), [&](PlanNode& node) {
       node.type = relation.kind;
       if (!relation.name.starts_with('*')) node.relation = relation.name;
       node.estimate = choice.estimate;
       node.add("Filter", describe(scope_, filter));
     });
+  }
+
+  // Whether it reads just the key of one table's row, which the join inside `relation` may repeat.
+  [[nodiscard]] bool is_effect_of_joined_row(const Relation& relation, const Conjunct& term) const {
+    const BoundSelect* query = relation.derived ? relation.derived->as_select() : nullptr;
+    if (query == nullptr || term.is_hint || term.needs.relations != relation.bit || term.needs.outer ||
+        !calls_effect(slots_.execution, *term.expr))
+      return false;
+    SlotList outputs;
+    scope_.collect_slots(*term.expr, outputs);
+    for (Slot& slot : outputs) slot -= relation.first;
+    return query->identifies_joined_row(outputs);
+  }
+
+  OperatorPtr test_once_for_repeats(OperatorPtr rows, const ExprPtr& test) {
+    SlotList read;
+    scope_.collect_slots(*test, read);
+    std::vector<SortKey> identity;
+    for (const Slot slot : read) {
+      const Relation& owner = *scope_.relation_of(slot);
+      identity.push_back({make_column(owner.columns[slot - owner.first].type, slot), {}});
+    }
+    const ExprPtr number = make_column(TypeId::kInt8, slots_.add());
+    const ExprPtr known = make_column(TypeId::kBool, slots_.add());
+    const auto when = [&](CompareOp op, const ExprPtr& then) {
+      return make_and({make_compare(op, number, make_constant(TypeId::kInt8, Value::integer(1))), then});
+    };
+    rows = make_row_numbers(slots_, std::move(rows), std::move(identity), number->index);
+    rows = make_projection(
+        slots_, std::move(rows),
+        {{known->index, make_or({when(CompareOp::kEqual, test), when(CompareOp::kNotEqual, known)})}});
+    return make_filter(slots_, std::move(rows), known);
   }
 
   OperatorPtr build_scan(const Relation& relation, AccessPath path, const ExprPtr& filter,

@@ -102,6 +102,34 @@ class SelectPlanner final : public BoundSelect, private SelectClauses {
     return from_.items.size() > 1 || std::ranges::any_of(scope_.relations, joins);
   }
 
+  [[nodiscard]] bool is_empty_under(const std::vector<ExprPtr>& conditions) const override {
+    scope_.planning.execution.check_stack();
+    if (is_grouped() && group_keys_.empty()) return false;
+    JoinGroup from = from_;
+    add_conditions({.conditions = conditions}, from);
+    return is_plainly_empty(scope_, from);
+  }
+
+  [[nodiscard]] bool identifies_joined_row(const SlotList& outputs) const override {
+    if (from_.items.size() < 2 || !serves_order_of_reader() || !locks_.empty()) return false;
+    return std::ranges::any_of(from_.items, [&](const JoinGroup::Item& item) {
+      const Relation* own = item.relation;
+      const Index* key = own != nullptr && own->table != nullptr ? own->table->primary_key() : nullptr;
+      if (key == nullptr) return false;
+      std::set<Slot> columns;
+      for (const Slot output : outputs) {
+        const Expr& target = *targets_[output];
+        if (target.kind != ExprKind::kColumn || target.levels_up > 0 ||
+            scope_.relation_of(target.index) != own)
+          return false;
+        columns.insert(target.index - own->first);
+      }
+      return columns.size() == key->parts.size() && std::ranges::all_of(key->parts, [&](const KeyPart& part) {
+               return columns.contains(part.column);
+             });
+    });
+  }
+
   [[nodiscard]] Estimate estimate(const Demand& demand) const override {
     scope_.planning.execution.check_stack();
     // Each level of stacked views asks several times, so without this the work would multiply.

@@ -48,6 +48,10 @@ class BoundSelect {
   [[nodiscard]] virtual bool can_filter_rows_by(const ExprPtr& condition) const = 0;
   // Also in the subqueries of its FROM.
   [[nodiscard]] virtual bool has_joins() const = 0;
+  // Whether its conditions, with those of a Demand, are plainly false.
+  [[nodiscard]] virtual bool is_empty_under(const std::vector<ExprPtr>& conditions) const = 0;
+  // Whether its rows are just those of a join, and these outputs are the primary key of one of its tables.
+  [[nodiscard]] virtual bool identifies_joined_row(const SlotList& outputs) const = 0;
   [[nodiscard]] virtual Estimate estimate(const Demand& demand) const = 0;
   // Only once.
   [[nodiscard]] virtual PlannedSelect plan(const Demand& demand) = 0;

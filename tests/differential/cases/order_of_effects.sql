@@ -96,6 +96,17 @@ SELECT count(*) FROM (SELECT due FROM chores WHERE nextval('calls') + id > 0 GRO
 SELECT count(*) FROM (SELECT due FROM chores WHERE nextval('calls') + id > 0 UNION ALL SELECT due FROM chores) c WHERE due < clock_timestamp()
 SELECT count(*) FROM steps JOIN (SELECT * FROM chores WHERE nextval('calls') + id > 0) c ON chore = id WHERE due < clock_timestamp()
 SELECT count(*) FROM steps, LATERAL (SELECT * FROM chores WHERE id = chore AND nextval('calls') + id > 0) c WHERE due < clock_timestamp()
+-- No call for a repeat of one row, beside a side that is plainly empty, or where constants decide.
+SELECT setval('calls', 1)
+SELECT count(*) FROM (SELECT id FROM chores LEFT JOIN steps ON chore = id) a WHERE EXISTS (SELECT FROM chores q WHERE q.id = a.id AND nextval('calls') * 0 + q.id <> 2); SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) a JOIN (SELECT * FROM steps WHERE false) b ON chore = id; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) a LEFT JOIN (SELECT * FROM steps WHERE false) b ON chore = id; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT count(*) n FROM steps WHERE false) b WHERE nextval('calls') + n > 0; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT * FROM chores WHERE nextval('calls') + id > 0) a JOIN (SELECT * FROM chores) b USING (due) WHERE b.id IS NULL; SELECT nextval('calls')
+SELECT count(*) FROM (SELECT id FROM steps LEFT JOIN chores ON id = chore + 5) a WHERE id IS NULL AND nextval('calls') > 0; SELECT nextval('calls')
+SELECT * FROM (SELECT 2 id, 1 k) a WHERE nextval('calls') + k < 0 OR id = 2; SELECT nextval('calls')
+SELECT * FROM (SELECT 2 id, 1 k) a WHERE nextval('calls') + k < 0 OR id = 3; SELECT nextval('calls')
+SELECT * FROM (SELECT 2 id) a JOIN (SELECT * FROM chores WHERE nextval('calls') + id > 0) b USING (id) WHERE b.id = 3 AND nextval('calls') + a.id > 0; SELECT nextval('calls')
 DROP TABLE chores, steps; DROP SEQUENCE calls
 -- A function in FROM runs again only for other arguments.
 CREATE SEQUENCE rounds; CREATE FUNCTION two_rounds(n int) RETURNS TABLE (r bigint, t text) LANGUAGE plpgsql AS $$BEGIN RETURN QUERY SELECT nextval('rounds'), 'n' || n FROM generate_series(1, 2); END$$
