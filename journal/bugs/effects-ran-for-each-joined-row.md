@@ -41,8 +41,29 @@ Our counts vary a little between runs.
 
 All rows were PostgreSQL's. In 8,288 further joins with advisory locks they were too, and no returned row lacked its lock.
 
-**Open.** Most of the 29 need what PostgreSQL does before it plans: it merges a subquery's tables into the reader's join, folds a subquery of constants, or proves a side empty.
-The plainest: a subquery holds a join, and the effect is in a correlated `EXISTS`, or the subquery is inner-joined. Each makes 16 calls against 8.
+## What PostgreSQL decides before it plans
+
+Most of the 29 came from that. Four kinds were plain. They were measured in two steps, not each by itself.
+
+6. A join with a side that is plainly empty reads nothing: `WHERE false`, or `IS NULL` on a `NOT NULL` column, also inside subqueries.
+7. A comparison of columns whose values are fixed, by an equality or by a subquery of constants, is tested before any row is read. If it decides an `OR`, the call in that is dropped.
+8. A term that reads just one table's primary key, through a subquery whose join repeats the row, is tested once for the repeats that follow one another.
+   It had looked like an `EXISTS` that ran twice for a row, but there were two rows. Equal values of other columns cannot share a call, since they may be of different rows.
+9. `x IN (SELECT ...)` makes the outer join that gives `x` an inner one.
+
+| Calls in the same 2,500 joins, against PostgreSQL 18 | With 1 to 5 | With 1 to 8 | With 1 to 9 |
+|---|--:|--:|--:|
+| More, and PostgreSQL's count is the same in all 108 | 29 | 19 | 18 |
+| More than in all 108, whose counts differ | 9 | 7 | 7 |
+| More, but some plan of PostgreSQL's makes at least as many | 179 | 171 | 175 |
+| The same | 1,421 | 1,435 | 1,431 |
+| Fewer | 862 | 868 | 869 |
+| Other rows than PostgreSQL's | 0 | 0 | 0 |
+
+**The rest are no wrong answers.** PostgreSQL's manual promises no count. "Function Volatility Categories" says that a volatile function is evaluated again at every row
+where its value is needed, which sets no upper bound. "Expression Evaluation Rules" leaves the order undefined, and warns against relying on side effects in `WHERE` and `HAVING`,
+since the planner reorganizes them. In these joins the drawn number did not decide a row. Where it does, the rows follow the plan on both systems.
+Matching the last 25 would take merging subqueries into their reader's join, and testing terms in PostgreSQL's very order.
 
 **Fewer calls** are left alone: they are calls for rows that are not returned, or repeats. PostgreSQL's count was the same in all 108 ways for 176 of 860 such queries.
 

@@ -83,6 +83,9 @@ bool rejects_nulls_of(const QueryScope& scope, const ExprPtr& term, RelationSet 
     const Relation* owner =
         node.kind == kColumn && node.levels_up == 0 ? scope.relation_of(node.index) : nullptr;
     if (owner == nullptr || (owner->bit & relations) == 0 || ++tried > kMostTried) return false;
+    if (term->kind == kSubquery && term->subquery == SubqueryKind::kAny && term->op == CompareOp::kEqual &&
+        term->args[0].get() == &node)
+      return true;
     return implies(
         {&term, 1},
         finish({.kind = kIsNotNull, .type = TypeId::kBool, .args = {make_column(node.type, node.index)}}));

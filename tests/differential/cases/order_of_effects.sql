@@ -107,6 +107,8 @@ SELECT count(*) FROM (SELECT id FROM steps LEFT JOIN chores ON id = chore + 5) a
 SELECT * FROM (SELECT 2 id, 1 k) a WHERE nextval('calls') + k < 0 OR id = 2; SELECT nextval('calls')
 SELECT * FROM (SELECT 2 id, 1 k) a WHERE nextval('calls') + k < 0 OR id = 3; SELECT nextval('calls')
 SELECT * FROM (SELECT 2 id) a JOIN (SELECT * FROM chores WHERE nextval('calls') + id > 0) b USING (id) WHERE b.id = 3 AND nextval('calls') + a.id > 0; SELECT nextval('calls')
+SELECT count(*) FROM steps LEFT JOIN chores ON id = chore AND nextval('calls') + chore > 0 WHERE id IN (TABLE steps) AND id IS NULL; SELECT nextval('calls')
+SELECT count(*) FROM steps LEFT JOIN chores ON id = chore + 5 WHERE id NOT IN (TABLE steps LIMIT 0)
 DROP TABLE chores, steps; DROP SEQUENCE calls
 -- A function in FROM runs again only for other arguments.
 CREATE SEQUENCE rounds; CREATE FUNCTION two_rounds(n int) RETURNS TABLE (r bigint, t text) LANGUAGE plpgsql AS $$BEGIN RETURN QUERY SELECT nextval('rounds'), 'n' || n FROM generate_series(1, 2); END$$
