@@ -107,6 +107,16 @@ struct MovedAway : testing::Test, RecordOwner {
     must(rename_file(node.dir.path() / "away", place));
     node.reopen();
   }
+  void collect_while_a_file_is(const std::function<Bytes(Bytes)>& spoiled) {
+    const Path place = kept().files().folder() / kept().files().ending_at(Lsn(kMiB))->name();
+    const Bytes whole = must(read_file(place));
+    must(replace_file(place, spoiled(whole)));
+    for (int round = 0; round < 3; ++round) collect();  // A record at either border may spoil one.
+    EXPECT_TRUE(std::ranges::any_of(kept().files().list_kept(), &RecordFile::is_pack)) << "the rest goes on";
+    node.close();
+    must(replace_file(place, whole));
+    node.reopen();
+  }
 
   SilentOwner silent;
   std::vector<Lsn> needed;
@@ -122,6 +132,27 @@ TEST_F(MovedAway, AFileThatWasMissingAtAStartCanBePutBack) {
 TEST_F(MovedAway, AFileThatLeftARunningNodeCanBePutBack) {
   collect_without_a_file(false);
   EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(MovedAway, AFileThatIsHalfCopiedBackIsNotReplaced) {
+  collect_while_a_file_is([](const Bytes& whole) { return whole.substr(0, whole.size() / 2); });
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(MovedAway, NorIsOneWhoseCopyBeganWithItsSize) {
+  collect_while_a_file_is([](const Bytes& whole) { return Bytes(whole.size(), '\0'); });
+  EXPECT_EQ(count_readable(), needed.size());
+}
+
+TEST_F(MovedAway, AFileThatIsStillBeingCopiedIsNotReused) {
+  const SharedRecordFile file = kept().files().ending_at(Lsn(kMiB));
+  const Path place = kept().files().folder() / file->name();
+  must(replace_file(place, Bytes(file->bytes / 2, '\0')));
+  const ScratchDir elsewhere;
+  Bin bin(elsewhere.path());
+  must(kept().files().give_up(file, bin));
+  EXPECT_FALSE(path_exists(place));
+  EXPECT_EQ(bin.bytes(), 0);
 }
 
 TEST_F(Kept, TheNumberOfAPackThatIsAwayIsNotGivenAgain) {

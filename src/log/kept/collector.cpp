@@ -195,23 +195,27 @@ Result<> Collector::pack(Extent stretch, std::vector<Lsn> ends, const Path& unfi
   std::ranges::sort(ends);
   ends.erase(std::ranges::unique(ends).begin(), ends.end());
   RecordFile pack{stretch.start, stretch.end, files_.next_pack_number()};
-  const auto bytes = write_pack(pack, ends, unfinished, stop);
-  pack.bytes = bytes.value_or(std::nullopt).value_or(0);
-  if (bytes && !*bytes) {
-    spare(stretch);
+  const auto written = write_pack(pack, ends, unfinished, stop);
+  if (written && written->unreadable) {
+    spare(*written->unreadable, stretch);
     return bin_.discard(unfinished);
   }
-  const Result<> installed = bytes ? files_.install(pack, unfinished, bin_) : fail(bytes.error());
+  pack.bytes = written ? written->bytes : 0;
+  const Result<> installed = written ? files_.install(pack, unfinished, bin_) : fail(written.error());
   if (!installed) (void)bin_.discard(unfinished);
   return installed;
 }
 
-// The missing file may be put back, and a pack in its place would then have it deleted.
-void Collector::spare(Extent stretch) {
-  report_warning("log.collection_failed",
-                 "{} lacks a file with large values, between about {} and {}; put it back and restart this "
-                 "node, or resync it",
-                 files_.folder().string(), stretch.start, stretch.end);
+// Its file may yet be put back whole, and a pack in its place would then have it deleted. Where no file is
+// listed, only sparing the whole run keeps a pack from spanning the gap.
+void Collector::spare(Lsn unreadable, Extent run) {
+  const Extent record{Lsn(unreadable.bytes_since(Lsn(kMostValueRecordBytes))), unreadable};
+  report_warning(
+      "log.collection_failed",
+      "the file of {} with the large value at {} is missing, cut short or damaged; put it back and "
+      "restart this node, or resync it",
+      files_.folder().string(), unreadable);
+  const Extent stretch = files_.ending_at(unreadable) ? record : run;
   const MutexLock lock(mutex_);
   spared_.emplace_back(stretch, now() + kSparedTime);
 }
@@ -224,10 +228,8 @@ bool Collector::is_spared(const RecordFile& file) {
   });
 }
 
-// A record that does not verify is left out, and so stays as unreadable as it was.
-Result<std::optional<std::uint64_t>> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
-                                                           const Path& unfinished,
-                                                           const std::stop_token& stop) {
+Result<Collector::Written> Collector::write_pack(const RecordFile& pack, std::span<const Lsn> ends,
+                                                 const Path& unfinished, const std::stop_token& stop) {
   constexpr std::size_t kBatchRecords = 128;
   if (const std::optional<Path> spare = bin_.take_within(PackWriter::most_bytes(ends.size()) / 8 * 7)) {
     if (!rename_file(*spare, unfinished)) TRY(bin_.discard(*spare));
@@ -243,12 +245,12 @@ Result<std::optional<std::uint64_t>> Collector::write_pack(const RecordFile& pac
       if (record.start < pack.end) records.at(index) = stored_bytes(record);
     }));
     for (std::size_t index = 0; index < batch.size(); ++index) {
-      if (!found[index] && files_.lacks_file_for(batch[index])) return std::nullopt;
+      if (!found[index]) return Written{.unreadable = batch[index]};
       if (!records.at(index).empty()) TRY(writer.add(batch[index], records.at(index)));
       records.at(index).clear();
     }
   }
-  return TRY(writer.finish());
+  return Written{.bytes = TRY(writer.finish())};
 }
 
 }  // namespace tideline

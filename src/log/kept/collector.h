@@ -18,6 +18,10 @@ class Collector {
     Extent stretch;
     Instant until;
   };
+  struct Written {
+    std::uint64_t bytes = 0;
+    std::optional<Lsn> unreadable;  // The record at which the pack was given up.
+  };
 
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_due(Duration since_last) const;
@@ -28,10 +32,9 @@ class Collector {
   Result<std::uint64_t> census(std::span<const Extent> stretches, const std::stop_token& stop, Visit visit);
   Result<> pack_each(std::span<const Extent> chosen, bool hurried, const std::stop_token& stop);
   Result<> pack(Extent stretch, std::vector<Lsn> ends, const Path& unfinished, const std::stop_token& stop);
-  // Gives its size, or nothing if one of the records needs a file that is missing.
-  Result<std::optional<std::uint64_t>> write_pack(const RecordFile& pack, std::span<const Lsn> ends,
-                                                  const Path& unfinished, const std::stop_token& stop);
-  void spare(Extent stretch);
+  Result<Written> write_pack(const RecordFile& pack, std::span<const Lsn> ends, const Path& unfinished,
+                             const std::stop_token& stop);
+  void spare(Lsn unreadable, Extent run);
   [[nodiscard]] bool is_spared(const RecordFile& file);
   [[nodiscard]] Result<ReservedDisk> disk() const;
 

@@ -23,6 +23,13 @@ std::vector<SharedRecordFile> values_of(const Files& files) {
   return {values.begin(), values.end()};
 }
 
+// Someone may still be copying a short file back, and would write into whatever the bin made of it.
+Result<> discard(const Path& folder, const RecordFile& file, Bin& bin) {
+  const Path path = folder / file.name();
+  const auto found = examine(path);
+  return found && found->bytes < file.bytes ? remove_file(path) : bin.discard(path);
+}
+
 }  // namespace
 
 std::string RecordFile::name() const {
@@ -205,7 +212,7 @@ Result<> KeptFiles::cut_kept_at(Lsn position, Bin& bin) {
   for (const SharedRecordFile& file : list_kept()) {
     if (file->start >= position) {
       replace({&file, 1}, {});
-      TRY(bin.discard(folder_ / file->name()));
+      TRY(discard(folder_, *file, bin));
     } else if (file->end > position) {
       TRY(rename(file, {file->start, position, file->pack, file->bytes}));
     }
@@ -216,7 +223,7 @@ Result<> KeptFiles::cut_kept_at(Lsn position, Bin& bin) {
 Result<> KeptFiles::fit_to_log(Lsn log_start, Segments::Extent chain, Bin& bin) {
   const MutexLock moving(moving_mutex_);
   const std::vector<RecordFile> replaced = TRY(list_folder());
-  for (const RecordFile& file : replaced) TRY(bin.discard(folder_ / file.name()));
+  for (const RecordFile& file : replaced) TRY(discard(folder_, file, bin));
   if (!replaced.empty()) TRY(sync_directory(folder_));
   for (const char* name : kUnfinishedPacks) TRY(bin.discard(folder_ / name));
   TRY(cut_kept_at(log_start, bin));
@@ -239,15 +246,6 @@ std::vector<SharedRecordFile> KeptFiles::list_kept() const {
   return values_of(kept_);
 }
 
-bool KeptFiles::lacks_file_for(Lsn end) const {
-  for (Lsn until = end; until > Lsn(end.bytes_since(Lsn(kMostValueRecordBytes)));) {
-    const SharedRecordFile file = ending_at(until);
-    if (!file || !path_exists(folder_ / file->name())) return true;
-    until = file->start;
-  }
-  return false;
-}
-
 Result<> KeptFiles::install(const RecordFile& pack, const Path& written, Bin& bin) {
   TRY(fault_point("log.kept.before_install"));
   TRY(rename_file(written, folder_ / pack.name()));
@@ -264,14 +262,14 @@ Result<> KeptFiles::install(const RecordFile& pack, const Path& written, Bin& bi
   moved_bytes_ += pack.bytes;
   for (const SharedRecordFile& file : old) {
     TRY(fault_point("log.kept.before_discard"));
-    TRY(bin.discard(folder_ / file->name()));
+    TRY(discard(folder_, *file, bin));
   }
   return {};
 }
 
 Result<> KeptFiles::give_up(const SharedRecordFile& file, Bin& bin) {
   const MutexLock moving(moving_mutex_);
-  TRY(bin.discard(folder_ / file->name()));
+  TRY(discard(folder_, *file, bin));
   replace({&file, 1}, {});
   return {};
 }

@@ -69,8 +69,6 @@ class KeptFiles {
   // For the collector.
 
   [[nodiscard]] std::vector<SharedRecordFile> list_kept() const;  // In order.
-  // Whether some of the positions that a record with this end can take are in no file on the disk.
-  [[nodiscard]] bool lacks_file_for(Lsn end) const;
   [[nodiscard]] std::uint64_t next_pack_number() { return ++last_pack_; }
   // The synced file at `written` takes the place of the files within its positions.
   [[nodiscard]] Result<> install(const RecordFile& pack, const Path& written, Bin& bin);
