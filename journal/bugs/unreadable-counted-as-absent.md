@@ -12,9 +12,13 @@ With the newest log lost from the repository and the last pulse damaged, `restor
 **Considered.** Failing every read of the pulses. But only a running primary replaces its pulse, so a dead one's would stop its successor's archive, or a single node's start, for good.
 Those readers already allow for a missing pulse: see [expiry](expiry-without-a-pulse.md) and [claims](one-missed-pulse.md).
 
-**Limit.** An election that consults the archive still goes by the intact pulses. That matters only if the nodes' disks, the newest log and the pulse have all lost the same writes.
+**Elections** at first still went by the intact pulses. A single node on an older disk then led without a payment, if the repository had lost that log too.
+Now such a repository can show that the nodes are behind, but is no witness that they are current. A single node that has crashed names the pulse, and waits for `failover --accept-data-loss`.
 
-**Tests.** `LostEnd.IsNotHiddenByADamagedPulse`, `LostEnd.IsNotSuspectedForAPredecessorsDamagedPulse`.
+Treating the repository as away would be simpler, but would hide the log that it does hold from an election that has another witness.
+Nor does the pulse stop a command that gives history up. The only way past that refusal would be `--without-repository`, which gives up the archived log as well.
+
+**Tests.** `LostEnd.IsNotHiddenByADamagedPulse`, `LostEnd.IsNotSuspectedForAPredecessorsDamagedPulse`, `test_a_damaged_pulse_does_not_vouch_for_an_older_disk`.
 
 ## An unreadable notice
 

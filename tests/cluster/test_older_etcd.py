@@ -558,6 +558,35 @@ def test_a_single_node_on_an_older_disk_does_not_pass_over_the_archive(lone_node
     assert lone_node.sql(PAID) == [(1, 5)]
 
 
+@pytest.mark.parametrize("newest_log", ["there", "lost"])
+def test_a_damaged_pulse_does_not_vouch_for_an_older_disk(lone_node, run_dir, newest_log):
+    repo = lone_node.dir / "repo"
+    lone_node.sql(Payments.TABLE)
+    lone_node.await_archive()
+    eventually("it knows of the archive", (lone_node.dir / "n1/archive-begun").exists)
+    older_log = set(repo.glob("log/**/*"))
+    lone_node.snapshot("n1", "older")
+    lone_node.sql("INSERT INTO payments VALUES (1, 5)")
+    lone_node.await_archive()
+    lone_node.kill("n1")
+    lone_node.await_state("n1", "down")
+    lone_node.run("cluster", "stop", "n1")
+    shutil.rmtree(run_dir)
+    shutil.rmtree(lone_node.dir / "n1")
+    (lone_node.dir / "older").rename(lone_node.dir / "n1")
+    for pulse in repo.glob("pulses/*"):
+        pulse.write_bytes(b"damaged")
+    if newest_log == "lost":
+        for file in set(repo.glob("log/**/*")) - older_log:
+            if file.is_file():
+                file.unlink()
+    lone_node.run("cluster", "start", "n1")
+    why = "is damaged" if newest_log == "lost" else "the archive holds saved writes"
+    assert not leader_or_reason(lone_node, "n1", why)
+    lone_node.run("failover", "--accept-data-loss")
+    assert lone_node.sql(PAID) == ([] if newest_log == "lost" else [(1, 5)])
+
+
 def test_a_single_node_on_older_files_waits_for_the_repository(lone_node, run_dir):
     crash_after_a_copy_and_a_payment(lone_node, run_dir)
     for file in [file for file in (lone_node.dir / "n1").rglob("*") if file.is_file()]:

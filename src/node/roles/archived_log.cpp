@@ -13,24 +13,30 @@ constexpr Duration kLongestRead = 1min;
 // Listing the backups may take too long for a glance.
 enum class Witnesses : bool { kPulses, kAll };
 
-Result<ArchivedLog> read(repo::Repository& repository, const ShardRecord& record, const History& known,
-                         Witnesses wanted, const std::stop_token& stop) {
+Result<repo::EndWitnesses> read_witnesses(repo::Repository& repository, Witnesses wanted,
+                                          const std::stop_token& stop) {
+  if (wanted == Witnesses::kAll) return repo::EndWitnesses::read(repository, stop);
+  repo::LastPulses last = TRY(repo::read_last_pulses(repository, stop));
+  return repo::EndWitnesses{.pulses = std::move(last.intact), .damaged_pulses = std::move(last.damaged)};
+}
+
+Result<Glance> read(repo::Repository& repository, const ShardRecord& record, const History& known,
+                    Witnesses wanted, const std::stop_token& stop) {
   TRY(repository.connect(stop));
-  const repo::EndWitnesses witnesses =
-      wanted == Witnesses::kAll ? TRY(repo::EndWitnesses::read(repository, stop))
-                                : repo::EndWitnesses{.pulses = TRY(repo::read_pulses(repository, stop))};
+  const repo::EndWitnesses witnesses = TRY(read_witnesses(repository, wanted, stop));
   repo::ArchiveIndex index =
       TRY(repo::own_archive(repository, {record.timeline, known, record.lossy_timeline}, stop));
   const Lsn end = TRY(index.end());
   TRY(witnesses.confirm_newest(index, end));
-  return ArchivedLog{index.history(), end,
-                     wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0};
+  const std::uint64_t notice = wanted == Witnesses::kPulses ? TRY(repo::newest_notice(repository, stop)) : 0;
+  const Result<> intact = witnesses.confirm_intact(index, end, true);
+  return Glance{{index.history(), end, notice}, intact ? std::nullopt : std::optional(intact.error())};
 }
 
-Result<ArchivedLog> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,
-                                const History& known, Witnesses wanted, const std::stop_token& stop) {
+Result<Glance> read_within(Duration limit, repo::Repository& repository, const ShardRecord& record,
+                           const History& known, Witnesses wanted, const std::stop_token& stop) {
   const TimeLimit over(limit, stop);
-  Result<ArchivedLog> archive = read(repository, record, known, wanted, over.token());
+  Result<Glance> archive = read(repository, record, known, wanted, over.token());
   if (!archive && over.token().stop_requested() && !stop.stop_requested())
     return fail(ErrorCode::kTimeout, "{} does not answer", repository.url());
   return archive;
@@ -42,7 +48,9 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
                                         const History& known, Reports reports, const Losses& losses,
                                         const std::stop_token& stop) {
   if (repository == nullptr || losses.repository) return ArchivedLog();
-  Result<ArchivedLog> archive = read_within(kLongestRead, *repository, record, known, Witnesses::kAll, stop);
+  const Result<Glance> seen = read_within(kLongestRead, *repository, record, known, Witnesses::kAll, stop);
+  // A damaged pulse stops no such command: its only other way on would give up the log that is there too.
+  Result<ArchivedLog> archive = seen ? Result<ArchivedLog>(seen->archive) : fail(seen.error());
   for (const NodeReport& report : reports) {
     if (!archive || report.archived <= archive->end) continue;
     // Such a node speaks of the history that was given up.
@@ -58,8 +66,8 @@ Result<ArchivedLog> account_for_archive(repo::Repository* repository, const Shar
       archive.error().message);
 }
 
-std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
-                                             Duration patience, const std::stop_token& stop) {
+std::optional<Glance> glance_at_archive(Links& links, const ShardRecord& record, const History& known,
+                                        Duration patience, const std::stop_token& stop) {
   if (!links.repo.repository()) return std::nullopt;
   auto archive = read_within(patience, *links.repo.repository(), record, known, Witnesses::kPulses, stop);
   return archive ? std::optional(*std::move(archive)) : std::nullopt;

@@ -13,10 +13,17 @@ namespace tideline {
                                                       const History& known, Reports reports,
                                                       const Losses& losses, const std::stop_token& stop);
 
+struct Glance {
+  ArchivedLog archive;
+  // Why the archive may once have held more. It can then show that the nodes are behind, but not that they
+  // are current.
+  std::optional<Error> unsure;
+};
+
 // For a step that gives up nothing as far as the members and the record know, and so must not depend on the
 // repository. Nothing unless it answers within `patience`.
-[[nodiscard]] std::optional<ArchivedLog> glance_at_archive(Links& links, const ShardRecord& record,
-                                                           const History& known, Duration patience,
-                                                           const std::stop_token& stop);
+[[nodiscard]] std::optional<Glance> glance_at_archive(Links& links, const ShardRecord& record,
+                                                      const History& known, Duration patience,
+                                                      const std::stop_token& stop);
 
 }  // namespace tideline

@@ -31,24 +31,31 @@ Doubt doubt_here(Links& links, const ShardRecord& record, Reports probed, const 
 }
 
 Result<> require_witness(const ShardRecord& record, Reports probed, Doubt doubt,
-                         const std::optional<ArchivedLog>& archive) {
-  if (doubt > Doubt::kSlight && archive && is_open(archive->notice, record)) doubt = Doubt::kUntilHeard;
-  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), archive.has_value()))
+                         const std::optional<Glance>& seen) {
+  if (doubt > Doubt::kSlight && seen && is_open(seen->archive.notice, record)) doubt = Doubt::kUntilHeard;
+  if (is_dispelled(doubt, std::ranges::any_of(probed, &NodeReport::monitors_record), seen && !seen->unsure))
     return {};
   const Names unheard = unheard_members(record, probed);
   return fail(ErrorCode::kUnavailable,
               "waiting for {}{}, since nothing else shows that etcd has not gone back in time; {}",
-              fmt::join(unheard, " and "), doubt == Doubt::kUnlessWitnessed ? ", or for the repository" : "",
+              fmt::join(unheard, " and "),
+              doubt == Doubt::kUnlessWitnessed && !seen ? ", or for the repository" : "",
               way_past_doubt(record, unheard));
 }
 
 // Nothing tells an older copy of a single node's disk from the newest, but the archive.
 Result<> require_archive(Links& links, const ShardRecord& record, const NodeReport& own,
-                         const std::stop_token& stop) {
+                         const std::optional<Glance>& seen, const std::stop_token& stop) {
   const bool stop_is_witnessed =
       record.stopped_at && (!links.config.etcd_peers.contains(own.name) ||
                             links.records.etcd_ran_on(stop).members.contains(own.name));
   if (!links.repo.repository() || !own.knows_archive || stop_is_witnessed) return {};
+  if (seen && seen->unsure) {
+    return fail(ErrorCode::kUnavailable,
+                "this folder may be an older copy: in the repository, {}. To go on from all that both hold, "
+                "run `tideline failover --accept-data-loss`",
+                seen->unsure->message);
+  }
   return fail(
       ErrorCode::kUnavailable,
       "waiting for the repository, since nothing else shows that this folder is not an older copy; if "
@@ -129,14 +136,15 @@ Result<> check_record_is_current(Standing& standing, Links& links, const ShardRe
         (doubt == Doubt::kUnlessWitnessed && std::ranges::none_of(probed, &NodeReport::monitors_record));
     const Duration patience =
         links.config.failover_timeout + (sole_witness ? kWaitForSoleWitness : Duration());
-    const std::optional<ArchivedLog> seen =
+    const std::optional<Glance> seen =
         glance_at_archive(links, record, standing.report().history, patience, stop);
     const auto witness = [&](Reports reports) {
       if (proof != Proof::kWitness) return Result<>();
-      if (record.members.size() == 1 && !seen) return require_archive(links, record, reports.front(), stop);
+      if (record.members.size() == 1 && (!seen || seen->unsure))
+        return require_archive(links, record, reports.front(), seen, stop);
       return require_witness(record, reports, doubt, seen);
     };
-    archive = seen.value_or(ArchivedLog());
+    archive = seen.value_or(Glance()).archive;
     if (!archive.is_ahead_of(record, probed) || was_given_up(archive, record)) return witness(probed);
     // A primary that still runs may have saved that since the probe.
     const std::vector<NodeReport> later =
