@@ -5,6 +5,7 @@
 #include "base/memory.h"
 #include "log/data_folder.h"
 #include "pages/files.h"
+#include "pages/loader.h"
 #include "pages/patches.h"
 
 namespace tideline {
@@ -73,6 +74,23 @@ Result<std::vector<PageId>> survey_damage(Control& control) {
   }
   sort_and_deduplicate(pages);
   return pages;
+}
+
+// No checkpoint is recorded while a page is damaged, so this leaves the folder as a crash just before
+// mark_unusable() would have.
+Result<bool> retract_damage(Control& control) {
+  const ControlState before = control.state();
+  const std::vector<PageId> pages = damaged_pages(control);
+  if (pages.size() != 1 || before.unusable_because != Loader::damaged_page(pages[0]).message) return false;
+  const AlignedBuffer buffer(kPageBytes, AlignedBuffer::Pages::kSmall);
+  const PageBuffer read{pages[0], buffer.data()};
+  TRY(TRY(PageFiles::open(control, before.page_count))->read({&read, 1}));
+  if (!page_is_intact(read.id, read.page) || page_position(read.page) == Lsn()) return false;
+  TRY(control.update([](ControlState& state) {
+    state.condition = Condition::kSound;
+    state.unusable_because.clear();
+  }));
+  return true;
 }
 
 Result<> begin_mending(Control& control, std::span<const PageId> pages) {

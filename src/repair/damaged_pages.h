@@ -24,6 +24,9 @@ void mark_unusable(Control& control, const Error& damage, std::span<const PageId
 
 // Those, and their neighbours that fail their checksums. The cache must be closed.
 [[nodiscard]] Result<std::vector<PageId>> survey_damage(Control& control);
+// Makes an unusable folder sound if the page that it could not read is whole now, as when its file was put
+// back. Gives whether it did. The cache must be closed.
+[[nodiscard]] Result<bool> retract_damage(Control& control);
 // Turns an unusable folder into one whose rewind is unfinished, and will copy these pages too.
 [[nodiscard]] Result<> begin_mending(Control& control, std::span<const PageId> pages);
 

@@ -1,6 +1,7 @@
 """Large values stay in the log's files, which each node keeps and collects."""
 
 import harness
+import psycopg
 import pytest
 from harness import RELEASED, STEADY, eventually
 
@@ -70,6 +71,31 @@ def test_a_resync_brings_back_the_values_of_deleted_files(new_shard):
     assert shard.run("compare", check=False).returncode != 0
     shard.run("resync", "n3")
     audit_everywhere(shard, 0)
+
+
+def test_a_single_node_serves_again_once_its_files_are_put_back(new_shard):
+    shard = new_shard().up(standbys=0, settings=[*SETTINGS, "page_check_interval=0s"])
+    shard.sql(CREATE)
+    await_kept_log(shard, "n1")
+    shard.run("cluster", "stop", "n1")
+    files = list((shard.dir / "n1/log").glob("*.kept"))
+    for file in files:
+        file.rename(shard.dir / file.name)
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "primary")
+    shard.sql("INSERT INTO receipts VALUES (0, 0, repeat(md5('0'), 220))")
+    with pytest.raises(psycopg.Error):
+        shard.sql(AUDIT)
+    shard.await_state("n1", "unusable")
+    shard.run("cluster", "stop", "n1")
+    shard.run("cluster", "start", "n1", check=False)
+    shard.await_state("n1", "unusable")  # A restart alone changes nothing.
+    shard.run("cluster", "stop", "n1")
+    for file in files:
+        (shard.dir / file.name).rename(file)
+    shard.run("cluster", "start", "n1")
+    shard.await_state("n1", "primary")
+    assert shard.sql(AUDIT) == [(ROWS + 1, 0)]
 
 
 def test_a_restore_that_reuses_a_folder_keeps_its_values(new_shard):

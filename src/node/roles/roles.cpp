@@ -14,6 +14,7 @@
 #include "node/roles/peer_service.h"
 #include "node/roles/rollback.h"
 #include "node/watches/health_watch.h"
+#include "repair/damaged_pages.h"
 #include "repo/restore/restore.h"
 #include "runtime/backoff.h"
 
@@ -203,6 +204,14 @@ Result<> get_ready(Storage& storage, Standing& standing, Links& links, Service& 
   return {};
 }
 
+// A single node has nobody to fetch a page from, but its operator may have put a file back before this start.
+void look_again_at_damage(Storage& storage, const Links& links) {
+  Control& control = storage.control();
+  if (control.state().condition != Condition::kUnusable || links.records.known()->members.size() > 1) return;
+  if (storage.open_log() && retract_damage(control).value_or(false))
+    report_warning("pages.mending", "the page that was damaged is whole again, so this node goes on");
+}
+
 // Nothing is stored, so the node goes on by itself once they are there.
 Result<> check_volumes(Storage& storage, Standing& standing, const Links& links, const Repairs& repairs) {
   if (repairs.resync_wanted != ResyncCause::kNone) return {};
@@ -282,6 +291,7 @@ void run_roles(Storage& storage, Standing& standing, Links& links, Service& serv
       continue;
     }
     Result<> ready = has_volumes ? Result<>() : check_volumes(storage, standing, links, repairs);
+    if (ready && !has_volumes) look_again_at_damage(storage, links);
     has_volumes = ready.has_value();
     if (ready && may_have_staged) ready = settle_rollback(storage, standing, links, repairs);
     may_have_staged = may_have_staged && !ready;
