@@ -23,6 +23,14 @@ It keeps trying while no standby answers, as `pause` is for work on the network.
 **Considered.** Fetching inside `pin()` would spare the one statement its `XX001`, but every session that needs the page would wait for the network, in a call that no cancel reaches.
 Letting the others elect in spite of `pause` would break what `pause` promises.
 
-**Not covered.** Damage that replay meets before the promotion, as when its edits overflow their memory, still makes the node `unusable`, and the shard waits for `resume`.
-
 **Test.** `test_a_paused_shards_primary_mends_a_damaged_page_that_it_meets`.
+
+## When its replay meets the page
+
+Replay reads pages once its edits overflow their memory. It ended at the first damaged one, so the node became `unusable`, and the shard waited for `resume`.
+
+**Fix.** The replay of a node that leads under `pause` goes on to the log's end, as it does past a page that a crash tore. Checkpoints fail meanwhile, which does not hold it back. The page is then fetched, before the promotion.
+
+**Considered.** Fetching it at once. But the standby's copy may be ahead of the replay, and then proves nothing about the edits in between.
+
+**Test.** `test_a_paused_shards_primary_mends_a_damaged_page_that_its_replay_meets`.

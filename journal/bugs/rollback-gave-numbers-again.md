@@ -59,7 +59,10 @@ So skipping a fixed amount is a guess. The only way out is a third copy before t
 
 Some given-up log is not gone, but is not read either:
 
-- A lost node returns later. The shard has drawn meanwhile, so moving on then would narrow the overlap and not close it. `discarded` lists its commits.
+- A lost node returns later. The same proof holds: until it returns, a disk that is away and one that is lost look alike, and the very first draw can repeat a number.
+  Only refusing `nextval` until then would prevent that, and that is the wait that the operator has ended. `discarded` lists its commits.
+  Moving sequences on at its rewind was weighed, and not built. It would help only those that have not yet passed the lost range. A rollback moves them before any client is in;
+  here a new request would move them under running payments, at a moment that nobody chose, over the operator's own `setval`. A lost `setval` to the `MAXVALUE` would then stop payments days later.
 - `rollback --accept-data-loss` leaves out what stopped nodes have not archived. Starting them first archives it, as the refusal says.
 - An election goes on without a log that is damaged, and does not look past the damage.
 

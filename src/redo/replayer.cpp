@@ -35,8 +35,13 @@ struct Batch {
 // end.
 class ParallelReplayer final : public Replayer {
  public:
-  ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads)
-      : target_(cache), source_(source), limit_(limit), appliers_(threads, Applier(cache)) {
+  ParallelReplayer(PageCache& cache, LogSource& source, const Watermark& limit, std::size_t threads,
+                   std::function<bool()> goes_on)
+      : target_(cache),
+        source_(source),
+        limit_(limit),
+        goes_on_(std::move(goes_on)),
+        appliers_(threads, Applier(cache)) {
     for (Batch& batch : batches_) batch.shares.resize(threads);
     for (std::size_t share = 0; share < threads; ++share) {
       workers_.push_back(start_task("replay", [this, share](const std::stop_token& stop) {
@@ -174,7 +179,7 @@ class ParallelReplayer final : public Replayer {
 
   void publish(Lsn end) {
     target_.replayed().raise(end);
-    if (auto damage = target_.damage()) give_up(*damage);
+    if (auto damage = target_.damage(); damage && !(goes_on_ && goes_on_())) give_up(*damage);
   }
 
   void give_up(const Error& error) {
@@ -186,6 +191,7 @@ class ParallelReplayer final : public Replayer {
   const ReplayTarget target_;
   LogSource& source_;
   const Watermark& limit_;
+  const std::function<bool()> goes_on_;
   std::vector<Applier> appliers_;  // One for each share.
 
   mutable Mutex mutex_;  // Guards what follows, and each batch's state and unfinished_shares.
@@ -204,10 +210,10 @@ class ParallelReplayer final : public Replayer {
 }  // namespace
 
 std::unique_ptr<Replayer> Replayer::start(PageCache& cache, LogSource& source, const Watermark& limit,
-                                          std::size_t threads) {
+                                          std::size_t threads, std::function<bool()> goes_on) {
   CHECK(!cache.writable());
   if (threads == 0) threads = std::clamp<std::size_t>(cpu_count() * 3 / 4, 2, 8);
-  return std::make_unique<ParallelReplayer>(cache, source, limit, threads);
+  return std::make_unique<ParallelReplayer>(cache, source, limit, threads, std::move(goes_on));
 }
 
 }  // namespace tideline

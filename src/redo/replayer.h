@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -12,9 +13,10 @@ namespace tideline {
 // it is destroyed. A node passes its log and the saved mark (I8); a restore passes the archive.
 class Replayer {
  public:
-  // `threads` of 0 suits the machine.
+  // `threads` of 0 suits the machine. Damage ends replay, unless `goes_on` says otherwise, from any thread.
+  // It is a failure() all the same, until it is mended.
   static std::unique_ptr<Replayer> start(PageCache& cache, LogSource& source, const Watermark& limit,
-                                         std::size_t threads = 0);
+                                         std::size_t threads = 0, std::function<bool()> goes_on = {});
   virtual ~Replayer() = default;
 
   // The contiguous prefix that is applied. Closed when replay fails.

@@ -131,6 +131,27 @@ def test_a_paused_shards_primary_mends_a_damaged_page_that_it_meets(new_shard, n
     assert shard.primary() == "n1"
 
 
+def test_a_paused_shards_primary_mends_a_damaged_page_that_its_replay_meets(new_shard):
+    shard = shard_with_a_note(new_shard, STEADY, "page_check_interval=0s", "redo_time=1h")
+    shard.sql("CREATE TABLE filler (id int PRIMARY KEY, body text)")
+    shard.sql("INSERT INTO filler SELECT n, repeat(md5(n::text), 30) FROM generate_series(1, 20000) n")
+    file, place = place_of(shard, "n1", b"first words")
+    shard.run("pause")
+    shard.sql("UPDATE notes SET note = 'later words'")
+    shard.sql("INSERT INTO notes SELECT repeat(md5(n::text), 30) FROM generate_series(1, 7) n")
+    shard.sql("UPDATE filler SET body = repeat(md5(body), 30)")  # More edits than a small cache holds back.
+    shard.kill("n1")
+    shard.run("cluster", "stop", "n1", check=False)
+    overwrite(file, place, b"!" * PAGE)
+    shard.run("cluster", "start", "n1", "--set", "cache_size=16MiB", check=False)
+    eventually("its replay ends", lambda: shard.node("n1")["state"] in ("primary", "unusable"))
+    assert shard.node("n1")["state"] == "primary"
+    assert f"wrote page {place // PAGE} anew" in (shard.dir / "n1.log").read_text()
+    assert shard.sql(NOTE + " WHERE length(note) < 100") == [("later words",)]
+    shard.sql("INSERT INTO payments VALUES (1, 1)")
+    eventually("the nodes agree", lambda: shard.run("compare", check=False).returncode == 0)
+
+
 def test_a_bad_page_that_compare_meets_is_fetched(new_shard):
     shard = shard_with_a_note(new_shard)
     file, place = place_of(shard, "n1", b"first words")

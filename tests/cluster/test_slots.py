@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -305,6 +306,28 @@ def test_slots_outlive_a_primary_that_let_no_client_in_and_lost_its_disk(new_sha
     assert stored_in_etcd(shard)["record"]["abandoning_timeline"] > 0
     assert of_slot(shard, "invalidation_reason") is None
     assert first_transaction(shard.conninfo()) == [1]
+
+
+def test_a_standby_gets_no_slot_from_a_primary_whose_history_it_has_not_taken(new_shard):
+    """That primary may have abandoned positions that the standby would name to a consumer."""
+    shard = new_shard().up(settings=[STEADY])
+    shard.sql(PUBLISHED)
+    create_slot(shard)
+    shard.run("cluster", "stop", "n2")
+    shard.run("cluster", "start", "n2", env={"TIDELINE_FAULTS": "follow.before_stream=sleep:600000@2"})
+    shard.await_state("n2", "standby")
+    for leader in ("n3", "n1"):
+        shard.await_state(leader, "standby")
+        shard.run("switchover", "--to", leader)
+
+    def answer():  # No primary has this slot.
+        with pytest.raises(psycopg.Error) as caught:
+            shard.sql("SELECT pg_drop_replication_slot('other')", node="n2")
+        return re.search("does not exist|does not follow", str(caught.value))
+
+    found = eventually("an answer", answer)
+    shard.kill("n2")
+    assert found[0] == "does not follow"
 
 
 def test_rights_and_refusals(lone_node):

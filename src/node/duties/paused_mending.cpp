@@ -2,14 +2,12 @@
 
 #include "base/logging.h"
 #include "node/duties/mending.h"
+#include "node/parts/repairs.h"
 #include "runtime/backoff.h"
 
 namespace tideline {
 
-bool PausedMending::applies() const {
-  const ShardRecord record = *links_.records.known();
-  return record.paused && record.members.size() >= 2;
-}
+bool PausedMending::applies() const { return primary_mends_itself(*links_.records.known()); }
 
 void PausedMending::mend(PageCache& cache, const std::stop_token& stop) const {
   for (Backoff pause(100ms, 5s); applies() && !cache.damage_beyond_pages() && !stop.stop_requested();) {

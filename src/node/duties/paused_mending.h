@@ -16,12 +16,13 @@ class PausedMending {
   [[nodiscard]] std::optional<Error> failure_of(Instance& instance);
   void stop() { task_ = Task(); }
 
+  // Returns once no page is known to be damaged, or they cannot be mended in this way.
+  void mend(PageCache& cache, const std::stop_token& stop) const;
   // After a promotion has failed. Whether the node may try again, rather than give up on any damage.
   [[nodiscard]] bool mend_before_retry(PageCache& cache, const std::stop_token& stop) const;
 
  private:
   [[nodiscard]] bool applies() const;
-  void mend(PageCache& cache, const std::stop_token& stop) const;
 
   const Links& links_;
   std::atomic<bool> at_work_ = false;

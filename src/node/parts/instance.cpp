@@ -28,7 +28,9 @@ Instance::Instance(const Config& config, std::unique_ptr<PageCache> cache, Insta
     : config_(config),
       links_(std::move(links)),
       cache_(std::move(cache)),
-      replayer_(Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads)),
+      replayer_(
+          Replayer::start(*cache_, cache_->log(), cache_->log().saved(), config.replay_threads,
+                          [this] { return links_.mends_after_replay() && !cache_->damage_beyond_pages(); })),
       database_(*cache_, {.standby_hold_time = config.standby_hold_time,
                           .standby_hold_bytes = config.standby_hold_log,
                           .admit_write = [this](bool frees_space) { return admit_write(frees_space); }}) {}

@@ -23,6 +23,8 @@ namespace tideline {
 struct InstanceLinks {
   std::function<Result<>(bool known_gone)> shut_out_last_release;
   changes::SlotLinks slots;
+  // Whether a damaged page will be mended once replay has ended.
+  std::function<bool()> mends_after_replay = [] { return false; };
 };
 
 // For the role thread. Once it serves, other threads may use its parts through a loan.

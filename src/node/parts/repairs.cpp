@@ -8,6 +8,8 @@ bool may_be_mended(std::span<const PageId> pages, const ShardRecord& record) {
   return record.members.size() >= 2 && !pages.empty() && pages.size() <= kMostPagesMended;
 }
 
+bool primary_mends_itself(const ShardRecord& record) { return record.paused && record.members.size() >= 2; }
+
 void Repairs::begin_rejoin() {
   const MutexLock lock(mutex_);
   rejoin_began_ = now();

@@ -17,6 +17,8 @@ struct RewindSummary {
 
 // Whether a node with these damaged pages could fetch just those, and so need no resync.
 [[nodiscard]] bool may_be_mended(std::span<const PageId> pages, const ShardRecord& record);
+// Under `pause` nobody would take over from it.
+[[nodiscard]] bool primary_mends_itself(const ShardRecord& record);
 
 // Which repair a node is asked for, how far it has got, and what its last rejoin took. Thread-safe.
 class Repairs {

@@ -7,6 +7,16 @@
 #include "repo/archive/archive_reader.h"
 
 namespace tideline {
+namespace {
+
+// A primary's answer about a slot vouches for its own history. Until this node has taken that, it may hold
+// positions that were abandoned. Abandoning fences every member, so the promise comes before any such answer.
+Result<> require_promised_history(const NodeReport& own) {
+  if (own.history.newest() == own.promised) return {};
+  return fail(ErrorCode::kUnavailable, "{} does not follow the new primary yet", own.name);
+}
+
+}  // namespace
 
 Service::Service(Storage& storage, Standing& standing, Links& links, Repairs& repairs,
                  std::unique_ptr<pgwire::Server> client_port)
@@ -24,13 +34,20 @@ InstanceLinks Service::links_for_instance() {
   links.shut_out_last_release = [this](bool known_gone) {
     return shut_out_last_release(config_, *links_.peers, links_.records, known_gone, standing_.stopping());
   };
+  links.mends_after_replay = [this] {
+    return standing_.view().activity == Standing::Activity::kLeading &&
+           primary_mends_itself(*links_.records.known());
+  };
   links.slots.ask_primary = [this](ByteView request, Instant deadline,
                                    const std::stop_token& stop) -> Result<Bytes> {
     const ShardRecord record = *links_.records.known();
     const Member* primary = record.member(standing_.view().leader);
     if (primary == nullptr || primary->name == config_.name)
       return fail(ErrorCode::kUnavailable, "an election is under way");
-    return links_.peers->call(*primary, Request::kSlots, request, deadline, stop);
+    TRY(require_promised_history(standing_.report()));
+    Result<Bytes> answer = links_.peers->call(*primary, Request::kSlots, request, deadline, stop);
+    TRY(require_promised_history(standing_.report()));
+    return answer;
   };
   if (const auto repository = links_.repo.repository()) {
     links.slots.open_archive = [repository](const History& history, const std::stop_token& stop) {

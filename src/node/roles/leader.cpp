@@ -256,6 +256,7 @@ Result<> Leader::finish_replay(Lsn started) {
   }
   const Replayer& replayer = service_.instance()->replayer();
   const bool replayed = replayer.replayed().wait(started, kNever, turn_.stop);
+  if (replayed) mending_.mend(service_.instance()->cache(), turn_.stop);
   TRY(service_.check_instance());
   if (!replayed) return fail(deposed());
   if (replayer.consistent()) return {};
